@@ -1,7 +1,10 @@
 #include <CLI/CLI.hpp>
 
+#include "broker/control.h"
 #include "cli/command.h"
 #include "cli/signature.h"
+#include "cluster/node_lock.h"
+#include "fix_venue/sweep.h"
 #include "operate/adapters.h"
 
 namespace headroom::cli {
@@ -25,6 +28,44 @@ Result<int> run(Arguments arguments, const std::string& action) {
         return failure("{}", operate::unseconded_refusal);
     }
     for (const std::string& line : done->lines) fmt::print("{}\n", line);
+    return 0;
+}
+
+// A second Logon with a reset would take the session from an adapter that runs.
+Result<> check_is_down(const config::ClusterFile& file, NodeId node) {
+    auto client = cluster::connect(file);
+    const bool is_up =
+        cluster::LockHolder::find(file.lock_file(node_name(node))) ||
+        (client && client->ask<broker::VenueAnswer>({node}, broker::VenueCommand{}, 1s));
+    if (!is_up) return {};
+    return failure("{} is running; use `headroom kill --cancel`, or stop it first",
+                   node_name(node));
+}
+
+Result<int> cancel_orders(Arguments arguments) {
+    const auto file = config::load(arguments.cluster);
+    if (!file) return tl::unexpected(file.error());
+    const auto nodes = operate::find_adapters(*file, arguments.fields["node"]);
+    if (!nodes) return tl::unexpected(nodes.error());
+    if (nodes->size() > 1) return failure("say which adapter, with --node");
+    const config::Path venue_file = file->placements.at(node_name(nodes->front())).venue_file;
+    if (venue_file.empty()) return failure("it is a firm's own adapter, with no venue file");
+    const auto sweep =
+        check_is_down(*file, nodes->front())
+            .and_then(
+                [&] { return fix_venue::load_venue_file(file->path.parent_path() / venue_file); })
+            .and_then([](const auto& venue) { return fix_venue::cancel_open_orders(venue, 60s); });
+    if (!sweep) return failure("{}; orders may still be live", sweep.error());
+    for (const std::string& line : sweep->ended) fmt::print("ended       {}\n", line);
+    for (const std::string& line : sweep->foreign) fmt::print("not ours    {}\n", line);
+    for (const std::string& line : sweep->open) fmt::print("still open  {}\n", line);
+    if (!sweep->open.empty())
+        return failure("the venue has not ended {} orders", sweep->open.size());
+    if (!sweep->was_answered) {
+        return failure(
+            "the venue has listed nothing: it has no open order, or ignores the request");
+    }
+    fmt::print("the venue has no open order of an adapter\n");
     return 0;
 }
 
@@ -54,6 +95,12 @@ void add_venue_commands(Commands& commands) {
     which->add_option("number", fields["number"], "As listed");
     which->add_option("--account", fields["account"], "All that name this account");
     which->require_option(1);
+    CLI::App& cancel =
+        commands.add(venue, "cancel-orders",
+                     "Cancel every order of an adapter that can't run, by the venue's list",
+                     [=] { return cancel_orders(*arguments); });
+    add_cluster_option(cancel, arguments->cluster);
+    cancel.add_option("--node", fields["node"], "Such as exchange:0, if there are several");
 }
 
 }  // namespace headroom::cli

@@ -1,70 +1,12 @@
 // An exchange node's books through power cuts, damage and changed settings.
-#include <dlfcn.h>
-#include <sys/stat.h>
-
 #include <fstream>
 
-#include "adapter/durable_exchange.h"
-#include "config/files.h"
-#include "support/results.h"
-#include "support/temporary_folder.h"
-#include "venue/exchange_fixture.h"
-
-namespace {
-std::size_t synced_bytes = 0;  // Of the file that was synced last.
-}
-
-extern "C" int fdatasync(int fildes) {
-    struct stat file {};
-    if (fstat(fildes, &file) == 0) synced_bytes = file.st_size;
-    return reinterpret_cast<int (*)(int)>(dlsym(RTLD_NEXT, "fdatasync"))(fildes);
-}
+#include "broker/books_fixture.h"
 
 namespace headroom::venue {
 namespace {
 
-using support::must;
 using testing::HasSubstr;
-
-class BooksOnDisk : public ExchangeTest {
-protected:
-    BooksOnDisk() {
-        must(open());
-        give(ledger, DropConfirm{0, 1, 0});
-    }
-
-    Result<> open() {
-        const auto make = [&](Host& host, const Settings& settings) {
-            return make_exchange(host, settings, reference_);
-        };
-        return adapter::DurableExchange::open(*this, now_, settings_, folder_ / "books", make)
-            .map([&](auto opened) {
-                books_ = std::move(opened);
-                synced_bytes = read().size();
-            });
-    }
-    template <class Message>
-    void give(NodeId from, const Message& message) {
-        books_->on_message(now_, from, {Message::type, wire::encode(message)});
-        pass(5ms);
-    }
-    void pass(Duration time) { books_->on_tick(now_ += time); }
-    void place(const OrderRequest& one) {
-        give(gateway, OrderBatch{login, reports_.size(), requests_sent_++, {one}});
-    }
-    ExchangeView view() {
-        give({Role::tool, 1}, ExchangeControl{});
-        return wire::decode<ExchangeView>(tool_got_).value();
-    }
-    std::string read() { return must(config::read_file(folder_ / "books")); }
-    Result<> open_as(const std::string& bytes) {
-        must(config::replace_file(folder_ / "books", bytes, config::Readers::owner));
-        return open();
-    }
-
-    support::TemporaryFolder folder_;
-    std::unique_ptr<adapter::DurableExchange> books_;
-};
 
 TEST_F(BooksOnDisk, APowerCutTakesBackNothingThatWasSaid) {
     place(order(1, 10));
@@ -129,6 +71,26 @@ TEST_F(BooksOnDisk, InputsAreReplayedUnderTheSettingsOfTheirTime) {
     must(open());
     EXPECT_EQ(view().open_orders, 1);
     EXPECT_EQ(view().fills, 1);
+}
+
+// The disk may write the sectors of an unsynced tail in any order, and leave older bytes in others.
+TEST_F(BooksOnDisk, ATornSectorOfTheUnsyncedTailIsNotReplayed) {
+    constexpr std::size_t sector = 512;
+    const std::size_t began = read().size();
+    place(order(1, 10, {Fate::fill, 0, 10}));
+    place(order(2, 10));
+    const std::size_t synced = synced_bytes;
+    while (read().size() < synced + 4 * sector) give(ledger, DropConfirm{0, 1, 1});
+    ASSERT_EQ(synced_bytes, synced);
+    const std::string whole = read();
+    for (std::size_t first = synced; first < whole.size(); first += sector - first % sector) {
+        const std::size_t size = std::min(sector - first % sector, whole.size() - first);
+        for (const std::string& bytes : {std::string(size, '\0'), whole.substr(began, size)}) {
+            must(open_as(std::string(whole).replace(first, size, bytes)));
+            EXPECT_EQ(view().orders, 2) << first;
+            EXPECT_EQ(view().fills, 1) << first;
+        }
+    }
 }
 
 }  // namespace

@@ -143,5 +143,28 @@ TEST_F(DropCopyGaps, AResetAfterTheVenuesLogoutIsALossOnlyIfItHasNumberedMore) {
     }
 }
 
+TEST_F(DropCopyGaps, AResetAfterItsOwnStopIsALoss) {
+    session_->log_out();
+    next("5");
+    say(next_, {'5'});
+    ASSERT_TRUE(poll_until([&] { return !session_->is_leaving(); }));
+    listener().save_places();
+    restart();
+    next_logon();
+    log_on(1, "Y");
+    next("1");
+    EXPECT_THAT(losses_, HasSubstr("were reset"));
+}
+
+TEST_F(DropCopyGaps, NumbersThatWentBackAreALossThoughTheyFitAgain) {
+    link_ = {};
+    next_logon();
+    log_on(next_ - 1);
+    next_logon();
+    log_on(next_++);
+    settle();
+    EXPECT_THAT(losses_, HasSubstr("went back"));
+}
+
 }  // namespace
 }  // namespace headroom::fix_venue

@@ -89,14 +89,16 @@ protected:
         return file;
     }
 
-    // With these keys added to both sessions.
-    void restart_adapter(const std::string& keys = {}) {
-        must(live.nodes->kill("exchange:0"));
+    void add_to_both_sessions(const std::string& keys) {
         std::string text = must(config::read_file(venue.file()));
         for (const std::string_view table : {"[orders]\n", "[drop_copy]\n"}) {
             text.insert(text.find(table) + table.size(), keys);
         }
         must(config::replace_file(venue.file(), text, config::Readers::owner));
+    }
+    void restart_adapter(const std::string& keys = {}) {
+        must(live.nodes->kill("exchange:0"));
+        add_to_both_sessions(keys);
         must(live.nodes->start("exchange:0"));
     }
 

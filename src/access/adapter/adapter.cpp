@@ -186,7 +186,8 @@ private:
         const std::string cause = fmt::format(
             "{} is new or out of date: shard {} has heard of orders or fills that it lacks; put "
             "the "
-            "node's latest disk back, or see \"Lost books\" in docs/venues.md",
+            "node's latest disk back, or end its orders with `headroom venue cancel-orders` and "
+            "see \"Lost books\" in docs/venues.md",
             path_.string(), shard);
         or_throw(config::replace_file(refusal_path(), cause, config::Readers::owner));
         throw std::runtime_error(cause);

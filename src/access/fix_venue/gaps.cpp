@@ -20,13 +20,13 @@ constexpr Duration night_max = 20h;
 
 Gaps::Gaps(GapNotes notes, Duration heartbeat, std::uint64_t boot, std::int64_t wall_ms)
     : notes_(std::move(notes)), heartbeat_(heartbeat), boot_(boot) {
-    if (wall_ms - notes_.heard_ms > night_max / 1ms) notes_.left_in_step = false;
+    if (wall_ms - notes_.called_ms > night_max / 1ms) notes_.left_in_step = false;
 }
 
 void Gaps::on_call(std::int64_t wall_ms) {
     is_calling_ = true;
     notes_.possible += answers_to_logon;
-    if (notes_.left_in_step) notes_.heard_ms = wall_ms;
+    notes_.called_ms = wall_ms;
 }
 
 void Gaps::on_message(const fix::Incoming& message, int next) {
@@ -38,6 +38,8 @@ void Gaps::on_message(const fix::Incoming& message, int next) {
     if (sequence > next || (answers_call && sequence != 1 && sequence != next)) {
         notes_.left_in_step = false;
     }
+    // Each refused call uses up some of them, until one fits.
+    if (answers_call && type == "A" && sequence < next) notes_.went_back = true;
     if (type == "2") {
         const int first_unread = fix::number_in(message, tag::begin_seq_no);
         std::erase_if(notes_.awaited, [&](int each) { return each >= first_unread; });
@@ -113,15 +115,15 @@ std::int64_t Gaps::unexplained(int sequence) const {
 
 Gaps::Finding Gaps::judge(int sequence, std::int64_t wall_ms) {
     const std::int64_t count = unexplained(sequence);
-    Finding finding = count > 0 ? Finding::loss : Finding::none;
-    if (count > 0 && count <= notes_.possible + timer_messages(wall_ms)) {
+    Finding finding = count > 0 || notes_.went_back ? Finding::loss : Finding::none;
+    if (count > 0 && !notes_.went_back && count <= notes_.possible + timer_messages(wall_ms)) {
         if (notes_.last_report != 0 && !std::exchange(has_asked_, true)) return Finding::ask;
         if (notes_.last_report == 0 || was_resent_) finding = Finding::unproven;
     }
     std::erase_if(notes_.awaited, [&](int each) { return each <= sequence; });
     notes_.skipped = notes_.possible = 0;
     notes_.heard_ms = wall_ms;
-    notes_.was_cut = is_catching_up_ = has_asked_ = was_resent_ = false;
+    notes_.was_cut = notes_.went_back = is_catching_up_ = has_asked_ = was_resent_ = false;
     return finding;
 }
 

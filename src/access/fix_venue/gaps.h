@@ -23,8 +23,10 @@ struct GapNotes {
     std::int32_t possible = 0;     // What the venue may have said to calls that got no answer.
     std::int32_t last_report = 0;  // Its number, as of when it was last in step.
     std::int64_t heard_ms = 0;     // When that was, since 1970.
+    std::int64_t called_ms = 0;    // Its last call.
     std::uint64_t boot = 0;        // Of this machine, at the last Logon.
     bool was_cut = false;          // The venue may have gone on writing to a dead line.
+    bool went_back = false;        // The venue's numbers have, with no reset.
     bool left_in_step = false;     // By the venue's Logout, or for the daily reset.
 
     // For a Place that an earlier release stored alone.
@@ -52,7 +54,7 @@ public:
     void on_logon();
     // Gives the application messages among them that had come early.
     std::vector<fix::Incoming> on_skipped(int first, int end);
-    void on_leaving_in_step() { notes_.left_in_step = true; }
+    void on_leaving_in_step() { notes_.left_in_step = true, notes_.called_ms = notes_.heard_ms; }
     // The numbers start again. True if nothing is missing under the old ones.
     bool on_reset();
     // `is_prompt`: the venue ended the call before it could be taken for dead.

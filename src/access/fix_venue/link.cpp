@@ -51,13 +51,7 @@ public:
           orders_(file.orders, places.orders, *this),
           drop_copy_(file.drop_copy, places.drop_copy, *this, std::move(places.gaps)) {
         // These books may be a backup's. The venue's list shows the orders that they lack.
-        constexpr int mass_status_req_id = 584;
-        constexpr int mass_status_req_type = 585;
-        if (!file.asks_for_open_orders) return;
-        orders_.begin_with({'A',
-                            {{mass_status_req_id, std::to_string(runtime::wall_ns())},
-                             {mass_status_req_type, "7"}},
-                            'F'});
+        if (file.asks_for_open_orders) orders_.begin_with(mass_status_request(runtime::wall_ns()));
     }
 
     void send(const adapter::Request& request) override {

@@ -19,6 +19,8 @@ constexpr Price stock_step_min{100};
 namespace tag {
 using namespace fix::tag;
 constexpr int transact_time = 60;
+constexpr int mass_status_req_id = 584;
+constexpr int mass_status_req_type = 585;
 }  // namespace tag
 
 // SecurityID always has the firm's own symbol, for a venue that shares it.
@@ -121,6 +123,12 @@ fix::Outgoing message_for(const Request& request, Price price_step, std::int64_t
          {tag::transact_time, fix::timestamp_of(wall_us)}});
     if (request.ask != Ask::cancel) add(terms_of(request, price_step));
     return message;
+}
+
+fix::Outgoing mass_status_request(std::int64_t id) {
+    return {'A',
+            {{tag::mass_status_req_id, std::to_string(id)}, {tag::mass_status_req_type, "7"}},
+            'F'};
 }
 
 }  // namespace headroom::fix_venue

@@ -7,5 +7,7 @@
 namespace headroom::fix_venue {
 
 fix::Outgoing message_for(const adapter::Request& request, Price price_step, std::int64_t wall_us);
+// For all open orders.
+fix::Outgoing mass_status_request(std::int64_t id);
 
 }  // namespace headroom::fix_venue

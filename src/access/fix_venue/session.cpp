@@ -145,7 +145,7 @@ void Session::receive(Instant now, fix::Incoming message) {
     if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
     if (is_in_step_ && type == "5") {
         was_logged_out_ = is_next;
-        if (is_next) gaps_.on_leaving_in_step();
+        if (is_next && !is_stopping_) gaps_.on_leaving_in_step();
     }
     engine_.receive(now, std::move(message));
     if (is_logged_on_ || !engine_.is_logged_on()) return;
@@ -198,6 +198,8 @@ bool Session::judge_gaps(int test_sequence) {
         const std::string report = std::to_string(before.last_report);
         engine_.send({'2', {{tag::begin_seq_no, report}, {tag::end_seq_no, report}}});
         begin_round();
+    } else if (finding == Gaps::Finding::loss && before.went_back) {
+        report_loss("its numbers went back", before.heard_ms, 0);
     } else if (finding == Gaps::Finding::loss) {
         report_loss(fmt::format("the venue has skipped {} of its messages", before.skipped),
                     before.heard_ms, unexplained);

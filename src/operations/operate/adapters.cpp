@@ -10,19 +10,6 @@ using broker::VenueAnswer;
 using broker::VenueCommand;
 using Stage = ChangeReport::Stage;
 
-Result<std::vector<NodeId>> find_adapters(const config::ClusterFile& file,
-                                          const std::string& name) {
-    std::vector<NodeId> nodes = file.nodes(Role::exchange);
-    std::erase_if(nodes, [&](NodeId each) {
-        const auto found = file.placements.find(node_name(each));
-        return found == file.placements.end() || !found->second.is_adapter() ||
-               (!name.empty() && name != found->first);
-    });
-    if (!nodes.empty()) return nodes;
-    return failure("{} has no adapter to a venue{}", file.path.string(),
-                   name.empty() ? "" : " named " + name);
-}
-
 // Gives it in words too.
 std::string read_target(const std::string& action, Fields& fields, VenueCommand& command) {
     if (action == "venue-end") {
@@ -46,6 +33,19 @@ void list(NodeId node, const VenueAnswer& answer, std::vector<std::string>& line
 }
 
 }  // namespace
+
+Result<std::vector<NodeId>> find_adapters(const config::ClusterFile& file,
+                                          const std::string& name) {
+    std::vector<NodeId> nodes = file.nodes(Role::exchange);
+    std::erase_if(nodes, [&](NodeId each) {
+        const auto found = file.placements.find(node_name(each));
+        return found == file.placements.end() || !found->second.is_adapter() ||
+               (!name.empty() && name != found->first);
+    });
+    if (!nodes.empty()) return nodes;
+    return failure("{} has no adapter to a venue{}", file.path.string(),
+                   name.empty() ? "" : " named " + name);
+}
 
 bool is_for_adapter(std::string_view action) {
     return action == "venue-list" || action == "venue-end" || action == "venue-dismiss";
