@@ -9,12 +9,12 @@ def _sleeps():
 
 
 class Stopwatch:
-    """Stands between the Python package and the C interface's `headroom_check_with`."""
+    """Stands between the Python package and the C interface's `headroom_check_amend`."""
 
     def __init__(self, native):
-        self._check, self._nothing = native.headroom_check_with, native.headroom_abi_version
+        self._check, self._nothing = native.headroom_check_amend, native.headroom_abi_version
         self.reading = {}
-        native.headroom_check_with = self._timed_check
+        native.headroom_check_amend = self._timed_check
 
     def _timed_check(self, *arguments):
         # An empty call shows what ctypes and the host's stalls cost by themselves.
