@@ -174,7 +174,7 @@ Result<int> run_actions(Session& session, Arguments& arguments) {
 }
 
 Result<int> run_rules(Session& session, Arguments& arguments) {
-    std::set<HaltRow> halts;
+    std::map<HaltRow, std::vector<std::uint32_t>> halts;  // With the shards that have each.
     std::map<AccountId, AccountNote> notes;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         const auto reply = session.look({.shard = shard}, arguments.timeout());
@@ -194,12 +194,18 @@ Result<int> run_rules(Session& session, Arguments& arguments) {
                     std::ranges::count(view.closable, id) != 0 ? ", except for closing" : "");
             }
         }
-        halts.insert(view.halts.begin(), view.halts.end());
+        for (const HaltRow& halt : view.halts) halts[halt].push_back(shard);
         for (const AccountNote& note : view.notes) notes[note.account] = note;
     }
     for (const auto& [id, note] : notes) print(operate::describe(note, *session.reference()));
-    for (const HaltRow& halt : halts)
-        fmt::print("killed      {}\n", operate::describe(halt, *session.reference()));
+    for (const auto& [halt, shards] : halts) {
+        const bool is_whole = halt.scope == Scope::account || shards.size() == session.shards();
+        fmt::print("killed      {}{}\n", operate::describe(halt, *session.reference()),
+                   is_whole
+                       ? ""
+                       : fmt::format(", but only on shard {}; give the last kill or revive again",
+                                     fmt::join(shards, " and ")));
+    }
     return 0;
 }
 

@@ -173,6 +173,36 @@ TEST_F(Decisions, ALoadPutsAMistypedFirstDateRight) {
     EXPECT_EQ(reason({.account = "A002"}), "none");
 }
 
+TEST_F(TwoOperators, OneAloneNeitherEasesARestrictionNorDropsAHeldFill) {
+    order("restrict BOLT --allow-closing");
+    order("restrict BOLT");
+    EXPECT_THAT(refusal("restrict BOLT --allow-closing"), HasSubstr("second"));
+    order("kill account A001");
+    order("revive account A001");
+    const venue::OutsideTrade trade{.id = 1,
+                                    .price = price_near(1),
+                                    .account = account("A001").row.account,
+                                    .instrument = InstrumentId{900},
+                                    .quantity = 1};
+    ASSERT_TRUE(cluster_->client().ask<venue::ExchangeView>({{Role::exchange, 0}}, trade, 30s));
+    ASSERT_TRUE(eventually([&] { return account("A001").row.held_fills == 1; }));
+    EXPECT_THAT(refusal("revive account A001"), HasSubstr("second"));
+}
+
+TEST_F(Decisions, AKillThatOnlyOtherShardsHadIsShownSoAndFinished) {
+    const Command kill = signed_as(1, {.scope = Scope::firm});
+    give_only(1, stopgap_for(kill));
+    EXPECT_THAT(run("rules").output, HasSubstr("the firm, but only on shard 1"));
+    EXPECT_TRUE(eventually([&] { return session_->finish_kills() == 1; }));
+    EXPECT_TRUE(eventually([&] {
+        session_->repair();
+        return run("rules").output.find("the firm\n") != std::string::npos;
+    }));
+    order("revive firm");
+    EXPECT_EQ(session_->finish_kills(), 0U);
+    EXPECT_EQ(reason({"A001"}), "none");
+}
+
 TEST_F(Decisions, AShardThatLacksAMoveApprovesNothingOnItsOldBooks) {
     ASSERT_EQ(reason({.account = "A002"}), "none");
     const Plan plan = must(Planner(*session_, 30s).trade("A001", "A002", "BOLT", 1000, {}));

@@ -6,6 +6,7 @@
 #include "ledger/books/books.h"
 #include "ledger/checkpoint.h"
 #include "model/run.h"
+#include "operate/recent.h"
 #include "publish/inbox.h"
 #include "records/v2/layout.h"
 #include "support/results.h"
@@ -81,7 +82,7 @@ protected:
                                static_cast<std::uint32_t>(day - ours().date()), day}};
         const Market market(ours(), feed_);
         const bool is_dated = books_->standing().turnover.day_is_dated != 0;
-        must(plan_load(plan, {ours(), details, market, split_, killed_, true, is_dated},
+        must(plan_load(plan, {ours(), details, market, split_, killed_, true, is_dated, renamed_},
                        read(files, day)));
         books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
         return plan;
@@ -101,6 +102,7 @@ protected:
     ShardView feed_;
     std::set<std::string> split_;
     std::set<std::string> killed_;
+    std::map<std::string, std::string> renamed_;
 };
 
 TEST_F(Night, FilesThatLackWhatCameAfterTheCloseNeedConfirming) {
@@ -236,6 +238,114 @@ TEST_F(Night, ADividendCountsOnceWhileTheSourceRepeatsItsClose) {
     EXPECT_EQ(published(100.25), 90);
     EXPECT_EQ(published(91), 91);
     EXPECT_EQ(published(100), 100);
+}
+
+TEST_F(Night, ADividendCountsOnceThoughItsHoldersComeInTwoLoads) {
+    found({acme, "A,d,client,100000\nB,d,client,100000\n", "A,ACME,1000\nB,ACME,9000\n"});
+    const std::string paid = "ACME,,tech,stock,1,99,0.12\n";
+    load({paid});
+    EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100));
+    feed_.prices[0] = price_near(99);
+    EXPECT_THAT(load({paid, "B,d,client,100000\n", "B,ACME,9000\n"}).objections, IsEmpty());
+    EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100));
+}
+
+TEST_F(Night, AWriteDownToZeroIsAJumpAndStopsTheHoldersUntilThereIsAPrice) {
+    const std::string put = "P,ACME,,put,100,,,5,2027-04-16,0.3\n";
+    found({acme + put, "A,d,client,110000\n"});
+    const Files worthless{"ACME,,tech,stock,1,0,0.12\n" + put, "A,d,client,10000\n"};
+    EXPECT_THAT(load(worthless).objections, ElementsAre(HasSubstr("110000.00 to 10000.00")));
+    const auto look = [&] {
+        feed_.awaited = books_->standing().turnover.awaited;
+        feed_.closes = books_->standing().closes;
+    };
+    look();
+    EXPECT_THAT(load(worthless).objections, IsEmpty());
+    look();
+    ASSERT_EQ(feed_.awaited.size(), 1U);
+    EXPECT_FALSE(feed_.awaited[0].is_met_by(price_near(100)));
+    EXPECT_TRUE(feed_.awaited[0].is_met_by(price_near(0.5)));
+
+    EXPECT_THAT(load({acme + put, "A,d,client,110000\n"}).objections, ElementsAre(HasSubstr("A:")));
+    look();
+    EXPECT_TRUE(feed_.awaited.at(0).is_met_by(price_near(100)));
+}
+
+TEST_F(Night, FilesFromBeforeARenameNeedConfirmingAndAddNoStock) {
+    const std::array commands{
+        Command{.kind = CommandKind::revise, .desk = "split ACME 1:10 at 100"},
+        Command{.kind = CommandKind::revise, .desk = "rename ACME to ACMED"}};
+    for (const bool has_split : {false, true}) {
+        found(has_split ? Files{.instruments = "ACMED,,tech,stock,1,1000,0.12\n",
+                                .positions = "A,ACMED,100\n"}
+                        : Files{.instruments = "ACMED,,tech,stock,1,100,0.12\n",
+                                .positions = "A,ACMED,1000\n"});
+        const std::array actions{&commands[0], &commands[1]};
+        const Recent recent = recent_changes(std::span(actions).last(has_split ? 2 : 1), ours());
+        split_ = recent.split_tonight;
+        renamed_ = recent.renamed;
+        const Plan plan = load({});
+        EXPECT_THAT(plan.revision.instruments, IsEmpty());
+        EXPECT_THAT(plan.objections, testing::Contains(HasSubstr("before it was renamed")));
+        EXPECT_THAT(plan.objections,
+                    testing::Contains(HasSubstr("undo tonight's split")).Times(has_split ? 1 : 0));
+    }
+}
+
+TEST_F(Night, ASecondLoadDoesNotUndoTheFirstOnesRenameSilently) {
+    found({});
+    load({.instruments = "NEW,,tech,stock,1,100,0.12\n", .positions = "A,NEW,1000\n"});
+    EXPECT_THAT(load({}).objections, ElementsAre(HasSubstr("before it was renamed")));
+}
+
+TEST_F(Night, OptionsThatAreLeftOutFollowTheirUnderlyingsRange) {
+    found(
+        {acme + "C,ACME,,call,100,,,100,2027-04-16,0.3\nP,ACME,,put,100,,0.5,90,2027-04-16,0.3\n"});
+    load({"ACME,,tech,stock,1,100,0.4\n"});
+    EXPECT_EQ(ours().contract(id_of("C")).scan_range, 0.4);
+    EXPECT_EQ(ours().contract(id_of("C")).expiry_days, 25);
+    EXPECT_EQ(ours().contract(id_of("P")).scan_range, 0.5);
+}
+
+TEST_F(Night, OptionsThatASplitLeavesOutStopUntilALoadListsThem) {
+    const std::string halved = "ACME,,tech,stock,1,50,0.12\n";
+    found({acme + "C,ACME,,call,100,,,100,2027-04-16,0.3\n"});
+    EXPECT_THAT(load({.instruments = halved, .positions = "A,ACME,2000\n"}).objections, IsEmpty());
+    EXPECT_NE(ours().contract(id_of("C")).retired, 0);
+    feed_.prices[0] = price_near(50);
+    load({.instruments = halved + "C,ACME,,call,100,,,50,2027-04-16,0.3\n",
+          .positions = "A,ACME,2000\n"});
+    EXPECT_EQ(ours().contract(id_of("C")).retired, 0);
+    EXPECT_EQ(ours().contract(id_of("C")).strike, 50);
+}
+
+TEST_F(Night, ASplitLeavesNoHolderOutSilently) {
+    const std::string accounts = "A,d,client,100000\nB,d,client,900000\nC,d,client,900000\n";
+    const Files split{.instruments = "ACME,,tech,stock,1,80,0.12\n", .positions = "A,ACME,1250\n"};
+    found({acme, accounts, "A,ACME,1000\nB,ACME,-10\nC,ACME,10\n"});
+    EXPECT_THAT(load(split).objections,
+                ElementsAre(HasSubstr("B: it is not in"), HasSubstr("C: it is not in")));
+    found({acme + "P,ACME,,put,100,,,100,2027-04-16,0.3\n", accounts, "A,ACME,1000\nB,P,1\n"});
+    EXPECT_THAT([&] { load(split); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr("give `split` first")));
+}
+
+TEST_F(Night, OptionsShowTheSplitOfAStockThatNobodyHolds) {
+    found({acme + "C,ACME,,call,100,,,100,2027-04-16,0.3\n", "A,d,client,900000\n", "A,C,1\n"});
+    const Plan plan = load({"ACME,,tech,stock,1,80,0.12\nC,ACME,,call,125,,,80,2027-04-16,0.3\n",
+                            "A,d,client,900000\n", "A,C,1\n"});
+    EXPECT_THAT(plan.objections, IsEmpty());
+    EXPECT_TRUE(books_->awaits_price({}));
+}
+
+TEST_F(Night, ANewStockAndItsHoldersWaitForTheFeedButItsFillsDoNot) {
+    found({});
+    load({acme + "NEW,,tech,stock,1,10,0.12\n", "A,d,client,100000\n", "A,ACME,1000\nA,NEW,7\n"});
+    EXPECT_THAT(books_->restricted(), ElementsAre(id_of("NEW")));
+    EXPECT_TRUE(books_->awaits_price({}));
+    books_->apply(records::Dropped{
+        0, {{.price = price_near(10), .id = 1, .instrument = id_of("NEW"), .quantity = 3}}});
+    EXPECT_EQ(lots("NEW"), 10);
 }
 
 TEST_F(Night, ADividendOutlastsCorrectedFiles) {

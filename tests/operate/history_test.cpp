@@ -21,6 +21,24 @@ TEST(History, AShardLacksWhatFollowsTheLastCommandThatItHas) {
     EXPECT_EQ(lacking[1].number, 4U);
 }
 
+TEST(History, AStopgapAsksForItsKillUntilShardZeroHasThatOrARevive) {
+    Command kill = head(0);
+    kill.wall_ns = 50;
+    History other;
+    other.add(stopgap_for(kill));
+    History first;
+    first.add({.id = 7, .kind = CommandKind::revive, .scope = Scope::firm});
+    ASSERT_EQ(first.kills_only_in(other).size(), 1U);
+    EXPECT_EQ(first.kills_only_in(other)[0].id, kill.id);
+    EXPECT_FALSE(is_stopgap(first.kills_only_in(other)[0]));
+
+    first.add({.id = 8, .kind = CommandKind::revive, .scope = Scope::firm, .amount = Money{51}});
+    EXPECT_TRUE(first.kills_only_in(other).empty());
+    first = {};
+    first.add(kill);
+    EXPECT_TRUE(first.kills_only_in(other).empty());
+}
+
 TEST(History, NothingIsCopiedAcrossAGap) {
     History first;
     History other;

@@ -7,6 +7,7 @@
 #include "headroom/feed.h"
 #include "headroom/gateway.h"
 #include "operate/account.h"
+#include "operate/request.h"
 #include "operate/what_if.h"
 
 namespace headroom::cluster {
@@ -113,6 +114,25 @@ TEST_F(OwnParts, AVolatilityOutlastsAFailoverAndItsFeedWithNoRevision) {
     EXPECT_TRUE(trades("A005"));
     EXPECT_TRUE(put_is_at(0.4));
     EXPECT_EQ(revisions(), 0U);
+}
+
+TEST_F(OwnParts, AnImportedStockWaitsUntilTheFeedHasPricedIt) {
+    begin({.feeds = 0});
+    Feed feed(cluster_->file().path);
+    const std::jthread beating = beat(feed);
+    publish_all_but(feed, "");
+    ASSERT_TRUE(trades("A001"));
+    std::ofstream(folder_ / "new.csv") << "symbol,sector,kind,multiplier,price,scan_range\n"
+                                          "NEW,tech,stock,1,10,0.1\n";
+    const csv::ReferenceFiles files{folder_ / "new.csv"};
+    ASSERT_EQ(must(operate::import_files(*session_, files, "tester", "a drill", 30s)).state,
+              CommandState::in_force);
+    ASSERT_TRUE(eventually([&] { return gateway_->find_instrument("NEW").has_value(); }));
+    ASSERT_TRUE(trades("A001"));
+    EXPECT_TRUE(eventually([&] { return reason("A001", "NEW") == Reason::restricted; }));
+    ASSERT_TRUE(
+        eventually([&] { return feed.publish_price("NEW", price_near(10)) == FeedResult::taken; }));
+    EXPECT_TRUE(eventually([&] { return reason("A001", "NEW") == Reason::none; }));
 }
 
 TEST_F(OwnParts, AFeedIsRefusedBesideTheSimulatedOne) {

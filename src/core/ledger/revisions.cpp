@@ -28,16 +28,26 @@ void Revisions::on_tick(Instant now) {
     }
     bool changed = turnover.unconfirmed != 0 && is_confirmed(now);
     if (changed) office_.commit(records::EditionConfirmed{edition});
+    // The watch passes over what waits, and a first price too may be in other shares.
+    changed |= end_waits(now, /*for_first_prices=*/true);
     changed |= watch_.on_tick(now);
+    changed |= end_waits(now, /*for_first_prices=*/false);
+    if (changed) budgets_.on_standing_changed(now);
+}
+
+bool Revisions::end_waits(Instant now, bool for_first_prices) {
+    if (now >= market_.fresh_until()) return false;
     records::PricesArrived arrived;
-    for (const AwaitedPrice& each : turnover.awaited) {
-        if (now < market_.fresh_until() &&
-            each.is_met_by(market_.prices()[index_of(each.underlying)])) {
+    for (const AwaitedPrice& each : office_.books.standing().turnover.awaited) {
+        if (each.is_first() != for_first_prices) continue;
+        if (each.is_first() ? market_.has_ticked(each.underlying)
+                            : each.is_met_by(market_.prices()[index_of(each.underlying)])) {
             arrived.underlyings.push_back(each.underlying);
         }
     }
-    if (!arrived.underlyings.empty()) office_.commit(arrived);
-    if (changed || !arrived.underlyings.empty()) budgets_.on_standing_changed(now);
+    if (arrived.underlyings.empty()) return false;
+    office_.commit(arrived);
+    return true;
 }
 
 // A fill on its way counts at its token's charge, which may be too little under the new contracts.

@@ -22,6 +22,7 @@ public:
 private:
     bool is_confirmed(Instant now);
     bool old_fills_are_booked();
+    bool end_waits(Instant now, bool for_first_prices);
     [[nodiscard]] bool is_at_rest() const;
 
     Office& office_;

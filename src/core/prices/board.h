@@ -21,6 +21,11 @@ public:
 
     void take_changed(std::vector<InstrumentId>& changed);
     [[nodiscard]] std::span<const Price> prices() const { return prices_; }
+    [[nodiscard]] bool has_ticked(InstrumentId id) const {
+        const std::uint32_t index = index_of(id);
+        return index < prices_.size() && id_at(index) == id &&
+               (flags_[index / 64].ticked & bit_of(index)) != 0;
+    }
     // Whose price is at this index.
     [[nodiscard]] InstrumentId id_at(std::uint32_t index) const {
         return instrument_id(index, is_reused(index) ? generations_[index] : 0);

@@ -26,6 +26,7 @@ public:
     void set_opening(InstrumentId underlying, Price price);
 
     [[nodiscard]] std::span<const Price> prices() const;
+    [[nodiscard]] bool has_ticked(InstrumentId id) const;
     // Whose price is at this index.
     [[nodiscard]] InstrumentId id_at(std::uint32_t index) const;
     [[nodiscard]] FeedPlace place() const;

@@ -24,6 +24,7 @@ enum class CommandKind : std::uint8_t {
     set_controls,  // controls.
     add_accounts,  // accounts. target: the id of the first, which must be the next free one.
     add_instruments,   // instruments. target: Extent::listings(). desk: the first symbol.
+                       // flag: the stocks and futures wait for their first prices.
     close_day,         // Stops trading, and cancels all but good-till-cancelled orders.
     open_day,          // It may have a revision, which comes first.
     revise,            // revision. desk: what it does, in words.

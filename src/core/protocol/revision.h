@@ -39,6 +39,9 @@ struct AwaitedPrice {
     std::uint32_t is_below = 0;
     Price border;
 
+    // A new listing waits likewise for a firm's own feed to give any price at all.
+    static AwaitedPrice first_of(InstrumentId underlying) { return {underlying, 0, market_price}; }
+    [[nodiscard]] bool is_first() const { return border == market_price; }
     [[nodiscard]] bool is_met_by(Price price) const {
         return is_below != 0 ? price < border : price > border;
     }
@@ -126,6 +129,11 @@ Contract aged(Contract contract, std::uint32_t days);
 
 // Whether a feed's price for a stock that has a superseded one is more than a repeat of that.
 [[nodiscard]] bool leaves_superseded(const Contract& stock, Price price);
+
+// Of a new listing, where the firm has its own feed.
+[[nodiscard]] inline bool awaits_first_price(const Contract& contract) {
+    return !contract.is_option() && contract.retired == 0;
+}
 
 // For a stock whose price goes from `before` to about `after`.
 [[nodiscard]] AwaitedPrice awaiting(InstrumentId stock, Price before, Price after);

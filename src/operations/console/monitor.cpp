@@ -75,6 +75,7 @@ void Monitor::look_at_shards(Snapshot& snapshot) {
         shard = {reply->from, std::move(reply->message), session_.commands_lacking(index)};
         if (!std::exchange(has_prices, true)) snapshot.prices = {*session_.reference(), shard.view};
     }
+    snapshot.shards.front().commands_lacking += session_.unfinished_kills().size();
     snapshot.reference = session_.reference();
     snapshot.actions = actions_of(session_, 0);
 }

@@ -73,12 +73,14 @@ public:
     Instant on_tick(Instant /*now*/) override { return Instant::max(); }
 
 private:
-    // Finishes a command whose sender died. It costs shard 0 one query that touches no account.
+    // Finishes a command whose sender died. It costs queries that touch no account.
     void repair_until(const std::stop_token& stop) {
         std::mutex mutex;
         std::unique_lock lock(mutex);
         std::condition_variable_any alarm;
         while (!alarm.wait_for(lock, stop, repair_every, [&] { return stop.stop_requested(); })) {
+            if (const std::size_t kills = repairing_.finish_kills())
+                host_.log(Severity::warning, fmt::format("gave shard 0 {} kills it missed", kills));
             if (const std::size_t copied = repairing_.repair())
                 host_.log(Severity::info, fmt::format("copied {} commands from shard 0", copied));
         }

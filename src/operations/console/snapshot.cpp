@@ -200,11 +200,15 @@ bool Snapshot::is_unknown(AccountId account) const {
 
 bool Snapshot::is_killed(std::uint32_t gateway) const {
     const ShardView* view = standing();
+    const auto stops_it = [&](const HaltRow& halt) {
+        return halt.scope == Scope::firm ||
+               (halt.scope == Scope::gateway && halt.target == gateway);
+    };
+    const auto lets_it_trade = [&](const Shard& shard) {
+        return shard.leader && std::ranges::none_of(shard.last_halts, stops_it);
+    };
     return (view != nullptr && view->day_closed != 0) ||
-           std::ranges::any_of(halts, [&](const HaltRow& halt) {
-               return halt.scope == Scope::firm ||
-                      (halt.scope == Scope::gateway && halt.target == gateway);
-           });
+           (std::ranges::any_of(halts, stops_it) && std::ranges::none_of(shards, lets_it_trade));
 }
 
 bool Snapshot::can_trade() const {

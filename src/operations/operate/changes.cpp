@@ -7,6 +7,7 @@
 #include "operate/fields.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
+#include "operate/recent.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
 
@@ -18,7 +19,7 @@ using Stage = ChangeReport::Stage;
 struct Change {
     std::string words;  // For the record. A repeat must have the same.
     std::function<Result<Plan>(Planner&)> plan;
-    std::string once_a_night;   // If set, no other change that night may have words that start so.
+    std::string splits;         // The symbol, if it is a split.
     Result<std::string> files;  // What stands for the contents of those that it reads.
 };
 
@@ -92,7 +93,7 @@ Change split(Given& given) {
             [=](Planner& planner) {
                 return planner.split(symbol, after.value_or(0), before.value_or(0), price.first);
             },
-            fmt::format("split {} ", symbol)};
+            symbol};
 }
 
 Change rename_symbol(Given& given) {
@@ -158,15 +159,11 @@ const std::map<std::string_view, Change (*)(Given&)> revisions{
 
 // Call it after planning. Shard 0 rejects the plan if there has been any change since.
 Result<> check_once_a_night(const Session& session, const Change& change) {
-    const Command* earlier = nullptr;
-    for (const Command* each : session.shared_actions()) {
-        if (each->kind == CommandKind::open_day) earlier = nullptr;
-        if (each->kind == CommandKind::revise && each->desk.starts_with(change.once_a_night)) {
-            earlier = each;
-        }
+    if (change.splits.empty() || !recent_changes(session.shared_actions(), *session.reference())
+                                      .split_tonight.contains(change.splits)) {
+        return {};
     }
-    if (change.once_a_night.empty() || earlier == nullptr) return {};
-    return failure("'{}' has been done since the day was closed", earlier->desk);
+    return failure("a split of '{}' has been done since the day was closed", change.splits);
 }
 
 // A confirmation covers only the checks that were shown. Their amounts move with prices.
@@ -258,7 +255,7 @@ private:
     }
 
     Result<> plan(const Change& change) {
-        if (!change.once_a_night.empty()) {
+        if (!change.splits.empty()) {
             if (auto known = session_.refresh_every_shard(timeout_); !known) return known;
         }
         Planner planner(session_, timeout_);

@@ -58,4 +58,26 @@ std::vector<Command> History::mistaken_in(const History& other) const {
     return mistaken;
 }
 
+std::vector<Command> History::kills_only_in(const History& other) const {
+    std::vector<Command> kills;
+    for (const auto& entry : other.heads) {
+        const Command& stopgap = entry.second;
+        if (!is_stopgap(stopgap) || shared_ids.contains(~stopgap.id) ||
+            other.shared_ids.contains(~stopgap.id)) {
+            continue;
+        }
+        const auto ends_it = [&](const auto& each) {
+            return each.second.kind == CommandKind::revive &&
+                   has_same_subject(each.second, stopgap) &&
+                   each.second.amount.micros > stopgap.wall_ns;
+        };
+        if (std::ranges::any_of(heads, ends_it) || std::ranges::any_of(other.heads, ends_it))
+            continue;
+        Command& kill = kills.emplace_back(stopgap);
+        kill.id = ~stopgap.id;
+        kill.amount = {};
+    }
+    return kills;
+}
+
 }  // namespace headroom::operate

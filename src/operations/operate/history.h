@@ -29,6 +29,8 @@ struct History {
     // The imports and revisions that `other` lacks, while it has their ids for commands of its own.
     // Earlier releases passed over those.
     [[nodiscard]] std::vector<Command> mistaken_in(const History& other) const;
+    // The kills that this lacks, and for which `other` has a stopgap that no revive has ended.
+    [[nodiscard]] std::vector<Command> kills_only_in(const History& other) const;
 };
 
 }  // namespace headroom::operate

@@ -15,12 +15,14 @@ public:
     Matcher(const Firm& firm, const csv::Statement& statement, std::uint32_t days)
         : ours_(firm.reference),
           prices_(firm.market.believed),
+          renamed_(firm.renamed),
           statement_(statement),
           stated_(statement.firm),
           days_(days),
           matches_(stated_.instruments().size()) {}
 
     std::vector<std::optional<InstrumentId>> match(std::span<const AccountDetail> books) && {
+        by_former_symbol();
         by_symbol([&](InstrumentId id, InstrumentId) { return !stated_.contract(id).is_option(); });
         by_holders(books, [&](InstrumentId id, InstrumentId own) {
             const Contract& next = stated_.contract(id);
@@ -72,6 +74,18 @@ private:
             if (matches_[index_of(id)]) continue;
             const auto own = ours_.find_instrument(stated_.instrument(id).symbol);
             if (own && fits(id, *own)) pair(id, *own);
+        }
+    }
+
+    // An option's symbol may pass to another with the next split, so its terms decide.
+    void by_former_symbol() {
+        for (const auto& [former, present] : renamed_) {
+            const auto id = stated_.find_instrument(former);
+            const auto own = ours_.find_instrument(present);
+            if (!id || !own || stated_.find_instrument(present) || !is_free(*own)) continue;
+            const Contract& contract = ours_.contract(*own);
+            if (!contract.is_option() && contract.kind == stated_.contract(*id).kind)
+                pair(*id, *own);
         }
     }
 
@@ -129,6 +143,7 @@ private:
 
     const Reference& ours_;
     const std::vector<Price>& prices_;
+    const std::map<std::string, std::string>& renamed_;
     const csv::Statement& statement_;
     const Reference& stated_;
     std::uint32_t days_;

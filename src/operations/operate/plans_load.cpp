@@ -3,24 +3,13 @@
 #include "model/underlyings.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
+#include "operate/recent.h"
 #include "operate/statement.h"
 
 namespace headroom::operate {
 namespace {
 
 constexpr std::size_t accounts_per_query = 64;
-
-std::set<std::string> split_tonight(const Session& session) {
-    constexpr std::string_view verb = "split ";
-    std::set<std::string> symbols;
-    for (const Command* each : session.shared_actions()) {
-        if (each->kind == CommandKind::open_day) symbols.clear();
-        if (each->kind != CommandKind::revise || !each->desk.starts_with(verb)) continue;
-        const std::size_t ratio = each->desk.rfind(' ', each->desk.rfind(':'));
-        symbols.insert(each->desk.substr(verb.size(), ratio - verb.size()));
-    }
-    return symbols;
-}
 
 InstrumentId id_in(const Reference& to, const Reference& from, InstrumentId id) {
     return to.find_instrument(from.instrument(id).symbol).value_or(InstrumentId{UINT32_MAX});
@@ -55,7 +44,9 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
         });
     const auto ours = prices.and_then([&](const Market&) { return books(); });
     if (!ours) return tl::unexpected(ours.error());
-    Firm firm{*reference_, *ours, *prices, split_tonight(session_)};
+    Recent recent = recent_changes(session_.shared_actions(), *reference_);
+    Firm firm{*reference_, *ours, *prices, std::move(recent.split_tonight)};
+    firm.renamed = std::move(recent.renamed);
     firm.has_own_feed = session_.file().feeds == 0;
     firm.day_is_dated = day_is_dated_;
     for (const HaltRow& halt : halts_) {

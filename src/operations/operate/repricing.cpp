@@ -10,6 +10,9 @@ constexpr double dividend_min = 0.001;
 // The price that an operator gives for a split is the close, or near it.
 constexpr double after_split_move_max = 0.04;
 
+// Stands for a price of zero, from which no step can be measured.
+constexpr std::int64_t written_down_by = 100;
+
 // An order that rests from before such a move would trade far from the market.
 bool is_far(double price, double from) { return std::abs(price - from) > 0.2 * std::abs(from); }
 
@@ -30,19 +33,28 @@ public:
           in_force_(for_old_books_) {
         std::ranges::copy(believed_, in_force_.begin());
         for (std::uint32_t account = 0; account < firm.books.size(); ++account) {
+            const bool is_stated = !is_left_out(account);
             std::map<InstrumentId, double> next;
             for (const Position& each : loaded.books[account].positions) {
                 next[each.instrument] = static_cast<double>(each.quantity);
             }
             for (const auto& [id, padding, quantity] : firm.books[account].positions) {
                 const auto lots = static_cast<double>(quantity);
-                if (!firm.reference.contract(id).is_option())
-                    holders_[id].push_back({account, lots, next[id] / lots});
+                if (firm.reference.contract(id).is_option()) continue;
+                (is_stated ? holders_ : left_out_holders_)[id].push_back(
+                    {account, lots, next[id] / lots});
             }
+        }
+        for (const InstrumentId id : firm.reference.ids_beyond({})) {
+            const Contract& old = firm.reference.contract(id);
+            if (!old.is_option() || old.retired != 0) continue;
+            const double ratio = in_delivered_units(old).strike /
+                                 in_delivered_units(loaded.reference.contract(id)).strike;
+            if (std::abs(ratio - 1) > after_split_move_max) strike_ratios_[old.underlying] = ratio;
         }
     }
 
-    void plan() && {
+    Result<> plan() && {
         std::vector<InstrumentId> fallen;
         for (const InstrumentId id : firm_.reference.ids_beyond({})) {
             const Contract& contract = firm_.reference.contract(id);
@@ -51,7 +63,10 @@ public:
                 is_far(stated(id), to_double(contract.opening_price)))
                 plan_.repriced.insert(id);
             if (contract.kind != InstrumentKind::stock) continue;
-            if (std::min(stated(id), believed(id)) <= 0) continue;
+            if (std::min(stated(id), believed(id)) <= 0) {
+                find_write_down(id);
+                continue;
+            }
             const bool has_split = find_split(id);
             check_tonights_split(id, has_split);
             if (!has_split && closed_at(id) > stated(id) * (1 + dividend_min)) fallen.push_back(id);
@@ -70,13 +85,22 @@ public:
             const Worth worth = before(account, believed_, false);
             const double seen = after(account, in_force_) - worth.equity;
             check_transfers(account, unexplained[account]);
+            const std::size_t objections = plan_.objections.size();
             check_jump(
-                plan_, firm_.reference.account(AccountId{account}).name, worth,
+                plan_, name(account), worth,
                 std::abs(seen) < std::abs(unexplained[account]) ? seen : unexplained[account]);
+            if (plan_.objections.size() == objections) check_old_shares(account);
         }
+        return stop_left_out_options();
     }
 
 private:
+    [[nodiscard]] const std::string& name(std::uint32_t account) const {
+        return firm_.reference.account(AccountId{account}).name;
+    }
+    [[nodiscard]] bool is_left_out(std::uint32_t account) const {
+        return !loaded_.stated.find_account(name(account));
+    }
     [[nodiscard]] double stated(InstrumentId id) const {
         return to_double(loaded_.prices[index_of(id)]);
     }
@@ -86,7 +110,12 @@ private:
     // A rise since the close is no part of a dividend.
     [[nodiscard]] double closed_at(InstrumentId id) const {
         const Market& market = firm_.market;
-        if (!market.has_closes || firm_.day_is_dated) return believed(id);
+        if (firm_.day_is_dated) {
+            // An earlier load that night may have had the dividend for other accounts.
+            return std::max(believed(id),
+                            to_double(loaded_.reference.contract(id).superseded_price()));
+        }
+        if (!market.has_closes) return believed(id);
         return std::min(believed(id), to_double(market.closes[index_of(id)]));
     }
     [[nodiscard]] const std::string& symbol(InstrumentId id) const {
@@ -115,7 +144,7 @@ private:
 
     double usual_ratio(InstrumentId id) {
         std::vector<Holder>& all = holders_[id];
-        if (all.empty()) return 1;
+        if (all.empty()) return strike_ratios_.contains(id) ? strike_ratios_[id] : 1;
         const auto middle = all.begin() + std::ssize(all) / 2;
         std::ranges::nth_element(all, middle, {}, &Holder::ratio);
         return middle->ratio;
@@ -154,6 +183,8 @@ private:
             return false;
         }
         if (has_split) believed_[index] = unsplit;
+        if (has_split || holders_[id].empty() || std::abs(ratio - 1) > after_split_move_max)
+            splits_[id] = has_split;
         for_old_books_[index] = believed_[index];
         in_force_[index] = price;
         plan_.revision.awaited.push_back(awaiting(id, believed_[index], price));
@@ -162,6 +193,62 @@ private:
                         "a price near {}, or for `unrestrict`",
                         symbol(id), client::decimal_of(price.micros)));
         return true;
+    }
+
+    // No feed gives a stock a price of 0, so its last one would count for ever. The same goes for
+    // the way back.
+    void find_write_down(InstrumentId id) {
+        const std::uint32_t index = index_of(id);
+        const Price price = loaded_.prices[index];
+        const Price high = std::max(price, believed_[index]);
+        if (high <= Price{} || is_near(price, firm_.reference.contract(id).opening_price)) return;
+        const auto measurable = [&](Price each) {
+            return each > Price{} ? each : Price{high.micros / written_down_by};
+        };
+        for_old_books_[index] = believed_[index];
+        in_force_[index] = price;
+        const AwaitedPrice& wait = plan_.revision.awaited.emplace_back(
+            awaiting(id, measurable(believed_[index]), measurable(price)));
+        plan_.differences.push_back(fmt::format(
+            "{}: it is written {}, so it and its holders wait until the feed has a price beyond "
+            "{}, "
+            "or for `delist` or `unrestrict`",
+            symbol(id), price < high ? "down" : "up", client::decimal_of(wait.border.micros)));
+    }
+
+    void check_old_shares(std::uint32_t account) {
+        if (splits_.empty() || !is_left_out(account)) return;
+        for (const Position& each : firm_.books[account].positions) {
+            const InstrumentId stock = firm_.reference.contract(each.instrument).underlying;
+            if (!splits_.contains(stock)) continue;
+            plan_.objections.push_back(
+                fmt::format("{}: it is not in the files, so its {} stay as before the split",
+                            name(account), symbol(each.instrument)));
+        }
+    }
+
+    // With their old strikes, they would be charged as if they were far from the money.
+    Result<> stop_left_out_options() {
+        if (splits_.empty()) return {};
+        std::set<InstrumentId> held;
+        for (const AccountDetail& book : loaded_.books) {
+            for (const Position& each : book.positions) held.insert(each.instrument);
+        }
+        for (const InstrumentId id : loaded_.left_out_options) {
+            const Contract& contract = loaded_.reference.contract(id);
+            const auto split = splits_.find(contract.underlying);
+            if (split == splits_.end()) continue;
+            if (!held.contains(id)) {
+                Contract stopped = contract;
+                stopped.retired = 1;
+                change_contract(plan_, symbol(id), id, contract, stopped);
+            } else if (split->second) {
+                return failure(
+                    "'{}' is held, and the files split {} but leave it out; give `split` first",
+                    symbol(id), symbol(contract.underlying));
+            }
+        }
+        return {};
     }
 
     // A small split is no different from a day's move, but tonight's has only just set the price.
@@ -180,7 +267,7 @@ private:
         if (moved == 0 || -unexplained / moved <= 0.5) return;
         plan_.objections.push_back(
             fmt::format("{}: the files would undo the {:+.2f} transferred since the close",
-                        firm_.reference.account(AccountId{account}).name, moved));
+                        name(account), moved));
     }
 
     // Most holders have had cash for at least half of what the price has fallen by.
@@ -192,13 +279,17 @@ private:
         };
         if (2 * std::ranges::count_if(all, is_paid) <= std::ssize(all)) return;
         for (const Holder& each : all) unexplained[each.account] -= each.lots * fall;
+        if (loaded_.reference.contract(id).superseded_price() == Price{}) {
+            for (const Holder& each : left_out_holders_[id])
+                unexplained[each.account] -= each.lots * fall;
+        }
         in_force_[index_of(id)] = loaded_.prices[index_of(id)];
         Contract contract = loaded_.reference.contract(id);
         contract.strike = std::max(contract.strike, believed(id));
         plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
         plan_.differences.push_back(
             fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",
-                        symbol(id), stated(id), believed(id)));
+                        symbol(id), stated(id), contract.strike));
     }
 
     Plan& plan_;
@@ -207,14 +298,17 @@ private:
     // These three are by index.
     std::vector<Price> for_old_books_;  // The statement's, but from before any split.
     std::vector<Price> believed_;
-    std::vector<Price> in_force_;  // After the load.
-    std::map<InstrumentId, std::vector<Holder>> holders_;
+    std::vector<Price> in_force_;                          // After the load.
+    std::map<InstrumentId, std::vector<Holder>> holders_;  // Only these tell what has happened.
+    std::map<InstrumentId, std::vector<Holder>> left_out_holders_;
+    std::map<InstrumentId, double> strike_ratios_;  // Old to new, of some option on the stock.
+    std::map<InstrumentId, bool> splits_;           // True if more than the price shows it.
 };
 
 }  // namespace
 
-void reprice(Plan& plan, const Firm& firm, const Loaded& loaded) {
-    Repricing(plan, firm, loaded).plan();
+Result<> reprice(Plan& plan, const Firm& firm, const Loaded& loaded) {
+    return Repricing(plan, firm, loaded).plan();
 }
 
 }  // namespace headroom::operate

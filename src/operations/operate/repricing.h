@@ -14,10 +14,13 @@ struct Loaded {
     const Reference& reference;
     std::span<const AccountDetail> books;  // Of the accounts that it had before.
     std::span<const Price> prices;         // By index: the statement's, or else the market's.
+    const Reference& stated;
+    std::span<const InstrumentId> left_out_options;
 };
 
 // Makes the stocks that split wait for the feed, and has the feed's price superseded for those that
-// went ex-dividend. Then it objects to each account's change that none of this explains.
-void reprice(Plan& plan, const Firm& firm, const Loaded& loaded);
+// went ex-dividend. Then it objects to each account's change that none of this explains. Fails if
+// an option that is held would keep its terms from before a split.
+Result<> reprice(Plan& plan, const Firm& firm, const Loaded& loaded);
 
 }  // namespace headroom::operate

@@ -221,6 +221,17 @@ bool has_gateway(Session& session, std::uint32_t gateway) {
     return false;
 }
 
+bool allows_closing(const Command& command) {
+    return command.kind == CommandKind::restrict && command.flag == raw(Restriction::opening);
+}
+
+Result<bool> is_wholly_restricted(Session& session, InstrumentId id, Duration timeout) {
+    return session.look({.brief = 1}, timeout).map([&](const auto& reply) {
+        return std::ranges::count(reply.message.restricted, id) != 0 &&
+               std::ranges::count(reply.message.closable, id) == 0;
+    });
+}
+
 Result<bool> hurries_the_calendar(Session& session, const Request& request, const Command& open_day,
                                   Duration timeout) {
     return session.look({.brief = 1}, timeout).map([&](const auto& reply) {
@@ -274,9 +285,9 @@ Result<> let_cancels_finish(Session& session, const Request& request, const Comm
 Result<Receipt> give(Session& session, const Request& request, Command command, Duration timeout) {
     std::uint64_t seen = sets_controls(command) ? session.commands_seen(0) : UINT64_MAX;
     if (!request.seconded && session.file().second_operator) {
-        if (command.kind == CommandKind::cap_limit) {
-            const auto shard = session.file().settings.topology.shard_of(account_in(command));
-            const auto reply = session.look({.shard = shard, .brief = 1}, timeout);
+        if (command.kind == CommandKind::cap_limit || allows_closing(command)) {
+            const auto reply =
+                session.look({.shard = session.deciding_shard(command), .brief = 1}, timeout);
             if (!reply) return tl::unexpected(reply.error());
             seen = reply->message.span.count;
         }
@@ -363,10 +374,17 @@ Result<bool> needs_second_operator(Session& session, const Request& request, con
     // It also ends the wait for a split's new price, and the old one would multiply equity.
     if (request.action == "unrestrict") return true;
     if (command.kind == CommandKind::transfer) return command.amount > Money{};
-    if (command.kind != CommandKind::cap_limit) return false;
+    if (allows_closing(command))
+        return is_wholly_restricted(session, InstrumentId{command.target}, timeout);
+    // A revive drops held fills.
+    if (command.kind == CommandKind::kill || !names_one_account(command)) return false;
     const AccountId id = account_in(command);
     return session.details(session.file().settings.topology.shard_of(id), {id}, timeout)
-        .map([&](const auto& details) { return command.amount > details.front().row.cap; });
+        .map([&](const auto& details) {
+            const AccountRow& row = details.front().row;
+            return command.kind == CommandKind::revive ? row.held_fills != 0
+                                                       : command.amount > row.cap;
+        });
 }
 
 Result<Receipt> perform(Session& session, const Request& request, Duration timeout) {
@@ -391,8 +409,12 @@ Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& fi
     Command instruments = new_command(who, why);
     instruments.kind = CommandKind::add_instruments;
     instruments.target = base->extent().listings();
+    instruments.flag = session.file().feeds == 0 ? 1 : 0;
+    std::vector<AwaitedPrice> awaited;
     for (const InstrumentId id : all->ids_beyond(base->extent())) {
         instruments.instruments.push_back(all->instrument(id));
+        if (instruments.flag != 0 && awaits_first_price(all->contract(id)))
+            awaited.push_back(AwaitedPrice::first_of(id));
     }
     if (!instruments.instruments.empty()) instruments.desk = instruments.instruments.front().symbol;
     Command accounts = new_command(who, why);
@@ -407,7 +429,8 @@ Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& fi
             .replace_closed({.extent = base->extent(),
                              .edition = base->edition(),
                              .instruments = std::move(instruments.instruments),
-                             .accounts = std::move(accounts.accounts)})
+                             .accounts = std::move(accounts.accounts),
+                             .awaited = std::move(awaited)})
             .map([&](Revision revision) {
                 Command command = new_command(who, why);
                 command.kind = CommandKind::revise;

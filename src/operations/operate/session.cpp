@@ -350,6 +350,29 @@ std::size_t Session::repair() {
     return copied;
 }
 
+std::vector<Command> Session::unfinished_kills() const {
+    std::vector<Command> kills;
+    for (std::uint32_t shard = 1; shard < shards(); ++shard) {
+        for (Command& kill : lists_[0].kills_only_in(lists_[shard])) {
+            if (std::ranges::count(kills, kill.id, &Command::id) == 0)
+                kills.push_back(std::move(kill));
+        }
+    }
+    return kills;
+}
+
+// Shard 0 refuses one if a revive has come since it was asked.
+std::size_t Session::finish_kills() {
+    for (std::uint32_t shard = 1; shard < shards(); ++shard) std::ignore = try_to_look(shard);
+    if (unfinished_kills().empty() || !try_to_look(0)) return 0;
+    const std::uint64_t seen = commands_seen(0);
+    return std::ranges::count_if(unfinished_kills(), [&](const Command& kill) {
+        const auto reply =
+            try_to_send({.command = kill, .unused_until = seen, .commands_seen = seen});
+        return reply && reply->state != CommandState::rejected;
+    });
+}
+
 // Asking is repeating the command, which is in order only where the shard already has it.
 bool Session::is_in_force(std::uint32_t shard, const Command& command) {
     if (!names_one_account(command) && !lists_[shard].shared_ids.contains(command.id)) return false;

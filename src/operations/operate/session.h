@@ -9,7 +9,8 @@
 // A kill switch can't wait for shard 0. If that is silent, the others get a stopgap: the same kill
 // under the complement of its id. The real one still follows in order, and no older undo that is
 // copied meanwhile ends the stopgap. A shard that lags so far that shard 0's journal must be read
-// gets a stopgap too.
+// gets a stopgap too. If the sender gives up before shard 0 is back, the console gives the real
+// one.
 #pragma once
 
 #include <set>
@@ -75,7 +76,12 @@ public:
     Receipt submit(CommandRequest request, Duration timeout, bool may_be_old = false);
     // Copies to each shard that answers what it lacks of shard 0's list. Gives how many it copied.
     std::size_t repair();
-    // The same for one shard, whose books then have all that shard 0's had at the latest look.
+    // Gives shard 0 the kills that only others have had, as stopgaps. Gives how many it took.
+    std::size_t finish_kills();
+    // As of the latest look at each shard.
+    [[nodiscard]] std::vector<Command> unfinished_kills() const;
+    // The same as repair() for one shard, whose books then have all that shard 0's had at the
+    // latest look.
     Result<std::size_t> catch_up(std::uint32_t shard);
     // For a command that the shard was seen to have.
     bool is_in_force(std::uint32_t shard, const Command& command);

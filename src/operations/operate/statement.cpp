@@ -34,6 +34,7 @@ public:
         check_dates();
         check_held_fills(plan_, ours_, firm_.books);
         auto after = rename().and_then([&] { return load_instruments(); }).and_then([&] {
+            follow_scan_ranges();
             return revise(ours_, plan_.revision);
         });
         if (!after) return tl::unexpected(after.error());
@@ -59,7 +60,10 @@ public:
             unstated.doubted_closes.erase(*own);
             unstated.jumped_closes.erase(*own);
         }
-        reprice(plan_, firm_, {*after, books, prices});
+        if (auto done = reprice(plan_, firm_, {*after, books, prices, stated_, left_out_options_});
+            !done) {
+            return done;
+        }
         if (firm_.day_is_dated) keep_superseded_prices(plan_.revision, ours_);
         settle(*after, books, closes);
         return check_settlements(plan_, ours_, unstated);
@@ -147,6 +151,7 @@ private:
         const Instrument& last = ours_.instrument(id);
         if (symbol != last.symbol) {
             plan_.differences.push_back(fmt::format("{}: is now {}", last.symbol, symbol));
+            check_rename(last, symbol);
         }
         if (sector != last.sector) {
             plan_.differences.push_back(fmt::format(
@@ -154,6 +159,18 @@ private:
         }
         if (symbol != last.symbol || sector != last.sector)
             plan_.revision.labels.push_back({id, symbol, sector});
+    }
+
+    // The feed would go on with the symbol that is lost. What a load has renamed, nothing
+    // remembers.
+    void check_rename(const Instrument& last, const std::string& symbol) {
+        const auto found = firm_.renamed.find(symbol);
+        const bool undoes = found != firm_.renamed.end() && found->second == last.symbol;
+        if (!undoes && (!firm_.day_is_dated || last.contract.is_option())) return;
+        plan_.objections.push_back(
+            fmt::format("{}: the files call it {}; were they cut before it was renamed? If that is "
+                        "another instrument, list both",
+                        last.symbol, symbol));
     }
 
     // Files written for earlier releases may repeat the underlying's price in an option's row.
@@ -185,11 +202,36 @@ private:
                 const auto added = listed_.add(instrument);
                 if (!added) return tl::unexpected(added.error());
                 ids_[index_of(id)] = *added;
-                plan_.differences.push_back(instrument.symbol + ": new");
+                const bool waits = firm_.has_own_feed && awaits_first_price(contract);
+                if (waits) plan_.revision.awaited.push_back(AwaitedPrice::first_of(*added));
+                plan_.differences.push_back(
+                    instrument.symbol +
+                    (waits ? ": new; it and its holders wait for the feed's price" : ": new"));
                 plan_.revision.instruments.push_back(std::move(instrument));
             }
         }
         return {};
+    }
+
+    // A clearer lists only the options that are held. The others follow as in `risk-terms`.
+    void follow_scan_ranges() {
+        std::map<InstrumentId, double> ranges;
+        for (const InstrumentId id : stated_.ids_beyond({})) {
+            if (const auto own = ids_[index_of(id)]) ranges[*own] = stated_.contract(id).scan_range;
+        }
+        for (const InstrumentId id : ours_.ids_beyond({})) {
+            const Contract before = aged(ours_.contract(id), plan_.revision.days);
+            if (!before.is_option() || before.retired != 0 || ranges.contains(id)) continue;
+            left_out_options_.push_back(id);
+            const auto range = ranges.find(before.underlying);
+            if (range == ranges.end() || range->second == before.scan_range ||
+                before.scan_range != ours_.contract(before.underlying).scan_range) {
+                continue;
+            }
+            Contract after = before;
+            after.scan_range = range->second;
+            change_contract(plan_, listed_.instrument(id).symbol, id, before, after);
+        }
     }
 
     Result<> restate(InstrumentId id, InstrumentId own, Contract contract) {
@@ -354,6 +396,7 @@ private:
     const Reference& stated_;
     std::vector<std::optional<InstrumentId>> ids_;  // Ours, by the stated instrument's index.
     std::set<InstrumentId> held_;                   // Stated ids.
+    std::vector<InstrumentId> left_out_options_;    // That trade.
     Reference listed_;                              // Ours, with the new names and instruments.
     std::map<InstrumentId, std::string> roots_;     // For options that it adjusts, by underlying.
 };

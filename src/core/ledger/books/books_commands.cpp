@@ -70,7 +70,10 @@ void Books::apply_standing(const Command& command) {
             break;
         case CommandKind::add_instruments:
             for (const Instrument& instrument : command.instruments) {
-                INVARIANT(reference_.add(instrument).has_value());
+                const auto id = reference_.add(instrument);
+                INVARIANT(id.has_value());
+                if (command.flag != 0 && awaits_first_price(instrument.contract))
+                    apply(records::PriceDoubted{AwaitedPrice::first_of(*id)});
             }
             break;
         case CommandKind::close_day:

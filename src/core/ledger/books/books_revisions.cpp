@@ -170,6 +170,7 @@ void Books::await(const Revision& revision) {
     apply(records::PricesArrived{underlyings_of(revision.awaited)});
     for (const AwaitedPrice& each : revision.awaited) {
         apply(records::PriceDoubted{each});
+        if (each.is_first()) continue;
         restate(each.underlying);
         just_split_.insert(each.underlying);
     }

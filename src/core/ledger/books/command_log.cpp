@@ -73,8 +73,8 @@ bool CommandLog::has_rival(const Command& command, std::uint64_t number) const {
     const bool is_for_one = names_one_account(command);
     if (number < (is_for_one ? span.all_from : span.shared_from)) return true;
     return std::ranges::any_of(is_for_one ? for_one : for_all, [&](const Command& each) {
-        return each.number >= number && each.kind == command.kind &&
-               has_same_subject(each, command);
+        const bool is_alike = each.kind == command.kind || (is_halt(each) && is_halt(command));
+        return each.number >= number && is_alike && has_same_subject(each, command);
     });
 }
 

@@ -1,0 +1,45 @@
+#include "operate/recent.h"
+
+namespace headroom::operate {
+namespace {
+
+constexpr std::string_view split_verb = "split ";
+constexpr std::string_view rename_verb = "rename ";
+constexpr std::string_view rename_link = " to ";
+
+void note_rename(Recent& recent, const std::string& from, const std::string& to) {
+    if (recent.split_tonight.erase(from) != 0) recent.split_tonight.insert(to);
+    recent.renamed.try_emplace(from, from);
+    for (auto& [former, present] : recent.renamed) {
+        if (present == from) present = to;
+    }
+}
+
+}  // namespace
+
+Recent recent_changes(std::span<const Command* const> actions, const Reference& reference) {
+    Recent recent;
+    for (const Command* each : actions) {
+        const std::string& words = each->desk;
+        if (each->kind == CommandKind::open_day) {
+            recent.split_tonight.clear();
+            // By now, files that have such a symbol mean its new holder.
+            std::erase_if(recent.renamed, [&](const auto& names) {
+                return reference.find_instrument(names.first).has_value();
+            });
+        }
+        if (each->kind != CommandKind::revise) continue;
+        if (words.starts_with(split_verb)) {
+            const std::size_t ratio = words.rfind(' ', words.rfind(':'));
+            recent.split_tonight.insert(words.substr(split_verb.size(), ratio - split_verb.size()));
+        }
+        const std::size_t link = words.find(rename_link, rename_verb.size());
+        if (words.starts_with(rename_verb) && link != std::string::npos) {
+            note_rename(recent, words.substr(rename_verb.size(), link - rename_verb.size()),
+                        words.substr(link + rename_link.size()));
+        }
+    }
+    return recent;
+}
+
+}  // namespace headroom::operate

@@ -1,0 +1,21 @@
+// The splits and renames that files may have been cut before. They are read from the commands'
+// words, as a shard keeps no more of them.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "protocol/operator.h"
+
+namespace headroom::operate {
+
+struct Recent {
+    std::set<std::string> split_tonight;         // Their present symbols.
+    std::map<std::string, std::string> renamed;  // Present symbols, by former ones.
+};
+
+// `actions` are shard 0's, oldest first.
+Recent recent_changes(std::span<const Command* const> actions, const Reference& reference);
+
+}  // namespace headroom::operate
