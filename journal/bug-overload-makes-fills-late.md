@@ -20,3 +20,4 @@ a failover of over 600 ms now refuses that shard's orders until the successor ha
 
 **Still open.** Refusing can't give a leader a core. One that the host holds up for longer than `leader_timeout` is replaced, and if all are,
 leases lapse and fills are late with no order approved at all.
+`KnownIssueInOverload.AStarvedCentreBooksAFillWithinTwoSeconds` is expected to fail.

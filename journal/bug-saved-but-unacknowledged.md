@@ -12,6 +12,7 @@ The audit's `unacknowledged` excused every approval of an ended incarnation, and
 reads the same serial from a trace, excuses only later approvals, and counts no acknowledgement of another incarnation.
 
 **Test.** `Requests.WhatAnIncarnationSavedIsAcknowledgedThoughItEndsBeforeThePoll`, `Rule.ARestartExcusesOnlyWhatTheIncarnationHadNotSaved`
-and `Rule.TheNextIncarnationsAcknowledgementIsNoSubstitute`. The planted bug `forgotten_acknowledgement` is the old code, and seeds catch it.
+and `Rule.TheNextIncarnationsAcknowledgementIsNoSubstitute`. The planted bug `forgotten_acknowledgement` is the old code, and
+`LastAcknowledgement.*` catches it by the audit, as a few seeds in a thousand do.
 
 **Cost.** Histories have a new trace, `incarnation_ended`. In one without it, no restart is an excuse.

@@ -1,20 +1,26 @@
-# A cut of 0.8 s ends a gateway (partly fixed)
+# A cut of 0.8 s ended a gateway
 
-**Found by:** an outside test.
+**Found by** an outside test.
 
-**How it showed:** After 13 of 20 cuts that dropped packets for 0.8 s, the gateway was given up, though 0.85 s
-is promised.
+**How it showed.** After 13 of 20 cuts that dropped packets for 0.8 s, the gateway was given up and its cancel-on-disconnect orders were cancelled,
+though 0.85 s is promised.
 
-**Cause:** A stalled connection was dialled again only every 40 ms, and all that had been sent on it was lost
-with it. The sessions then waited for their next message to find the gap.
+**Cause.** The ledger gave a gateway up the moment that its lease ended, which is 0.1 to 0.2 s after a cut of 0.85 s. In that time a dozen stalled
+connections had to be made again, and the gateway needed a new session. On a busy host the first took up to 0.16 s, and the second as long.
 
-**Fix:** It is dialled at every sweep, each 20 ms. What was sent since the stall was noticed, up to 1 MiB, is
-sent again on the replacement, and the receiver drops repeats by their numbers.
+**Fix.** In three steps, with what each left of 20 real cuts, on 16 cores at load averages of 30 to 85:
 
-**Test:** `LoopTest.WhatIsSentLateInACutArrivesWithoutBeingRepeated`. With real cuts, on 32 cores at load
-averages of 60 to 140, the gateway was given up in 1 of 8, in 2 of 25, and in 21 of 42 with three such
-clusters on eight cores. Three more runs ended early, with a client refused as `lease_expired` for 5 s, as one
-is whose connection outlives its incarnation; their logs were not kept. No quiet machine was to be had, so the
-gain is not proved. A cut of 0.8 s leaves about 0.1 s for a dozen TLS handshakes.
+| step | given up |
+| --- | --- |
+| A stalled connection is dialled every 20 ms, and up to 1 MiB of what was sent since the stall is sent again. | 7 |
+| A gateway that is heard again after a silence gets 0.4 of a term to renew. | 5, and 2 with a raised priority |
+| The ledger waits a tenth of a term beyond the lease for that first word. | 0, and 1 in a second run |
 
-**Cost:** Up to 2 MiB for each stalled peer.
+The lease itself is no longer: the gateway stops approving as before, and lower limits don't wait for this.
+
+**Still open.** A host that is so busy that it takes over 0.2 s to connect again makes the cut that much longer. Any further wait comes out of
+the second that a dead gateway's budget has to come back in. `KnownIssueInOverload.AShortCutEndsNoGatewayThatIsSlowToConnect` is expected to fail.
+
+**Test.** `SlowReturn.*` and `LoopTest.WhatIsSentLateInACutArrivesWithoutBeingRepeated`.
+
+**Cost.** A dead gateway's budget comes back 100 ms later. Up to 2 MiB for each stalled peer.

@@ -31,6 +31,19 @@ TEST_F(SlowReturn, ACutOfUnder850MsCancelsNothingThoughTheLedgersAnswerLate) {
     EXPECT_EQ(cluster().gateway(0).tickets().front().last_report, std::nullopt);
 }
 
+TEST_F(SlowReturn, NorDoesItIfItsConnectionsTakeAFurther180MsToMake) {
+    start();
+    const Incarnation before = cluster().gateway(0).incarnation();
+    for (int phase = 0; phase < 5; ++phase) {
+        world().run_for(1020ms);
+        cluster().apply(Fault::cut, gateway_node(0));
+        world().run_for(845ms + 180ms);
+        cluster().apply(Fault::heal, gateway_node(0));
+        ASSERT_NE(insist(0, order(roomy, 1), 1s), nullptr) << phase;
+        ASSERT_EQ(cluster().gateway(0).incarnation(), before) << phase;
+    }
+}
+
 TEST_F(SlowReturn, OneThatIsHeardNowAndThenButNeverRenewsIsFreeWithinTheTermAndASecond) {
     start();
     const Duration lost_at = world().now();

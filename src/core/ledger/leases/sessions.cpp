@@ -35,8 +35,9 @@ void Sessions::invite(NodeId to, Incarnation incarnation, std::uint64_t broken_s
 // earns this wait again, so a gateway that comes and goes can't put its end off for ever.
 void Sessions::note_contact(Instant now, Session& session) const {
     const Duration silence = now - std::exchange(session.reached_at, now);
-    if (silence > silence_max_ && now < session.lease_until) {
-        session.awaited_until = now + office_.settings.lease_term * 2 / 5;
+    if (silence > silence_max_ && now < session.lease_until + reconnection_time()) {
+        session.awaited_until =
+            std::max(session.awaited_until, now + office_.settings.lease_term * 2 / 5);
     }
 }
 
@@ -130,6 +131,7 @@ void Sessions::renew(Instant now, Session& session, Instant request) {
     session.owes_answer = true;
     if (is_deaf(now, session)) return;
     session.lease_until = now + office_.settings.lease_term + office_.settings.lease_margin;
+    session.awaited_until = session.lease_until + reconnection_time();
     session.renewed_request = request;
     office_.require_entry();
 }

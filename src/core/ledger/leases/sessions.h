@@ -41,7 +41,7 @@ struct Session {
     std::uint64_t updates_with_stops = 1;  // Up to the last that had any. The first has them all.
     Instant lease_until;
     Instant reached_at;     // When anything last came from it, even outside a session.
-    Instant awaited_until;  // It is back after a silence, and has until then to renew.
+    Instant awaited_until;  // Its lease may be over, but it has until then to renew.
     Instant renewed_request;
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
     Extent told;                         // How much of the reference data its updates have carried.
@@ -112,6 +112,8 @@ private:
     bool is_dead(Incarnation incarnation) const;
     void invite(NodeId to, Incarnation incarnation, std::uint64_t broken_session);
     void note_contact(Instant now, Session& session) const;
+    // After a cut, connections that have stalled must be made again.
+    [[nodiscard]] Duration reconnection_time() const { return office_.settings.lease_term / 10; }
     Seat seat_for(Instant now, Incarnation incarnation);
     void confirm(Instant now, Session& session, std::uint64_t applied);
     void note_departures(Instant now, Session& session) const;
