@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
 
 #include <future>
+#include <latch>
 #include <numeric>
 
 #include "history/history.h"
@@ -155,6 +157,56 @@ TEST_F(LoopTest, WhatIsSentLateInACutArrivesWithoutBeingRepeated) {
         return getsockopt(socket, SOL_SOCKET, SO_ACCEPTCONN, &listens, &size) == 0 && listens == 0;
     });
     EXPECT_TRUE(support::eventually([&] { return std::ranges::count(right.numbers(), 2) == 1; }));
+}
+
+std::vector<int> connected_sockets() {
+    std::vector<int> sockets = own_descriptors();
+    std::erase_if(sockets, [](int socket) {
+        sockaddr_in peer{};
+        socklen_t size = sizeof peer;
+        return local_port(socket) == 0 ||
+               getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) != 0;
+    });
+    return sockets;
+}
+
+TEST_F(LoopTest, GoesOnOverASpareWhenAStalledConnectionFailsInASend) {
+    const auto over_tcp = [&](NodeId self) {
+        LoopOptions chosen = options(self);
+        chosen.dial_nearby = false;
+        return chosen;
+    };
+    std::latch both_dial(2);
+    Peer left(over_tcp(left_id)), right(over_tcp(right_id));
+    for (const auto& ends : {std::pair{&left, right_id}, std::pair{&right, left_id}}) {
+        ends.first->loop().post([&both_dial, ends] {
+            ends.first->loop().send(ends.second, Note{});
+            both_dial.arrive_and_wait();
+        });
+    }
+    ASSERT_TRUE(left.wait_for(1) && right.wait_for(1));
+    // Were the stall noticed before the spare is open, that would replace it at once.
+    std::this_thread::sleep_for(100ms);
+    for (const Port* port : {&left_port, &right_port}) {
+        if (!lose_packets(*port, [](int) { return true; })) {
+            GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
+        }
+    }
+    const std::size_t before = own_descriptors().size();
+    left.send(right_id, {1, 0, Buffer(1000)});
+    ASSERT_TRUE(support::eventually([&] { return own_descriptors().size() > before; }))
+        << "it dials";
+    left.loop().post([&] {
+        for (const int socket : connected_sockets()) {
+            int unsent = 0;
+            if (ioctl(socket, TIOCOUTQ, &unsent) == 0 && unsent >= 1000) shutdown(socket, SHUT_WR);
+        }
+        left.loop().send(right_id, Note{2});
+    });
+    settle(left);
+    for (const Port* port : {&left_port, &right_port})
+        lose_packets(*port, [](int) { return false; });
+    EXPECT_TRUE(left.reach(right));
 }
 
 TEST_F(LoopTest, LearnsAnAddressWhileRunning) {

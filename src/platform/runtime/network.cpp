@@ -134,7 +134,9 @@ Instant Network::flush(Instant now) {
     for (const Peer* peer : with_output_) {
         if (peer->route != nullptr) peer->route->prepare_to_flush();
     }
-    for (Peer* peer : with_output_) {
+    // A route that fails here puts its peer on the list again, for the spare that takes its place.
+    for (std::size_t next = 0; next < with_output_.size();) {
+        Peer* peer = with_output_[next++];
         peer->has_output = false;
         peer->sent_since_heard = true;
         if (peer->route != nullptr) {
