@@ -15,6 +15,5 @@ successor starts from that. A price that an operator has stated, as at a split, 
 **Test** `BadPrint.AFalseDeficitLendsNoMoreSlackThanThereIs`, `SmallGainsDoNotAddUpOverRuns`, `ADeadGatewaysOfferStaysChargedAtALowPrint` and
 `OptionsThatAreSoldAtAPrintHedgeNoMore`; `DoubtedFills.AGainHidesNoLossThroughAFailover` and `NorIfAnotherAccountHasTradedAtThePrint`.
 
-**Cost** For `gain_wait` after a real jump of one name, its holders have the lesser of both rooms, and a short in one that has more than doubled is
-closed in several orders. Each fill in it costs a valuation. There is a new record, `BeliefsNoted`, and a checkpoint has 4 more bytes for each
-instrument. Speed was not measured.
+**Cost** For `gain_wait` after a real jump of one name, its holders have the lesser of both rooms, or in deficit may be held to reduce-only orders.
+Each fill in it costs a valuation. There is a new record, `BeliefsNoted`, and a checkpoint has 4 more bytes for each instrument. Speed was not measured.

@@ -7,6 +7,8 @@ namespace {
 
 class Closes : public Days {
 protected:
+    using Days::Days;
+
     // On the last day of puts at 80, of which NEW is short 20, ACME falls from 100 to 45.
     void close_after_a_crash() {
         open_the_last_day();
@@ -98,6 +100,19 @@ TEST_F(Closes, OptionsExpireAtAJumpOnceItIsConfirmed) {
     wait_for([](const ShardView& view) { return view.doubted_closes.empty(); });
     order("open-day");
     EXPECT_EQ(positions("NEW"), (Lots{{"ACME", 2000}}));
+}
+
+class BriefDoubts : public Closes {
+protected:
+    BriefDoubts() : Closes(3, 1, [](config::ClusterFile& file) { file.settings.gain_wait = 3s; }) {}
+};
+
+TEST_F(BriefDoubts, ACloseStandsIfThePriceGoesOnTheSameWay) {
+    close_after_a_jump();
+    ASSERT_EQ(run("move-prices 0.7 ACME").exit_code, 0);
+    wait_for([](const ShardView& view) { return view.doubted_closes.empty(); });
+    const ShardView view = must(session_->look({.brief = 1, .with_market = 1}, 30s)).message;
+    EXPECT_EQ(price_among(view.closes, id_of("ACME")), price_near(60));
 }
 
 TEST_F(Closes, ALoadNeedsNoFeed) {

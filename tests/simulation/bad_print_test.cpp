@@ -36,7 +36,28 @@ TEST_F(BadPrint, AFalseDeficitLendsNoMoreSlackThanThereIs) {
     print(alfa, 1000, 4s);
     ASSERT_LT(detail(seller).row.limit, Money{});
     EXPECT_FALSE(insist(0, order(seller, 6000, bravo), 500ms));
-    EXPECT_TRUE(insist(0, order(seller, 100, bravo), 500ms));
+    Order close = order(seller, 1000);
+    close.closes = true;
+    EXPECT_EQ(reason(0, close, 500ms), Reason::none);
+}
+
+TEST_F(BadPrint, AWriterInDeficitCanBuyItsPutsBackAfterARealCrash) {
+    Contract put = blueprint.firm.contract(alfa_put);
+    put.strike = 85;
+    put.expiry_days = 14;
+    const InstrumentId far = blueprint.firm.add(Instrument{"FAR", "metals", put}).value();
+    const AccountId writer = add_account(blueprint.firm, 25'000, {{far, 0, -1000}});
+    start();
+    print(alfa, 70, 4s);
+    ASSERT_LT(detail(writer).row.limit, Money{});
+    EXPECT_FALSE(insist(0, sale(writer, 20'000, bravo), 200ms));
+    for (int turn = 0; turn < 2; ++turn) {
+        Order close = filling(order(writer, 500, far));
+        close.closes = true;
+        EXPECT_EQ(reason(0, close, 500ms), Reason::none) << turn;
+        world().run_for(1s);
+    }
+    EXPECT_EQ(position(writer, far), 0);
 }
 
 TEST_F(BadPrint, AShortCanBeClosedAfterARealJump) {

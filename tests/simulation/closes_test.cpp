@@ -44,6 +44,16 @@ protected:
     }
 };
 
+TEST_F(DoubtedClose, IsConfirmedWithoutAFeed) {
+    close_at_a_jump();
+    cluster().apply(Fault::pause, Market::feed);
+    world().run_for(1s);
+    command({.kind = CommandKind::restrict, .flag = raw(Restriction::none), .target = raw(alfa)});
+    EXPECT_TRUE(doubted().empty());
+    cluster().apply(Fault::resume, Market::feed);
+    command({.kind = CommandKind::open_day});
+}
+
 TEST_F(DoubtedClose, StaysSoThroughAFailoverUntilItHasLasted) {
     close_at_a_jump();
     const NodeId leader = cluster().leader(0);

@@ -104,6 +104,38 @@ TEST_F(RevisedJump, APriceThatTheChangeStatesIsNoJump) {
     EXPECT_TRUE(may_spend(geared));
 }
 
+TEST_F(RevisedJump, AStatedPriceThatTheMarketHadLeftIsDoubtedLater) {
+    const AccountId holder = add_account(blueprint.firm, 29'000, {{alfa, 0, 1000}});
+    start();
+    print(70, 1s);
+    command(revising_alfa(price_near(101)));
+    world().run_for(gain_wait + 3s);
+    ASSERT_FALSE(may_spend(holder));
+    print(101);
+    EXPECT_FALSE(may_spend(holder));
+}
+
+TEST_F(RevisedJump, ASplitsPriceIsBelievedAfterARestart) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    command({.kind = CommandKind::close_day});
+    Command split = revising_alfa(price_near(1000));
+    split.revision[0].splits = {{alfa, 1, 10, 0, price_near(1000)}};
+    split.revision[0].awaited = {awaiting(alfa, price_near(100), price_near(1000))};
+    command(split);
+    for (const NodeId node : world().nodes()) {
+        if (node.role != Role::ledger && node.role != Role::gateway) continue;
+        cluster().apply(Fault::kill, node);
+        cluster().apply(Fault::start, node);
+    }
+    world().run_for(4s);
+    command({.kind = CommandKind::open_day});
+    print(1000, 3s);
+    Order bid = order(investor, 500);
+    bid.price = price_near(1000);
+    EXPECT_TRUE(insist(0, bid, 500ms));
+}
+
 TEST_F(RevisedJump, AStockThatHasTradedOnItsExDateIsKnownAfterARestartOfEverything) {
     blueprint.settings.topology.shards = 1;
     start();

@@ -124,6 +124,7 @@ void BelievedMarks::extend(const Reference& reference) {
         figures_.add(id, reference.contract(id));
         publish(index_of(id), reference.contract(id));
     }
+    was_restricted_.resize(figures_.size());
 }
 
 void BelievedMarks::revise(const Reference& reference, std::span<const InstrumentId> instruments,
@@ -138,9 +139,22 @@ void BelievedMarks::on_tick(Instant now, const Reference& reference, std::span<c
                             bool are_fresh) {
     for (const std::uint32_t index : figures_.age(now, wait_, reference, ticks, are_fresh)) {
         const Contract& contract = reference.contract(reference.id_at(index));
+        if (are_fresh && !contract.is_option()) follow_restriction(index, contract, ticks[index]);
         publish(index, contract);
         count(index, contract, ticks[index]);
     }
+}
+
+// A stock that has split is restricted until it comes to its stated price, which is then no print.
+void BelievedMarks::follow_restriction(std::uint32_t index, const Contract& contract, Price tick) {
+    const std::uint32_t shards = (1ULL << board_.shards.size()) - 1;
+    const bool is_restricted = (board_.instruments[index].restricted.load() & shards) != 0;
+    const bool is_as_stated =
+        model::Band::around(contract, to_double(contract.opening_price), model::stays_within)
+            .has(to_double(tick));
+    if (was_restricted_[index] && !is_restricted && is_as_stated)
+        figures_.confirm(index, contract, tick);
+    was_restricted_[index] = is_restricted;
 }
 
 void BelievedMarks::count(std::uint32_t index, const Contract& contract, Price tick) {

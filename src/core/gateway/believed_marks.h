@@ -49,13 +49,15 @@ public:
 
 private:
     void publish(std::uint32_t index, const Contract& contract);
+    void follow_restriction(std::uint32_t index, const Contract& contract, Price tick);
     void count(std::uint32_t index, const Contract& contract, Price tick);
 
     Board& board_;
     Duration wait_{};
     model::LastingFigures figures_;
     Extent known_;
-    model::Breadth breadth_;  // Of the pass over the instruments that is under way.
+    std::vector<bool> was_restricted_;  // By index.
+    model::Breadth breadth_;            // Of the pass over the instruments that is under way.
 };
 
 }  // namespace headroom::gateway

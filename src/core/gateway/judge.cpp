@@ -401,7 +401,10 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
     }
     by_scenario_.begin(order, replaced_.filled, answer.token.unit_charge, replaced, risks_);
     const std::int64_t charge = answer.charge.micros;
-    for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
+    const bool may_reduce =
+        terms.reduces != 0 && (terms.only_closes == 0 || order.closes ||
+                               adds_nothing(order, replaced_, answer.worst_price));
+    for (int tries = 0; tries < 3 && (!is_stopped || may_reduce); ++tries) {
         const std::optional<double> cost = by_scenario_.cost(is_stopped);
         const auto covers = [&](std::int64_t free) {
             const Money usable = Money{free} + borrower_.advance(order.account);

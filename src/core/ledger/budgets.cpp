@@ -22,10 +22,12 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       reviews_max_(std::min(reviews_per_call, policies.slice_max)) {
     on_standing_changed(now);
     marks_.beliefs.inherit(office.books.noted_figures(), office.books.reference(), marks_.ticks());
+    believe_arrivals();
 }
 
 void Budgets::age_prices(Instant now) {
     const Books& books = office_.books;
+    believe_arrivals();
     records::BeliefsNoted record =
         marks_.beliefs.age(now, office_.settings.gain_wait, books.reference(), marks_.ticks(),
                            now < market_.fresh_until(), books.noted_figures());
@@ -33,6 +35,25 @@ void Budgets::age_prices(Instant now) {
     std::erase_if(record.figures,
                   [&](const records::Figure& each) { return books.is_awaited(each.instrument); });
     if (!record.figures.empty()) office_.commit(record);
+}
+
+// The word is for its close too, and needs no feed.
+void Budgets::believe(InstrumentId id) {
+    marks_.beliefs.confirm(id, office_.books.reference(), marks_.ticks());
+    records::ClosesDoubted left{office_.books.noted_figures().doubted_closes};
+    if (std::erase(left.underlyings, id) != 0) office_.commit(left);
+}
+
+void Budgets::believe_arrivals() {
+    const Books& books = office_.books;
+    const std::vector<AwaitedPrice>& awaited = books.standing().turnover.awaited;
+    if (std::ranges::equal(awaited_, awaited, {}, {}, &AwaitedPrice::underlying)) return;
+    for (const InstrumentId id : std::exchange(awaited_, {})) {
+        if (!books.reference().is_listed(id) || books.is_awaited(id)) continue;
+        if (const Price price = marks_.ticks()[index_of(id)]; is_near(books.close_of(id), price))
+            marks_.beliefs.on_arrived(id, books.reference().contract(id), price);
+    }
+    for (const AwaitedPrice& each : awaited) awaited_.push_back(each.underlying);
 }
 
 void Budgets::on_standing_changed(Instant /*now*/) {

@@ -32,9 +32,7 @@ public:
     }
     void age_prices(Instant now);
     // An operator has said that its price is real.
-    void believe(InstrumentId id) {
-        marks_.beliefs.confirm(id, office_.books.reference(), marks_.ticks());
-    }
+    void believe(InstrumentId id);
     void on_run(Instant now, records::RunCompleted run);
     void on_orders(const OrdersAnswer& answer) { limits_.inquests().on_answer(answer); }
     // The books have just taken in this event of a drop copy.
@@ -74,6 +72,7 @@ public:
 
 private:
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
+    void believe_arrivals();
     void book_loans(Instant now);
     void review(Instant now, AccountId id, Limits::Occasion occasion = Limits::Occasion::change);
     void finish_review(Instant now, AccountId id);
@@ -95,6 +94,7 @@ private:
     Sessions& sessions_;
     prices::Client& market_;
     Marks marks_;
+    std::vector<InstrumentId> awaited_;  // As the books had them at the last turn.
     BlindSpots blind_spots_;
     AwaitedFills awaited_fills_{office_.books};
     Allotments allotments_;

@@ -132,7 +132,8 @@ void NightWatch::note_closes() {
         office_.commit(doubted);
 }
 
-// A close that may be a bad print stands once it is believed, and gives way to a price that is.
+// A close that may be a bad print stands once it is believed, or once a price is that has not
+// come back from it.
 void NightWatch::settle_doubted_closes() {
     const Books& books = office_.books;
     const Standing& standing = books.standing();
@@ -145,13 +146,18 @@ void NightWatch::settle_doubted_closes() {
             continue;
         if (beliefs_.is_lone_jump(id, price)) {
             doubted.underlyings.push_back(id);
+            before_close_[id] = beliefs_.believed_price(id);
             continue;
         }
+        const auto from = [&](double other) { return std::abs(to_double(price) - other); };
+        const double before = before_close_.try_emplace(id, to_double(price)).first->second;
+        if (from(to_double(books.close_of(id))) < from(before)) continue;
         if (mended.closes.empty()) mended.closes = standing.closes;
         std::ranges::lower_bound(mended.closes, id, {}, &UnderlyingPrice::underlying)->price =
             price;
     }
     if (!mended.closes.empty()) office_.commit(mended);
+    if (doubted.underlyings.empty()) before_close_.clear();
     if (doubted.underlyings != books.noted_figures().doubted_closes) office_.commit(doubted);
 }
 

@@ -230,14 +230,17 @@ Terms Limits::stop_of(const Case& each) const {
     // Gateways guard an open account against the moves since the last look, but not for ever.
     const bool has_prices = marks_.are_fresh(each.now);
     if (!has_prices && (!was_open || blind_spots_.is_deaf())) return {.stop = Reason::price_move};
-    if (was_open ? each.left(now) + each.excused >= 0 : each.left(sure) >= 0) {
+    if (!safety.room.is_only_for_closes() &&
+        (was_open ? each.left(now) + each.excused >= 0 : each.left(sure) >= 0)) {
         return {.stop = Reason::none};
     }
     const bool reduces = was_open || before.reduces != 0
                              ? each.left_where_lent(now) + each.excused >= 0
                              : each.left_where_lent(sure) >= 0;
     const bool moved = safety.room.largest_move() > 0 || safety.room.drift() > 0;
-    Terms terms{.stop = moved ? Reason::price_move : Reason::recalled, .reduces = reduces};
+    Terms terms{.stop = moved ? Reason::price_move : Reason::recalled,
+                .reduces = reduces,
+                .only_closes = safety.room.is_only_for_closes()};
     if (const auto full = full_scenario(each); full && has_prices) {
         terms.stop = safety.deficit_since != Instant{} ? Reason::deficit : Reason::no_headroom;
         terms.full_in = *full;

@@ -12,6 +12,8 @@ using model::stays_within;
 constexpr int jump = 2;  // As a leaning.
 // A belief that wanders stays out of the journal.
 constexpr double ranges_unnoted = 0.1;
+// For a feed to hear of a stated figure, and publish it.
+constexpr Duration stated_for = 2s;
 
 float stated_of(const Contract& contract) {
     return static_cast<float>(model::figure_of(contract, opening_tick(contract)));
@@ -98,12 +100,12 @@ records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& 
     for (const std::uint32_t index : figures_.age(now, wait, reference, ticks, are_fresh)) {
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
-        // A figure that an operator has stated, as at a split, is no bad print when it comes.
-        if (const float stated = stated_of(contract);
-            stated != watched_[index].stated && are_fresh &&
-            Band::around(contract, stated, stays_within)
+        Watched& watched = watched_[index];
+        if (std::exchange(watched.stated, stated_of(contract)) != stated_of(contract))
+            watched.stated_until = now + stated_for;
+        if (now < watched.stated_until && are_fresh &&
+            Band::around(contract, watched.stated, stays_within)
                 .has(model::figure_of(contract, ticks[index]))) {
-            watched_[index].stated = stated;
             figures_.confirm(index, contract, ticks[index]);
         }
         follow(index, ticks[index]);
@@ -115,6 +117,11 @@ records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& 
             record.figures.push_back({id, figure});
     }
     return record;
+}
+
+void Beliefs::on_arrived(InstrumentId underlying, const Contract& contract, Price price) {
+    figures_.confirm(index_of(underlying), contract, price);
+    follow(index_of(underlying), price);
 }
 
 void Beliefs::confirm(InstrumentId id, const Reference& reference, std::span<const Price> ticks) {

@@ -38,6 +38,8 @@ public:
     [[nodiscard]] records::BeliefsNoted age(Instant now, Duration wait, const Reference& reference,
                                             std::span<const Price> ticks, bool are_fresh,
                                             const NotedFigures& noted);
+    // It has come to the price that an operator stated, as at a split.
+    void on_arrived(InstrumentId underlying, const Contract& contract, Price price);
     // An underlying's options are confirmed with it.
     void confirm(InstrumentId id, const Reference& reference, std::span<const Price> ticks);
 
@@ -51,7 +53,10 @@ public:
     // Empty unless it or its underlying has jumped in a leader's sight, and not with the market.
     [[nodiscard]] std::optional<Quote> before_lone_jump(InstrumentId id, const Contract& listed,
                                                         std::span<const Price> ticks) const;
-    // The same for a price that an underlying has had.
+    [[nodiscard]] double believed_price(InstrumentId underlying) const {
+        return figures_[index_of(underlying)].seen.centre;
+    }
+    // Whether a price that it has had is such a jump.
     [[nodiscard]] bool is_lone_jump(InstrumentId underlying, Price price) const;
 
     // These three give `now` with each figure that is in doubt put back: to the run's,
@@ -74,7 +79,8 @@ public:
 private:
     struct Watched {
         std::optional<Slot> slot;  // Of an underlying.
-        float stated = 0;  // The contract's figure, when the market was last near a new one.
+        float stated = 0;          // The contract's figure,
+        Instant stated_until;      // which is an operator's word on the market while it is new.
         bool has_ticked = false;
         bool has_jumped = false;  // Ever, in this leader's sight.
         bool is_off = false;      // It is beyond what was seen now.

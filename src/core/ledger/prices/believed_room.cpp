@@ -4,6 +4,8 @@ namespace headroom::ledger {
 namespace {
 
 constexpr model::Cell still = model::cell_of({});
+// A loan keeps some slack back, and an order may be priced through the market.
+constexpr double closing_spare = 1.25;
 
 // Some of the jumps are undone.
 struct World {
@@ -44,17 +46,33 @@ void BelievedRoom::add_holdings(const Basis& basis, const Marks& marks) {
         model::CellLosses after{};
         model::value_by_cell(then->contract, then->price, lots, before);
         model::value_by_cell(now.contract, now.price, lots, after);
-        model::CellLosses& held = names_[marks.underlyings().slot_of(id)].held;
+        Name& name = names_[marks.underlyings().slot_of(id)];
         for (int cell = 0; cell < model::cell_count; ++cell) {
-            held[cell] += after[cell] - before[cell];
+            name.held[cell] += after[cell] - before[cell];
+            name.closing[cell] += std::max(after[cell] - after[still], 0.0);
         }
-        held.set_worst();
+        name.held.set_worst();
+        name.closing.set_worst();
     }
 }
 
 void BelievedRoom::add_orders(Marks::Slot slot, const model::CellLosses& more) {
     model::CellLosses& orders = names_[slot].orders;
     for (std::size_t cell = 0; cell < model::cells_max; ++cell) orders[cell] += more[cell];
+}
+
+bool BelievedRoom::hinders_closing(const model::Losses& before, const model::Losses& after,
+                                   double depth, const Marks& marks) const {
+    model::Losses closing{};
+    for (const auto& [slot, name] : names_) {
+        model::add(closing, name.closing, marks.underlyings().cells(slot));
+    }
+    const double rounding = 1e-6 * depth;
+    for (std::size_t s = 0; s < scenarios_max; ++s) {
+        const double needed = std::min(closing_spare * closing[s], before[s] + depth);
+        if (after[s] + depth < needed - rounding) return true;
+    }
+    return false;
 }
 
 // Each jump may be the only bad one, or all may be.

@@ -28,11 +28,14 @@ public:
     };
     // Gives the most that it took from any scenario.
     double bound(const Present& present, const Marks& marks, model::Losses& room) const;
+    // Whether it took slack that orders would need to close the holdings that have jumped.
+    [[nodiscard]] bool hinders_closing(const model::Losses& before, const model::Losses& after,
+                                       double depth, const Marks& marks) const;
 
 private:
-    // Both are losses, by going back from the jump.
     struct Name {
-        model::CellLosses held{};
+        model::CellLosses closing{};  // What orders to close its holdings can lose.
+        model::CellLosses held{};     // These two are lost by going back from the jump.
         model::CellLosses orders{};
     };
 

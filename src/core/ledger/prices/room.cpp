@@ -289,6 +289,20 @@ void Room::take_guesses(const Basis& basis, const Marks& marks) {
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= loss; });
 }
 
+// An account in deficit must be able to get out, if the jump is real.
+void Room::fit_believed(const BelievedRoom::Present& present, const Marks& marks) {
+    beliefs_ = marks.beliefs.version();
+    is_cut_ = is_cut_ || depth_max_ > 0;
+    model::Losses bounded = room_;
+    const double taken = believed_.bound(present, marks, bounded);
+    is_only_for_closes_ =
+        depth_max_ > 0 && believed_.hinders_closing(room_, bounded, depth_max_, marks);
+    believed_.clear();
+    if (is_only_for_closes_) return;
+    room_ = bounded;
+    overstated_ += taken;
+}
+
 bool Room::has_new_guesses(const Marks& marks) {
     if (beliefs_ && beliefs_ != marks.beliefs.version()) return true;
     if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
@@ -306,7 +320,7 @@ void Room::clear(const Marks& marks) {
     options_.clear();
     jumps_ = marks.jumps();
     beliefs_.reset();
-    is_cut_ = false;
+    is_cut_ = is_only_for_closes_ = false;
     overstated_ = 0;
     drift_ = doubt_ = unseen_ = gross_ = vega_ = vega_risen_ = at_risk_ = largest_move_ = 0;
 }
@@ -385,21 +399,15 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
     believed_.add_holdings(basis, marks);
     model::Losses present;
-    if (!believed_.empty()) {
-        model::for_scenarios(
-            [&](std::size_t s) { present[s] = room_[s] + withheld - costs[s] + use[s]; });
+    for (std::size_t s = 0; !believed_.empty() && s < scenarios_max; ++s) {
+        present[s] = room_[s] + withheld - costs[s] + use[s];
     }
     if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);
     take_guesses(basis, marks);
     unseen_ += withhold_doubted_gains(
         basis, marks, {costs, largest_move_, valued_ > 0, over_cap - moved.equity}, room_);
-    if (!believed_.empty()) {
-        beliefs_ = marks.beliefs.version();
-        overstated_ +=
-            believed_.bound({present, use, over_cap - moved.equity, depth_max_}, marks, room_);
-        is_cut_ = is_cut_ || depth_max_ > 0;
-        believed_.clear();
-    }
+    if (!believed_.empty())
+        fit_believed({present, use, over_cap - moved.equity, depth_max_}, marks);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }

@@ -76,6 +76,8 @@ public:
     [[nodiscard]] double doubt() const { return doubt_ + unseen_; }
     // How much more room there may truly be than by_scenario() says. A block must allow for it.
     [[nodiscard]] double room_missed() const { return doubt() - drift_ + overstated_; }
+    // Its slack may be false, and is needed all the same to close what has jumped.
+    [[nodiscard]] bool is_only_for_closes() const { return is_only_for_closes_; }
     // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
     [[nodiscard]] bool is_cut() const { return is_cut_; }
     // New fills have made a look much dearer than it would be with them netted.
@@ -110,6 +112,7 @@ private:
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     double withhold(double gain);
     void take_guesses(const Basis& basis, const Marks& marks);
+    void fit_believed(const BelievedRoom::Present& present, const Marks& marks);
     void clear(const Marks& marks);
     void leave_none();
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
@@ -142,6 +145,7 @@ private:
     double prospect_ = 0;
     double depth_max_ = 0;
     bool is_cut_ = false;
+    bool is_only_for_closes_ = false;
     bool is_capped_ = false;
 
     // The run's options at the run's prices, in the order of the holdings.
