@@ -12,6 +12,9 @@ that and [the orders that would trade first](../docs/clients.md#reduce-only-orde
 Counting every ordinary order would forbid a target beside a stop. Having the ledger fetch the orders would leave a gap of one poll,
 and miss a close that follows a sale at once.
 
+At first a market order counted as ahead for its whole life. A stop that the market had jumped past so cancelled every reduce-only exit. It
+now counts so for 0.1 s, and a stop only by its price (`ReduceOnly.IsNotBehindOrdersThatTheMarketHasJumpedPast`).
+
 The node saves no position, so its books keep their format, and earlier inputs replay as before. It believes one for 2 s, and is told again every 0.5 s.
 
 **Test.** `ReduceOnly.OpensNoShort*`, `ReduceOnly.IsCancelledOnceOrdersThatWouldTradeFirstLeaveTooLittle`,

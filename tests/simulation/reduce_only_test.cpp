@@ -191,6 +191,22 @@ TEST_F(ReduceOnly, ATargetAndAStopBothRest) {
     EXPECT_EQ(stop.last_report, ReportKind::cancelled);
 }
 
+TEST_F(ReduceOnly, IsNotBehindOrdersThatTheMarketHasJumpedPast) {
+    start();
+    Order missed = sale(investor, 1000);
+    missed.price = market_price;
+    ASSERT_EQ(reason(0, missed, 100ms), Reason::none);
+    missed.handling.stop_price = price_near(95);
+    ASSERT_EQ(reason(0, missed, 100ms), Reason::none);
+    cluster().market().set(alfa, price_near(90));
+    world().run_for(1s);
+    Order exit = filling(closing(investor, 1000));
+    exit.price = market_price;
+    ASSERT_EQ(reason(0, exit, 500ms), Reason::none);
+    world().run_for(100ms);
+    EXPECT_EQ(position(investor), 0);
+}
+
 TEST_F(ReduceOnly, ItsOwnFillsCancelNothingThoughItsGatewayHasNotReportedThem) {
     start();
     Order halved = closing(investor, 600);

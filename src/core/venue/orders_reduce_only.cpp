@@ -7,6 +7,9 @@
 namespace headroom::venue {
 namespace {
 
+// After this, the market has passed its worst price, and it rests as a limit order does.
+constexpr Duration market_order_trades_within = 100ms;
+
 enum class Line : std::uint8_t { live, stops, open, close };
 
 struct Queued {
@@ -82,8 +85,10 @@ std::vector<Slot> Orders::slots_that_would_open(Instant now, const KnownPosition
             }
             const Handling handling = handling_of(*slot);
             const Line line = line_of(handling, order.is_handled && handlings_.at(*slot).waits);
+            const bool seeks_market = order.is_market != 0 && !handling.is_stop() &&
+                                      now - book_.arrived(*slot) < market_order_trades_within;
             const bool is_hasty = order.reduce_only == 0 && line == Line::live &&
-                                  (order.is_market || !handling.may_rest() || is_unanswered(*slot));
+                                  (seeks_market || !handling.may_rest() || is_unanswered(*slot));
             orders.push_back(
                 {.slot = *slot,
                  .line = line,
