@@ -135,6 +135,40 @@ TEST_F(OwnParts, AnImportedStockWaitsUntilTheFeedHasPricedIt) {
     EXPECT_TRUE(eventually([&] { return reason("A001", "NEW") == Reason::none; }));
 }
 
+TEST_F(OwnParts, AnImportMakesNoCashOfABadVolatility) {
+    begin({.feeds = 0});
+    Feed feed(cluster_->file().path);
+    const std::jthread beating = beat(feed);
+    publish_all_but(feed, "");
+    const InstrumentId put = gateway_->find_instrument("ACME-P100").value_or(InstrumentId{});
+    const auto look = [&] {
+        return must(session_->look({.brief = 1, .with_market = 1}, 30s)).message;
+    };
+    const auto publish = [&](double volatility) {
+        ASSERT_EQ(feed.publish_volatility("ACME-P100", volatility), FeedResult::taken);
+        ASSERT_TRUE(
+            eventually([&] { return look().prices[index_of(put)] == price_near(volatility); }));
+    };
+    const auto act = [&](const char* action) {
+        must(operate::perform(*session_, {action, {{"who", "tester"}, {"why", "a drill"}}}, 30s));
+    };
+    const auto imported_equity = [&] {
+        const csv::ReferenceFiles files{{}, folder_ / "new.csv", folder_ / "held.csv"};
+        return to_double(must(operate::import_of(*session_, files, "tester", "a drill", 30s))
+                             .command.accounts.at(0)
+                             .equity);
+    };
+    std::ofstream(folder_ / "new.csv") << "account,desk,kind,equity\nN,d,client,20000\n";
+    std::ofstream(folder_ / "held.csv") << "account,symbol,quantity\nN,ACME-P100,-20\n";
+    publish(session_->reference()->contract(put).volatility);
+    ASSERT_TRUE(trades("A001"));
+    act("close-day");
+    ASSERT_TRUE(eventually([&] { return look().has_closes != 0; }));
+    act("open-day");
+    publish(3);
+    EXPECT_NEAR(imported_equity(), 20'000, 1);
+}
+
 TEST_F(OwnParts, AFeedIsRefusedBesideTheSimulatedOne) {
     create({});
     EXPECT_THAT([&] { const Feed feed(cluster_->file().path); },

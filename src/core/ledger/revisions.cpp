@@ -98,6 +98,16 @@ void Revisions::add_to(Instant /*now*/, ShardView& view, bool exchanges_heard) c
     const Standing& standing = office_.books.standing();
     view.closes = standing.closes;
     view.has_closes = standing.has_closes;
+    const Marks& marks = budgets_.marks();
+    if (!marks.beliefs.has_any_jumped()) return;
+    for (const InstrumentId id : reference.ids_beyond({})) {
+        const Contract& option = reference.contract(id);
+        if (!option.is_option() || index_of(id) >= marks.ticks().size()) continue;
+        const auto then = marks.beliefs.before_lone_jump(id, option, marks.ticks());
+        if (then && then->contract.volatility != marks.live(id, option).volatility)
+            view.before_jumps.push_back({id, 0, price_near(then->contract.volatility)});
+    }
+    std::ranges::sort(view.before_jumps, {}, &UnderlyingPrice::underlying);
 }
 
 }  // namespace headroom::ledger

@@ -281,8 +281,9 @@ struct ShardView {
     // Only with_market: the day is closed, with no order open and no fill on its way,
     std::uint8_t at_rest = 0;
     std::vector<Price> prices;  // and the underlyings' prices by id, even if they are stale.
-    std::vector<UnderlyingPrice> closes;  // See records::ClosesNoted.
-    std::uint8_t has_closes = 0;          // They are of the day that is now closed.
+    std::vector<UnderlyingPrice> closes;        // See records::ClosesNoted.
+    std::uint8_t has_closes = 0;                // They are of the day that is now closed.
+    std::vector<UnderlyingPrice> before_jumps;  // The volatilities that lone jumps have left.
 };
 
 // Answered for each of the accounts that belongs to the shard, or for the first if they are large.

@@ -66,27 +66,40 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
 }
 
 Result<> Planner::restate_equities(std::span<Account> imported, const Reference& all) {
-    const auto prices = begin().and_then([&](const Plan&) { return market(); });
-    if (!prices) return tl::unexpected(prices.error());
+    const auto reply = session_.look({.brief = 1, .with_market = 1}, timeout_);
+    if (!reply) return tl::unexpected(reply.error());
+    const ShardView& view = reply->message;
+    reference_ = session_.reference();
+    const Market prices(*reference_, view);
     for (Account& account : imported) {
         double gained = 0;
         for (const Position& each : account.positions) {
             Contract contract = all.contract(each.instrument);
             const InstrumentId underlying = contract.underlying;
             if (!reference_->is_listed(underlying)) continue;
-            if (prices->doubted_closes.contains(underlying)) {
+            if (prices.doubted_closes.contains(underlying)) {
                 return failure(
                     "'{}' holds {}, which closed as if it had split; give the `split`, or "
                     "`unrestrict` it, first",
                     account.name, all.instrument(underlying).symbol);
             }
-            if (auto lasted = check_close(underlying, all, *prices); !lasted) return lasted;
+            if (auto lasted = check_close(underlying, all, prices); !lasted) return lasted;
             const double listed = model::value_of(contract, contract.opening_price);
             // No volatility is noted at a close, and the feed's is nearer to it than the files'.
-            if (prices->has_had_a_close && reference_->is_listed(each.instrument))
-                contract = model::at_tick(contract, prices->heard[index_of(each.instrument)]);
+            if (prices.has_had_a_close && reference_->is_listed(each.instrument)) {
+                const auto before = price_among(view.before_jumps, each.instrument);
+                if (before && view.day_closed != 0) {
+                    return failure(
+                        "'{}' holds {}, whose volatility may be a bad print; wait for gain_wait, "
+                        "or "
+                        "`unrestrict` it if the move is real",
+                        account.name, all.instrument(each.instrument).symbol);
+                }
+                contract = model::at_tick(contract,
+                                          before.value_or(prices.heard[index_of(each.instrument)]));
+            }
             gained += static_cast<double>(each.quantity) * contract.multiplier *
-                      (model::value_of(contract, prices->closes[index_of(underlying)]) - listed);
+                      (model::value_of(contract, prices.closes[index_of(underlying)]) - listed);
         }
         account.equity = account.equity - money_above(gained);
     }

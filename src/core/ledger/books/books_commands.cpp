@@ -77,7 +77,8 @@ void Books::apply_standing(const Command& command) {
             }
             break;
         case CommandKind::close_day:
-            standing_.day_closed = true;
+            // Closes that were noted while the day was open are not this night's.
+            if (!std::exchange(standing_.day_closed, true)) standing_.has_closes = false;
             break;
         case CommandKind::open_day:
             if (std::exchange(standing_.day_closed, false)) ++standing_.day;
