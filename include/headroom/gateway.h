@@ -122,7 +122,7 @@ public:
     // is full: call again.
     //
     // The token may be another incarnation's, dead or alive. That order is cancelled only if it
-    // belongs to `account`, and the token is that in force or of its last amend. One report says
+    // belongs to `account`, and the token is its first or one of its latest 256. One report says
     // how it went: cancelled or, once no such order can arrive any more, cancel_rejected. Such a
     // cancel needs no lease, but waits until this incarnation has heard from a ledger once.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);

@@ -43,7 +43,6 @@ class Gateway:
             raise HeadroomError(error.value.decode(errors="replace"))
         self._connection = _native.Connection()
         self._sequence = 0
-        self._accounts: dict[str, int] = {}
         self._waiting: dict[int, Order] = {}
         self._standings = Standings()
         self._library.headroom_open_connection(self._handle, self._connection)
@@ -94,7 +93,7 @@ class Gateway:
         A MASS_CANCELLED report follows under the token. None means that the queue is full: call
         again. An unknown name raises ValueError.
         """
-        account_id = self._find(self._accounts, self._library.headroom_find_account, account)
+        account_id = self._find(self._library.headroom_find_account, account)
         if account_id == _UNKNOWN_ID:
             raise ValueError(f"there is no account {account!r}")
         instrument = _native.ANY_INSTRUMENT
@@ -152,23 +151,23 @@ class Gateway:
         self._library.headroom_open_connection(self._handle, self._connection)
         return Restarted(event.value)
 
-    def _find(self, known: dict[str, int], find: Callable[..., bool], name: str) -> int:
-        """An unknown name gets an id that the check blocks, with the reason."""
-        if name not in known:
-            found = ctypes.c_uint32()
-            if "\0" in name or not find(self._handle, name.encode(), found):
-                return _UNKNOWN_ID
-            known[name] = found.value
-        return known[name]
+    def _find(self, find: Callable[..., bool], name: str) -> int:
+        """An unknown name gets an id that the check blocks, with the reason.
+
+        No id is kept: a symbol that is listed again has a new one, as does an account that returns.
+        """
+        found = ctypes.c_uint32()
+        if "\0" in name or not find(self._handle, name.encode(), found):
+            return _UNKNOWN_ID
+        return found.value
 
     def _numbered(self, order: Order) -> _native.Order:
         self._sequence += 1
         numbered = _native.Order(
             self._connection,
             self._sequence,
-            self._find(self._accounts, self._library.headroom_find_account, order.account),
-            # Not kept, as a symbol that is listed again has a new id.
-            self._find({}, self._library.headroom_find_instrument, order.symbol),
+            self._find(self._library.headroom_find_account, order.account),
+            self._find(self._library.headroom_find_instrument, order.symbol),
             _convert.within(order.quantity, 64, "quantity"),
             (
                 _native.MARKET_PRICE

@@ -4,6 +4,7 @@ import time
 import unittest
 from decimal import Decimal
 from typing import TypeVar
+from unittest import mock
 
 from headroom import (
     Answer,
@@ -16,6 +17,7 @@ from headroom import (
     ReportKind,
     Side,
     TimeInForce,
+    _native,
 )
 
 Wanted = TypeVar("Wanted")
@@ -131,6 +133,12 @@ class GatewayTest(unittest.TestCase):
         ]:
             answer = self.gateway.check(Order(account, symbol, Side.BUY, 1))
             self.assertEqual((answer.approved, answer.reason, answer.token), (False, reason, None))
+
+    def test_an_account_is_looked_up_anew_as_its_id_may_have_changed(self) -> None:
+        order = Order("A001", "ACME", Side.BUY, 1, Decimal(1))
+        self.assertNotEqual(self.gateway.check(order).reason, "unknown_account")
+        with mock.patch.object(_native.library(), "headroom_find_account", return_value=False):
+            self.assertEqual(self.gateway.check(order).reason, "unknown_account")
 
     def test_numbers_are_never_wrapped_or_rounded(self) -> None:
         for quantity, price in [(2**64 + 1, "1"), (1, "1.0000001"), (1, "1e30"), (1, "NaN")]:

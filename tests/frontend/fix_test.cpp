@@ -362,18 +362,27 @@ TEST(FixLog, KeepsEveryRecordAsItGrows) {
     constexpr int count = 1500;
     const auto log = fix::SessionLog::create(paths).value();
     ASSERT_TRUE(log->install());
-    for (int number = 0; number < count; ++number) {
-        log->append(record(number));
-        log->commit();
+    int appended = 0;
+    // One record, one large batch, and many small ones. Each time, all is read back while the log
+    // is open.
+    for (const int end : {1, count, count + 100}) {
+        for (; appended < end; ++appended) {
+            log->append(record(appended));
+            if (appended >= count) log->commit();
+        }
+        const auto deadline = std::chrono::steady_clock::now() + 60s;
+        for (const auto position = log->commit(); log->synced() < position; log->commit()) {
+            ASSERT_EQ(log->error(), 0);
+            ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+            std::this_thread::sleep_for(1ms);
+        }
+        int read = 0;
+        const auto expect_next = [&](Bytes got) {
+            EXPECT_TRUE(std::ranges::equal(got, record(read++)));
+        };
+        EXPECT_EQ(fix::SessionLog::read(paths, expect_next).value(), fix::SessionLog::State::whole);
+        EXPECT_EQ(read, end);
     }
-    while (log->commit() > log->synced()) ASSERT_EQ(log->error(), 0);
-
-    int read = 0;
-    const auto expect_next = [&](Bytes got) {
-        EXPECT_TRUE(std::ranges::equal(got, record(read++)));
-    };
-    EXPECT_EQ(fix::SessionLog::read(paths, expect_next).value(), fix::SessionLog::State::whole);
-    EXPECT_EQ(read, count);
 }
 
 TEST(FixFraming, RefusesAsSoonAsItCanTell) {

@@ -93,5 +93,37 @@ TEST_F(Cancels, BySymbolCostAboutWhatTheirOrdersDid) {
     EXPECT_EQ(control().open_orders, 0);
 }
 
+using FormerTokens = ExchangeTest;
+
+TEST_F(FormerTokens, CancelAnOrderAfterItsGatewayHasDiedAndTheExchangeHasRestarted) {
+    const Incarnation dead = make_incarnation(4, 3, 1ULL << 41);
+    OrderBatch batch{dead, 0, 0, {order(1, 10), order(2, 7), amend(3, 2, 8), amend(4, 3, 9)}};
+    batch.requests.push_back(amend(5, 1, 0));  // It is rejected.
+    for (std::uint64_t serial = 6; serial < 600; ++serial) {
+        batch.requests.push_back(amend(serial, serial == 6 ? 1 : serial - 1, 11));
+    }
+    batch.requests.insert(batch.requests.end(), {order(600, 5), amend(601, 600, 6)});
+    tell({Role::gateway, 4}, batch);
+    tell(ledger, CloseLogin{0, dead, 601});
+    const Buffer saved = exchange_->save(now_);
+    exchange_ = make_exchange(*this, settings_, reference_);
+    ASSERT_TRUE(exchange_->restore(now_, saved));
+    EXPECT_EQ(exchange_->save(now_), saved);
+
+    const auto foreign = [&](std::uint64_t serial, std::uint8_t flags = OrderRequest::any_token) {
+        return OrderRequest{.serial = serial,
+                            .replaces = raw(dead),
+                            .kind = RequestKind::foreign_cancel,
+                            .flags = flags};
+    };
+    // The first is as an earlier release's books hold it. The last follows a new order into the
+    // slot.
+    request({foreign(2, 0), foreign(2), foreign(1), order(1, 3), foreign(500)});
+    run_for(1ms);
+    EXPECT_EQ(new_reports(), (Lines{"cancel_rejected 2 x0", "cancelled 2 x9", "cancelled 1 x11",
+                                    "cancel_rejected 500 x0"}));
+    EXPECT_EQ(control().open_orders, 2);
+}
+
 }  // namespace
 }  // namespace headroom::venue

@@ -158,6 +158,7 @@ Result<std::unique_ptr<SessionLog>> SessionLog::create(const LogPaths& paths,
 
 SessionLog::~SessionLog() {
     if (writing_.valid()) end_batch(writing_.get());
+    if (!installed_) ::unlink(draft_of(path_).c_str());  // It may be what has filled the disk.
     if (!installed_ || error_ != 0) return;
     begin_batch(committed_bytes_);
     end_batch(write_batch());

@@ -44,7 +44,9 @@ public:
         new (request) OrderRequest(request_for(serial, approval, expires));
         prefetch_to_write(request + 4);
     }
-    void route_to_all(const OrderRequest& request) {
+    // For the cancels that name no exchange.
+    void route_to_all(OrderRequest request) {
+        if (request.kind != RequestKind::mass_cancel) request.flags = OrderRequest::any_token;
         for (Login& login : logins_) login.requests.push(request);
     }
     void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument);

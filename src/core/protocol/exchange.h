@@ -48,6 +48,9 @@ constexpr bool has_expired(std::uint32_t expiry, Instant now, Duration lease_ter
 struct OrderRequest {
     static constexpr std::uint8_t market = 1;
     static constexpr std::uint8_t reduce_only = 2;  // An amend may drop it.
+    // For a cancel: it may name any token that its order has had. Without it, as in the books of
+    // earlier releases, only the two of the last amend count.
+    static constexpr std::uint8_t any_token = 1;
     // The other flags are the low bits of the account's generation. An adapter that has yet to hear
     // of that one would send the order under a former holder's name.
     static constexpr std::uint8_t flags_for(std::uint8_t generation) { return generation << 2; }

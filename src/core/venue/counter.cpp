@@ -7,8 +7,9 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-// Three lists come first: the amends since version 2, the handlings since 3, the ages since 4.
-constexpr std::uint32_t saved_version = 4;
+// Four lists come first: the amends since version 2, the handlings since 3, the ages since 4, and
+// the former serials since 5.
+constexpr std::uint32_t saved_version = 5;
 
 struct SavedExchange {
     std::vector<Logins::Saved> logins;
@@ -96,6 +97,7 @@ Buffer Counter::save(Instant now) const {
     orders().finish_lists_in(saved.clearing);
     wire::put(bytes, orders().save_handlings(saved.market));
     wire::put(bytes, orders().save_ages(now));
+    wire::put(bytes, orders().save_former());
     wire::put(bytes, saved);
     return bytes;
 }
@@ -120,9 +122,11 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
     std::vector<RecentOrders::Amends> amends;
     std::vector<Handled> handlings;
     std::vector<Duration> ages;
+    std::vector<FormerSerials::Saved> former;
     const bool whole = (format.second < 2 || wire::take(bytes, amends)) &&
                        (format.second < 3 || wire::take(bytes, handlings)) &&
-                       (format.second < 4 || wire::take(bytes, ages));
+                       (format.second < 4 || wire::take(bytes, ages)) &&
+                       (format.second < 5 || wire::take(bytes, former));
     const auto saved = wire::decode<SavedExchange>(bytes);
     if (!whole || !saved) return failure("the exchange's saved state is damaged");
     if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
@@ -134,7 +138,9 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
         logins_.restore(now, saved->logins[place], amends[place]);
     }
     clearing_.restore(saved->clearing);
-    if (orders().restore(now, saved->market, handlings, ages)) return {};
+    if (orders().restore(now, saved->market, handlings, ages) && orders().restore_former(former)) {
+        return {};
+    }
     return failure("the exchange's saved state has orders of unknown accounts or logins");
 }
 

@@ -30,7 +30,7 @@ void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
                         const Handling& handling, std::string_view labels) {
     if (request.kind == RequestKind::cancel) {
         // An order that has ended needs no answer: the report of its end is on its way.
-        const Slot slot = login.find(request.serial);
+        const Slot slot = slot_to_cancel(login, request);
         if (slot != no_slot) cancel_because(now, slot, CancelCause::request, &login);
         return;
     }
@@ -85,7 +85,10 @@ void Orders::on_amend(Instant now, Login& login, const OrderRequest& request,
 void Orders::name_also(Slot slot, std::uint64_t serial) {
     OpenOrder& order = book_[slot];
     SerialMap& slots = *logins_[order.login].slots;
-    if (order.alias != order.serial) slots.erase(order.alias);
+    if (order.alias != order.serial) {
+        slots.erase(order.alias);
+        former_.add(slot, order.login, order.alias);
+    }
     order.alias = serial;
     slots.add(order.alias, slot);
 }
@@ -107,6 +110,12 @@ void Orders::apply_amend(Slot slot, const OrderRequest& request, const Handling&
     }
 }
 
+Slot Orders::slot_to_cancel(const Login& owner, const OrderRequest& cancel) const {
+    const Slot slot = owner.find(cancel.serial);
+    if (slot != no_slot || (cancel.flags & OrderRequest::any_token) == 0) return slot;
+    return former_.find(owner.place, cancel.serial);
+}
+
 void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& request) {
     const std::vector<Slot> slots = request.instrument == any_instrument
                                         ? slots_beyond(request.account, Instant::max(), {}, false)
@@ -118,7 +127,7 @@ void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& reque
 void Orders::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request) {
     const Token token{Incarnation{request.replaces}, request.serial, request.unit_charge};
     const Login* owner = logins_.find(token.incarnation);
-    const Slot slot = owner != nullptr ? owner->find(token.serial) : no_slot;
+    const Slot slot = owner != nullptr ? slot_to_cancel(*owner, request) : no_slot;
     if (slot == no_slot ||
         (request.account != any_account && request.account != book_[slot].account)) {
         return report(asker, {.token = token, .kind = ReportKind::cancel_rejected});
@@ -190,7 +199,10 @@ void Orders::remove(Slot slot) {
     const OpenOrder& order = book_[slot];
     Login& login = logins_[order.login];
     login.slots->erase(order.serial);
-    if (order.alias != order.serial) login.slots->erase(order.alias);
+    if (order.alias != order.serial) {
+        login.slots->erase(order.alias);
+        former_.remove(slot, order.login);
+    }
     --login.open_orders;
     login.free_unused();
     if (order.is_handled != 0) handlings_.take(slot, order);
@@ -433,6 +445,15 @@ bool Orders::restore(Instant now, const Saved& saved, std::span<const Handled> h
         if (handlings.empty()) return false;
         handlings_.add(slot, order, handlings.front());
         handlings = handlings.subspan(1);
+    }
+    return true;
+}
+
+bool Orders::restore_former(std::span<const FormerSerials::Saved> saved) {
+    for (const auto& [login, in_force, serials] : saved) {
+        const Slot slot = login < logins_.size() ? logins_[login].find(in_force) : no_slot;
+        if (slot == no_slot) return false;
+        for (const std::uint64_t serial : serials) former_.add(slot, login, serial);
     }
     return true;
 }

@@ -5,6 +5,7 @@
 #include "protocol/deficit.h"
 #include "venue/book.h"
 #include "venue/clearing.h"
+#include "venue/former_serials.h"
 #include "venue/handlings.h"
 #include "venue/known_positions.h"
 #include "venue/logins.h"
@@ -60,6 +61,11 @@ public:
     // False if an order's login, account or handling doesn't exist.
     [[nodiscard]] bool restore(Instant now, const Saved& saved, std::span<const Handled> handlings,
                                std::span<const Duration> ages);
+
+    [[nodiscard]] std::vector<FormerSerials::Saved> save_former() const {
+        return former_.save(book_);
+    }
+    [[nodiscard]] bool restore_former(std::span<const FormerSerials::Saved> saved);
 
     // If not, the login takes no more orders, and its ledger will ask again.
     virtual bool may_close(const Login& /*login*/) { return true; }
@@ -122,6 +128,7 @@ private:
 
     void on_order(Instant now, Login& login, const OrderRequest& request, const Handling& handling);
     void on_amend(Instant now, Login& login, const OrderRequest& request, const Handling& handling);
+    [[nodiscard]] Slot slot_to_cancel(const Login& owner, const OrderRequest& cancel) const;
     void on_mass_cancel(Instant now, Login& asker, const OrderRequest& request);
     void on_foreign_cancel(Instant now, Login& asker, const OrderRequest& request);
     [[nodiscard]] bool is_acceptable(Instant now, const Login& login, const OrderRequest& request,
@@ -153,6 +160,7 @@ private:
     Duration lease_term_;
     ExchangeObserver& observer_;
     KnownPositions positions_{clearing_};
+    FormerSerials former_;
     std::vector<Listing> listings_;
     std::vector<Listing> unasked_;  // Of closed logins, for shards that have yet to ask.
     std::uint64_t orders_received_ = 0;
