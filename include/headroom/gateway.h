@@ -118,11 +118,11 @@ public:
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
 
     // Asks the exchange to cancel. No rule blocks it, and it frees nothing until the exchange
-    // confirms. Any token that an amended order has had will do. False only if the gateway's queue
-    // is full: call again.
+    // confirms. An amended order's first token will always do, as will its latest 256. False only
+    // if the gateway's queue is full: call again.
     //
     // The token may be another incarnation's, dead or alive. That order is cancelled only if it
-    // belongs to `account`, and the token is its first or one of its latest 256. One report says
+    // belongs to `account`. One report says
     // how it went: cancelled or, once no such order can arrive any more, cancel_rejected. Such a
     // cancel needs no lease, but waits until this incarnation has heard from a ledger once.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);

@@ -78,6 +78,21 @@ TEST_F(Switchboards, ACancelUnderATokenThatAmendsHaveLeftBehindEndsTheOrder) {
     EXPECT_EQ(switchboard.cancel(permit, backend.token(1)), Reason::invalid_order);
 }
 
+TEST_F(Switchboards, TheFirstTokenServesHoweverManyAmendsFollow) {
+    constexpr std::uint64_t last = (1 << 17) + 10;
+    submit();
+    for (std::uint64_t amend = 2; amend <= last; ++amend) {
+        submit(backend.token(amend - 1));
+        backend.report(amend, ReportKind::amended);
+        switchboard.poll();
+    }
+    EXPECT_EQ(switchboard.cancel(permit, backend.token(1)), Reason::none);
+    backend.report(last, ReportKind::cancelled);
+    switchboard.poll();
+    EXPECT_THAT(backend.cancelled, ElementsAre(backend.token(last)));
+    EXPECT_EQ(switchboard.cancel(permit, backend.token(1)), Reason::invalid_order);
+}
+
 TEST_F(Switchboards, ACancelIsAnsweredThoughItsIncarnationEnds) {
     submit();
     submit();

@@ -52,6 +52,41 @@ TEST_F(Requests, SoDoesOneUnderAnAmendThatWasRejectedOrBuiltOnThat) {
                                    ReportKind::cancelled));
 }
 
+struct FirstToken : Requests {
+    Token amend_often(int amends) {
+        const Token first = approve(order(roomy, 10));
+        for (Token token = first; amends > 0; --amends) {
+            token = approve(order(roomy, 10, {token, 10}));
+            poll();
+        }
+        return first;
+    }
+};
+
+TEST_F(FirstToken, CancelsAnOrderAfterMoreAmendsThanItsGatewayRemembers) {
+    blueprint.settings.ring_records = 256;
+    start();
+    ASSERT_TRUE(checker().cancel(amend_often(300)));
+    run_for(20ms);
+    poll();
+    EXPECT_EQ(resting(), 0U);
+    EXPECT_EQ(kinds.back(), ReportKind::cancelled);
+}
+
+TEST_F(FirstToken, CancelsAnOrderAfterARestart) {
+    start();
+    const Token first = amend_often(2);
+    world().kill(node);
+    world().start(node);
+    run_for(1s);
+    ASSERT_EQ(resting(), 1U);
+    ASSERT_TRUE(checker().cancel(first));
+    run_for(20ms);
+    poll();
+    EXPECT_EQ(resting(), 0U);
+    EXPECT_EQ(kinds.back(), ReportKind::cancelled);
+}
+
 TEST_F(Requests, ACancelThatWaitsForItsExchangeOutlivesItsIncarnation) {
     start();
     const Token token = approve(order(roomy, 10));

@@ -141,7 +141,9 @@ Reason Switchboard::prepare_amend(Order& amend, Standing& replaced) {
 Reason Switchboard::cancel(Permit& permit, const Token& token, Labels labels,
                            std::optional<Connection> asker) {
     if (is_foreign(token)) return Reason::stale_connection;
-    const std::uint64_t serial = successors_.latest(token.serial);
+    const auto amended = by_first_serial_.find(token.serial);
+    const std::uint64_t serial =
+        amended != by_first_serial_.end() ? amended->second : successors_.latest(token.serial);
     OpenOrder* order = serial == token.serial ? find(token) : find(serial);
     if (order == nullptr) return Reason::invalid_order;
     if (!permit.allows(order->account)) return Reason::not_permitted;
@@ -386,6 +388,7 @@ void Switchboard::end(std::uint64_t serial) {
         ended.update_index();
     }
     if (orders_[place].is_handled) handlings_.erase({orders_[place].connection, serial});
+    if (orders_[place].first != 0) by_first_serial_.erase(orders_[place].first);
     orders_.remove(place);
     order_places_->erase(serial);
 }
@@ -421,8 +424,12 @@ void Switchboard::settle_amend(const Report& report, OpenOrder amend) {
         if (old != nullptr) successors_.add(report.token.serial, amend.replaces);
         return end(report.token.serial);
     }
-    if (old != nullptr) amend.filled = old->filled;
-    if (old != nullptr) successors_.add(amend.replaces, report.token.serial);
+    if (old != nullptr) {
+        amend.filled = old->filled;
+        amend.first = old->first != 0 ? std::exchange(old->first, 0) : amend.replaces;
+        by_first_serial_[amend.first] = report.token.serial;
+        successors_.add(amend.replaces, report.token.serial);
+    }
     end(std::exchange(amend.replaces, 0));
     find_or_add(report.token.serial) = amend;
 }
@@ -466,6 +473,7 @@ void Switchboard::on_restart(Incarnation incarnation) {
     orders_ = Slab<OpenOrder>();
     order_places_ = std::make_unique<SerialMap>();
     successors_ = gateway::Successors(amends_remembered);
+    by_first_serial_.clear();
     handlings_.clear();
     unanswered_.clear();
     ended_unfilled_.clear();

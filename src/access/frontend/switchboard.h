@@ -85,6 +85,7 @@ private:
         Price worst_price;
         std::uint64_t replaces = 0;   // For a pending amend: the serial in force.
         std::uint64_t successor = 0;  // The serial of this order's pending amend.
+        std::uint64_t first = 0;      // Its first serial, once that is out of force.
         std::uint64_t note = 0;
         Quantity quantity = 0;
         Quantity filled = 0;
@@ -181,6 +182,8 @@ private:
     Slab<OpenOrder> orders_;
     std::unique_ptr<SerialMap> order_places_ = std::make_unique<SerialMap>();
     gateway::Successors successors_;
+    // The serials in force of amended orders. Many a caller keeps an order under its first token.
+    std::map<std::uint64_t, std::uint64_t> by_first_serial_;
     std::map<Key, Handling> handlings_;
     std::map<Key, Unanswered> unanswered_;
     // Apart, so that orders that never traded don't push out those whose fills may be corrected.

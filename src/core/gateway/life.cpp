@@ -495,7 +495,13 @@ void Life::on_held_settled(const RingRecord& record) {
 void Life::on_cancel(std::uint64_t serial) {
     serial = orders_.latest_serial(serial);
     const OpenOrder* order = orders_.find(serial);
-    if (order == nullptr || around_.own_exchange_connection) return;
+    if (around_.own_exchange_connection) return;
+    if (order == nullptr) {
+        // Its exchange still knows the token, if the order is open.
+        if (!orders_.may_have_forgotten_amend_of(serial)) return;
+        return router_.route_to_all(
+            {.serial = serial, .account = any_account, .kind = RequestKind::cancel});
+    }
     for (const std::uint64_t token : orders_.serials_of(serial)) {
         if (token != 0) router_.route_cancel(token, order->account, order->instrument);
     }

@@ -67,6 +67,9 @@ public:
     [[nodiscard]] std::uint64_t latest_serial(std::uint64_t serial) const {
         return successors_.latest(serial);
     }
+    [[nodiscard]] bool may_have_forgotten_amend_of(std::uint64_t serial) const {
+        return successors_.may_have_forgotten(serial);
+    }
     // For an amend that amend() did not take, and that goes no further.
     void on_amend_dropped(std::uint64_t serial, std::uint64_t replaces) {
         if (replaces < serial) successors_.add(serial, replaces);

@@ -47,7 +47,11 @@ public:
     // For the cancels that name no exchange.
     void route_to_all(OrderRequest request) {
         if (request.kind != RequestKind::mass_cancel) request.flags = OrderRequest::any_token;
-        for (Login& login : logins_) login.requests.push(request);
+        for (Login& login : logins_) {
+            const bool is_repeat = request.kind == RequestKind::cancel && login.overdue() &&
+                                   !login.cancels.insert(request.serial).second;
+            if (!is_repeat) login.requests.push(request);
+        }
     }
     void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument);
     // The cancels of single orders that no exchange has confirmed, as another login must send them.

@@ -19,6 +19,7 @@ public:
         if (!by_serial_.emplace(serial, successor).second) return;
         serials_.push_back(serial);
         if (serials_.size() <= capacity_) return;
+        forgotten_max_ = std::max(forgotten_max_, serials_.front());
         by_serial_.erase(serials_.front());
         serials_.pop_front();
     }
@@ -31,7 +32,12 @@ public:
         return serial;
     }
 
+    [[nodiscard]] bool may_have_forgotten(std::uint64_t serial) const {
+        return serial <= forgotten_max_;
+    }
+
 private:
+    std::uint64_t forgotten_max_ = 0;
     std::size_t capacity_;
     boost::unordered_flat_map<std::uint64_t, std::uint64_t> by_serial_;
     std::deque<std::uint64_t> serials_;  // Oldest first.
