@@ -98,7 +98,7 @@ class Gateway:
             raise ValueError(f"there is no account {account!r}")
         instrument = _native.ANY_INSTRUMENT
         if symbol is not None:
-            instrument = self._find({}, self._library.headroom_find_instrument, symbol)
+            instrument = self._find(self._library.headroom_find_instrument, symbol)
             if instrument == _UNKNOWN_ID:
                 raise ValueError(f"there is no symbol {symbol!r}")
         token = _native.Token()

@@ -31,6 +31,7 @@ bool FailingFiles::fails(const char* function) {
 }  // namespace headroom::frontend
 
 // The label keeps it apart from the declaration in the system's headers.
+// NOLINTBEGIN(bugprone-macro-parentheses): the arguments bring their own.
 #define STAND_IN(Returned, name, failure, parameters, arguments)            \
     Returned failing_##name parameters __asm__(#name);                      \
     Returned failing_##name parameters {                                    \
@@ -38,6 +39,7 @@ bool FailingFiles::fails(const char* function) {
         static void* const real = dlsym(RTLD_NEXT, #name);                  \
         return reinterpret_cast<decltype(&failing_##name)>(real) arguments; \
     }
+// NOLINTEND(bugprone-macro-parentheses)
 
 STAND_IN(int, open, -1, (const char* path, int flags, mode_t mode), (path, flags, mode))
 STAND_IN(void*, fopen64, nullptr, (const char* path, const char* mode), (path, mode))

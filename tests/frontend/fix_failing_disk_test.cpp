@@ -49,7 +49,7 @@ public:
         reset();
         for (const auto& [name, id] : checked) {
             EXPECT_EQ(trades[name].size(), 1) << name;
-            send('D', "11=" + name + "|" + terms);
+            send('D', fmt::format("11={}|{}", name, terms));
             EXPECT_THAT(replies({150, 39, 14}), ElementsAre("8 8 2 10")) << name;
         }
         EXPECT_THAT(backend->checked, IsEmpty());
