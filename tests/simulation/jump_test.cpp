@@ -115,6 +115,33 @@ TEST_F(RevisedJump, AStatedPriceThatTheMarketHadLeftIsDoubtedLater) {
     EXPECT_FALSE(may_spend(holder));
 }
 
+class PriceStatedAtNight : public RevisedJump, public testing::WithParamInterface<bool> {};
+
+TEST_P(PriceStatedAtNight, IsBelievedWhenTheFeedStartsWithIt) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    command({.kind = CommandKind::close_day});
+    world().run_for(100ms);
+    cluster().apply(Fault::pause, Market::feed);
+    world().run_for(1s);
+    Command load = revising_alfa(price_near(130));
+    load.revision[0].starts_day = 1;
+    command(load);
+    world().run_for(3s);
+    for (const NodeId node : world().nodes()) {
+        if (node.role != Role::ledger || !GetParam()) continue;
+        cluster().apply(Fault::kill, node);
+        cluster().apply(Fault::start, node);
+    }
+    print(130, 2s);
+    cluster().apply(Fault::resume, Market::feed);
+    command({.kind = CommandKind::open_day});
+    world().run_for(3s);
+    EXPECT_TRUE(may_spend(geared));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithRestart, PriceStatedAtNight, testing::Bool());
+
 TEST_F(RevisedJump, ASplitsPriceIsBelievedAfterARestart) {
     blueprint.settings.topology.shards = 1;
     start();

@@ -247,6 +247,14 @@ void Books::forget_old_figures(const Revision& revision) {
     };
     for (const Departed& each : revision.departures) forget(each.id);
     for (const AwaitedPrice& each : revision.awaited) forget(each.underlying);
+    // A price that a load states is later than the belief.
+    for (const Revised& each : revision.contracts) {
+        const std::optional<float> belief = noted_figures_.belief_in(each.instrument);
+        if (revision.starts_day != 0 && belief && !each.contract.is_option() &&
+            !is_near(price_near(*belief), each.contract.opening_price)) {
+            forget(each.instrument);
+        }
+    }
     std::erase_if(noted_figures_.outlived, [&](const auto& each) {
         return !reference_.is_listed(each.first) ||
                reference_.contract(each.first).superseded_price() != each.second;

@@ -101,7 +101,7 @@ records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& 
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
         Watched& watched = watched_[index];
-        if (std::exchange(watched.stated, stated_of(contract)) != stated_of(contract))
+        if (are_fresh && std::exchange(watched.stated, stated_of(contract)) != stated_of(contract))
             watched.stated_until = now + stated_for;
         if (now < watched.stated_until && are_fresh &&
             Band::around(contract, watched.stated, stays_within)
@@ -109,7 +109,7 @@ records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& 
             figures_.confirm(index, contract, ticks[index]);
         }
         follow(index, ticks[index]);
-        if (!figures_.has_seen(index)) continue;
+        if (!are_fresh || !figures_.has_seen(index)) continue;
         std::optional<float> before = noted.belief_in(id);
         if (!before && contract.is_option()) before = contract.volatility;
         const float figure = figures_[index].seen.centre;
