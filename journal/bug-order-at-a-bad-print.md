@@ -17,7 +17,11 @@ The last replaces a test that asserted the opposite.
 **Cost** For `gain_wait` after a real jump of one name by two scan ranges, an order that opens a position the way of the jump needs room for the whole
 jump. The check reads no more memory unless the price is in doubt. Speed was not measured.
 
-**Still open** Each order is set against the whole holding, so several that rest together can exceed it, and the excess pays only the margin until it
-fills. Counting them needs a right that the ledger splits among gateways, as reduce-only orders have, and an ordinary order must not wait for one.
+**Slices** At first each order was set against the whole holding, so a short of 100 excused any number of bids of 100. The check now counts what it has
+excused, for `gain_wait` (`BadPrint.SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess`). It doesn't hear of cancels, so a full account that
+reprices or replaces its sales in a real crash must mark them reduce-only. The count takes 64 to 128 bytes for each account.
+
+**Still open** Each gateway counts for itself, and reduce-only orders come on top, so the holding can be excused once on each. One count needs a right that
+the ledger splits among gateways, as reduce-only orders have, and an ordinary order must not wait for one.
 Charging them all would refuse a full account's ordinary sales in every real crash of a name. The test is
-`KnownIssuesPrints.SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess`.
+`KnownIssuesPrints.SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding`.

@@ -6,11 +6,13 @@ namespace {
 
 using KnownIssuesPrints = BadPrint;
 
-// Each alone is within its holding, and so passes as a sale in a real crash must.
-TEST_F(KnownIssuesPrints, SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess) {
+// Each gateway's are within the holding, and so pass as a sale in a real crash must.
+TEST_F(KnownIssuesPrints, SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding) {
     start();
     print(alfa, 50, 50ms);
-    ASSERT_FALSE(std::isnan(charge(sale(investor, 1000), 50)));
+    Order whole = sale(investor, 1000);
+    whole.price = price_near(50);
+    ASSERT_TRUE(insist(1, whole, 100ms));
     const double charged = charge(sale(investor, 100), 50);
     support::known_issue("sales-beyond-a-holding", [&] { EXPECT_GE(charged, 100 * 62); });
 }

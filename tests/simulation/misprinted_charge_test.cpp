@@ -98,6 +98,16 @@ TEST_F(BadPrint, AReduceOnlySaleOfAHedgeIsChargedForThePriceThatHadLasted) {
     EXPECT_GE(charge(closing(hedged, 1, alfa_put), 5), 0.99 * put);
 }
 
+TEST_F(BadPrint, SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess) {
+    start();
+    print(alfa, 50, 50ms);
+    EXPECT_NEAR(charge(filling(sale(investor, 600)), 50), 600 * 12, 1);
+    world().run_for(5s);
+    EXPECT_NEAR(charge(sale(investor, 300), 50), 300 * 12, 1);
+    EXPECT_NEAR(charge(sale(investor, 100), 50), 100 * 12, 1);
+    EXPECT_GE(charge(sale(investor, 100), 50), 100 * 62);
+}
+
 TEST_F(BadPrint, AHolderCanSellInARealCrash) {
     start();
     print(alfa, 70);

@@ -38,26 +38,31 @@ struct Exposure {
     double with = 0;
 };
 
-Exposure exposure_of(const Board& board, const InstrumentLine& line, const Order& order) {
-    const auto [slot, fall, rise] = board.sheets.sensitivity(order.account, line.slot.load());
-    const bool is_bearish =
-        (order.side == Side::sell) != (line.specification().kind == InstrumentKind::put);
-    return is_bearish ? Exposure{fall, rise} : Exposure{rise, fall};
+bool is_bearish(const InstrumentLine& line, const Order& order) {
+    return (order.side == Side::sell) != (line.specification().kind == InstrumentKind::put);
 }
 
-// The account's room has then lost the jump on these lots already.
-bool is_within_holding(const Board& board, const InstrumentLine& line, const Order& order) {
-    const auto [against, with] = exposure_of(board, line, order);
-    const double held = std::min(against / (1 + line.specification().scan_range), against - with);
-    return static_cast<double>(order.quantity) * line.multiplier() <= held * 1.0001;
+Exposure exposure_of(const Board& board, const InstrumentLine& line, const Order& order) {
+    const auto [slot, fall, rise] = board.sheets.sensitivity(order.account, line.slot.load());
+    return is_bearish(line, order) ? Exposure{fall, rise} : Exposure{rise, fall};
 }
 
 }  // namespace
 
-float loss_where_believed(const Board& board, model::Mark mark, const Order& order) {
+// The account's room has lost the jump on what it holds already.
+Excuse excuse_of(const Board& board, const Order& order) {
+    const InstrumentLine& line = board.instruments[index_of(order.instrument)];
+    const auto [against, with] = exposure_of(board, line, order);
+    const double held = std::min(against / (1 + line.specification().scan_range), against - with);
+    return {order.account, line.slot.load(), is_bearish(line, order), static_cast<float>(held),
+            static_cast<float>(static_cast<double>(order.quantity) * line.multiplier())};
+}
+
+Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& order,
+                             const ExcusedLots& excused) {
     const InstrumentLine& line = board.instruments[index_of(order.instrument)];
     // A close must pass in a real crash too, unless it takes away a hedge.
-    if (order.closes && exposure_of(board, line, order).with <= 0) return 0;
+    if (order.closes && exposure_of(board, line, order).with <= 0) return {};
     const model::Specification specification = line.specification();
     model::RiskArray risks;
     const auto quote_at = [&](model::Mark at) {
@@ -86,8 +91,9 @@ float loss_where_believed(const Board& board, model::Mark mark, const Order& ord
                            std::min(sign * price, sign * marked.value) - sign * quote.value;
                        if (over > 0) overpaying = std::max(overpaying, quote.loss + over);
                    });
-    if (overpaying > loss && !is_within_holding(board, line, order)) loss = overpaying;
-    return loss > marked.loss ? float_above(loss) : 0;
+    const bool is_excused = overpaying > loss && excused.allows(excuse_of(board, order));
+    if (!is_excused) loss = std::max(loss, overpaying);
+    return {loss > marked.loss ? float_above(loss) : 0, is_excused};
 }
 
 // Of two figures that have not lasted, the larger stands for both unless they are far apart.

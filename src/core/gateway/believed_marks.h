@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/board.h"
+#include "gateway/excused_lots.h"
 #include "model/lasting.h"
 
 namespace headroom::gateway {
@@ -19,16 +20,25 @@ inline bool may_be_misprinted(const model::Specification& specification, model::
                 ranges * float{model::volatility_shock} * believed.volatility);
 }
 
-float loss_where_believed(const Board& board, model::Mark mark, const Order& order);
+struct Misprint {
+    // What one unit must be charged on top of its distance through the mark, if a figure of that is
+    // in doubt and the believed one is right. Zero unless that is more than its worst loss there.
+    float loss = 0;
+    bool is_excused = false;  // It would be more but for the account's holding. See excuse_of().
 
-// What one unit must be charged on top of its distance through `mark`, if a figure of that is in
-// doubt and the believed one is right. Zero unless that is more than its worst loss at `mark`.
-inline float loss_if_misprinted(const Board& board, const InstrumentLine& line, model::Mark mark,
-                                const Order& order) {
+    friend bool operator==(const Misprint&, const Misprint&) = default;
+};
+
+Excuse excuse_of(const Board& board, const Order& order);
+Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& order,
+                             const ExcusedLots& excused);
+
+inline Misprint loss_if_misprinted(const Board& board, const InstrumentLine& line, model::Mark mark,
+                                   const Order& order, const ExcusedLots& excused) {
     if (!may_be_misprinted(line.specification(), mark, line.believed()) && !line.has_rival_belief())
         [[likely]]
-        return 0;
-    return loss_where_believed(board, mark, order);
+        return {};
+    return loss_where_believed(board, mark, order, excused);
 }
 
 // `ticks` are by index.

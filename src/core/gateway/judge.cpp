@@ -2,7 +2,6 @@
 
 #include <boost/container_hash/hash.hpp>
 
-#include "gateway/believed_marks.h"
 #include "gateway/cover.h"
 #include "gateway/loss_check.h"
 #include "gateway/tuning.h"
@@ -90,7 +89,7 @@ inline Judge::Basis Judge::basis_of(const Order& order) const {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const float guess = read_shared(board_.moves.guesses[instrument.slot.load(relaxed)]);
     const model::Mark mark = board_.mark_of(instrument);
-    return {mark, guess, loss_if_misprinted(board_, instrument, mark, order), version};
+    return {mark, guess, loss_if_misprinted(board_, instrument, mark, order, excused_), version};
 }
 
 // A quiet name is charged for the worse of its last price and the guess.
@@ -103,7 +102,7 @@ inline model::LotQuote Judge::quote_of(const Order& order, const Basis& basis,
             specification.is_option()
                 ? model::quote_of(specification, mark, order.side, option_risks)
                 : model::linear_quote(specification, mark.underlying, order.side);
-        quote.loss = std::max<double>(quote.loss, basis.misprint_loss);
+        quote.loss = std::max<double>(quote.loss, basis.misprint.loss);
         return quote;
     };
     if (basis.guess == 0) [[likely]]
@@ -278,7 +277,7 @@ Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
     Reason reason = spend_money(line, order, answer);
     // A charge that rests on a guess proves nothing.
-    if (reason == Reason::no_headroom && (basis_.guess != 0 || basis_.misprint_loss != 0)) {
+    if (reason == Reason::no_headroom && (basis_.guess != 0 || basis_.misprint.loss != 0)) {
         reason = Reason::price_move;
     }
     if (reason != Reason::none && may_have_cover(board_.model.source, order.closes)) [[unlikely]]

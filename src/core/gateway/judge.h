@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/date.h"
+#include "gateway/believed_marks.h"
 #include "gateway/borrower.h"
 #include "gateway/rates.h"
 #include "gateway/scenario_check.h"
@@ -27,6 +28,7 @@ public:
           borrower_(borrower),
           market_collar_(settings.market_collar),
           by_scenario_(board),
+          excused_(board.accounts.size(), settings.gain_wait, clock),
           rates_(board.accounts.size() + own_controls_max + 1, settings.ring_records) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
@@ -37,6 +39,8 @@ public:
     void count_approval(const Order& order) {
         if (counting_) [[unlikely]]
             count_order(order);
+        if (basis_.misprint.is_excused) [[unlikely]]
+            excused_.count(excuse_of(board_, order));
     }
     void set_business_date(Date date) { publish(business_date_, date); }
     // Of the order that was priced last.
@@ -68,7 +72,7 @@ private:
     struct Basis {
         model::Mark mark;
         float guess = 0;
-        float misprint_loss = 0;  // See loss_if_misprinted().
+        Misprint misprint;
         std::uint32_t contracts_version = 0;
 
         friend bool operator==(const Basis&, const Basis&) = default;
@@ -109,6 +113,7 @@ private:
     Price charged_at_;
     model::RiskArray risks_;
     ScenarioCheck by_scenario_;
+    ExcusedLots excused_;
     Rates rates_;  // Its counters are by account, and then by an instrument's ControlsPlace.
     std::optional<Counting> counting_;
     alignas(64) std::atomic<Date> business_date_{Date::unknown};  // The agent writes it.
