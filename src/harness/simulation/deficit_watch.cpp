@@ -14,6 +14,8 @@ constexpr double deficit_min = 2;
 constexpr Duration tape_lag_max = 50ms;  // Beyond `price_age_max`, with the clocks' drift.
 constexpr Duration run_wait_max = 8s;
 constexpr Duration ruling_wait = 1500ms;
+// With that, the 5 s for which cancels are promised to wait after a move, on a slow clock.
+constexpr Duration print_wait = 4s;
 
 bool has_new_run(const Cluster& cluster, AccountId account, Duration since) {
     std::int64_t last_old = 0;
@@ -40,7 +42,8 @@ OpenOrders without_closes(OpenOrders orders, const AccountDetail& detail) {
     return orders;
 }
 
-Result<> check_account(Cluster& cluster, const AccountDetail& detail, Duration since) {
+Result<> check_account(Cluster& cluster, const AccountDetail& detail, Duration since,
+                       bool are_cancels_due) {
     const Duration now = cluster.world().now();
     const AccountId id = detail.row.account;
     const TrueBooks books(cluster, id);
@@ -68,7 +71,7 @@ Result<> check_account(Cluster& cluster, const AccountDetail& detail, Duration s
     }
     const double deepened = books.excess(surely, without_closes(orders, detail)) -
                             std::max(0.0, books.excess(footing, {}));
-    if (account.cancel_on_deficit && deepened > deficit_min) {
+    if (are_cancels_due && account.cancel_on_deficit && deepened > deficit_min) {
         return failure("missed_deficit: orders that deepen that of {} by {:.2f} rest at {:.6f} s",
                        account.name, deepened, seconds_in(now));
     }
@@ -163,11 +166,16 @@ Result<> require_deficits_to_be_found(Cluster& cluster) {
             if (has_new_run(cluster, AccountId{id}, since)) run.insert(AccountId{id});
         }
     }
-    world.run_for(ruling_wait);
-    const auto details = cluster.tool().accounts(count);
-    if (!details) return failure("no progress: a shard does not show its accounts");
-    for (const AccountId id : run) {
-        if (auto found = check_account(cluster, details->at(raw(id)), since); !found) return found;
+    for (const bool are_cancels_due : {false, true}) {
+        world.run_for(are_cancels_due ? print_wait : ruling_wait);
+        const auto details = cluster.tool().accounts(count);
+        if (!details) return failure("no progress: a shard does not show its accounts");
+        for (const AccountId id : run) {
+            auto found = check_account(cluster, details->at(raw(id)), since, are_cancels_due);
+            if (!found) return found;
+        }
+        const auto has_deficit = [](const AccountDetail& each) { return each.row.deficit != 0; };
+        if (std::ranges::none_of(*details, has_deficit)) break;
     }
     return {};
 }

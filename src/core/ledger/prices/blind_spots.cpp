@@ -42,6 +42,7 @@ void BlindSpots::follow_prices(Instant now, bool moved) {
         inherited_.include(prices);
         newer_.volatility_changes = marks_.volatility_changes();
         began_at_ = newer_at_ = now;
+        began_place_ = marks_.place();
         moved = true;
     }
     if (moved || newer_.lows.size() != prices.size()) newer_.include(prices);
@@ -124,6 +125,14 @@ bool BlindSpots::is_blind(Instant now, Seat seat) const {
            (session.marked != FeedPlace{} && !session.marked.covers(moves_.aged()));
 }
 
+// A gateway that has lost the relays still reports, but of prices that only the last leader saw.
+bool BlindSpots::is_marked_since_takeover(Seat seat) const {
+    const FeedPlace marked = sessions_.all()[seat].marked;
+    if (marked == FeedPlace{}) return false;
+    return marked.life == began_place_.life ? marked.covers(began_place_)
+                                            : marked.life == marks_.place().life;
+}
+
 std::shared_ptr<BlindSpots::Range> BlindSpots::recent_range(bool with_inherited) const {
     auto range = std::make_shared<Range>(older_);
     range->include(newer_);
@@ -155,7 +164,7 @@ bool BlindSpots::add_spots(Instant now) {
     silent_.clear();
     bool has_heard_all = true;
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
-        const bool is_heard = sessions_.all()[seat].marked != FeedPlace{};
+        const bool is_heard = is_marked_since_takeover(seat);
         const Holder& holder = office_.books.holders()[seat];
         has_heard_all = has_heard_all && (is_heard || holder.stage == Stage::vacant);
         if (is_silent(now, seat)) silent_.push_back(holder.incarnation);

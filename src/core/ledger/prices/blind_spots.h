@@ -72,6 +72,7 @@ private:
     void widen_spots(const model::Underlyings::Snapshot& prices);
     [[nodiscard]] bool is_silent(Instant now, Seat seat) const;
     [[nodiscard]] bool is_blind(Instant now, Seat seat) const;
+    [[nodiscard]] bool is_marked_since_takeover(Seat seat) const;
     [[nodiscard]] std::shared_ptr<Range> recent_range(bool with_inherited) const;
     bool add_spots(Instant now);
     bool follow_fills(Instant now, Instant fills_known);
@@ -83,12 +84,13 @@ private:
     const Sessions& sessions_;
     const Marks& marks_;
     VolatilityNotes volatility_notes_;
-    Range inherited_;  // While some gateway has yet to report to this leader.
+    Range inherited_;  // While some gateway has yet to report at prices that this leader has seen.
     // Between them, these two cover the last word of anything else that is found blind now.
     Range older_;
     Range newer_;
     Instant newer_at_;
     Instant began_at_;
+    FeedPlace began_place_;
     Instant noted_at_;
     AgingPlaces moves_;
     FeedPlace settled_;
