@@ -166,5 +166,18 @@ TEST_F(DropCopyGaps, NumbersThatWentBackAreALossThoughTheyFitAgain) {
     EXPECT_THAT(losses_, HasSubstr("went back"));
 }
 
+TEST_F(DropCopyGaps, AResendRequestThatACrashJustAfterALogonMissedIsNoLoss) {
+    link_ = {};
+    next_logon();
+    log_on(next_++);
+    const std::string unread = next("1").field(tag::msg_seq_num);
+    restart();
+    reconnect(1, [&] {
+        say(next_++, {'2', {{tag::begin_seq_no, unread}, {tag::end_seq_no, "0"}}});
+    });
+    settle();
+    EXPECT_EQ(losses_, "");
+}
+
 }  // namespace
 }  // namespace headroom::fix_venue

@@ -21,6 +21,7 @@ constexpr Duration night_max = 20h;
 Gaps::Gaps(GapNotes notes, Duration heartbeat, std::uint64_t boot, std::int64_t wall_ms)
     : notes_(std::move(notes)), heartbeat_(heartbeat), boot_(boot) {
     if (wall_ms - notes_.called_ms > night_max / 1ms) notes_.left_in_step = false;
+    on_hang_up(/*is_prompt=*/false);
 }
 
 void Gaps::on_call(std::int64_t wall_ms) {
@@ -32,6 +33,7 @@ void Gaps::on_call(std::int64_t wall_ms) {
 void Gaps::on_message(const fix::Incoming& message, int next) {
     const std::string& type = message.field(tag::msg_type);
     const int sequence = fix::number_in(message, tag::msg_seq_num);
+    notes_.has_only_logon = false;
     const bool answers_call = std::exchange(is_calling_, false);
     if (answers_call) notes_.possible -= answers_to_logon;
     // A venue that has started again by itself shows how much it has numbered since.
@@ -69,7 +71,7 @@ void Gaps::on_logon() {
     const bool has_rebooted = std::exchange(notes_.boot, boot_) != boot_;
     notes_.was_cut = notes_.was_cut || has_rebooted || notes_.awaited.size() > 1;
     notes_.left_in_step = false;
-    is_catching_up_ = true;
+    notes_.has_only_logon = true;
 }
 
 std::vector<fix::Incoming> Gaps::on_skipped(int first, int end) {
@@ -95,7 +97,7 @@ bool Gaps::on_reset() {
 void Gaps::on_hang_up(bool is_prompt) {
     if (std::exchange(is_calling_, false) && is_prompt) notes_.possible -= answers_to_logon;
     // Its ResendRequest may have been on its way.
-    if (std::exchange(is_catching_up_, false)) ++notes_.possible;
+    if (std::exchange(notes_.has_only_logon, false)) ++notes_.possible;
     notes_.possible = std::min(notes_.possible, possible_max);
     early_.clear();
     has_asked_ = was_resent_ = false;
@@ -123,7 +125,7 @@ Gaps::Finding Gaps::judge(int sequence, std::int64_t wall_ms) {
     std::erase_if(notes_.awaited, [&](int each) { return each <= sequence; });
     notes_.skipped = notes_.possible = 0;
     notes_.heard_ms = wall_ms;
-    notes_.was_cut = notes_.went_back = is_catching_up_ = has_asked_ = was_resent_ = false;
+    notes_.was_cut = notes_.went_back = has_asked_ = was_resent_ = false;
     return finding;
 }
 

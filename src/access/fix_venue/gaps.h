@@ -26,6 +26,7 @@ struct GapNotes {
     std::int64_t called_ms = 0;    // Its last call.
     std::uint64_t boot = 0;        // Of this machine, at the last Logon.
     bool was_cut = false;          // The venue may have gone on writing to a dead line.
+    bool has_only_logon = false;   // Nothing else has come on the latest connection.
     bool went_back = false;        // The venue's numbers have, with no reset.
     bool left_in_step = false;     // By the venue's Logout, or for the daily reset.
 
@@ -75,7 +76,6 @@ private:
     std::uint64_t boot_;
     std::map<int, fix::Incoming> early_;
     bool is_calling_ = false;
-    bool is_catching_up_ = false;
     bool has_asked_ = false;
     bool was_resent_ = false;
 };
