@@ -179,5 +179,42 @@ TEST_F(DropCopyGaps, AResendRequestThatACrashJustAfterALogonMissedIsNoLoss) {
     EXPECT_EQ(losses_, "");
 }
 
+TEST_F(DropCopyGaps, ACallThatBrokeExplainsItsAnswerOnlyIfTheVenueReadIt) {
+    for (const bool was_read : {true, false}) {
+        link_ = {};
+        const std::string call = next_logon().field(tag::msg_seq_num);
+        reconnect(1, [&] {
+            if (!was_read) say(next_++, {'2', {{tag::begin_seq_no, call}, {tag::end_seq_no, "0"}}});
+        });
+        settle();
+        EXPECT_EQ(losses_.empty(), was_read);
+    }
+}
+
+TEST_F(DropCopyGaps, ANightOfRefusalsIsNoLoss) {
+    say(next_++, {'5'});
+    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    wall_s_ = reset_s + 10;
+    for (const bool is_reset : {false, true, false}) {
+        ASSERT_EQ(resets(next_logon()), is_reset);
+        say(next_++, {'5'});
+    }
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next("1");
+    EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, ARestartWhileTheVenuesPortIsShutIsNoLoss) {
+    say(next_, {'5'});
+    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    listener_ = {};
+    wall_s_ += 2 * 86'400;
+    ASSERT_TRUE(poll_until([&] { return session_->gap_notes().called_ms == wall_s_ * 1000; }));
+    listener().save_places();
+    restart();
+    EXPECT_TRUE(session_->gap_notes().left_in_step);
+}
+
 }  // namespace
 }  // namespace headroom::fix_venue

@@ -727,5 +727,20 @@ TEST_F(Matrices, AFilledOrderOutlastsTheUnfilledOnesThatFollow) {
     EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
 }
 
+TEST_F(Matrices, AFillAcceptsANewPriceOnlyIfItShowsThat) {
+    OrderRequest cheaper = amend(2, 1, 10);
+    cheaper.price = price_near(90);
+    ask(cheaper);
+    says("11=@1-1|150=F|39=1|32=1|31=100|14=1|151=9|44=100");
+    says("11=@1-1|150=F|39=1|32=1|31=90|14=2|151=8");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x1", "fill 1 x1"}));
+    says("11=@1-1|150=F|39=1|32=1|31=90|14=3|151=7|44=90");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x1", "amended 2 x10"}));
+    ask(amend(3, 2, 10));
+    is_copy_ = true;
+    says("11=@1-2|150=F|39=1|32=1|31=95|14=4|151=6");
+    EXPECT_EQ(new_reports(), (Lines{"amended 3 x10", "fill 3 x1"}));
+}
+
 }  // namespace
 }  // namespace headroom::broker

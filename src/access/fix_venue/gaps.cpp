@@ -24,28 +24,38 @@ Gaps::Gaps(GapNotes notes, Duration heartbeat, std::uint64_t boot, std::int64_t 
     on_hang_up(/*is_prompt=*/false);
 }
 
-void Gaps::on_call(std::int64_t wall_ms) {
-    is_calling_ = true;
+void Gaps::on_call(int sequence) {
+    call_ = sequence;
     notes_.possible += answers_to_logon;
-    notes_.called_ms = wall_ms;
+}
+
+// A Logon whose number is too high is answered, but doesn't count as read.
+void Gaps::on_unread(int first) {
+    const auto is_unread = [&](int each) { return each >= first; };
+    std::erase_if(notes_.awaited, is_unread);
+    const bool were_too_high = std::ranges::count(notes_.calls, first) == 0;
+    const auto count = static_cast<int>(std::erase_if(notes_.calls, is_unread));
+    if (were_too_high) notes_.unlikely += answers_to_logon * count;
 }
 
 void Gaps::on_message(const fix::Incoming& message, int next) {
     const std::string& type = message.field(tag::msg_type);
     const int sequence = fix::number_in(message, tag::msg_seq_num);
     notes_.has_only_logon = false;
-    const bool answers_call = std::exchange(is_calling_, false);
-    if (answers_call) notes_.possible -= answers_to_logon;
-    // A venue that has started again by itself shows how much it has numbered since.
-    if (sequence > next || (answers_call && sequence != 1 && sequence != next)) {
+    const bool answers_call = std::exchange(call_, 0) != 0;
+    if (answers_call) {
+        notes_.possible -= answers_to_logon;
+        // The answer shows whether the venue has numbered anything else, since its own reset too.
+        const bool follows = sequence == std::exchange(notes_.last_answer, sequence) + 1;
+        if (sequence != 1 && sequence != next && !follows) notes_.left_in_step = false;
+    } else if (sequence > next) {
         notes_.left_in_step = false;
+    } else if (type == "5") {
+        notes_.last_answer = sequence;
     }
     // Each refused call uses up some of them, until one fits.
     if (answers_call && type == "A" && sequence < next) notes_.went_back = true;
-    if (type == "2") {
-        const int first_unread = fix::number_in(message, tag::begin_seq_no);
-        std::erase_if(notes_.awaited, [&](int each) { return each >= first_unread; });
-    }
+    if (type == "2") on_unread(fix::number_in(message, tag::begin_seq_no));
     std::erase_if(notes_.seen, [&](const auto& run) { return run.second < next; });
     early_.erase(early_.begin(), early_.lower_bound(next));
     if (type == "4") return;
@@ -95,12 +105,21 @@ bool Gaps::on_reset() {
 }
 
 void Gaps::on_hang_up(bool is_prompt) {
-    if (std::exchange(is_calling_, false) && is_prompt) notes_.possible -= answers_to_logon;
+    if (const int call = std::exchange(call_, 0); call != 0 && is_prompt) {
+        notes_.possible -= answers_to_logon;
+        if (notes_.calls.size() < possible_max / answers_to_logon) notes_.calls.push_back(call);
+    }
     // Its ResendRequest may have been on its way.
     if (std::exchange(notes_.has_only_logon, false)) ++notes_.possible;
     notes_.possible = std::min(notes_.possible, possible_max);
     early_.clear();
     has_asked_ = was_resent_ = false;
+}
+
+std::int64_t Gaps::answers_to_calls() const {
+    const std::int64_t count = notes_.possible + answers_to_logon * std::ssize(notes_.calls) +
+                               (notes_.last_report != 0 ? notes_.unlikely : 0);
+    return std::min<std::int64_t>(count, possible_max);
 }
 
 std::int64_t Gaps::timer_messages(std::int64_t wall_ms) const {
@@ -118,12 +137,13 @@ std::int64_t Gaps::unexplained(int sequence) const {
 Gaps::Finding Gaps::judge(int sequence, std::int64_t wall_ms) {
     const std::int64_t count = unexplained(sequence);
     Finding finding = count > 0 || notes_.went_back ? Finding::loss : Finding::none;
-    if (count > 0 && !notes_.went_back && count <= notes_.possible + timer_messages(wall_ms)) {
+    if (count > 0 && !notes_.went_back && count <= answers_to_calls() + timer_messages(wall_ms)) {
         if (notes_.last_report != 0 && !std::exchange(has_asked_, true)) return Finding::ask;
         if (notes_.last_report == 0 || was_resent_) finding = Finding::unproven;
     }
     std::erase_if(notes_.awaited, [&](int each) { return each <= sequence; });
-    notes_.skipped = notes_.possible = 0;
+    notes_.calls.clear();
+    notes_.skipped = notes_.possible = notes_.unlikely = 0;
     notes_.heard_ms = wall_ms;
     notes_.was_cut = notes_.went_back = has_asked_ = was_resent_ = false;
     return finding;

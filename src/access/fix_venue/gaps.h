@@ -17,10 +17,13 @@ namespace headroom::fix_venue {
 // What outlives the process. It is in step with the session's Place.
 struct GapNotes {
     std::vector<std::int32_t> awaited;  // Our numbers, whose answers have not been seen.
+    std::vector<std::int32_t> calls;    // Those of our Logons on which the venue hung up at once.
     // The first and last of each run of session messages that came ahead of a gap.
     std::vector<std::pair<std::int32_t, std::int32_t>> seen;
     std::int64_t skipped = 0;      // Since it was last in step, other than those.
     std::int32_t possible = 0;     // What the venue may have said to calls that got no answer.
+    std::int32_t unlikely = 0;     // The same for calls that it may or may not have read.
+    std::int32_t last_answer = 0;  // The venue's number for its answer to the last call.
     std::int32_t last_report = 0;  // Its number, as of when it was last in step.
     std::int64_t heard_ms = 0;     // When that was, since 1970.
     std::int64_t called_ms = 0;    // Its last call.
@@ -45,7 +48,9 @@ public:
 
     Gaps(GapNotes notes, Duration heartbeat, std::uint64_t boot, std::int64_t wall_ms);
 
-    void on_call(std::int64_t wall_ms);
+    void on_dial(std::int64_t wall_ms) { notes_.called_ms = wall_ms; }
+    // `sequence` is that of the Logon.
+    void on_call(int sequence);
     // For a TestRequest or a Logout of ours.
     void await(int sequence) { notes_.awaited.push_back(sequence); }
     void on_answered(int sequence) { std::erase(notes_.awaited, sequence); }
@@ -70,12 +75,14 @@ public:
 
 private:
     [[nodiscard]] std::int64_t timer_messages(std::int64_t wall_ms) const;
+    [[nodiscard]] std::int64_t answers_to_calls() const;
+    void on_unread(int first);
 
     GapNotes notes_;
     Duration heartbeat_;
     std::uint64_t boot_;
     std::map<int, fix::Incoming> early_;
-    bool is_calling_ = false;
+    int call_ = 0;  // While it is unanswered.
     bool has_asked_ = false;
     bool was_resent_ = false;
 };

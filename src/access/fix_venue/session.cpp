@@ -85,6 +85,7 @@ void Session::dial(Instant now) {
     if (!line_) {
         line_.emplace(settings_, [this](int descriptor) { listener_.watch(descriptor); });
         dial_at_ = now;
+        gaps_.on_dial(wall_ms());
     }
     const auto connected = line_->connect();
     if (!connected) return on_disconnect(connected.error());
@@ -100,7 +101,7 @@ void Session::dial(Instant now) {
         saved_unused_from_ = 0;
         sent_.clear();
     }
-    gaps_.on_call(wall_ms());
+    gaps_.on_call(resets ? 1 : numbers_.next_outgoing);
     if (settings_.is_drop_copy) saved_unused_from_ = 0;
     engine_.call(now, settings_.heartbeat, resets,
                  {{username_tag, settings_.username}, {tag::password, settings_.password}});

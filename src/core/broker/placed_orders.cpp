@@ -38,8 +38,15 @@ bool shows_terms_in_force(const Ticket& ticket, Quantity filled, Quantity open, 
 
 // With no name, only a larger total is believed: that can free no charge.
 bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill) {
-    if (version == ticket.amend.version)
+    const OrderRequest& terms = ticket.terms.request;
+    if (version == ticket.amend.version) {
+        // A trade has no limit. Unless it can't wait, a new price is left to the order session.
+        if (fill.is_verbatim && ticket.amend.request.quantity == terms.quantity) {
+            return ticket.filled + fill.quantity >= terms.quantity ||
+                   signed_quantity(terms.side, fill.price.micros - terms.price.micros) > 1;
+        }
         return !shows_terms_in_force(ticket, fill.filled, fill.open, {});
+    }
     const Quantity wanted = ticket.amend.request.quantity;
     return !RequestName::parse(fill.id) && wanted > ticket.terms.request.quantity &&
            fill.filled + fill.open == wanted - ticket.undone;
@@ -301,6 +308,10 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
         event.news == News::described && ticket.is_open() && version > ticket.terms.version &&
         version <= ticket.last_version &&
         shows_terms_in_force(ticket, event.quantity, event.open, event.price);
+    const bool lacks_its_price = event.news == News::described && !event.is_latest &&
+                                 event.price == Price{} && ticket.is_amending() &&
+                                 version == ticket.amend.version &&
+                                 ticket.amend.request.quantity == ticket.terms.request.quantity;
     ticket.last_version = std::max(ticket.last_version, version);
     const bool lasts = ticket.terms.handling.outlives_the_day();
     if (event.news == News::rumour) {
@@ -327,7 +338,8 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
             tickets_.wait_of(ticket) >= amend_patience) {
             settle_amend(now, ticket, false);
         }
-        on_open(now, ticket, is_only_a_name ? ticket.terms.version : version, event);
+        on_open(now, ticket, is_only_a_name || lacks_its_price ? ticket.terms.version : version,
+                event);
     }
     review(now, ticket);
 }

@@ -1,0 +1,17 @@
+# Harmless breaks of the drop copy stopped the firm
+
+**Found by** an outside test of [the stop for a gap](bug-drop-copy-gap.md).
+
+**How it showed.** Every account was stopped though nothing had traded: when the answer to a Logon was lost, after a night in which the
+venue refused each Logon with a Logout, and after a restart on a weekend.
+
+**Cause.** A call that broke at once was taken to have had no answer. A refusal's number was compared with the 1 that a reset expects.
+And the time that the adapter was off was counted from its last connection, and not from its last try.
+
+**Fix.** A broken call explains its answers unless the venue's ResendRequest shows that it was never read. A refusal may follow the last
+one. Each try counts.
+
+**Test.** `DropCopyGaps.ACallThatBrokeExplainsItsAnswerOnlyIfTheVenueReadIt`, `DropCopyGaps.ANightOfRefusalsIsNoLoss`,
+`DropCopyGaps.ARestartWhileTheVenuesPortIsShutIsNoLoss`.
+
+**Cost.** None. A reset during an upgrade still stops the firm once, as earlier books can't say that nothing was missed.
