@@ -14,13 +14,21 @@ constexpr float fall_max = 0.99;
 }  // namespace
 
 void QuietNames::Group::take_median() {
-    step = 0;
+    const auto median_of = [](std::vector<float>& all) {
+        const auto middle = all.begin() + std::ssize(all) / 2;
+        std::ranges::nth_element(all, middle);
+        return *middle;
+    };
+    step = moved = 0;
     if (levels.size() >= market_names_min) {
-        const auto middle = levels.begin() + std::ssize(levels) / 2;
-        std::ranges::nth_element(levels, middle);
-        step = *middle - std::exchange(median, *middle);
+        const float before = std::exchange(median, median_of(levels));
+        step = moved = median - before;
+        // One name in the middle, or some first ticks, can shift the median by themselves.
+        if (steps.size() >= market_names_min)
+            moved = std::clamp(median_of(steps), std::min(step, 0.0F), std::max(step, 0.0F));
     }
     levels.clear();
+    steps.clear();
     fresh = 0;
 }
 
@@ -55,6 +63,9 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
         sector.levels.push_back(name.level_at(prices[slot]));
         sector.fresh += now - name.changed_at < age_max_ ? 1 : 0;
         market_.levels.push_back(sector.levels.back());
+        if (name.changed_at != now) continue;
+        sector.steps.push_back(sector.levels.back() - name.level_at(name.price));
+        market_.steps.push_back(sector.steps.back());
     }
     const std::size_t opened = market_.levels.size();
     const auto has_moved = [](float level) { return std::abs(level) > move_ignored; };
@@ -66,7 +77,7 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
         const bool is_small = sector.levels.size() < market_names_min;
         const bool is_live = !is_small && 2 * sector.fresh >= sector.levels.size();
         sector.take_median();
-        if (is_small) sector.step = market_.step;
+        if (is_small) sector.moved = market_.moved;
         sector.level = is_live ? sector.median : sector.level + market_.step;
     }
 }
@@ -83,8 +94,8 @@ std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<co
             // It may have stopped anywhere since the last sweep, so it is given what it has moved.
             const float own_step = name.level_at(prices[slot]) - name.level_at(name.price);
             name.followed =
-                sector.level - sector.step +
-                std::clamp(own_step, std::min(sector.step, 0.0F), std::max(sector.step, 0.0F));
+                sector.level - sector.moved +
+                std::clamp(own_step, std::min(sector.moved, 0.0F), std::max(sector.moved, 0.0F));
             name.price = prices[slot];
         }
         const float behind = sector.level - name.followed;

@@ -54,10 +54,12 @@ private:
     };
 
     struct Group {
-        std::vector<float> levels;  // These two are filled by a sweep.
+        std::vector<float> levels;  // These three are filled by a sweep.
+        std::vector<float> steps;   // Of the names that have changed since the sweep before.
         std::size_t fresh = 0;
         float median = 0;
         float step = 0;   // Of the median, since the sweep before.
+        float moved = 0;  // As much of that as most of those names have made.
         float level = 0;  // The median, or where the whole market has taken it since that was live.
 
         void take_median();

@@ -1,0 +1,54 @@
+#include "model/quiet_names.h"
+
+#include <gtest/gtest.h>
+
+namespace headroom::model {
+namespace {
+
+// Five names have stood 5% up for a while, and six have yet to tick.
+class FirstTicks : public testing::Test {
+protected:
+    FirstTicks() {
+        for (QuietNames::Slot slot = 0; slot < prices_.size(); ++slot) {
+            names_.add(slot, {.scan_range = 0.1, .opening_price = price_near(100)});
+        }
+        std::fill_n(prices_.begin(), 5, 105.0F);
+        pass_a_second();
+    }
+    void pass_a_second() {
+        for (int turn = 0; turn < 10; ++turn) {
+            for (const auto [slot, move] : names_.on_tick(now_ += 100ms, prices_))
+                guesses_[slot] = move;
+        }
+    }
+
+    QuietNames names_{250ms};
+    std::vector<float> prices_ = std::vector<float>(11, 100);
+    std::vector<float> guesses_ = std::vector<float>(11, 0);
+    Instant now_;
+};
+
+TEST_F(FirstTicks, AreNoMoveForNamesThatTickWithThem) {
+    for (float& price : prices_) price *= 1.0004F;
+    pass_a_second();
+    EXPECT_EQ(guesses_, std::vector<float>(11, 0));
+}
+
+TEST_F(FirstTicks, NorIsALaterMoveOfTheNameInTheMiddle) {
+    for (std::size_t slot = 5; slot < prices_.size(); ++slot) prices_[slot] = slot == 5 ? 101 : 99;
+    for (int turn = 0; turn < 2; ++turn) {
+        for (float& price : prices_) price *= 1.0004F;
+        prices_[5] += static_cast<float>(2 * turn);
+        pass_a_second();
+    }
+    EXPECT_EQ(guesses_, std::vector<float>(11, 0));
+}
+
+TEST_F(FirstTicks, AreOneForANameThatDoesNot) {
+    for (float& price : std::span(prices_).subspan(1)) price *= 0.9F;
+    pass_a_second();
+    EXPECT_LT(guesses_[0], -0.09);
+}
+
+}  // namespace
+}  // namespace headroom::model
