@@ -14,8 +14,8 @@ TEST_F(Days, AnImportIsValuedAtTheLastPricesOfAFeedThatStoppedBeforeTheClose) {
     ASSERT_TRUE(eventually([&] { return look().prices[acme] == price_near(115); }));
     must(cluster_->kill("feed:0"));
     ASSERT_TRUE(eventually([&] { return look().prices_fresh == 0; }));
-    for (const auto& [step, name] : {std::pair{"close-day", "NIGHT"}, {"open-day", "MORNING"}}) {
-        order(step);
+    for (const std::string name : {"NIGHT", "MORNING"}) {
+        order(name == "NIGHT" ? "close-day" : "open-day");
         write("new.csv", fmt::format("account,desk,kind,equity\n{},d,client,20000\n", name));
         write("held.csv", fmt::format("account,symbol,quantity\n{},ACME,1000\n", name));
         order("import --accounts new.csv --positions held.csv");
