@@ -17,11 +17,10 @@ Two ways to get the trades come first. A report that came ahead of a gap is book
 with `reset_on_logon`, a drop copy tries its old numbers before it resets.
 
 What is left can't be told in FIX: a venue that drops a trade among the heartbeats of a long cut, and keeps older ones
-or has sent none. That logs a warning.
+or has sent none. That logs a warning (`KnownGaps.AGapFilledTradeAmongHeartbeatsStopsTrading`).
 
 **Test.** `DropCopyGaps.*`, `Matrices.AGapIsSettledByAsManyOverdueFills`, `Matrices.AGapInTheDropCopyStopsTradingUntilItIsDismissed`,
 `VenueTest.AGapThatNothingExplainsStopsEveryAccountUntilItIsDismissed`.
 
 **Cost.** One sync for each TestRequest on the drop copy, which is every 0.75 s while it is quiet. The firm stops for an
-operator after a restore, at each reconnection to a venue that insists on a reset, and when a venue has reset while the
-adapter was off. The adapter's bookmark is longer; the earlier form still opens.
+operator after a restore, and after each break or crash at a venue that insists on a reset. The adapter's bookmark is longer; the earlier form still opens.

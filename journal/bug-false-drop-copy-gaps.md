@@ -3,15 +3,17 @@
 **Found by** an outside test of [the stop for a gap](bug-drop-copy-gap.md).
 
 **How it showed.** Every account was stopped though nothing had traded: when the answer to a Logon was lost, after a night in which the
-venue refused each Logon with a Logout, and after a restart on a weekend.
+venue refused each Logon with a Logout, after a restart on a weekend, and when a venue reset during an orderly stop or an upgrade.
 
 **Cause.** A call that broke at once was taken to have had no answer. A refusal's number was compared with the 1 that a reset expects.
 And the time that the adapter was off was counted from its last connection, and not from its last try.
 
 **Fix.** A broken call explains its answers unless the venue's ResendRequest shows that it was never read. A refusal may follow the last
-one. Each try counts.
+one. Each try counts. A reset after an orderly stop or an upgrade raises only an alert, unless the venue shows that it has numbered more.
 
 **Test.** `DropCopyGaps.ACallThatBrokeExplainsItsAnswerOnlyIfTheVenueReadIt`, `DropCopyGaps.ANightOfRefusalsIsNoLoss`,
-`DropCopyGaps.ARestartWhileTheVenuesPortIsShutIsNoLoss`.
+`DropCopyGaps.ARestartWhileTheVenuesPortIsShutIsNoLoss`, `DropCopyGaps.AResetAfterItsOwnStopIsALossOnlyIfTheVenueHasNumberedMore`,
+`DropCopyGaps.AResetDuringAnUpgradeRaisesOnlyAnAlert`.
 
-**Cost.** None. A reset during an upgrade still stops the firm once, as earlier books can't say that nothing was missed.
+**Cost.** An outside trade that such a reset wipes is lost with only that alert. Stopping for it was tried, and stopped every firm that
+turns its adapter off at night (`KnownGaps.ATradeThatAResetWipesWhileTheAdapterIsOffStopsTrading`).

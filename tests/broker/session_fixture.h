@@ -91,6 +91,7 @@ protected:
     int reports_ = 0;
     int socket_ = -1;  // The session's.
     std::string losses_;
+    std::string alerts_;
     std::pair<Place, GapNotes> saved_;
 
 private:
@@ -100,7 +101,9 @@ private:
     void save_places() override { saved_ = {session_->place(), session_->gap_notes()}; }
     void on_loss(const std::string& cause, std::int64_t /*count*/) override { losses_ += cause; }
     void watch(int descriptor) override { socket_ = descriptor; }
-    void log(adapter::Level /*level*/, std::string_view /*text*/) override {}
+    void log(adapter::Level level, std::string_view text) override {
+        if (level == adapter::Level::alert) alerts_ += text;
+    }
     std::int64_t wall_us() override { return wall_s_ * 1'000'000; }
 
     fix::Framer framer_;

@@ -20,7 +20,7 @@ constexpr Duration night_max = 20h;
 
 Gaps::Gaps(GapNotes notes, Duration heartbeat, std::uint64_t boot, std::int64_t wall_ms)
     : notes_(std::move(notes)), heartbeat_(heartbeat), boot_(boot) {
-    if (wall_ms - notes_.called_ms > night_max / 1ms) notes_.left_in_step = false;
+    if (wall_ms - notes_.called_ms > night_max / 1ms) notes_.was_off = true;
     on_hang_up(/*is_prompt=*/false);
 }
 
@@ -80,7 +80,7 @@ void Gaps::on_logon() {
     // One probe may be on its way at any moment. A killed process still closes its socket.
     const bool has_rebooted = std::exchange(notes_.boot, boot_) != boot_;
     notes_.was_cut = notes_.was_cut || has_rebooted || notes_.awaited.size() > 1;
-    notes_.left_in_step = false;
+    notes_.left_in_step = notes_.was_off = false;
     notes_.has_only_logon = true;
 }
 
@@ -97,11 +97,12 @@ std::vector<fix::Incoming> Gaps::on_skipped(int first, int end) {
     return rescued;
 }
 
-bool Gaps::on_reset() {
-    const bool is_whole = notes_.left_in_step && notes_.skipped == 0;
+Gaps::Finding Gaps::on_reset() {
+    Finding finding = notes_.was_off ? Finding::unproven : Finding::none;
+    if (!notes_.left_in_step || notes_.skipped != 0) finding = Finding::loss;
     notes_ = {.heard_ms = notes_.heard_ms, .boot = notes_.boot};
     early_.clear();
-    return is_whole;
+    return finding;
 }
 
 void Gaps::on_hang_up(bool is_prompt) {

@@ -31,17 +31,20 @@ struct GapNotes {
     bool was_cut = false;          // The venue may have gone on writing to a dead line.
     bool has_only_logon = false;   // Nothing else has come on the latest connection.
     bool went_back = false;        // The venue's numbers have, with no reset.
-    bool left_in_step = false;     // By the venue's Logout, or for the daily reset.
+    bool left_in_step = false;     // By a Logout, and the venue has shown nothing numbered since.
+    bool was_off = false;          // Meanwhile, at a time when the venue may have been open.
 
-    // For a Place that an earlier release stored alone.
-    static GapNotes unrecorded() { return {.possible = 4}; }
+    // For a Place that an earlier release stored alone. It may not have waited for its last Logout.
+    static GapNotes unrecorded(std::int32_t next_incoming) {
+        return {.possible = 4, .last_answer = next_incoming, .left_in_step = true, .was_off = true};
+    }
 };
 
 class Gaps {
 public:
     enum class Finding : std::uint8_t {
         none,
-        unproven,  // The venue's timers may explain it.
+        unproven,  // Nothing shows a loss, and nothing rules it out.
         ask,       // It depends on whether last_report() is resent. Ask, and judge again.
         loss,
     };
@@ -61,8 +64,9 @@ public:
     // Gives the application messages among them that had come early.
     std::vector<fix::Incoming> on_skipped(int first, int end);
     void on_leaving_in_step() { notes_.left_in_step = true, notes_.called_ms = notes_.heard_ms; }
-    // The numbers start again. True if nothing is missing under the old ones.
-    bool on_reset();
+    void on_stopping_in_step() { on_leaving_in_step(), notes_.was_off = true; }
+    // The numbers start again. Says what may be missing under the old ones.
+    Finding on_reset();
     // `is_prompt`: the venue ended the call before it could be taken for dead.
     void on_hang_up(bool is_prompt);
 

@@ -27,7 +27,7 @@ Places places_in(const std::string& bookmark) {
     if (bookmark.empty()) return {};
     const Bytes bytes{reinterpret_cast<const std::uint8_t*>(bookmark.data()), bookmark.size()};
     if (const auto two = wire::decode<std::pair<Place, Place>>(bytes)) {
-        return {two->first, two->second, GapNotes::unrecorded()};
+        return {two->first, two->second, GapNotes::unrecorded(two->second.next_incoming)};
     }
     const auto places = wire::decode<Places>(bytes);
     if (!places) throw std::runtime_error("the node's books belong to another kind of adapter");

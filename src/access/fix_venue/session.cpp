@@ -146,7 +146,7 @@ void Session::receive(Instant now, fix::Incoming message) {
     if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
     if (is_in_step_ && type == "5") {
         was_logged_out_ = is_next;
-        if (is_next && !is_stopping_) gaps_.on_leaving_in_step();
+        if (is_next) is_stopping_ ? gaps_.on_stopping_in_step() : gaps_.on_leaving_in_step();
     }
     engine_.receive(now, std::move(message));
     if (is_logged_on_ || !engine_.is_logged_on()) return;
@@ -180,8 +180,16 @@ void Session::note_answer(const fix::Incoming& message) {
 void Session::note_reset() {
     highest_seen_ = 0;
     suspects_loss_ = true;
-    if (gaps_.on_reset() || place_.logon_s == 0 || !settings_.is_drop_copy) return;
-    report_loss("its numbers were reset before it was in step", gaps_.notes().heard_ms, 0);
+    const Gaps::Finding finding = gaps_.on_reset();
+    if (place_.logon_s == 0 || !settings_.is_drop_copy) return;
+    if (finding == Gaps::Finding::loss) {
+        report_loss("its numbers were reset before it was in step", gaps_.notes().heard_ms, 0);
+    } else if (finding == Gaps::Finding::unproven) {
+        listener_.log(adapter::Level::alert,
+                      name() +
+                          ": its numbers were reset while the adapter was off; a trade from "
+                          "outside may be lost, so compare the positions with the venue's");
+    }
 }
 
 void Session::note_skipped(int first, int end) {

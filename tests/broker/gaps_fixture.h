@@ -1,0 +1,62 @@
+// A drop copy that is in step, with a venue that fills its gaps.
+#pragma once
+
+#include "broker/session_fixture.h"
+
+namespace headroom::fix_venue {
+
+class DropCopyGaps : public VenueSession {
+protected:
+    DropCopyGaps() {
+        settings_.is_drop_copy = true;
+        wall_s_ = reset_s - 1000;
+        get_in_step();
+    }
+
+    void fill_gap(int first, int end) {
+        say(first, {'4',
+                    {{tag::poss_dup_flag, "Y"},
+                     {tag::gap_fill_flag, "Y"},
+                     {tag::new_seq_no, std::to_string(end)}}});
+    }
+    // It answers each TestRequest, and gives `on_resend` each ResendRequest.
+    void settle(const std::function<void()>& on_resend = [] {}) {
+        ASSERT_TRUE(poll_until([&] {
+            const auto message = take_message();
+            const std::string type = message ? message->field(tag::msg_type) : "";
+            if (type == "2") on_resend();
+            if (type == "1")
+                say(next_++, {'0', {{tag::test_req_id, message->field(tag::test_req_id)}}});
+            return session_->is_in_step();
+        }));
+    }
+    // The venue has numbered so many messages that never came, and fills their gap.
+    void reconnect(
+        int missed, const std::function<void()>& before_filling = [] {}) {
+        link_ = {};
+        next_logon();
+        const int first = next_;
+        next_ += missed;
+        log_on(next_++);
+        next("2");
+        before_filling();
+        fill_gap(first, next_);
+    }
+    void report() {
+        say(next_++, {'8'});
+        ASSERT_TRUE(poll_until([&] { return reports_ == 1; }));
+    }
+    void restart() { session_.emplace(settings_, saved_.first, listener(), saved_.second); }
+    void stop_and_start() {
+        session_->log_out();
+        next("5");
+        say(next_++, {'5'});
+        ASSERT_TRUE(poll_until([&] { return !session_->is_leaving(); }));
+        listener().save_places();
+        restart();
+    }
+
+    int next_ = 52;
+};
+
+}  // namespace headroom::fix_venue
