@@ -7,8 +7,9 @@ knew, loaded with no check.
 
 **Cause.** The transfer was compared with the change of cash, which any trade hides.
 
-**Fix.** It is compared with the change of equity that no price, split or dividend explains.
+**Fix.** It is compared with the change of equity that no price or split explains, both with and without dividends.
+A second outside test showed why both: where the clearer's close was a little under the feed's, the withdrawal passed for a dividend.
 
-**Test.** `Night.ATradeInTheFilesDoesNotHideThatTheyLackAWithdrawal`.
+**Test.** `Night.ATradeInTheFilesDoesNotHideThatTheyLackAWithdrawal`, `Night.AWithdrawalThatTheFilesLackDoesNotPassForADividend`.
 
-**Cost.** None.
+**Cost.** A real dividend of over half of that night's withdrawal needs confirming.

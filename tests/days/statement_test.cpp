@@ -140,6 +140,13 @@ TEST_F(Night, ATradeInTheFilesDoesNotHideThatTheyLackAWithdrawal) {
     }
 }
 
+TEST_F(Night, AWithdrawalThatTheFilesLackDoesNotPassForADividend) {
+    found({});
+    books_->apply(Command{.kind = CommandKind::transfer, .amount = money_below(-600)});
+    EXPECT_THAT(load({"ACME,,tech,stock,1,99.5,0.12\n", "A,d,client,99500\n"}).objections,
+                ElementsAre(HasSubstr("undo the -600.00")));
+}
+
 TEST_F(Night, LastNightsFilesNeedConfirmingOnceTheirDayHasTraded) {
     found({});
     load({});

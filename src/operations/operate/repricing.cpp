@@ -76,6 +76,7 @@ public:
             unexplained[account] =
                 after(account, loaded_.prices) - before(account, for_old_books_, true).equity;
         }
+        const std::vector<double> with_dividends = unexplained;
         std::ranges::sort(fallen, {}, [&](InstrumentId id) { return stated(id) / believed(id); });
         for (const InstrumentId id : fallen) {
             if (firm_.has_own_feed) find_dividend(id, unexplained);
@@ -84,7 +85,7 @@ public:
         for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
             const Worth worth = before(account, believed_, false);
             const double seen = after(account, in_force_) - worth.equity;
-            check_transfers(account, unexplained[account]);
+            check_transfers(account, unexplained[account], with_dividends[account]);
             const std::size_t objections = plan_.objections.size();
             check_jump(
                 plan_, name(account), worth,
@@ -262,9 +263,10 @@ private:
     }
 
     // Trades in the files change the cash too, so only the equity shows whether they lack these.
-    void check_transfers(std::uint32_t account, double unexplained) {
+    // What seems to be a dividend may be a withdrawal that they give back.
+    void check_transfers(std::uint32_t account, double unexplained, double with_dividends) {
         const double moved = to_double(firm_.books[account].night.transfers);
-        if (moved == 0 || -unexplained / moved <= 0.5) return;
+        if (moved == 0 || std::max(-unexplained / moved, -with_dividends / moved) <= 0.5) return;
         plan_.objections.push_back(
             fmt::format("{}: the files would undo the {:+.2f} transferred since the close",
                         name(account), moved));
