@@ -8,7 +8,8 @@
 opened since.
 
 **Fix.** If it has, a load that changes any books needs confirming.
+A night's second load could likewise be five days old. It must now be of the day that the last load opened, or else of the last weekday.
 
-**Test.** `Night.LastNightsFilesNeedConfirmingOnceTheirDayHasTraded`.
+**Test.** `Night.ANightsSecondStatementIsOfTheLastCloseToo`, `Night.LastNightsFilesNeedConfirmingOnceTheirDayHasTraded`.
 
 **Cost.** So does a corrected start-of-day statement that is loaded at midday.

@@ -8,7 +8,8 @@
 
 **Fix.** From 4% it sees one if the price has moved against the holders' shares, and most have not paid for the new ones.
 A smaller one moves the price no more than a day does, and the stock could wait all day for a price beyond the border.
+Options on the stock are left out of that sum, as a second outside test found that written calls hid the split.
 
-**Test.** `Night.ASmallSplitIsToldFromAPurchase`.
+**Test.** `Night.WrittenCallsDoNotHideASmallSplit`, `Night.ASmallSplitIsToldFromAPurchase`.
 
 **Cost.** Such a stock waits for its new price, like any that has split.

@@ -147,6 +147,21 @@ TEST_F(Night, AWithdrawalThatTheFilesLackDoesNotPassForADividend) {
                 ElementsAre(HasSubstr("undo the -600.00")));
 }
 
+TEST_F(Night, WrittenCallsDoNotHideASmallSplit) {
+    const std::string account = "A,d,client,1000000\n";
+    found({"ACME,,tech,stock,1,110,0.12\nC,ACME,,call,100,,,99,2027-04-16,0.3\n", account,
+           "A,ACME,10000\nA,C,-100\n"});
+    load({acme + "C,ACME,,call,110,,,90,2027-04-16,0.3\n", account, "A,ACME,11000\nA,C,-100\n"});
+    EXPECT_TRUE(books_->is_awaited(id_of("ACME")));
+}
+
+TEST_F(Night, ANightsSecondStatementIsOfTheLastCloseToo) {
+    found({});
+    load({});
+    EXPECT_THAT(load({.as_of = "2027-03-19"}).objections, IsEmpty());
+    EXPECT_THAT(load({.as_of = "2027-03-18"}).objections, ElementsAre(HasSubstr("are dated")));
+}
+
 TEST_F(Night, LastNightsFilesNeedConfirmingOnceTheirDayHasTraded) {
     found({});
     load({});

@@ -43,7 +43,8 @@ struct Firm {
     std::set<std::string> killed_desks;
     bool has_own_feed = true;
     bool day_is_dated = false;                   // No day has been opened since the last load.
-    std::map<std::string, std::string> renamed;  // See Recent.
+    std::map<std::string, std::string> renamed;  // See Recent for these two.
+    Date last_opened = Date::unknown;
 };
 
 // Adds the line that tells how a contract changes, and the change itself, if there is any.

@@ -46,6 +46,7 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     if (!ours) return tl::unexpected(ours.error());
     Recent recent = recent_changes(session_.shared_actions(), *reference_);
     Firm firm{*reference_, *ours, *prices, std::move(recent.split_tonight)};
+    firm.last_opened = recent.last_opened;
     firm.renamed = std::move(recent.renamed);
     firm.has_own_feed = session_.file().feeds == 0;
     firm.day_is_dated = day_is_dated_;

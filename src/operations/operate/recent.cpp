@@ -3,6 +3,7 @@
 namespace headroom::operate {
 namespace {
 
+constexpr std::string_view load_verb = "load the start of ";
 constexpr std::string_view split_verb = "split ";
 constexpr std::string_view rename_verb = "rename ";
 constexpr std::string_view rename_link = " to ";
@@ -19,9 +20,13 @@ void note_rename(Recent& recent, const std::string& from, const std::string& to)
 
 Recent recent_changes(std::span<const Command* const> actions, const Reference& reference) {
     Recent recent;
+    Date loaded = Date::unknown;
     for (const Command* each : actions) {
         const std::string& words = each->desk;
         if (each->kind == CommandKind::open_day) {
+            // It has an amount if it was given a date of its own.
+            recent.last_opened = each->amount == Money{} ? loaded : Date::unknown;
+            loaded = Date::unknown;
             recent.split_tonight.clear();
             // By now, files that have such a symbol mean its new holder.
             std::erase_if(recent.renamed, [&](const auto& names) {
@@ -29,6 +34,8 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
             });
         }
         if (each->kind != CommandKind::revise) continue;
+        if (words.starts_with(load_verb))
+            loaded = parse_date(words.substr(load_verb.size())).value_or(Date::unknown);
         if (words.starts_with(split_verb)) {
             const std::size_t ratio = words.rfind(' ', words.rfind(':'));
             recent.split_tonight.insert(words.substr(split_verb.size(), ratio - split_verb.size()));

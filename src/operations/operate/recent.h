@@ -1,5 +1,5 @@
-// The splits and renames that files may have been cut before. They are read from the commands'
-// words, as a shard keeps no more of them.
+// The splits, renames and days that files may have been cut before. They are read from the
+// commands' words, as a shard keeps no more of them.
 #pragma once
 
 #include <map>
@@ -13,6 +13,7 @@ namespace headroom::operate {
 struct Recent {
     std::set<std::string> split_tonight;         // Their present symbols.
     std::map<std::string, std::string> renamed;  // Present symbols, by former ones.
+    Date last_opened = Date::unknown;            // If a load gave that day its date.
 };
 
 // `actions` are shard 0's, oldest first.

@@ -151,6 +151,23 @@ private:
         return middle->ratio;
     }
 
+    // At the stated price. A split adjusts them too, so they would hide it in a hedged account.
+    [[nodiscard]] double gain_in_options(std::uint32_t account, InstrumentId stock) const {
+        const auto sum = [&](const AccountDetail& book, const auto& contract_of) {
+            const auto value = [&](InstrumentId id) {
+                const Contract contract = contract_of(id);
+                const bool counts = contract.is_option() && contract.underlying == stock;
+                return counts ? lot_value(contract, loaded_.prices[index_of(stock)]) : 0;
+            };
+            return worth_of({}, book.positions, value).equity;
+        };
+        return sum(loaded_.books[account],
+                   [&](InstrumentId id) { return loaded_.reference.contract(id); }) -
+               sum(firm_.books[account], [&](InstrumentId id) {
+                   return aged(firm_.reference.contract(id), plan_.revision.days);
+               });
+    }
+
     // The price has moved against the holders' shares, and most of them have not paid for those.
     bool is_small_split(InstrumentId id, double ratio, Price old) {
         const double moved = stated(id) / to_double(old);
@@ -161,7 +178,8 @@ private:
         const double lot = stated(id) * firm_.reference.contract(id).multiplier;
         const auto has_not_paid = [&](const Holder& each) {
             const double gain = after(each.account, loaded_.prices) -
-                                before(each.account, loaded_.prices, true).equity;
+                                before(each.account, loaded_.prices, true).equity -
+                                gain_in_options(each.account, id);
             return gain / (each.lots * (ratio - 1) * lot) > 0.5;
         };
         return 2 * std::ranges::count_if(holders_[id], has_not_paid) > std::ssize(holders_[id]);

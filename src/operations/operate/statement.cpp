@@ -70,11 +70,21 @@ public:
     }
 
 private:
+    // The night's first load has moved the date on, and the books don't keep the one before.
+    [[nodiscard]] std::int32_t days_since_last_day() const {
+        const Date day = stated_.date();
+        if (ours_.date() == Date::unknown) return night_days_max;
+        if (plan_.revision.days != 0) return day - ours_.date();
+        if (!firm_.day_is_dated) return night_days_max;
+        if (firm_.last_opened != Date::unknown && day - firm_.last_opened > 0)
+            return day - firm_.last_opened;
+        return next_weekday(day + -3) == day ? 3 : 1;
+    }
+
     // It is of the day that it starts, or of the last one.
     void check_dates() {
         const Date day = stated_.date();
-        const bool knows_last = ours_.date() != Date::unknown && plan_.revision.days != 0;
-        const std::int32_t age_max = knows_last ? day - ours_.date() : night_days_max;
+        const std::int32_t age_max = days_since_last_day();
         const auto fits = [&](Date date) { return day - date >= 0 && day - date <= age_max; };
         for (const std::string& text : statement_.dates) {
             if (std::ranges::any_of(csv::readings_of(text), fits)) continue;
