@@ -1,0 +1,19 @@
+// Rare failures of seeds that have no script yet. Any change to the code may reshuffle a seed.
+#include "simulation/simulation.h"
+#include "support/known_issue.h"
+
+namespace headroom::sim {
+namespace {
+
+TEST(KnownIssueInASeed, ACapCancelsNoMoreThanTheTrueMarginNeeds) {
+    const Outcome outcome = simulate(4002975);
+    support::known_issue("cap-cancels-too-many", [&] { EXPECT_EQ(outcome.problem, ""); });
+}
+
+TEST(KnownIssueInASeed, BudgetsComeToRestWhenNobodyTrades) {
+    const Outcome outcome = simulate(4003822);
+    support::known_issue("budgets-keep-moving", [&] { EXPECT_EQ(outcome.problem, ""); });
+}
+
+}  // namespace
+}  // namespace headroom::sim
