@@ -171,6 +171,19 @@ TEST_F(Commands, UpStartsANodeThatWasStillDyingWhenItLooked) {
     EXPECT_TRUE(LockHolder::find(cluster.lock_file("keeper:0")));
 }
 
+// A long list of listings keeps the FIX port shut after the gateway's node is ready.
+TEST_F(Commands, UpReturnsOnlyOnceTheGatewaysTakeClients) {
+    const std::string blank_rows(8 << 20, '\n');
+    must(config::replace_file(folder_ / "listings.csv", "symbol\n" + blank_rows,
+                              config::Readers::owner));
+    ASSERT_THAT(run("up"), succeeds());
+    const config::ClusterFile cluster = file();
+    for (std::uint32_t gateway = 0; gateway < cluster.settings.topology.gateways; ++gateway) {
+        EXPECT_TRUE(runtime::is_listening(cluster.binary_address(gateway)));
+        EXPECT_TRUE(runtime::is_listening(cluster.fix_address(gateway)));
+    }
+}
+
 TEST_F(Commands, EtcdIgnoresTheEnvironmentsOptions) {
     ASSERT_THAT(run_shell(R"(ETCD_NAME=x ETCD_DATA_DIR=y ETCD_ELECTION_TIMEOUT=1 exec "$0" up)"),
                 succeeds());
