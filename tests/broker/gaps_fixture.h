@@ -19,6 +19,9 @@ protected:
                      {tag::gap_fill_flag, "Y"},
                      {tag::new_seq_no, std::to_string(end)}}});
     }
+    void ask_again(const std::string& first) {
+        say(next_++, {'2', {{tag::begin_seq_no, first}, {tag::end_seq_no, "0"}}});
+    }
     // It answers each TestRequest, and gives `on_resend` each ResendRequest.
     void settle(const std::function<void()>& on_resend = [] {}) {
         ASSERT_TRUE(poll_until([&] {
@@ -33,12 +36,16 @@ protected:
     // The venue has numbered so many messages that never came, and fills their gap.
     void reconnect(
         int missed, const std::function<void()>& before_filling = [] {}) {
+        const std::size_t sent = session_->gap_notes().awaited.size();
         link_ = {};
         next_logon();
+        const auto probes = session_->gap_notes().awaited;
         const int first = next_;
         next_ += missed;
         log_on(next_++);
         next("2");
+        // After a stall, the poll that finds the line ended also probes it. Nobody has read that.
+        if (probes.size() > sent) ask_again(std::to_string(probes.back()));
         before_filling();
         fill_gap(first, next_);
     }

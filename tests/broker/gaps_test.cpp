@@ -30,9 +30,14 @@ TEST_F(DropCopyGaps, TheAnswerToAProbeIsNoLossEvenAfterAPowerCut) {
 
 TEST_F(DropCopyGaps, AProbeThatTheVenueNeverReadExplainsNothing) {
     const std::string unread = next("1").field(tag::msg_seq_num);
-    reconnect(1, [&] {
-        say(next_++, {'2', {{tag::begin_seq_no, unread}, {tag::end_seq_no, "0"}}});
-    });
+    reconnect(1, [&] { ask_again(unread); });
+    settle();
+    EXPECT_THAT(losses_, HasSubstr("skipped 1 of"));
+}
+
+TEST_F(DropCopyGaps, NorDoesOneThatFellDueAsTheLineEnded) {
+    std::this_thread::sleep_for(800ms);
+    reconnect(1);
     settle();
     EXPECT_THAT(losses_, HasSubstr("skipped 1 of"));
 }
@@ -146,9 +151,7 @@ TEST_F(DropCopyGaps, AResendRequestThatACrashJustAfterALogonMissedIsNoLoss) {
     log_on(next_++);
     const std::string unread = next("1").field(tag::msg_seq_num);
     restart();
-    reconnect(1, [&] {
-        say(next_++, {'2', {{tag::begin_seq_no, unread}, {tag::end_seq_no, "0"}}});
-    });
+    reconnect(1, [&] { ask_again(unread); });
     settle();
     EXPECT_EQ(losses_, "");
 }

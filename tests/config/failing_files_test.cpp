@@ -88,7 +88,8 @@ TEST_F(FailingFiles, AStartReplacesNoSecretPinOrRingWhicheverOperationFails) {
 }
 
 TEST_F(FailingFiles, AFoundingLeavesAWholeSecretOrNoneWhicheverOperationFails) {
-    for (int spared = 0, step = 1; found_failing_after(spared); spared += step) {
+    int rounds = 0;
+    for (int spared = 0, step = 1; found_failing_after(spared); spared += step, ++rounds) {
         const bool has_secret = exists(file.secret_path());
         const auto left = read_secret(file.secret_path());
         ASSERT_EQ(left.has_value(), has_secret) << spared;
@@ -100,6 +101,7 @@ TEST_F(FailingFiles, AFoundingLeavesAWholeSecretOrNoneWhicheverOperationFails) {
         // It looks for the ring of each gateway that there could be.
         step = spared >= 40 && spared < 1000 ? 120 : 1;
     }
+    EXPECT_GT(rounds, 40);
 }
 
 }  // namespace

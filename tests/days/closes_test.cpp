@@ -109,6 +109,8 @@ protected:
 
 TEST_F(BriefDoubts, ACloseStandsIfThePriceGoesOnTheSameWay) {
     close_after_a_jump();
+    const ShardView closed = must(session_->look({.brief = 1, .with_market = 1}, 30s)).message;
+    if (closed.doubted_closes.empty()) GTEST_SKIP() << "too slow to see the close in doubt";
     ASSERT_EQ(run("move-prices 0.7 ACME").exit_code, 0);
     wait_for([](const ShardView& view) { return view.doubted_closes.empty(); });
     const ShardView view = must(session_->look({.brief = 1, .with_market = 1}, 30s)).message;

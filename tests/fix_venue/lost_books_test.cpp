@@ -24,9 +24,10 @@ struct LostBooks : VenueTest {
         must(live.nodes->start_all());
         must(live.nodes->wait_opened(60s));
     }
-    bool headroom(const std::string& words) {
-        const std::string line = fmt::format("'{}/headroom' {} --cluster '{}' >/dev/null",
-                                             BUILD_FOLDER, words, file().path.string());
+    bool headroom(const std::string& words, const fs::path& output = "/dev/null") {
+        const std::string line =
+            fmt::format("'{}/headroom' {} --cluster '{}' >'{}' 2>&1", BUILD_FOLDER, words,
+                        file().path.string(), output.string());
         return std::system(line.c_str()) == 0;
     }
 };
@@ -46,6 +47,10 @@ TEST_F(LostBooks, TheirOrdersAreCancelledAndARestoreTradesAgain) {
     EXPECT_EQ(venue("open"), "3");
 
     must(live.nodes->wipe("exchange:0"));
+    const fs::path said = live.folder / "said";
+    headroom("kill account A001 --cancel --why lost", said);
+    EXPECT_THAT(must(config::read_file(said)), testing::HasSubstr("orders may still be live"));
+    EXPECT_EQ(venue("open"), "3");
     EXPECT_TRUE(command("cancel-orders"));
     EXPECT_EQ(venue("open"), "1");
     venue("cancel");

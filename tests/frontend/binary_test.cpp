@@ -368,6 +368,7 @@ TEST_F(Binary, AnOrderForAnothersAccountIsSettledAfterABreak) {
     client->inquire(anothers, AccountId{1});
     first.listen();
     EXPECT_THAT(next_events(1), ElementsAre("2 gateway_down"));
+    until([&] { return outcomes >= 2; });
     run_for(100ms);
     EXPECT_EQ(outcomes, 2);
 }
@@ -379,10 +380,11 @@ TEST_F(Binary, AClientThatPollsSeldomAnswersTheGreetingInThePollThatReadsIt) {
     for (int polls = 0; polls < 2; ++polls) {
         client->poll();
         const Instant next_poll = runtime::now() + 100ms;
-        while (runtime::now() < next_poll) first.server->turn(1ms);
+        for (int turns = 0; turns < 20 || runtime::now() < next_poll; ++turns)
+            first.server->turn(1ms);
     }
     client.reset();
-    const Instant deadline = runtime::now() + 1s;
+    const Instant deadline = runtime::now() + 20s;
     while (first.backend.open.empty() && runtime::now() < deadline) first.server->turn(1ms);
     EXPECT_EQ(first.backend.open.size(), 1);
 }

@@ -365,7 +365,7 @@ TEST(FixLog, KeepsEveryRecordAsItGrows) {
     int appended = 0;
     // One record, one large batch, and many small ones. Each time, all is read back while the log
     // is open.
-    for (const int end : {1, count, count + 100}) {
+    for (const int end : {1, count, 2 * count}) {
         for (; appended < end; ++appended) {
             log->append(record(appended));
             if (appended >= count) log->commit();

@@ -186,7 +186,13 @@ TEST_F(LoopTest, GoesOnOverASpareWhenAStalledConnectionFailsInASend) {
     }
     ASSERT_TRUE(left.wait_for(1) && right.wait_for(1));
     // Were the stall noticed before the spare is open, that would replace it at once.
-    std::this_thread::sleep_for(100ms);
+    ASSERT_TRUE(support::eventually([] { return connected_sockets().size() >= 4; }))
+        << "both ends of the route and of the spare";
+    // The kernel connects them before the loops have had their turns for the handshake.
+    for (int turns = 0; turns < 10; ++turns) {
+        settle(left);
+        settle(right);
+    }
     for (const Port* port : {&left_port, &right_port}) {
         if (!lose_packets(*port, [](int) { return true; })) {
             GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
