@@ -1,2 +1,3 @@
 headroom_test(gateway_core hr_simulation)
-headroom_threaded(gateway_core)
+headroom_parts(gateway_core 2)
+headroom_threaded(${gateway_core_parts})
