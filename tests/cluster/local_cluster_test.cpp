@@ -3,6 +3,7 @@
 #include "cluster/rig.h"
 #include "config/files.h"
 #include "protocol/exchange.h"
+#include "runtime/socket.h"
 #include "venue/control.h"
 #include "venue/script.h"
 
@@ -48,6 +49,20 @@ TEST_F(Local, QuotesTheLogOfANodeThatFails) {
                               config::Readers::owner));
     start({"exchange:0"});
     EXPECT_THAT(error_of(cluster_->wait_opened(60s)), HasSubstr("books: is damaged"));
+}
+
+// A long list of listings keeps the FIX port shut after the gateway's node is ready.
+TEST_F(Local, GatewaysAreReadyOnlyOnceTheyTakeClients) {
+    must(config::replace_file(folder_ / "listings.csv", "symbol\n" + std::string(8 << 20, '\n'),
+                              config::Readers::owner));
+    must(cluster_->start_all({"gateway"}));
+    must(cluster_->wait_opened(120s));
+    must(cluster_->start_all());
+    must(cluster_->wait_gateways_ready(120s));
+    for (const NodeId gateway : cluster_->file().nodes(Role::gateway)) {
+        EXPECT_TRUE(runtime::is_listening(cluster_->file().binary_address(gateway.index)));
+        EXPECT_TRUE(runtime::is_listening(cluster_->file().fix_address(gateway.index)));
+    }
 }
 
 TEST_F(Local, RefusesUnknownNames) {

@@ -15,6 +15,7 @@
 #include "support/results.h"
 #include "support/stalls.h"
 #include "support/temporary_folder.h"
+#include "venue/control.h"
 
 namespace headroom::console {
 namespace {
@@ -78,6 +79,15 @@ protected:
         return std::system(fmt::format("'{}' {} --cluster '{}' {}", PROGRAM, arguments,
                                        cluster_->file().path.string(), then)
                                .c_str());
+    }
+
+    std::uint64_t orders_at_exchanges() {
+        std::uint64_t count = 0;
+        for (const auto& [node, view] : cluster_->client().ask_each<venue::ExchangeView>(
+                 cluster_->file().nodes(Role::exchange), venue::ExchangeControl{}, 30s)) {
+            count += view.open_orders;
+        }
+        return count;
     }
 
     int browse(const std::string& story) {
@@ -281,11 +291,19 @@ TEST_F(Console, ADoubleClickApprovesOneProposal) {
 }
 
 TEST_F(Console, ListsTheOrdersOfAGatewayThatHasRestarted) {
-    start(25);
+    config::ClusterFile file{.etcd_members = 0};
+    file.ticks_per_s = 0;
+    start(25, file);
     ASSERT_TRUE(eventually(
         [&] { return run("order buy A001 ACME 50 --price 90.015625 --patience-ms 1000") == 0; }));
-    must(cluster_->kill("gateway:0"));
-    must(cluster_->start("gateway:0"));
+    // An approval may not have left its gateway yet, and the command uses any that lets it in.
+    ASSERT_TRUE(eventually([&] { return orders_at_exchanges() == 1; }));
+    json listed;
+    ASSERT_TRUE(
+        eventually([&] { return !(listed = read("accounts/A001")["open_orders"]).empty(); }));
+    const std::string gateway = fmt::format("gateway:{}", int{listed[0]["gateway"]});
+    must(cluster_->kill(gateway));
+    must(cluster_->start(gateway));
     ASSERT_EQ(browse("see_an_ended_gateways_order"), 0);
     const json account = read("accounts/A001");
     const json now = read("what-if?account=A001&move=0")["now"];

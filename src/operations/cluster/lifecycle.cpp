@@ -10,7 +10,6 @@
 #include "config/terms.h"
 #include "disk/lock.h"
 #include "runtime/clock.h"
-#include "runtime/socket.h"
 
 namespace headroom::cluster {
 namespace {
@@ -91,12 +90,7 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
         if (!answering)
             return start_missing(file, names, started).and_then([&] { return answering; });
         if (!is_whole) return answering;
-        // Its node answers before it has opened its ports, of which this is the last.
-        for (const NodeId gateway : gateways) {
-            if (started.contains(node_name(gateway)) &&
-                !runtime::is_listening(file.fix_address(gateway.index)))
-                return Result<>(failure("{} takes no clients yet", node_name(gateway)));
-        }
+        if (auto open = check_taking_clients(file, started); !open) return open;
         return check_opened(*client, file).and_then([&] {
             // A firm's feed can start only once the cluster is founded. The caller tells of it.
             if (file.feeds == 0 && !check_own_feed(*client, file)) return Result<>{};

@@ -62,8 +62,11 @@ public:
     }
 
     Result<> wait_gateways_ready(Duration timeout) override {
-        return wait_for(file_, children_, timeout,
-                        [&] { return check_ready(client_, file_.nodes(Role::gateway)); });
+        return wait_for(file_, children_, timeout, [&] {
+            return check_taking_clients(file_, children_).and_then([&] {
+                return check_ready(client_, file_.nodes(Role::gateway));
+            });
+        });
     }
 
     Result<NodeId> leader(std::uint32_t shard, Duration timeout) override {

@@ -42,6 +42,7 @@ public:
     // Until every shard has a leader that has done its opening runs. If a child exits by itself,
     // both waits fail at once and quote the end of its log.
     virtual Result<> wait_opened(Duration timeout) = 0;
+    // Until every gateway is ready, and those that are children take clients.
     virtual Result<> wait_gateways_ready(Duration timeout) = 0;
     virtual Result<NodeId> leader(std::uint32_t shard, Duration timeout = 2s) = 0;
     virtual Result<ShardView> view(const ShardQuery& query, Duration timeout = 2s) = 0;

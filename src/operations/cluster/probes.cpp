@@ -64,6 +64,16 @@ Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateway
     return {};
 }
 
+Result<> check_taking_clients(const config::ClusterFile& file, const Children& started) {
+    for (const NodeId gateway : file.nodes(Role::gateway)) {
+        // This port is opened last.
+        if (started.contains(node_name(gateway)) &&
+            !runtime::is_listening(file.fix_address(gateway.index)))
+            return failure("{} takes no clients yet", node_name(gateway));
+    }
+    return {};
+}
+
 Result<> check_own_feed(runtime::Client& client, const config::ClusterFile& file) {
     constexpr NodeId feed{Role::feed, 0};
     if (!check_answering(client, {feed})) {

@@ -1,6 +1,7 @@
 // Questions to a running cluster.
 #pragma once
 
+#include "cluster/children.h"
 #include "config/cluster_file.h"
 #include "model/run.h"
 #include "protocol/operator.h"
@@ -26,6 +27,8 @@ Result<model::Outcome> ask_worker(runtime::Client& client, NodeId worker,
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes);
 Result<> check_opened(runtime::Client& client, const config::ClusterFile& file);
 Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateways);
+// For those of `started` that are gateways, whose nodes are ready before their ports are open.
+Result<> check_taking_clients(const config::ClusterFile& file, const Children& started);
 // For a cluster with no simulated feed.
 Result<> check_own_feed(runtime::Client& client, const config::ClusterFile& file);
 // Too few members to make a quorum need only be listening.
