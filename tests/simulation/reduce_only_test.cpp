@@ -251,6 +251,64 @@ TEST_F(ReduceOnly, OneThatIsStillOnItsWayIsCancelledWhenItArrives) {
     EXPECT_EQ(delayed.last_report, ReportKind::cancelled);
 }
 
+// The exchange hears of a gateway's orders before it hears the ledger's word of a correction.
+class ReduceOnlyAfterACorrection : public ReduceOnly {
+protected:
+    // The audit knows of no correction.
+    void TearDown() override {}
+
+    void delay_ledgers() {
+        for (const NodeId node : world().nodes()) {
+            if (node.role == Role::ledger) world().stall(node, {Role::exchange, 0}, 1500ms);
+        }
+    }
+    void correct(Quantity lots) {
+        const Adjustment change{investor, {}, {{alfa, 0, lots}}};
+        command({.kind = CommandKind::revise,
+                 .revision = {{.extent = blueprint.firm.extent(),
+                               .edition = edition_++,
+                               .adjustments = {change}}}});
+    }
+    void wait_for_a_run() { ASSERT_NE(insist(1, order(investor, 1), 1s), nullptr); }
+
+    std::uint32_t edition_ = 0;
+};
+
+TEST_F(ReduceOnlyAfterACorrection, IsNotJudgedByTheFormerPosition) {
+    start();
+    rest(0, 1000);
+    delay_ledgers();
+    correct(-500);
+    correct(2500);
+    wait_for_a_run();
+    const Ticket& later = rest(1, 1000);
+    world().run_for(2s);
+    EXPECT_EQ(later.last_report, std::nullopt);
+}
+
+TEST_F(ReduceOnlyAfterACorrection, NorIsOneThatALaterOrderIsAheadOf) {
+    start();
+    const Ticket& target = offer(0, closing(investor, 1000), 105);
+    delay_ledgers();
+    correct(1000);
+    wait_for_a_run();
+    offer(1, sale(investor, 1000), 104);
+    world().run_for(2s);
+    EXPECT_EQ(target.last_report, std::nullopt);
+    offer(1, sale(investor, 1), 104);
+    EXPECT_EQ(target.last_report, ReportKind::cancelled);
+}
+
+TEST_F(ReduceOnlyAfterACorrection, OfAnotherPositionIsGuardedAtOnce) {
+    start();
+    const Ticket& target = offer(0, closing(investor, 1000), 105);
+    command({.kind = CommandKind::revise,
+             .revision = {{.extent = blueprint.firm.extent(),
+                           .adjustments = {{roomy, {}, {{alfa, 0, 1}}}}}}});
+    offer(1, sale(investor, 1), 104);
+    EXPECT_EQ(target.last_report, ReportKind::cancelled);
+}
+
 TEST_F(ReduceOnly, AnAmendMayShrinkItButNotGrowIt) {
     start();
     Order amend = closing(investor, 601);

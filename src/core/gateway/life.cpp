@@ -155,6 +155,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         market.apply(update.shard, rules);
         market.follow(update.shard, rules.edition, orders_.claims());
         for (ShardLink& link : links_) link.set_edition(market.edition());
+        router_.set_edition(now, market.edition());
     }
     take_sheets(update);
     bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();

@@ -1,5 +1,7 @@
 #include "gateway/router.h"
 
+#include "protocol/positions.h"
+
 namespace headroom::gateway {
 namespace {
 
@@ -156,6 +158,13 @@ void Router::send_batch(std::uint32_t exchange) {
     host_.send({Role::exchange, exchange}, LabelledBatch{batch_, std::move(labels)});
 }
 
+// After that time, no exchange believes an older position anyway.
+void Router::set_edition(Instant now, std::uint32_t edition) {
+    if (std::exchange(edition_, edition) != edition) {
+        tells_edition_until_ = now + positions_believed_for;
+    }
+}
+
 void Router::flush(Instant now) {
     batch_.login = incarnation_;
     for (std::uint32_t exchange = 0; exchange < logins_.size(); ++exchange) {
@@ -168,6 +177,9 @@ void Router::flush(Instant now) {
             const Duration silence_max = login.owes_confirmation ? confirm_within : heartbeat;
             if (batch_.requests.empty() && now - login.sent_at < silence_max) break;
             batch_.reports_wanted = login.reports_wanted;
+            if (now < tells_edition_until_ && !batch_.requests.empty()) {
+                host_.send({Role::exchange, exchange}, EditionInUse{edition_});
+            }
             send_batch(exchange);
             login.sent_at = now;
             login.owes_confirmation = false;

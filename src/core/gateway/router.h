@@ -61,6 +61,7 @@ public:
     void withdraw(const std::function<bool(AccountId)>& is_stopped);
     // Returns the reports that are new.
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
+    void set_edition(Instant now, std::uint32_t edition);
     void flush(Instant now);
     void prefetch() const { prefetch_start(logins_, SIZE_MAX); }
 
@@ -104,6 +105,8 @@ private:
     Incarnation incarnation_;
     std::vector<Login> logins_;
     OrderBatch batch_;
+    std::uint32_t edition_ = 0;
+    Instant tells_edition_until_;
     bool closed_ = false;
 };
 

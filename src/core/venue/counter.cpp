@@ -59,6 +59,7 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
         orders().on_positions(now, told);
         orders().guard_reduce_only(now);
     });
+    host_.dispatch<EditionInUse>(frame, [&](auto used) { orders().on_edition(used.edition); });
     host_.dispatch<RestQuery>(frame, [&](const auto& query) { on_rest_query(now, from, query); });
     on_cancel(now, Instant::max(), frame);  // The books of earlier releases hold them undated.
 }

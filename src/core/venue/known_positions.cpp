@@ -24,7 +24,8 @@ void KnownPositions::on_told(Instant now, const HeldPositions& told) {
     for (const auto& [account, instrument, quantity] : told.positions) {
         const Key key{account, instrument};
         Known& known = known_[key];
-        if (told.read_at < known.read_at) continue;
+        if (std::tie(told.edition, told.read_at) < std::tie(known.edition, known.read_at)) continue;
+        known.edition = told.edition;
         known.read_at = told.read_at;
         known.less_net_fills = quantity + since[key] - clearing_.net_fills_of(account, instrument);
         due_.insert(key);
@@ -34,6 +35,7 @@ void KnownPositions::on_told(Instant now, const HeldPositions& told) {
 std::optional<Quantity> KnownPositions::of(Instant now, const Key& key) const {
     const auto known = known_.find(key);
     if (known == known_.end() || known->second.read_at < now - positions_believed_for) return {};
+    if (known->second.edition < edition_) return {};
     return known->second.less_net_fills + clearing_.net_fills_of(key.first, key.second);
 }
 

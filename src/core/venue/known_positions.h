@@ -19,6 +19,8 @@ public:
 
     // Each becomes due. The shard must exist.
     void on_told(Instant now, const HeldPositions& told);
+    // The positions of earlier editions are no longer believed.
+    void on_edition(std::uint32_t edition) { edition_ = std::max(edition_, edition); }
     [[nodiscard]] std::optional<Quantity> of(Instant now, const Key& key) const;
 
     // Its orders have changed, and need a look if the position is known.
@@ -36,12 +38,14 @@ private:
         Quantity less_net_fills = 0;
         Instant read_at;
         Instant rests_until;
+        std::uint32_t edition = 0;
     };
 
     Clearing& clearing_;
     std::map<Key, Known> known_;
     std::set<Key> due_;
     Instant sweep_at_;
+    std::uint32_t edition_ = 0;
 };
 
 }  // namespace headroom::venue

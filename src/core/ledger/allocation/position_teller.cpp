@@ -8,11 +8,12 @@ void PositionTeller::on_granted(const ClosingKey& key) {
 }
 
 void PositionTeller::tell(Instant now) {
-    if (now >= repeat_at_) {
+    const Books& books = office_.books;
+    if (now >= repeat_at_ || edition_ != books.reference().edition()) {
+        edition_ = books.reference().edition();
         repeat_at_ = now + positions_told_every;
         for (const auto& [id, told] : std::exchange(told_, {})) due_.insert(id);
     }
-    const Books& books = office_.books;
     std::map<std::uint32_t, std::vector<HeldPosition>> by_exchange;
     for (const AccountId id : std::exchange(due_, {})) {
         const AccountBook& book = books.account(id);
@@ -35,7 +36,7 @@ void PositionTeller::tell(Instant now) {
         const Instant clock = office_.routes[exchange].clock;
         if (clock == Instant::max() || !cursor.fills_ahead.empty()) continue;
         office_.tell_exchange(exchange, HeldPositions{office_.shard, clock, cursor.fills_through,
-                                                      std::move(positions)});
+                                                      std::move(positions), edition_});
     }
 }
 

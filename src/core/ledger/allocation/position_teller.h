@@ -22,6 +22,7 @@ private:
     std::set<AccountId> due_;
     std::map<AccountId, std::map<InstrumentId, Quantity>> told_;
     Instant repeat_at_;
+    std::uint32_t edition_ = 0;
 };
 
 }  // namespace headroom::ledger
