@@ -69,6 +69,51 @@ TEST_F(BadPrint, AShortCanBeClosedAfterARealJump) {
     EXPECT_EQ(reason(0, close, 500ms), Reason::none);
 }
 
+// A print puts it in deficit, and makes its short leg seem to be all its risk. In truth each share
+// that it buys back adds 6 to its margin.
+class MisprintedPair : public BadPrint {
+protected:
+    Quantity bought_back_with_a_limit_of(double limit) {
+        const AccountId paired =
+            add_account(blueprint.firm, limit, {{alfa, 0, -1000}, {bravo, 0, 2000}});
+        start();
+        print(alfa, 200);
+        EXPECT_LT(detail(paired).row.limit, Money{});
+        Order slice = order(paired, 50);
+        slice.closes = true;
+        Quantity bought = 0;
+        while (ask(0, slice, 200ms).approved()) bought += slice.quantity;
+        return bought;
+    }
+};
+
+TEST_F(MisprintedPair, ClosesNoMoreOfALegThanItsTrueRoomBears) {
+    const Quantity bought = bought_back_with_a_limit_of(3000);
+    EXPECT_LE(bought, 500);
+    EXPECT_GE(bought, 400);
+}
+
+TEST_F(MisprintedPair, ClosesAllOfItIfThatFitsAtBothPrices) {
+    EXPECT_EQ(bought_back_with_a_limit_of(7000), 1000);
+}
+
+// Its sale of the leg that is printed low is charged a tenth of what it can truly lose. Once that
+// has filled, its margin is 6 for each share of BRAVO.
+TEST_F(BadPrint, AReduceOnlySaleOfOneLegOfAPairMakesNoRoomAtTheTruePrice) {
+    const AccountId paired =
+        add_account(blueprint.firm, 100'000, {{alfa, 0, 1000}, {bravo, 0, -2500}});
+    start();
+    print(alfa, 10);
+    Order close = closing(paired, 1000);
+    close.price = price_near(100);
+    ASSERT_TRUE(ask(0, close, 200ms).approved());
+    const Order more = sale(paired, 100, bravo);
+    int more_sold = 0;
+    while (ask(0, more, 200ms).approved()) more_sold += 100;
+    EXPECT_GT(more_sold, 0);
+    EXPECT_LE((2500 + more_sold) * 6, to_double(blueprint.firm.account(paired).equity));
+}
+
 // With its calls it could sell 2,000 shares for next to nothing.
 TEST_F(BadPrint, OptionsThatAreSoldAtAPrintHedgeNoMore) {
     const AccountId holder =

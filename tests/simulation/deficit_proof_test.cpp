@@ -84,6 +84,22 @@ TEST_F(DeficitProof, OrdersAdoptedAtManyPricesMakeNoneAndBlockNothing) {
     }
 }
 
+// Its round trip loses 500, which the equity above the cap bears. Each bid needs 120.
+TEST_F(DeficitProof, ACapCancelsNoMoreThanTheTrueMarginNeeds) {
+    blueprint.run_time = 10s;
+    const AccountId account = add_account(blueprint.firm, 100'000);
+    start();
+    rest(filling(order(account, 100)));
+    move_to(95, 100ms);
+    rest(filling(sale(account, 100)));
+    move_to(100, 100ms);
+    ASSERT_EQ(position(account), 0);
+    const auto bids = ten_bids(account);
+    command({.kind = CommandKind::cap_limit, .target = raw(account), .amount = money_below(900)});
+    world().run_for(6s);
+    expect_oldest_open(bids, 7);
+}
+
 class AdoptedStop : public DeficitProof {
     void TearDown() override {}  // A history doesn't tell a stop from a limit order.
 };

@@ -47,5 +47,29 @@ TEST_F(BadPrint, ALongAndShortBookNetsInACrash) {
     EXPECT_TRUE(may_spend(neutral));
 }
 
+// The crash takes nearly all of its room. At the print its calls would be worth tens of thousands.
+TEST_F(BadPrint, ACrashOfTheWholeMarketLendsABadVolatilityNoCredit) {
+    const AccountId holder =
+        add_account(blueprint.firm, 21'000, {{delta, 0, 1000}, {alfa_call, 0, 200}});
+    start();
+    cluster().market().move({alfa, bravo, corn, delta}, 0.7, 100ms);
+    world().run_for(200ms);
+    EXPECT_FALSE(may_spend(holder));
+    print(alfa_call, 3, 0s);
+    for (int turn = 0; turn < 10; ++turn) {
+        world().run_for(500ms);
+        EXPECT_FALSE(may_spend(holder)) << turn;
+    }
+}
+
+TEST_F(BadPrint, PutsHedgeACrashInWhichVolatilityJumps) {
+    const AccountId hedged =
+        add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});
+    start();
+    cluster().market().move({alfa, bravo, corn, delta}, 0.6, 100ms);
+    print(alfa_put, 0.9, 300ms);
+    EXPECT_TRUE(may_spend(hedged));
+}
+
 }  // namespace
 }  // namespace headroom::sim

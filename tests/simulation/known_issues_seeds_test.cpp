@@ -5,11 +5,6 @@
 namespace headroom::sim {
 namespace {
 
-TEST(KnownIssueInASeed, ACapCancelsNoMoreThanTheTrueMarginNeeds) {
-    const Outcome outcome = simulate(4002975);
-    support::known_issue("cap-cancels-too-many", [&] { EXPECT_EQ(outcome.problem, ""); });
-}
-
 TEST(KnownIssueInASeed, BudgetsComeToRestWhenNobodyTrades) {
     const Outcome outcome = simulate(4003822);
     support::known_issue("budgets-keep-moving", [&] { EXPECT_EQ(outcome.problem, ""); });

@@ -140,10 +140,9 @@ std::optional<Beliefs::Quote> Beliefs::before_lone_jump(InstrumentId id, const C
         return std::nullopt;
     }
     const Quote now = Quote::of(id, listed, ticks);
-    const Quote then = before_jump(id, now);
-    const bool is_lone =
-        then.price == now.price ? !then.is_at(now) : is_lone_jump(listed.underlying, now.price);
-    return is_lone ? std::optional(then) : std::nullopt;
+    Quote then = before_jump(id, now);
+    if (!is_lone_jump(listed.underlying, now.price)) then.price = now.price;
+    return then.is_at(now) ? std::nullopt : std::optional(then);
 }
 
 bool Beliefs::is_lone_jump(InstrumentId underlying, Price price) const {

@@ -50,7 +50,8 @@ public:
     [[nodiscard]] bool has_any_jumped() const { return off_ != 0; }
     // It grows whenever a figure comes to be, or ceases to be, a lone jump.
     [[nodiscard]] std::uint64_t version() const { return version_; }
-    // Empty unless it or its underlying has jumped in a leader's sight, and not with the market.
+    // Empty unless it or its underlying has jumped in a leader's sight. The market may vouch for a
+    // price, but not for a volatility.
     [[nodiscard]] std::optional<Quote> before_lone_jump(InstrumentId id, const Contract& listed,
                                                         std::span<const Price> ticks) const;
     [[nodiscard]] double believed_price(InstrumentId underlying) const {

@@ -28,16 +28,23 @@ public:
     };
     // Gives the most that it took from any scenario.
     double bound(const Present& present, const Marks& marks, model::Losses& room) const;
-    // Whether it took slack that orders would need to close the holdings that have jumped.
+    // The same for orders that close what has jumped, which are charged at the jump and may take
+    // away a hedge. Only a deficit needs it: any other room has lost more than they are spared.
+    double bound_closes(const Present& present, const Marks& marks, model::Losses& room) const;
+    // Whether bound() took slack that orders would need to close the holdings that have jumped.
     [[nodiscard]] bool hinders_closing(const model::Losses& before, const model::Losses& after,
                                        double depth, const Marks& marks) const;
 
 private:
     struct Name {
-        model::CellLosses closing{};  // What orders to close its holdings can lose.
-        model::CellLosses held{};     // These two are lost by going back from the jump.
+        model::CellLosses closing{};         // What orders to close its holdings can lose,
+        model::CellLosses closing_before{};  // and could before the jump.
+        model::CellLosses held{};            // These two are lost by going back from the jump.
         model::CellLosses orders{};
     };
+    struct World;
+
+    double sum_over_worlds(const Marks& marks, auto fit) const;
 
     std::map<Marks::Slot, Name> names_;
 };

@@ -297,10 +297,12 @@ void Room::fit_believed(const BelievedRoom::Present& present, const Marks& marks
     const double taken = believed_.bound(present, marks, bounded);
     is_only_for_closes_ =
         depth_max_ > 0 && believed_.hinders_closing(room_, bounded, depth_max_, marks);
+    if (!is_only_for_closes_) {
+        room_ = bounded;
+        overstated_ += taken;
+    }
+    if (depth_max_ > 0) overstated_ += believed_.bound_closes(present, marks, room_);
     believed_.clear();
-    if (is_only_for_closes_) return;
-    room_ = bounded;
-    overstated_ += taken;
 }
 
 bool Room::has_new_guesses(const Marks& marks) {
@@ -393,7 +395,9 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     model::Losses& costs = moved.losses;
     model::for_scenarios([&](std::size_t scenario) { costs[scenario] -= spared; });
     if (unloaded != nullptr) {
-        model::for_scenarios([&](std::size_t s) { unloaded->present[s] -= costs[s]; });
+        // An order may not count on it before a run, but that equity bears what fills have lost.
+        const double borne = std::clamp(over_cap - moved.equity, 0.0, std::max(-gain, 0.0));
+        model::for_scenarios([&](std::size_t s) { unloaded->present[s] += borne - costs[s]; });
     }
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));

@@ -27,7 +27,7 @@ public:
     // With no open order in it.
     struct Unloaded {
         model::Losses by_run{};
-        model::Losses present{};   // With what prices have cost or gained the run's holdings.
+        model::Losses present{};   // As a new run would find it.
         double lost_on_fills = 0;  // The most that prices can have taken through the fills.
         model::GroupSums groups;   // With the fills.
     };
