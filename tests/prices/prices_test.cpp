@@ -50,7 +50,7 @@ protected:
         }
         world_.add(subscriber, [this](Host& host) {
             std::vector<Price> opening = reference_.opening_prices();
-            opening.resize(names + 1);
+            opening.resize(opening.size() + 1);
             return std::make_unique<Subscriber>(host, settings_, opening);
         });
         world_.run_for(100ms);
@@ -313,6 +313,30 @@ TEST_F(Prices, ANewSubscriberIsStaleUntilItHasEveryPrice) {
     EXPECT_FALSE(fresh());
     ASSERT_TRUE(world_.run_until([&] { return fresh(); }, 10ms));
     EXPECT_EQ(price(), 90);
+}
+
+// With more names than can be sent between two pings, a relay would do nothing else.
+TEST_F(Prices, ALargeSnapshotIsRepeatedOnlyOnceItHasHadTimeToArrive) {
+    for (std::uint32_t id = names; id < 200'000; ++id) {
+        const Contract contract{.scan_range = 0.1, .opening_price = price_near(100)};
+        ASSERT_TRUE(reference_.add({fmt::format("S{}", id), "all", contract}));
+    }
+    restart(feed);
+    world_.run_for(200ms);
+    int snapshots = 0;
+    world_.on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (to != subscriber || frame.body.size() < 1 << 20) return true;
+        snapshots += from == relay_a;
+        return false;
+    };
+    restart(subscriber);
+    world_.run_for(140ms);
+    EXPECT_EQ(snapshots, 1);
+    EXPECT_FALSE(fresh());
+    world_.on_send = nullptr;
+    EXPECT_TRUE(world_.run_until([&] { return fresh(); }, 60ms));
+    restart(subscriber);
+    EXPECT_TRUE(world_.run_until([&] { return fresh(); }, 10ms)) << "a new one need not wait";
 }
 
 TEST_F(Prices, ARestartedFeedIsFollowedThoughOneRelayKnowsOnlyTheOldOne) {

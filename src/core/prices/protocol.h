@@ -22,6 +22,9 @@ namespace headroom::prices {
 inline constexpr Duration ping_interval = 8ms;
 inline constexpr Duration relay_ping_interval = 4ms;
 inline constexpr Duration snapshot_interval = 25ms;
+// A follower asks again until its answer has come. One with this many bytes, or a multiple, is
+// given as many snapshot intervals, or its repeats would leave no time to deliver it.
+inline constexpr std::size_t bytes_per_snapshot_interval = 256 << 10;
 // Moves stop for a follower that has been silent for this long.
 inline constexpr Duration subscription_term = 4 * snapshot_interval;
 // A follower turns to another relay once that one proves prices newer by this much.

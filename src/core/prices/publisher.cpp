@@ -6,20 +6,31 @@ namespace headroom::prices {
 
 void Publisher::on_ping(Instant now, NodeId from, const Ping& ping, Proof proof) {
     Subscriber& subscriber = subscribers_[from];
-    const bool has_more_coming = ping.in_step != 0 && subscriber.told.covers(ping.held);
+    const bool awaits_answer = now < subscriber.repeat_at &&
+                               ping.follower == subscriber.ping.follower &&
+                               !ping.held.covers(subscriber.told);
+    const bool has_more_coming =
+        awaits_answer || (ping.in_step != 0 && subscriber.told.covers(ping.held));
     if (!has_more_coming) subscriber.told = ping.held;
     subscriber.ping = ping;
     subscriber.pinged_at = now;
     tell(now, from, subscriber, Echo::type, proof);
+    if (has_more_coming) return;
+    const auto intervals = static_cast<int>(message_.size() / bytes_per_snapshot_interval);
+    subscriber.repeat_at = now + intervals * snapshot_interval;
 }
 
 bool Publisher::publish(Instant now, Proof proof) {
+    const auto is_silent = [now](const Subscriber& subscriber) {
+        return now - subscriber.pinged_at > subscription_term;
+    };
     std::erase_if(subscribers_, [&](const auto& entry) {
-        return now - entry.second.pinged_at > subscription_term;
+        return is_silent(entry.second) && now >= entry.second.repeat_at;
     });
     bool has_told_all = true;
     for (auto& [node, subscriber] : subscribers_) {
         if (subscriber.ping.streams == 0 || subscriber.told.covers(tape_.place())) continue;
+        if (is_silent(subscriber)) continue;
         if (now - subscriber.told_at < subscriber.ping.pace) {
             has_told_all = false;
         } else {

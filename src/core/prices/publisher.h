@@ -23,6 +23,7 @@ private:
         Instant pinged_at;
         FeedPlace told;  // It gets this far if nothing is lost.
         Instant told_at;
+        Instant repeat_at;  // Until then, a large answer is taken to be on its way.
     };
 
     void tell(Instant now, NodeId to, Subscriber& subscriber, MessageType type, Proof proof);
