@@ -65,5 +65,18 @@ TEST_F(RingPlace, ThoseOnADiskDoNotOutliveAReboot) {
     EXPECT_FALSE(exists(before));
 }
 
+TEST_F(RingPlace, AMachineLeavesThoseOfAnotherThatSharesItsDataFolder) {
+    write("etc/machine-id", "one\n");
+    const std::filesystem::path theirs = place();
+    must(create_folder(theirs));
+    write("proc/sys/kernel/random/boot_id", "second\n");
+    write("etc/machine-id", "two\n");
+    remove_rings_of_other_boots(data, machine);
+    EXPECT_TRUE(exists(theirs));
+    write("etc/machine-id", "one\n");
+    remove_rings_of_other_boots(data, machine);
+    EXPECT_FALSE(exists(theirs));
+}
+
 }  // namespace
 }  // namespace headroom::config

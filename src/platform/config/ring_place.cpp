@@ -16,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr uid_t system_user_max = 999;
 constexpr std::string_view on_disk_prefix = "rings-of-boot-";
+constexpr std::string_view machine_mark = "-on-";
 
 bool is_there(const fs::path& path) { return is_present(path).value_or(false); }
 
@@ -32,12 +33,23 @@ bool loses_memory_at_logout(const ThisMachine& machine) {
            !lingers(machine);
 }
 
+std::string first_line_of(const fs::path& file) {
+    const std::string text = read_file(file).value_or("");
+    return text.substr(0, text.find('\n'));
+}
+
+std::string machine_in(const fs::path& folder) {
+    const std::string name = folder.filename();
+    return name.substr(std::min(name.find(machine_mark), name.size()));
+}
+
 // Empty if the machine doesn't say which boot this is.
 fs::path on_disk(const fs::path& data_folder, const ThisMachine& machine) {
-    const std::string boot =
-        read_file(machine.root / "proc/sys/kernel/random/boot_id").value_or("");
+    const std::string boot = first_line_of(machine.root / "proc/sys/kernel/random/boot_id");
     if (boot.empty()) return {};
-    return data_folder / fmt::format("{}{}", on_disk_prefix, boot.substr(0, boot.find('\n')));
+    const std::string id = first_line_of(machine.root / "etc/machine-id");
+    return data_folder /
+           fmt::format("{}{}{}{}", on_disk_prefix, boot, id.empty() ? "" : machine_mark, id);
 }
 
 fs::path in_memory(const fs::path& data_folder, const ThisMachine& machine) {
@@ -67,7 +79,8 @@ void remove_rings_of_other_boots(const fs::path& data_folder, const ThisMachine&
     for (fs::directory_iterator at(data_folder, error), end; !error && at != end;
          at.increment(error)) {
         const fs::path name = at->path().filename();
-        if (name.string().starts_with(on_disk_prefix) && name != present.filename()) {
+        if (name.string().starts_with(on_disk_prefix) && name != present.filename() &&
+            machine_in(name) == machine_in(present)) {
             others.push_back(at->path());
         }
     }

@@ -2,7 +2,8 @@
 //
 // A ring must outlast any process, and no reboot: after a power cut, a file on a disk has some of
 // its pages and not others. /dev/shm is just that, but systemd-logind empties an ordinary user's
-// part of it at logout. Such a user's rings go on the disk, in a folder named after this boot.
+// part of it at logout. Such a user's rings go on the disk, in a folder named after this boot
+// and this machine, as several may share a data folder.
 #pragma once
 
 #include <sys/types.h>
