@@ -173,6 +173,28 @@ TEST_F(Decisions, ALoadPutsAMistypedFirstDateRight) {
     EXPECT_EQ(reason({.account = "A002"}), "none");
 }
 
+TEST_F(Decisions, ALoadAfterIdleWeeksAgesWhatItLeavesOutByAllOfThem) {
+    const std::int64_t then_ns = runtime::wall_ns() - std::chrono::days(20) / 1ns;
+    const Date then = Date{} + then_ns * 1ns / std::chrono::days(1);
+    ASSERT_EQ(run("snapshot files").exit_code, 0);
+    write("new.csv",
+          "symbol,underlying,kind,multiplier,strike,expiry_days,volatility,sector,price,"
+          "scan_range\nSOON,ACME,call,100,150,10,0.3,,,\nLATE,ACME,call,100,150,50,0.3,,,\n");
+    order("import --instruments new.csv");
+    order("close-day");
+    must(session_->refresh(30s));
+    const Reference& ours = *session_->reference();
+    const Command opening{.kind = CommandKind::open_day,
+                          .wall_ns = then_ns,
+                          .revision = {{ours.extent(), ours.edition(), 1, 0, then}}};
+    ASSERT_EQ(session_->submit({.command = signed_as(1, opening)}, 30s).state,
+              CommandState::in_force);
+    order("close-day");
+    order("load files --apply --confirm --date " + date_text(then + 20));
+    EXPECT_NE(contract("SOON").retired, 0);
+    EXPECT_EQ(contract("LATE").expiry_days, 30);
+}
+
 TEST_F(TwoOperators, OneAloneNeitherEasesARestrictionNorDropsAHeldFill) {
     order("restrict BOLT --allow-closing");
     order("restrict BOLT");

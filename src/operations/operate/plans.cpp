@@ -4,6 +4,7 @@
 
 #include "client/names.h"
 #include "csv/reader.h"
+#include "operate/recent.h"
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -28,6 +29,8 @@ Result<> check_price(const std::string& symbol, const Contract& contract, Price 
     if (price >= Price{} || contract.kind == InstrumentKind::future) return {};
     return failure("'{}' is not a future, so its price can't be negative", symbol);
 }
+
+Date date_at(std::int64_t wall_ns) { return Date{} + wall_ns * 1ns / std::chrono::days(1); }
 
 }  // namespace
 
@@ -111,7 +114,7 @@ Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
 // witness, which keeps this from letting a second slip through.
 Result<> Planner::begin_loaded_day(Plan& plan, Date date) {
     const Date today = reference_->date();
-    const Date by_clock = Date{} + runtime::wall_ns() * 1ns / std::chrono::days(1);
+    const Date by_clock = date_at(runtime::wall_ns());
     const auto is_close = [](Date one, Date other) {
         return std::abs(one - other) <= days_between_max;
     };
@@ -121,6 +124,15 @@ Result<> Planner::begin_loaded_day(Plan& plan, Date date) {
     }
     plan.revision.starts_day = 1;
     plan.revision.date = date;
+    // A date that was right when it was given is no slip: the cluster has been idle since.
+    const auto dated = recent_changes(session_.shared_actions(), *reference_).dated_wall_ns;
+    if (date - today > 0 && (!dated || is_close(today, date_at(*dated)))) {
+        plan.revision.days = static_cast<std::uint32_t>(date - today);
+        plan.objections.push_back(
+            fmt::format("the business date would go from {} to {}, and all would age by {} days",
+                        date_text(today), date_text(date), plan.revision.days));
+        return {};
+    }
     plan.revision.days = day_is_dated_ ? 0 : 1;
     plan.objections.push_back(fmt::format(
         "the business date would go from {} to {}; what the files leave out keeps its days left",

@@ -24,6 +24,7 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
     for (const Command* each : actions) {
         const std::string& words = each->desk;
         if (each->kind == CommandKind::open_day) {
+            recent.dated_wall_ns = each->wall_ns;
             // It has an amount if it was given a date of its own.
             recent.last_opened = each->amount == Money{} ? loaded : Date::unknown;
             loaded = Date::unknown;
@@ -34,8 +35,10 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
             });
         }
         if (each->kind != CommandKind::revise) continue;
-        if (words.starts_with(load_verb))
+        if (words.starts_with(load_verb)) {
             loaded = parse_date(words.substr(load_verb.size())).value_or(Date::unknown);
+            recent.dated_wall_ns = each->wall_ns;
+        }
         if (words.starts_with(split_verb)) {
             const std::size_t ratio = words.rfind(' ', words.rfind(':'));
             recent.split_tonight.insert(words.substr(split_verb.size(), ratio - split_verb.size()));

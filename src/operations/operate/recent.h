@@ -14,6 +14,7 @@ struct Recent {
     std::set<std::string> split_tonight;         // Their present symbols.
     std::map<std::string, std::string> renamed;  // Present symbols, by former ones.
     Date last_opened = Date::unknown;            // If a load gave that day its date.
+    std::optional<std::int64_t> dated_wall_ns;   // Of the last `open-day` or load.
 };
 
 // `actions` are shard 0's, oldest first.
