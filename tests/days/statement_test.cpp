@@ -386,6 +386,21 @@ TEST_F(Night, ADividendOutlastsCorrectedFiles) {
     EXPECT_EQ(ticks.at(0).price, price_near(95.01));
 }
 
+TEST_F(Night, ALaterDividendFromTheSameCloseCountsOnceToo) {
+    found({});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    for (const auto& [price, day] : {std::pair{95, monday}, {100, monday + 1}, {95, monday + 2}}) {
+        for (const double traded : {97, 100}) inbox.put_price({}, "ACME", price_near(traded));
+        load({fmt::format("ACME,,tech,stock,1,{},0.12\n", price)}, day);
+        books_->apply(Command{.kind = CommandKind::open_day});
+        books_->apply(Command{.kind = CommandKind::close_day});
+        inbox.follow(std::make_shared<Reference>(ours()));
+        std::vector<prices::Tick> ticks;
+        inbox.take_ticks(ticks);
+        EXPECT_EQ(ticks.at(0).price, price_near(price)) << date_text(day);
+    }
+}
+
 TEST_F(Night, ADividendOutlastsAHoliday) {
     found({});
     load({"ACME,,tech,stock,1,95,0.12\n"});
@@ -405,6 +420,20 @@ TEST_F(Night, ARestartedFeedReplacesNoPriceOnceTheStockHasTraded) {
         inbox.take_ticks(ticks);
         EXPECT_EQ(ticks.at(0).price, price_near(published)) << heard;
     }
+}
+
+// It was off for the second load, so the ledger still has the price of the first.
+TEST_F(Night, ARestartedFeedTakesNoEarlierStatementsPriceForATrade) {
+    found({});
+    load({"ACME,,tech,stock,1,95,0.12\n"});
+    feed_.prices[0] = price_near(95);
+    load({"ACME,,tech,stock,1,95.01,0.12\n"});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    inbox.inherit_outlived(feed_.prices);
+    inbox.put_price({}, "ACME", price_near(100));
+    std::vector<prices::Tick> ticks;
+    inbox.take_ticks(ticks);
+    EXPECT_EQ(ticks.at(0).price, price_near(95.01));
 }
 
 // Ledgers that have restarted with the feed have no price to tell it, but their books know.

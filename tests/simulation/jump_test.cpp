@@ -185,6 +185,42 @@ TEST_F(RevisedJump, AStockThatHasTradedOnItsExDateIsKnownAfterARestartOfEverythi
     EXPECT_EQ(outlived(), std::vector{alfa});
 }
 
+// The feed hears of a load only at its next poll, or much later if it can't reach the ledgers.
+TEST_F(RevisedJump, AHolderThatHasItsDividendWaitsUntilTheFeedHasDroppedTheOldClose) {
+    const AccountId holder = add_account(blueprint.firm, 5000, {{alfa, 0, 1000}});
+    start();
+    command({.kind = CommandKind::close_day});
+    Command load = revising_alfa(price_near(90));
+    load.revision[0].contracts[0].contract.strike = 100;
+    load.revision[0].adjustments = {{holder, money_below(10'000)}};
+    command(load);
+    command({.kind = CommandKind::open_day});
+    world().run_for(6s);
+    EXPECT_FALSE(may_spend(holder));
+    EXPECT_EQ(reason(0, order(tight, 1, delta), 100ms), Reason::none);
+    print(90, 200ms);
+    EXPECT_NEAR(to_double(detail(holder).row.equity), 17'000, 1);
+    EXPECT_EQ(reason(0, order(holder, 1, delta), 100ms), Reason::none);
+}
+
+TEST_F(RevisedJump, ThePriceOfFilesThatAreThenCorrectedIsNoTrade) {
+    start();
+    command({.kind = CommandKind::close_day});
+    std::uint32_t edition = 0;
+    for (const double price : {95.0, 95.01}) {
+        Command load = revising_alfa(price_near(price));
+        load.revision[0].edition = edition++;
+        load.revision[0].contracts[0].contract.strike = 100;
+        command(load);
+        world().run_for(100ms);
+        print(price, 100ms);
+    }
+    const auto outlived = [&] { return cluster().tool().shard(0).value_or(ShardView{}).outlived; };
+    EXPECT_TRUE(outlived().empty());
+    print(95, 100ms);
+    EXPECT_EQ(outlived(), std::vector{alfa});
+}
+
 TEST_F(Jump, FillsSinceTheRunEarnNothingByIt) {
     blueprint.run_time = 3s;
     start();

@@ -63,23 +63,28 @@ bool NightWatch::follow_stocks(records::StocksFollowed& record) {
     return has_doubted;
 }
 
+// Only a new price counts. After corrected files, the feed still has the earlier ones' for a while.
 void NightWatch::follow_superseded(records::StocksFollowed& record) {
     const Reference& reference = office_.books.reference();
     if (std::exchange(superseded_in_, reference.edition()) != reference.edition()) {
-        superseded_ = reference.ids_beyond({});
-        std::erase_if(superseded_, [&](InstrumentId id) {
-            return reference.contract(id).superseded_price() == Price{} ||
-                   office_.books.noted_figures().outlived.contains(id);
-        });
-    }
-    std::erase_if(superseded_, [&](InstrumentId id) {
-        const Contract& stock = reference.contract(id);
-        if (record.outlived.size() == followed_at_once ||
-            !leaves_superseded(stock, market_.prices()[index_of(id)])) {
-            return false;
+        superseded_.clear();
+        for (const InstrumentId id : reference.ids_beyond({})) {
+            if (reference.contract(id).superseded_price() != Price{} &&
+                !office_.books.noted_figures().outlived.contains(id)) {
+                superseded_.push_back({id, 0, market_.prices()[index_of(id)]});
+            }
         }
-        record.outlived.push_back({id, 0, stock.superseded_price()});
-        return true;
+        std::ranges::sort(superseded_, {}, &UnderlyingPrice::underlying);
+    }
+    for (auto& [id, padding, last] : superseded_) {
+        if (record.outlived.size() == followed_at_once) break;
+        const Contract& stock = reference.contract(id);
+        const Price price = market_.prices()[index_of(id)];
+        if (std::exchange(last, price) != price && leaves_superseded(stock, price))
+            record.outlived.push_back({id, 0, stock.superseded_price()});
+    }
+    std::erase_if(superseded_, [&](const UnderlyingPrice& each) {
+        return price_among(record.outlived, each.underlying).has_value();
     });
 }
 

@@ -44,7 +44,7 @@ private:
     std::optional<std::pair<std::uint32_t, Extent>> listed_for_;  // The day that the night follows.
     std::optional<FeedPlace> seen_;
     std::size_t awaited_ = 0;                      // How many were, when prices were last followed.
-    std::vector<InstrumentId> superseded_;         // Stocks that have yet to leave such a price,
+    std::vector<UnderlyingPrice> superseded_;      // Stocks that have yet to leave such a price,
     std::uint32_t superseded_in_ = 0;              // in this edition.
     std::map<InstrumentId, double> before_close_;  // What was believed, if the close is doubted.
     std::size_t turns_ = 0;

@@ -51,9 +51,10 @@ void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<Awaited
     quotes_.resize(reference_->instruments().size());
     if (!before) return take_early();
     if (before->edition() == reference_->edition()) return;
-    for (const Quote& quote : quotes_) {
+    for (Quote& quote : quotes_) {
         if (quote.price == market_price || !reference_->is_listed(quote.underlying)) continue;
         const Contract& contract = reference_->contract(quote.underlying);
+        if (contract.superseded_price() != quote.outlived) quote.outlived = {};
         if (contract.superseded_price() != Price{}) set_price(quote.underlying, quote.given);
         const Contract& old = before->contract(quote.underlying);
         if (contract.is_option() &&
@@ -110,8 +111,11 @@ void Inbox::inherit_outlived(std::span<const Price> heard, std::span<const Instr
         const InstrumentId id = reference_->id_at(index);
         const Contract& contract = reference_->contract(id);
         const Price old = contract.superseded_price();
-        if (old != Price{} && heard[index] != old && heard[index] != contract.opening_price)
+        // A price further off may be an earlier statement's. The books have it if it was a trade.
+        if (old != Price{} && heard[index] != old && heard[index] != contract.opening_price &&
+            !leaves_superseded(contract, heard[index])) {
             outlive(id);
+        }
     }
     for (const InstrumentId id : noted) {
         if (reference_->is_listed(id)) outlive(id);

@@ -153,6 +153,9 @@ public:
     }
     [[nodiscard]] bool awaits_price(AccountId id) const;
     [[nodiscard]] bool is_awaited(InstrumentId underlying) const;
+    // It has a stock's dividend, and one of these prices is still the close from before that.
+    [[nodiscard]] bool would_count_a_dividend_twice(AccountId id,
+                                                    std::span<const Price> prices) const;
     // The last close of an underlying, or the price that has been stated or settled at since.
     [[nodiscard]] Price close_of(InstrumentId id) const;
     // What settles the positions that late fills have left in retired instruments.

@@ -386,6 +386,16 @@ bool Books::awaits_price(AccountId id) const {
                         [&](InstrumentId each) { return is_awaited(each); });
 }
 
+bool Books::would_count_a_dividend_twice(AccountId id, std::span<const Price> prices) const {
+    return holds_any_on(account(id), reference_, [&](InstrumentId each) {
+        const Contract& stock = reference_.contract(each);
+        if (stock.superseded_price() == Price{} || stock.retired != 0) return false;
+        const Price price = prices[index_of(each)];
+        return price != stock.opening_price && !leaves_superseded(stock, price) &&
+               !noted_figures_.outlived.contains(each);
+    });
+}
+
 std::vector<InstrumentId> Books::restricted() const {
     std::vector<InstrumentId> all = standing_.restricted;
     std::ranges::copy(underlyings_of(standing_.turnover.awaited), std::back_inserter(all));

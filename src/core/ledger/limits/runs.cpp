@@ -139,6 +139,27 @@ std::optional<double> Runs::priority_of(Instant now, AccountId id, const RunCand
     return is_recent ? std::nullopt : std::optional(policies_.run_priority(each));
 }
 
+bool Runs::waits_for_prices(Instant now, AccountId id, std::span<const Price> market) {
+    if (!waits_for_the_feed(now, id, market) && !waits_out_a_jump(now, id, market)) return false;
+    doubted_until_.resize(office_.books.size());
+    doubted_until_[office_.books.place_of(id)] = now + doubt_rest;
+    return true;
+}
+
+// The feed replaces a close from before a dividend only once it has heard of the load.
+bool Runs::waits_for_the_feed(Instant now, AccountId id, std::span<const Price> market) {
+    const Books& books = office_.books;
+    if (!books.is_outdated(id) || !books.would_count_a_dividend_twice(id, market)) return false;
+    if (now >= warn_at_ && !books.standing().day_closed) {
+        warn_at_ = now + doubt_warning_interval;
+        office_.host.log(Severity::warning,
+                         fmt::format("account {} waits, as the feed still gives a close from "
+                                     "before its dividend; can the feed reach the ledgers?",
+                                     books.reference().account(id).name));
+    }
+    return true;
+}
+
 // The room takes in every loss without a run, and only a run can turn a gain into room.
 bool Runs::waits_out_a_jump(Instant now, AccountId id, std::span<const Price> market) {
     const Books& books = office_.books;
@@ -146,8 +167,6 @@ bool Runs::waits_out_a_jump(Instant now, AccountId id, std::span<const Price> ma
     const auto [gain, worth] = run_in_doubt({books.reference(), book}, budgets_.marks(), market,
                                             book.run_completed != 0 && !books.is_outdated(id));
     if (gain <= doubtful_gain_part_max * worth) return false;
-    doubted_until_.resize(books.size());
-    doubted_until_[books.place_of(id)] = now + doubt_rest;
     if (now >= warn_at_) {
         warn_at_ = now + doubt_warning_interval;
         office_.host.log(Severity::warning,
@@ -200,7 +219,7 @@ std::vector<AccountId> Runs::choose(Instant now, std::size_t count, std::span<co
         }
         const AccountId id = next->id;
         ranked.erase(next);
-        if (waits_out_a_jump(now, id, market)) {
+        if (waits_for_prices(now, id, market)) {
             ++doubts;
             continue;
         }

@@ -60,6 +60,8 @@ private:
     [[nodiscard]] bool is_running(AccountId id) const;
     [[nodiscard]] std::optional<double> priority_of(Instant now, AccountId id,
                                                     const RunCandidate& each) const;
+    [[nodiscard]] bool waits_for_prices(Instant now, AccountId id, std::span<const Price> market);
+    [[nodiscard]] bool waits_for_the_feed(Instant now, AccountId id, std::span<const Price> market);
     [[nodiscard]] bool waits_out_a_jump(Instant now, AccountId id, std::span<const Price> market);
     [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count,
                                                 std::span<const Price> market);

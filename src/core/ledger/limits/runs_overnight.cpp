@@ -80,7 +80,7 @@ void Runs::reopen_revised(Instant now, std::span<const Price> market) {
         const AccountId id = books.account_at(next_to_reopen_ % books.size());
         const AccountBook& book = books.account(id);
         const bool is_due = book.run_started < book.first_valid_run && book.overnight != 0 &&
-                            !books.awaits_price(id) && !waits_out_a_jump(now, id, market);
+                            !books.awaits_price(id) && !waits_for_prices(now, id, market);
         if (is_due && !start_overnight(now, id, market)) return;
         ++next_to_reopen_;
     }
