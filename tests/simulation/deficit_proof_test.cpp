@@ -180,6 +180,20 @@ TEST_F(DeficitProof, OneIsNotForgottenWhenTheExchangeMissesAQuestion) {
     EXPECT_EQ(open_orders(), 0);
 }
 
+TEST_F(DeficitProof, OneIsFoundInTheOrdersOfASlowExchange) {
+    start();
+    const auto bids = ten_bids(tight);
+    world().on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (frame.type == OrdersQuery::type) world().stall(to, from, 90ms);
+        return true;
+    };
+    transfer(tight, -600);
+    world().run_for(2s);
+    world().on_send = nullptr;
+    EXPECT_TRUE(has_alerted(tight));
+    expect_oldest_open(bids, 5);
+}
+
 TEST_F(DeficitProof, OneIsCancelledOnceAcrossExchanges) {
     const AccountId account = add_account(blueprint.firm, 2500, {});
     start();

@@ -9,6 +9,9 @@ constexpr Duration rest_per_inquest = 200us;
 constexpr Duration rest_per_item = 3us;
 constexpr Duration patience = 50ms;
 constexpr int patience_round_trips = 6;
+constexpr int patience_delays = 2;
+// An exchange that takes longer to answer is away.
+constexpr Duration delay_max = 5s;
 
 }  // namespace
 
@@ -37,11 +40,15 @@ void Inquests::ask(Instant now, AccountId id) {
 void Inquests::on_answer(const OrdersAnswer& answer) {
     const OrdersQuery& query = answer.query;
     const auto found = open_.find(query.account);
-    if (found == open_.end() || found->second.id != query.id ||
-        !found->second.answered.insert(query.exchange).second) {
+    if (found == open_.end() || found->second.id != query.id) {
+        const auto late = std::ranges::find(overdue_, query.id, &Overdue::id);
+        if (late != overdue_.end() && worked_at_ - late->asked_at <= delay_max)
+            delays_[query.exchange] = worked_at_ - late->asked_at;
         return;
     }
+    if (!found->second.answered.insert(query.exchange).second) return;
     Evidence& evidence = found->second.evidence;
+    delays_[query.exchange] = worked_at_ - evidence.asked_at;
     evidence.orders.insert(evidence.orders.end(), answer.orders.begin(), answer.orders.end());
     evidence.is_whole = found->second.answered.size() == office_.settings.topology.exchanges;
 }
@@ -72,14 +79,32 @@ Inquests::Evidence Inquests::close(Inquest inquest) const {
     return std::move(inquest.evidence);
 }
 
+bool Inquests::is_over(const Inquest& inquest) const {
+    if (inquest.evidence.is_whole) return true;
+    Duration slowest{};
+    for (const auto& [exchange, delay] : delays_) {
+        if (!inquest.answered.contains(exchange)) slowest = std::max(slowest, delay);
+    }
+    return worked_at_ - inquest.evidence.asked_at >
+           patience + patience_round_trips * sessions_.round_trip() +
+               std::min(patience_delays * slowest, delay_max);
+}
+
+// An exchange that is away must not hold up the next, and one that is slow will show by how much.
+void Inquests::give_up(const Inquest& inquest) {
+    std::erase_if(delays_,
+                  [&](const auto& each) { return !inquest.answered.contains(each.first); });
+    while (!overdue_.empty() && worked_at_ - overdue_.front().asked_at > delay_max) {
+        overdue_.pop_front();
+    }
+    overdue_.push_back({inquest.id, inquest.evidence.asked_at});
+}
+
 std::optional<std::pair<AccountId, Inquests::Evidence>> Inquests::work(Instant now) {
+    worked_at_ = now;
     if (now < rests_until_) return std::nullopt;
-    const auto is_over = [&](const auto& each) {
-        const Evidence& evidence = each.second.evidence;
-        return evidence.is_whole ||
-               now - evidence.asked_at > patience + patience_round_trips * sessions_.round_trip();
-    };
-    const auto over = std::ranges::find_if(open_, is_over);
+    const auto over =
+        std::ranges::find_if(open_, [&](const auto& each) { return is_over(each.second); });
     if (over == open_.end()) {
         while (open_.size() < open_max && !queue_.empty() && queue_.begin()->first <= now) {
             ask(now, queue_.begin()->second);
@@ -87,6 +112,7 @@ std::optional<std::pair<AccountId, Inquests::Evidence>> Inquests::work(Instant n
         return std::nullopt;
     }
     const AccountId id = over->first;
+    if (!over->second.evidence.is_whole) give_up(over->second);
     Evidence evidence = close(std::move(open_.extract(over).mapped()));
     const auto items = std::ssize(evidence.orders) + std::ssize(office_.books.account(id).holdings);
     rests_until_ = now + rest_per_inquest + items * rest_per_item;

@@ -4,6 +4,7 @@
 // fill that is booked meanwhile comes off its order.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -39,7 +40,14 @@ private:
         Evidence evidence;
     };
 
+    struct Overdue {
+        std::uint64_t id = 0;
+        Instant asked_at;
+    };
+
     void ask(Instant now, AccountId id);
+    [[nodiscard]] bool is_over(const Inquest& inquest) const;
+    void give_up(const Inquest& inquest);
     Evidence close(Inquest inquest) const;
 
     Office& office_;
@@ -47,6 +55,10 @@ private:
     std::map<AccountId, Instant> wished_;
     std::set<std::pair<Instant, AccountId>> queue_;  // The same, by time.
     std::map<AccountId, Inquest> open_;
+    std::deque<Overdue> overdue_;  // Those that were closed without some answer.
+    // How long each exchange's last answer took, unless it has missed one since.
+    std::map<std::uint32_t, Duration> delays_;
+    Instant worked_at_;
     Instant rests_until_;
 };
 
