@@ -69,6 +69,23 @@ TEST_F(Days, ALastingOrderOutlivesNightsAndLoadsButNotItsContract) {
     Gateway& gateway = *entrances_[1].gateway;
     ASSERT_TRUE(gateway.cancel_all(gateway.find_account("A001").value()));
     EXPECT_TRUE(open_orders_become(0));
+
+    // The symbol passes to the next month.
+    write("roll.csv", std::string(option_header) + "ROLL,CHIP,,call,100,,,500,2027-11-19,0.3\n");
+    order("import --instruments roll.csv");
+    ASSERT_EQ(reason({.account = "A004",
+                      .symbol = "ROLL",
+                      .quantity = 1,
+                      .price = 0.01,
+                      .handling = lasting}),
+              "none");
+    ASSERT_TRUE(open_orders_become(1));
+    act("close-day");
+    ASSERT_EQ(run("snapshot rolled").exit_code, 0);
+    edit("rolled/instruments.csv", "2027-11-19", "2027-12-17");
+    edit("rolled/instruments.csv", ",242,", ",270,");
+    order("load rolled --date 2027-03-23 --apply");
+    EXPECT_EQ(exchanges().open_orders, 0);
 }
 
 TEST_F(Days, ExpiriesAreDatesOnceTheBusinessDateIsKnown) {

@@ -7,6 +7,7 @@
 #include "ledger/checkpoint.h"
 #include "model/run.h"
 #include "operate/recent.h"
+#include "operate/request.h"
 #include "publish/inbox.h"
 #include "records/v2/layout.h"
 #include "support/results.h"
@@ -82,8 +83,14 @@ protected:
                                static_cast<std::uint32_t>(day - ours().date()), day}};
         const Market market(ours(), feed_);
         const bool is_dated = books_->standing().turnover.day_is_dated != 0;
-        must(plan_load(plan, {ours(), details, market, split_, killed_, true, is_dated, renamed_},
-                       read(files, day)));
+        Firm firm{ours(), details, market, split_, killed_, true, is_dated, renamed_};
+        firm.traded_since = traded_since_;
+        firm.files = digest_of(files.instruments + files.accounts + files.positions);
+        must(plan_load(plan, firm, read(files, day)));
+        last_load_ = {.kind = CommandKind::revise,
+                      .target = plan.stated_positions,
+                      .desk = "load the start of " + date_text(day),
+                      .amount = firm.files};
         books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
         return plan;
     }
@@ -103,6 +110,8 @@ protected:
     std::set<std::string> split_;
     std::set<std::string> killed_;
     std::map<std::string, std::string> renamed_;
+    std::vector<LoadedFiles> traded_since_;
+    Command last_load_;
 };
 
 TEST_F(Night, FilesThatLackWhatCameAfterTheCloseNeedConfirming) {
@@ -119,6 +128,48 @@ TEST_F(Night, FilesThatLackWhatCameAfterTheCloseNeedConfirming) {
     books_->apply(Command{.kind = CommandKind::open_day});
     books_->apply(Command{.kind = CommandKind::close_day});
     EXPECT_THAT(load({.positions = "A,ACME,990\n"}, monday + 1).objections, IsEmpty());
+}
+
+TEST_F(Night, LastNightsFilesNeedConfirmingForTheNextDayToo) {
+    const auto objections_after = [&](const auto& booked, const Files& tonight) {
+        found({});
+        load({});
+        const Command opening{.kind = CommandKind::open_day};
+        traded_since_ =
+            recent_changes(std::array{&std::as_const(last_load_), &opening}, ours()).traded_since;
+        books_->apply(opening);
+        books_->apply(booked);
+        books_->apply(Command{.kind = CommandKind::close_day});
+        return load(tonight, monday + 1).objections;
+    };
+    const auto is_stale = ElementsAre(HasSubstr("an earlier night's load"));
+    const records::Dropped fill{0, {{.price = price_near(100), .id = 1, .quantity = 700}}};
+    const Command withdrawal{.kind = CommandKind::transfer, .amount = money_below(-500)};
+    EXPECT_THAT(objections_after(fill, {}), is_stale);
+    EXPECT_THAT(objections_after(fill, {.accounts = "A,d,client,100001\n"}), is_stale);
+    EXPECT_THAT(objections_after(withdrawal, {}), is_stale);
+    EXPECT_THAT(objections_after(withdrawal, {.accounts = "A,d,client,99501\n"}), IsEmpty());
+    EXPECT_THAT(objections_after(fill, {.positions = "A,ACME,1690\n"}), IsEmpty());
+    EXPECT_THAT(objections_after(records::Dropped{}, {}), IsEmpty());
+}
+
+TEST_F(Night, ALaterMonthUnderTheSameSymbolDoesNotUndoAnExpiry) {
+    const auto listed = [](const char* expiry) {
+        return fmt::format(
+            "{0}C,ACME,,call,100,,,95,{1},0.3\nOIL,,oil,future,10,80,0.1,,{1}\n"
+            "OC,OIL,,call,10,,,90,{1},0.3\n",
+            acme, expiry);
+    };
+    found({listed("2027-03-19"), "A,d,client,100000\nB,d,client,100000\n",
+           "A,C,10\nA,OIL,1\nA,OC,1\n"});
+    const std::array old{id_of("C"), id_of("OIL"), id_of("OC")};
+    load({listed("2027-04-16"), "B,d,client,100000\n", ""});
+    for (const InstrumentId id : old) EXPECT_NE(ours().contract(id).retired, 0);
+    for (const char* symbol : {"C", "OIL", "OC"})
+        EXPECT_EQ(ours().contract(id_of(symbol)).expiry_days, 25) << symbol;
+    EXPECT_EQ(ours().contract(id_of("OC")).underlying, id_of("OIL"));
+    EXPECT_EQ(books_->account({}).positions().size(), 1);
+    EXPECT_EQ(lots("ACME"), 1000);
 }
 
 TEST_F(Night, FilesThatLackACorrectionMadeSinceTheCloseNeedConfirming) {

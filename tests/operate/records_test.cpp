@@ -113,6 +113,8 @@ TEST_F(Floor, TrimmedRecordsAreStillExplainedAndExportedWithAllTheirParticulars)
         eventually([&] { return must(list_gateway_journals(*session_)).front().dropped > 0; }));
     EXPECT_TRUE(is_explained());
 
+    for (const std::string file : {"./reference/positions.csv", "cluster.toml"})
+        EXPECT_THAT(run("export positions " + file).output, HasSubstr("starts from that file"));
     ASSERT_EQ(run("export fills f.csv").exit_code, 0);
     EXPECT_THAT(column_of(folder_ / "f.csv", "order"), ElementsAre(order));
     EXPECT_THAT(column_of(folder_ / "f.csv", "time"), ElementsAre(StartsWith("20")));

@@ -207,8 +207,9 @@ public:
         command_.amount = digest_of_files(change);
         if (!*is_repeat) {
             if (auto planned = plan(change); !planned) return tl::unexpected(planned.error());
-        } else if (!applies_) {
-            report_.stage = Stage::shown;
+        } else {
+            if (const Command* first = first_given()) command_.target = first->target;
+            if (!applies_) report_.stage = Stage::shown;
         }
         return finish({.command = std::move(command_)}, has_id);
     }
@@ -245,13 +246,17 @@ private:
         return is_alone && request_.action != "close-account" ? Stage::unseconded : Stage::sent;
     }
 
+    [[nodiscard]] const Command* first_given() const {
+        const std::vector<const Command*> all = session_.shared_actions();
+        const auto found = std::ranges::find(all, command_.id, &Command::id);
+        return found == all.end() ? nullptr : *found;
+    }
+
     // The files of a repeat may be gone.
     [[nodiscard]] Money digest_of_files(const Change& change) const {
         if (change.files) return digest_of(*change.files);
-        for (const Command* each : session_.shared_actions()) {
-            if (each->id == command_.id) return each->amount;
-        }
-        return {};
+        const Command* first = first_given();
+        return first != nullptr ? first->amount : Money{};
     }
 
     Result<> plan(const Change& change) {
@@ -270,6 +275,7 @@ private:
         report_.stage = is_needless ? Stage::needless : stage_of(!plan->objections.empty());
         if (report_.stage != Stage::sent) return {};
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
+        command_.target = plan->stated_positions;
         command_.revision = {std::move(plan->revision)};
         return planner.end_outdated_orders(command_, plan->repriced);
     }

@@ -138,6 +138,26 @@ Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& ta
     return {};
 }
 
+// The cluster starts only with the very files that it was founded with.
+Result<std::uint64_t> write_export(const Session& session, const config::Path& file,
+                                   const Header& header,
+                                   const std::function<Result<>(Table&)>& fill) {
+    const config::ClusterFile& cluster = session.file();
+    std::vector<config::Path> needed{cluster.path, cluster.secret_path(), cluster.clients_path()};
+    for (const char* table : {"instruments", "accounts", "positions"}) {
+        for (const char* ending : {".csv", ".csv.zst"})
+            needed.push_back(cluster.reference_folder / (std::string(table) + ending));
+    }
+    const auto resolved = [](const config::Path& path) {
+        std::error_code ignored;
+        return weakly_canonical(absolute(path, ignored), ignored);
+    };
+    const config::Path target = resolved(file);
+    if (!target.empty() && std::ranges::count(needed, target, resolved) != 0)
+        return failure("{}: the cluster starts from that file; name another", file.string());
+    return write_table(file, header, fill);
+}
+
 }  // namespace
 
 Result<std::uint64_t> export_approvals(Session& session, const config::Path& file) {
@@ -145,7 +165,7 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
         session.learn_every_name().and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     const Header header = joined({order_columns(), {"source", "short_sale"}, handling_columns()});
-    return write_table(file, header, [&](Table& table) {
+    return write_export(session, file, header, [&](Table& table) {
         return find_strays(session, *journals).and_then([&](Strays strays) {
             return write_approvals(session, *journals, std::move(strays), table);
         });
@@ -157,7 +177,7 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
     std::map<std::pair<std::uint32_t, std::uint32_t>, ledger::DropCursor> seen;
     const Header header{"fill",  "exchange", "account",    "symbol", "side", "quantity",
                         "price", "token",    "short_sale", "time",   "order"};
-    return write_table(file, header, [&](Table& table) -> Result<> {
+    return write_export(session, file, header, [&](Table& table) -> Result<> {
         for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
             std::vector<Fill> fills;
             Generations generations;
@@ -187,28 +207,29 @@ Result<std::uint64_t> export_positions(Session& session, const config::Path& fil
         if (auto copied = session.catch_up(shard); !copied) return tl::unexpected(copied.error());
     }
     const Reference& reference = *session.reference();
-    return write_table(file, {"account", "symbol", "quantity"}, [&](Table& table) -> Result<> {
-        for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
-            for (std::uint32_t id = shard; id < reference.accounts().size();) {
-                std::vector<AccountId> batch;
-                for (; id < reference.accounts().size() && batch.size() < accounts_per_query;
-                     id += session.shards()) {
-                    batch.push_back(AccountId{id});
-                }
-                const auto details = session.details(shard, std::move(batch), ledger_patience);
-                if (!details) return tl::unexpected(details.error());
-                for (const AccountDetail& detail : *details) {
-                    for (const Position& position : detail.positions) {
-                        table.out.text(account_name(reference, detail.row.account));
-                        table.out.text(symbol_of(reference, position.instrument));
-                        table.out.integer(position.quantity);
-                        table.end_row();
+    return write_export(
+        session, file, {"account", "symbol", "quantity"}, [&](Table& table) -> Result<> {
+            for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+                for (std::uint32_t id = shard; id < reference.accounts().size();) {
+                    std::vector<AccountId> batch;
+                    for (; id < reference.accounts().size() && batch.size() < accounts_per_query;
+                         id += session.shards()) {
+                        batch.push_back(AccountId{id});
+                    }
+                    const auto details = session.details(shard, std::move(batch), ledger_patience);
+                    if (!details) return tl::unexpected(details.error());
+                    for (const AccountDetail& detail : *details) {
+                        for (const Position& position : detail.positions) {
+                            table.out.text(account_name(reference, detail.row.account));
+                            table.out.text(symbol_of(reference, position.instrument));
+                            table.out.integer(position.quantity);
+                            table.end_row();
+                        }
                     }
                 }
             }
-        }
-        return {};
-    });
+            return {};
+        });
 }
 
 }  // namespace headroom::operate

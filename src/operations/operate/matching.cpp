@@ -23,7 +23,9 @@ public:
 
     std::vector<std::optional<InstrumentId>> match(std::span<const AccountDetail> books) && {
         by_former_symbol();
-        by_symbol([&](InstrumentId id, InstrumentId) { return !stated_.contract(id).is_option(); });
+        by_symbol([&](InstrumentId id, InstrumentId own) {
+            return !stated_.contract(id).is_option() && !succeeds(id, own);
+        });
         by_holders(books, [&](InstrumentId id, InstrumentId own) {
             const Contract& next = stated_.contract(id);
             const Contract& last = ours_.contract(own);
@@ -45,7 +47,7 @@ public:
         });
         by_terms();
         by_holders(books, is_quoted_alike);
-        by_symbol([](InstrumentId, InstrumentId) { return true; });
+        by_symbol([&](InstrumentId id, InstrumentId own) { return !succeeds(id, own); });
         return std::move(matches_);
     }
 
@@ -55,6 +57,16 @@ private:
     }
     [[nodiscard]] bool is_free(InstrumentId own) const {
         return !taken_.contains(own) && own_today(own).retired == 0;
+    }
+    // Ours is past its last day, and a later month has its symbol.
+    [[nodiscard]] bool succeeds(InstrumentId id, InstrumentId own) const {
+        const auto ends = [](const Contract& each) {
+            return each.is_option() || each.has_last_day;
+        };
+        const Contract& next = stated_.contract(id);
+        const Contract last = own_today(own);
+        return ends(next) && next.retired == 0 && ends(last) && last.retired != 0 &&
+               last.expiry_days == 0;
     }
     // On our id of its underlying.
     [[nodiscard]] std::optional<Contract> stated_option(InstrumentId id) const {

@@ -16,6 +16,13 @@ struct Plan {
     // Why it may be a mistake, likewise. With any, it is applied only if an operator confirms it.
     std::vector<std::string> objections;
     std::set<InstrumentId> repriced;  // Underlyings that are stated far from their orders' prices.
+    std::uint32_t stated_positions = 0;  // A load's digest of them, which its command keeps.
+};
+
+// Digests of what a load was given.
+struct LoadedFiles {
+    Money whole;
+    std::uint32_t positions = 0;
 };
 
 // The underlyings' prices, by index.
@@ -45,6 +52,8 @@ struct Firm {
     bool day_is_dated = false;                   // No day has been opened since the last load.
     std::map<std::string, std::string> renamed;  // See Recent for these two.
     Date last_opened = Date::unknown;
+    std::vector<LoadedFiles> traded_since;  // See Recent.
+    Money files;                            // The digest of those that are now given.
 };
 
 // Adds the line that tells how a contract changes, and the change itself, if there is any.

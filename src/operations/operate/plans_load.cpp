@@ -1,9 +1,11 @@
 // Between the whole books and files: loads and snapshots.
+#include "config/founding.h"
 #include "model/run.h"
 #include "model/underlyings.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
 #include "operate/recent.h"
+#include "operate/request.h"
 #include "operate/statement.h"
 
 namespace headroom::operate {
@@ -47,6 +49,9 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     Recent recent = recent_changes(session_.shared_actions(), *reference_);
     Firm firm{*reference_, *ours, *prices, std::move(recent.split_tonight)};
     firm.last_opened = recent.last_opened;
+    firm.traded_since = std::move(recent.traded_since);
+    if (const auto digests = config::digest_reference(folder))
+        firm.files = digest_of(digests->of_all);
     firm.renamed = std::move(recent.renamed);
     firm.has_own_feed = session_.file().feeds == 0;
     firm.day_is_dated = day_is_dated_;

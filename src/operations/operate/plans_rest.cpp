@@ -14,6 +14,8 @@ namespace {
 constexpr Duration rest_asked_every = 20ms;
 constexpr Duration exchange_patience = 1s;
 constexpr Duration rest_patience = 1s;  // Of a plan that can do with less than the whole.
+// An expiry that moves so far is another series. Undated files can be out by a long weekend.
+constexpr double roll_days_min = 5;
 
 }  // namespace
 
@@ -98,7 +100,9 @@ Result<> Planner::end_outdated_orders(const Command& command, std::set<Instrumen
         const Contract& old = reference_->contract(id);
         if (old.retired != 0) continue;
         const Contract& next = after->contract(id);
-        if (next.retired != 0 || next.multiplier != old.multiplier ||
+        const bool is_rolled = (old.is_option() || old.has_last_day) &&
+                               next.expiry_days + revision.days - old.expiry_days >= roll_days_min;
+        if (next.retired != 0 || is_rolled || next.multiplier != old.multiplier ||
             (old.is_option() && next.strike != old.strike) ||
             next.delivered_part() != old.delivered_part() || repriced.contains(old.underlying)) {
             ending.push_back(id);

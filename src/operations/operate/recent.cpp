@@ -1,5 +1,7 @@
 #include "operate/recent.h"
 
+#include <utility>
+
 namespace headroom::operate {
 namespace {
 
@@ -21,6 +23,7 @@ void note_rename(Recent& recent, const std::string& from, const std::string& to)
 Recent recent_changes(std::span<const Command* const> actions, const Reference& reference) {
     Recent recent;
     Date loaded = Date::unknown;
+    std::vector<LoadedFiles> tonight;
     for (const Command* each : actions) {
         const std::string& words = each->desk;
         if (each->kind == CommandKind::open_day) {
@@ -29,6 +32,7 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
             recent.last_opened = each->amount == Money{} ? loaded : Date::unknown;
             loaded = Date::unknown;
             recent.split_tonight.clear();
+            if (!tonight.empty()) recent.traded_since = std::exchange(tonight, {});
             // By now, files that have such a symbol mean its new holder.
             std::erase_if(recent.renamed, [&](const auto& names) {
                 return reference.find_instrument(names.first).has_value();
@@ -37,6 +41,7 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
         if (each->kind != CommandKind::revise) continue;
         if (words.starts_with(load_verb)) {
             loaded = parse_date(words.substr(load_verb.size())).value_or(Date::unknown);
+            tonight.push_back({each->amount, each->target});
             recent.dated_wall_ns = each->wall_ns;
         }
         if (words.starts_with(split_verb)) {

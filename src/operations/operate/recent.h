@@ -6,7 +6,7 @@
 #include <set>
 #include <span>
 
-#include "protocol/operator.h"
+#include "operate/plan.h"
 
 namespace headroom::operate {
 
@@ -15,6 +15,7 @@ struct Recent {
     std::map<std::string, std::string> renamed;  // Present symbols, by former ones.
     Date last_opened = Date::unknown;            // If a load gave that day its date.
     std::optional<std::int64_t> dated_wall_ns;   // Of the last `open-day` or load.
+    std::vector<LoadedFiles> traded_since;  // The last night's loads whose day has been opened.
 };
 
 // `actions` are shard 0's, oldest first.

@@ -6,6 +6,7 @@
 #include "model/run.h"
 #include "operate/matching.h"
 #include "operate/repricing.h"
+#include "operate/request.h"
 
 namespace headroom::operate {
 namespace {
@@ -47,6 +48,7 @@ public:
             plan_.differences.push_back(left_out_line(known.name));
         }
         check_day_is_new();
+        check_files_are_new();
         check_positions_are_whole(*after);
         std::vector<Price> prices = after->opening_prices();
         std::ranges::copy(firm_.market.believed, prices.begin());
@@ -101,6 +103,29 @@ private:
         plan_.objections.push_back(fmt::format(
             "{} has been opened already, and files for its start would wipe out what it has booked",
             date_text(stated_.date())));
+    }
+
+    // Last night's files may have no date, or one that fits tonight too, and they change no equity.
+    void check_files_are_new() {
+        for (const Account& account : stated_.accounts()) {
+            for (const auto& [id, padding, lots] : account.positions) {
+                const std::string& symbol = stated_.instrument(id).symbol;
+                plan_.stated_positions += static_cast<std::uint32_t>(
+                    digest_of(fmt::format("{},{},{}", account.name, symbol, lots)).micros);
+            }
+        }
+        plan_.stated_positions |= 1;  // The loads of earlier releases have zero.
+        const std::vector<Adjustment>& changes = plan_.revision.adjustments;
+        const bool moves_lots = std::ranges::any_of(
+            changes, [](const Adjustment& each) { return !each.positions.empty(); });
+        const auto is_the_same = [&](const LoadedFiles& old) {
+            return old.whole == firm_.files ||
+                   (moves_lots && old.positions == plan_.stated_positions);
+        };
+        if (changes.empty() || std::ranges::none_of(firm_.traded_since, is_the_same)) return;
+        plan_.objections.emplace_back(
+            "the files have the very positions of an earlier night's load, and would wipe out what "
+            "has been booked since; have tonight's arrived?");
     }
 
     // A file that is cut short turns positions into cash, which no equity shows.
