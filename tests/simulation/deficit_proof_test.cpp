@@ -180,6 +180,40 @@ TEST_F(DeficitProof, OneIsNotForgottenWhenTheExchangeMissesAQuestion) {
     EXPECT_EQ(open_orders(), 0);
 }
 
+TEST_F(DeficitProof, AShortPrintOfAVolatilityCancelsNothing) {
+    blueprint.settings.gain_wait = 60s;
+    const AccountId writer = add_account(blueprint.firm, 10'000);
+    start();
+    for (int turn = 0; turn < 4; ++turn) rest(sale(writer, 30, alfa_call));
+    cluster().market().set(alfa_call, price_near(1.5));
+    world().run_for(3s);
+    EXPECT_TRUE(has_alerted(writer));
+    EXPECT_EQ(open_orders(), 4);
+    world().run_for(4s);
+    EXPECT_LT(open_orders(), 4);
+}
+
+TEST_F(DeficitProof, AShortPrintCancelsNothingThoughNoRunHasSeenTheHolding) {
+    const AccountId buyer = add_account(blueprint.firm, 20'000);
+    start();
+    const auto set_workers = [&](Fault fault) {
+        for (const NodeId node : world().nodes()) {
+            if (node.role == Role::risk) cluster().apply(fault, node);
+        }
+    };
+    set_workers(Fault::pause);
+    rest(filling(order(buyer, 1000)));
+    for (int turn = 0; turn < 4; ++turn) rest(at(80, order(buyer, 100)));
+    world().run_for(1s);
+    move_to(88, 50ms);
+    set_workers(Fault::resume);
+    world().run_for(3s);
+    EXPECT_TRUE(has_alerted(buyer));
+    EXPECT_EQ(open_orders(), 4);
+    world().run_for(4s);
+    EXPECT_EQ(open_orders(), 0);
+}
+
 TEST_F(DeficitProof, OneIsFoundInTheOrdersOfASlowExchange) {
     start();
     const auto bids = ten_bids(tight);

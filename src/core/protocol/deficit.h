@@ -37,7 +37,9 @@ inline constexpr std::size_t orders_answered_max = 65536;
 struct OrdersAnswer {
     static constexpr MessageType type = 431;
     OrdersQuery query;
-    std::vector<RestingOrder> orders;  // The newest, newest first.
+    // Newest first. Beyond `orders_answered_max`, those with the same terms count as their newest,
+    // which has the sum of their quantities. There are at most as many of those again.
+    std::vector<RestingOrder> orders;
 };
 
 struct CancelForDeficit {

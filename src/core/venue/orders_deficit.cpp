@@ -1,26 +1,56 @@
 // An exchange's part in finding a deficit, and in ending it.
+#include <map>
+
 #include "venue/orders.h"
 
 namespace headroom::venue {
+namespace {
+
+// See OrdersAnswer.
+class Listed {
+public:
+    void add(const RestingOrder& order) {
+        if (orders.size() < orders_answered_max) return orders.push_back(order);
+        const Terms terms{order.instrument, order.price,     order.side,
+                          order.is_stop,    order.is_market, order.reduce_only};
+        const auto found = sums_.find(terms);
+        if (found != sums_.end() && orders[found->second].quantity <= INT32_MAX - order.quantity) {
+            RestingOrder& sum = orders[found->second];
+            sum.quantity += order.quantity;
+            sum.token.unit_charge = std::min(sum.token.unit_charge, order.token.unit_charge);
+        } else if (orders.size() < 2 * orders_answered_max) {
+            sums_[terms] = orders.size();
+            orders.push_back(order);
+        }
+    }
+
+    std::vector<RestingOrder> orders;
+
+private:
+    using Terms = std::tuple<InstrumentId, Price, Side, std::uint8_t, std::uint8_t, std::uint8_t>;
+
+    std::map<Terms, std::size_t> sums_;
+};
+
+}  // namespace
 
 std::vector<RestingOrder> Orders::resting_of(Instant now, AccountId account) const {
-    std::vector<RestingOrder> orders;
-    if (raw(account) >= book_.accounts()) return orders;
-    for (Slot slot = book_.newest(account); slot != no_slot && orders.size() < orders_answered_max;
-         slot = book_.older(slot)) {
+    if (raw(account) >= book_.accounts()) return {};
+    Listed listed;
+    for (Slot slot = book_.newest(account); slot != no_slot; slot = book_.older(slot)) {
         const OpenOrder& order = book_[slot];
         if (order.open_quantity() <= 0) continue;
-        orders.push_back({.token = {logins_[order.login].id, order.serial, order.unit_charge},
-                          .price = order.price,
-                          .age = now - std::max(book_.arrived(slot), now - age_max),
-                          .instrument = order.instrument,
-                          .quantity = order.open_quantity(),
-                          .side = order.side,
-                          .is_stop = handling_of(slot).is_stop(),
-                          .is_market = order.is_market,
-                          .reduce_only = order.reduce_only});
+        listed.add({.token = {logins_[order.login].id, order.serial, order.unit_charge},
+                    .price = order.price,
+                    .age = now - std::max(book_.arrived(slot), now - age_max),
+                    .instrument = order.instrument,
+                    .quantity = order.open_quantity(),
+                    .side = order.side,
+                    .is_stop = handling_of(slot).is_stop(),
+                    .is_market = order.is_market,
+                    .reduce_only = order.reduce_only});
     }
-    return orders;
+    return std::move(listed.orders);
 }
 
 void Orders::cancel_for_deficit(Instant now, const Token& token) {

@@ -70,7 +70,8 @@ void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
     const Instant now = each.now;
     if (safety.step == Step::frozen || !marks_.are_fresh(now)) return;
-    if (safety.room.largest_move() > doubtful_move) safety.moved_at = now;
+    if (std::max(safety.room.largest_move(), safety.room.take_move_of_fills()) > doubtful_move)
+        safety.moved_at = now;
     const Room::ByRun& by_run = safety.room.by_run();
     const double left = each.left(safety.capacities.sure);
     const double used = each.allocation.used_of(each.claimed);
@@ -101,8 +102,8 @@ void Limits::watch_deficit(Case& each) {
 // A run may have been taken at the print, and then nothing has moved since the run.
 bool Limits::may_be_by_print(const Case& each, std::span<const RestingOrder> orders) const {
     const auto is_doubted = [&](InstrumentId id) {
-        const InstrumentId underlying = office_.books.reference().contract(id).underlying;
-        return marks_.beliefs.doubts(underlying, marks_.ticks()[index_of(underlying)]);
+        return marks_.beliefs.doubts_any(id, office_.books.reference().contract(id),
+                                         marks_.ticks());
     };
     const Safety& safety = each.safety;
     return safety.room.largest_move() > doubtful_move ||

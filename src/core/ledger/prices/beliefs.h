@@ -46,6 +46,13 @@ public:
     [[nodiscard]] bool doubts(InstrumentId id, Price tick) const {
         return figures_[index_of(id)].doubts(to_double(tick));
     }
+    // Its underlying's price, or its own volatility.
+    [[nodiscard]] bool doubts_any(InstrumentId id, const Contract& listed,
+                                  std::span<const Price> ticks) const {
+        const Quote now = Quote::of(id, listed, ticks);
+        return doubts(listed.underlying, now.price) ||
+               (listed.is_option() && figures_[index_of(id)].doubts(now.contract.volatility));
+    }
     [[nodiscard]] bool is_market_wide(double move) const { return breadth_.has_gone(move); }
     [[nodiscard]] bool has_any_jumped() const { return off_ != 0; }
     // It grows whenever a figure comes to be, or ceases to be, a lone jump.

@@ -55,6 +55,22 @@ double move_of(const Contract& then, Price price_then, const Contract& now, Pric
     return move + threshold_scan_range * model::volatility_stretch(change);
 }
 
+// Likewise, the largest from the prices that these were added at.
+double move_since(const Slopes& slopes, const model::Underlyings& underlyings) {
+    const double usual = model::staleness(threshold_scan_range);
+    double largest = 0;
+    for (std::size_t each = 0; each < slopes.size(); ++each) {
+        const Slopes::Block& block = slopes.blocks()[each / Slopes::width];
+        const Marks::Slot slot = block.slots[each % Slopes::width];
+        const double then = block.prices[each % Slopes::width];
+        const double move = std::abs(underlyings.snapshot()[slot] - then);
+        if (move == 0) continue;
+        const double size = std::min(std::abs(then), usual * underlyings.stride(slot));
+        largest = std::max(largest, move / size);
+    }
+    return largest;
+}
+
 }  // namespace
 
 // A stock or a future is linear at every price. An option never moves faster than its units do.
@@ -317,6 +333,7 @@ bool Room::has_new_guesses(const Marks& marks) {
 }
 
 void Room::clear(const Marks& marks) {
+    move_of_fills_ = std::max(move_of_fills_, move_since(rest_, marks.underlyings()));
     held_.clear();
     rest_.clear();
     options_.clear();

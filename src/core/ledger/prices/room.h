@@ -92,6 +92,8 @@ public:
     [[nodiscard]] double let_pass() const { return let_pass_; }
     // Of its holdings since the run, as a move of a usual stock. See threshold_for().
     [[nodiscard]] double largest_move() const { return largest_move_; }
+    // The same for what it has traded since, between two valuations. It tells only once.
+    [[nodiscard]] double take_move_of_fills() { return std::exchange(move_of_fills_, 0); }
     [[nodiscard]] std::size_t holdings() const { return held_.size() + rest_.size(); }
 
 private:
@@ -142,6 +144,7 @@ private:
     double size_ = 0;     // Of the numbers that were added, which bounds the rounding.
     double let_pass_ = 0;
     double largest_move_ = 0;
+    double move_of_fills_ = 0;
     double prospect_ = 0;
     double depth_max_ = 0;
     bool is_cut_ = false;
