@@ -78,7 +78,7 @@ TEST_F(FixMissed, NorOneThatIsLostWithEachConnectionInTurn) {
 
 TEST_F(FixMissed, AResetRepeatsNothingThatTheClientHasSinceShownThatItHas) {
     const std::vector<std::function<void()>> proofs{
-        [&] { pass(2s), send('0', ""); }, [&] { send('5', ""); },
+        [&] { pass(2s), send('0', ""); }, [&] { pass(2s), send('5', ""); },
         [&] { send('2', fmt::format("7={}|16=0|", last[34])); },
         [&] { log_on(fmt::format("789={}|", last[34])); }};
     for (const auto& prove : proofs) {
@@ -89,6 +89,15 @@ TEST_F(FixMissed, AResetRepeatsNothingThatTheClientHasSinceShownThatItHas) {
         prove();
         EXPECT_THAT(reset(), ElementsAre("A 1"));
     }
+}
+
+TEST_F(FixMissed, AClientThatMeetsAGapWithALogoutAndAResetGetsItsTrade) {
+    send_a_trade_unconfirmed();
+    log_on();
+    EXPECT_THAT(replies({34}), ElementsAre("A 5"));
+    run();
+    send('5', "");
+    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
 }
 
 TEST_F(FixMissed, ButSilenceShowsNothingOfATradeThatNeverLeft) {

@@ -176,8 +176,8 @@ void Engine::receive(Instant now, Incoming message) {
     const std::string& type = message.field(tag::msg_type);
     const int sequence = parse_number<int>(message.field(tag::msg_seq_num)).value_or(-1);
     const bool is_next = sequence == store_.next_incoming;
-    if (type != "2" && logon_delivered_at_ &&
-        (type == "5" || now - *logon_delivered_at_ >= gap_seen_within)) {
+    // A prompt Logout proves nothing: it may be the client's answer to a gap.
+    if (type != "2" && logon_delivered_at_ && now - *logon_delivered_at_ >= gap_seen_within) {
         confirm_earlier(logon_sequence_);
     }
     if (type == "5") {
