@@ -24,6 +24,9 @@ TEST(Seed, SlackIsLentInFullAgainAfterAStorm) {
 // An order that prices have left far through the market is amended to many more lots at the market.
 TEST(Seed, AnAmendAwayFromAStalePriceIsNoOverspend) { EXPECT_EQ(simulate(3556).problem, ""); }
 
+// Each gateway's stock is less than an order, so its low mark is about its target.
+TEST(Seed, BudgetsComeToRestWhenNobodyTrades) { EXPECT_EQ(simulate(4003822).problem, ""); }
+
 TEST(Seed, NodesWithoutPricesBreakNoPromiseAndEveryDeficitIsTrue) {
     for (std::uint64_t seed = first_blinding_seed; seed < first_blinding_seed + 40; ++seed) {
         EXPECT_EQ(simulate(seed).problem, "") << seed;

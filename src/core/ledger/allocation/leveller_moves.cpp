@@ -183,7 +183,9 @@ void Leveller::recall(AccountId id, Allocation& allocation, const Needs& needs, 
             pressing
                 ? float_error * share.free
                 : std::min(decisive, move_part_min * std::max(share.target, allocation.flow.mean));
-        if (share.free - share.target <= worthwhile) continue;
+        // A grant rounds up and a recall down, so recalling that rounding would call for the next.
+        const double rounding = pressing ? 0 : float_error * (share.free + 2);
+        if (share.free - share.target <= std::max(worthwhile, rounding)) continue;
         if (allocation.seats[seats_[place]].recalling) {
             coming += share.free - keep_of(share);
         } else {
