@@ -1,13 +1,18 @@
-# An account in deficit can't sell worthless options (open)
+# An account in deficit couldn't sell worthless options (open for an unmarked sale)
 
 **Found by** the simulator, as `denies_too_much`.
 
-**How it shows.** A holder of puts that are far out of the money offers them at a cent, and is blocked with `deficit`, reduce-only or not. It forgoes the cent, and no risk.
+**How it showed.** A holder of puts that are far out of the money offered them at a cent, and was blocked with `deficit`, reduce-only or not. It forwent the cent, and no risk.
 
-**Cause.** No lot is charged less than a hundredth of its underlying's scan range, so that no order is free. A sale of a holding normally finds that room in the
+**Cause.** A quote allows for its own rounding, about a thousandth for each unit, so the sale seemed to lose that in every scenario. A sale normally finds that room in the
 holding's slack, and a worthless holding has none.
 
-**Why it stays.** Without the floor, any account could sell such options short without bound. Waiving it for reduce-only orders needs the escrowed
-[cover](cover.md) that only some models use. That was not tried.
+**Fix.** A reduce-only sale loses nothing in any scenario if the option is worth no more than that rounding in every cell, and its price is higher. The right to close bounds it.
+It does not apply under a price that is in doubt.
 
-**Test.** `KnownIssueInDeficit.AHolderSellsWorthlessOptionsForACent`, which is expected to fail.
+**Still open.** A sale that is not marked reduce-only is blocked. A gateway can't tell it from a short sale, and with the same rule an account in deficit could sell
+such options short without bound. `KnownIssueInDeficit.AHolderSellsWorthlessOptionsForACent` is expected to fail.
+
+**Test.** `WorthlessOptions.AHolderInDeficitSellsThemReduceOnlyForACent`.
+
+**Cost.** While the order rests, its gateway still counts the rounding, as a small debt.

@@ -122,6 +122,31 @@ TEST_F(NewDeficit, LetsAPurchaseShrinkButNotChaseThePriceOnItsOldCharge) {
     EXPECT_EQ(reason(0, amend), Reason::none);
 }
 
+TEST_F(NewDeficit, MovesNoPassiveOrderToTheMarketButOneThatCloses) {
+    const AccountId holder = add_account(blueprint.firm, 3000, {{alfa, 0, 1000}}, false);
+    const AccountId flat = add_account(blueprint.firm, 3000, {}, false);
+    start();
+    const auto rest_at = [&](double price, Order made) {
+        made.price = price_near(price);
+        made.replaces = {ask(0, made, 100ms).answer.value_or(Answer{}).token, made.quantity};
+        EXPECT_NE(made.replaces.token.serial, 0U);
+        made.price = price_near(100);
+        return made;
+    };
+    const std::array deepening{rest_at(90, order(holder, 100)), rest_at(90, order(flat, 100)),
+                               rest_at(110, sale(flat, 50))};
+    const Order close = rest_at(110, sale(holder, 500));
+    for (const AccountId account : {holder, flat}) {
+        command(
+            {.kind = CommandKind::transfer, .target = raw(account), .amount = money_below(-5000)});
+    }
+    world().run_for(3s);
+    EXPECT_EQ(reason(0, deepening[0], 100ms), Reason::deficit);
+    EXPECT_EQ(reason(0, deepening[1], 100ms), Reason::deficit);
+    EXPECT_NE(reason(0, deepening[2], 100ms), Reason::none);
+    EXPECT_EQ(reason(0, close), Reason::none);
+}
+
 // The purchase could be cancelled at any moment, long before gateways would hear of it.
 TEST_F(NewDeficit, LendsNoDepthThatRestsOnAnAdoptedOrder) {
     const AccountId kept = add_account(blueprint.firm, 3000, {{alfa, 0, 1000}}, false);

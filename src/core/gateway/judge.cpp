@@ -15,6 +15,9 @@ constexpr auto acquire = std::memory_order_acquire;
 constexpr double price_max = 1e9;
 // The Board's prices are floats, and an order at the market must not be valued above its own price.
 constexpr double mark_rounding = 1e-7;
+// Of its underlying's price. A quote can't tell an option that is worth less from one worth
+// nothing.
+constexpr double worthless_part = 1e-5;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
@@ -34,6 +37,14 @@ bool adds_nothing(const Order& order, const Standing& standing, Price worst_pric
            order.quantity <= old.quantity &&
            (order.side == Side::buy ? worst_price <= standing.worst_price
                                     : worst_price >= standing.worst_price);
+}
+
+// Of a caller that doesn't tell the old price, only an amend to fewer lots is taken not to.
+bool chases_the_market(const Order& order, const Standing& standing, Price worst_price) {
+    if (order.replaces.token.serial == 0) return false;
+    if (standing.worst_price == market_price) return order.quantity >= order.replaces.quantity;
+    return order.side == Side::buy ? worst_price > standing.worst_price
+                                   : worst_price < standing.worst_price;
 }
 
 // A pending amend holds the larger open quantity at the larger unit charge, as either may fill.
@@ -398,6 +409,16 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
         !instrument.is_option()) {
         model::quote_of(instrument.specification(), basis_.mark, order.side, risks_);
     }
+    if (sells_off_worthless(order, answer))
+        std::ranges::fill(std::span(risks_).first(model::cell_count), HUGE_VALF);
+    // A passive order is charged as if at the market, so it gets there for nothing. Where the
+    // account has no room, that makes a trade of an order that could still have been cancelled.
+    if (verdict_of(terms.stop) == Verdict::block && !order.closes &&
+        chases_the_market(order, replaced_, answer.worst_price)) {
+        by_scenario_.begin(order, replaced_.filled, answer.token.unit_charge, Money{}, risks_);
+        if (!by_scenario_.cost(/*only_where_lent=*/true))
+            return by_scenario_.loses_in(terms.full_in) ? terms.stop : Reason::budget_elsewhere;
+    }
     by_scenario_.begin(order, replaced_.filled, answer.token.unit_charge, replaced, risks_);
     const std::int64_t charge = answer.charge.micros;
     const bool may_reduce =
@@ -430,6 +451,21 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
         if (reason != Reason::none) return reason;
     }
     return denial(terms);
+}
+
+// All that it seems to lose in any cell is the quote's rounding, which its price more than pays
+// for. A worthless holding has no slack for that. Only the right to close bounds such sales.
+bool Judge::sells_off_worthless(const Order& order, const Answer& answer) const {
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+    if (!order.closes || order.side != Side::sell || !instrument.is_option() || basis_.guess != 0 ||
+        basis_.misprint != Misprint{}) {
+        return false;
+    }
+    const double loss = to_double(answer.token.unit_charge) / instrument.multiplier() -
+                        std::ranges::min(std::span(risks_).first(model::cell_count));
+    const double worth_max = priced_by_.value + loss;
+    return worth_max <= std::min(to_double(answer.worst_price),
+                                 worthless_part * std::abs(basis_.mark.underlying));
 }
 
 // It blocks only what is known not to fit anywhere.

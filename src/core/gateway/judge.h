@@ -95,6 +95,7 @@ private:
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
+    [[nodiscard]] bool sells_off_worthless(const Order& order, const Answer& answer) const;
     [[nodiscard]] Reason denial(Terms terms) const;
     Reason check_guards(const AccountLine& line, const Order& order, Answer& answer);
     [[nodiscard]] bool stands(const Order& order, const Answer& answer, Terms terms, double spare);

@@ -447,10 +447,11 @@ void Life::on_shortage(std::uint64_t serial, const RingRecord& record) {
     if (may_have_cover(around_.board.model.source, record.closes)) want_cover(serial, record);
     const bool waits = record.entry == Entry::wish;
     if (!purses_.on_refusal(record.account, record.charge, waits)) return;
-    // An amend's extra charge is taken for so many more lots.
+    // An amend's extra charge is taken for so many more lots. One that is free may lack weight.
+    const Money charge = record.charge == Money{} ? record.unit_charge : record.charge;
     const model::RoughCells losses =
         orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
-                                   to_double(record.charge) / to_double(record.unit_charge));
+                                   to_double(charge) / to_double(record.unit_charge));
     purses_.on_shortage(record.account, losses, around_.market.guard().cells(record.instrument),
                         waits);
 }
