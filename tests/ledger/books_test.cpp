@@ -207,6 +207,17 @@ TEST_F(Shard, ACheckpointGivesTheSameBooks) {
     EXPECT_EQ(copy.halt_of(account), Halt::none);
 }
 
+TEST_F(Shard, AnEarmarkOutlastsACheckpointAndEndsWithItsGateway) {
+    books.apply(SlackEarmarked{account, 0, {0, 70}});
+    Books copy = new_books();
+    ASSERT_TRUE(copy.restore(checkpoint_of(books)));
+    EXPECT_EQ(copy.earmarks().largest(account), 70);
+    drop(DropKind::login_closed, 0);
+    EXPECT_EQ(books.earmarks().largest(account, 0), 70);
+    drop(DropKind::login_closed, 0, 0, 1);
+    EXPECT_FALSE(books.earmarks().has_any(account));
+}
+
 Command import_of(const std::string& symbol) {
     return {
         .kind = CommandKind::add_instruments,

@@ -179,7 +179,8 @@ TEST_F(LeftOutFills, AreSoughtFromACheckpointThatDoesNotSayButNotTwice) {
         EXPECT_TRUE(copy.restore(Bytes(bytes).first(bytes.size() - bytes_left_off)));
         return copy.may_lack_old_fills();
     };
-    constexpr std::size_t newer_bytes = 1 + 4 * 4 + 8;  // Its own, and an empty Postscript.
+    constexpr std::size_t newer_bytes =
+        1 + 4 * 4 + 8 + 4;  // Its own, an empty Postscript, no earmarks.
     ledger::Books books(settings_, 0, firm_);
     const auto apply = [&](const auto& record) { books.apply(record); };
     ASSERT_TRUE(records::for_each_record(fill(1, 1, 0), apply));

@@ -34,7 +34,9 @@ struct alignas(64) Purse {
     float keep = -1;  // Recalls that wait for the next settling.
     Weight weight_keep = whole_weight;
     Weight weight_granted = 0;
+    bool must_earmark = false;
     bool recalled = false;
+    bool leans = false;     // As in a Usage.
     bool blocked = false;   // An order was, for want of room, since the last report.
     bool is_asked = false;  // It was pressed just before this settling.
     bool has_reported_use = false;

@@ -164,6 +164,7 @@ void Purses::on_budget(const Budget& budget) {
         purse.weight_granted = budget.weight_granted;
     }
     purse.weight_keep = std::min(purse.weight_keep, budget.weight_keep);
+    purse.must_earmark = purse.must_earmark || budget.earmarks != 0;
 }
 
 void Purses::on_slack(AccountId account, const Slack& slack) {
@@ -248,6 +249,22 @@ bool Purses::is_worth_working_out(const Purse& purse) {
     return loose > (is_asked ? 0 : std::max(0.0, loose_part * to_double(purse.free())));
 }
 
+void Purses::give_back_slack(AccountId account, Purse& purse) {
+    Tally* tally = purse.tally;
+    const Weight keep = std::exchange(purse.weight_keep, whole_weight);
+    const bool must_earmark = std::exchange(purse.must_earmark, false);
+    purse.recalled = purse.recalled || keep != whole_weight;
+    if (tally == nullptr) return;
+    if (must_earmark) tally->trade_weight_for_earmark(tallies_);
+    if (must_earmark || tally->trim_earmark()) {
+        purse.narrowed = true;
+        make_due(account);
+    }
+    if (keep == whole_weight) return;
+    if (tally->shed_weight(keep) != 0) purse.narrowed = true;
+    purse.leans = tally->weight() > keep;
+}
+
 void Purses::give_back(AccountId account, Purse& purse) {
     const Total before = purse.returned;
     if (purse.keep >= 0) {
@@ -266,10 +283,7 @@ void Purses::give_back(AccountId account, Purse& purse) {
 void Purses::settle(AccountId account, Purse& purse) {
     Tally* tally = purse.tally;
     if (tally != nullptr && purse.charges == 0) tally->clear();
-    if (const Weight keep = std::exchange(purse.weight_keep, whole_weight); keep != whole_weight) {
-        if (tally != nullptr && tally->shed_weight(keep) != 0) purse.narrowed = true;
-        purse.recalled = true;
-    }
+    give_back_slack(account, purse);
     const bool has_new_gaps = tally != nullptr && is_worth_working_out(purse);
     Money used = purse.stand_alone();
     if (has_new_gaps) {
@@ -403,6 +417,8 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .reserved = money_above(spares_[raw(account)].reserved),
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
             .overheld = purse.has_reported_use ? float_above(purse.tally->overheld()) : 0,
+            .leans = std::exchange(purse.leans, false),
+            .has_earmark = purse.tally != nullptr && purse.tally->has_earmark(),
             .demand = std::exchange(purse.demand, 0.0F),
             .demand_squares = std::exchange(purse.demand_squares, 0.0F),
             .weight_granted = purse.weight_granted,
@@ -428,6 +444,8 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
             if (filled != Total{}) report.fills.push_back({account, exchange, filled, risen});
         }
         report.usage.push_back(usage_of(account, purse));
+        if (report.usage.back().has_earmark != 0)
+            report.earmarks.push_back({account, purse.tally->earmark()});
         if (!std::exchange(purse.is_short, false)) continue;
         report.shortages.push_back(shortages_.at(account));
         report.shortages.back().retry_after_ms = retry_after_ms;

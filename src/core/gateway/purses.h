@@ -86,6 +86,7 @@ private:
     void set_counting(AccountId account, bool counting);
     void prefetch_to_settle(std::span<const AccountId> accounts) const;
     void settle(AccountId account, Purse& purse);
+    void give_back_slack(AccountId account, Purse& purse);
     void give_back(AccountId account, Purse& purse);
     void relax(AccountId account, Purse& purse);
     void post(AccountId account, Purse& purse);

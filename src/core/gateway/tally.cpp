@@ -30,9 +30,10 @@ void Tally::add(const model::RoughCells& losses, const model::CellMap& cells) {
 float Tally::most_over_slack(const model::RoughLosses& use) const {
     const float step = lent_step();
     const float error = 2 * error_;
-    return model::most_of([this, step, error, &use](std::size_t scenario) {
+    const Earmark& own = earmark();
+    return model::most_of([this, step, error, &use, &own](std::size_t scenario) {
         const float lost = use[scenario];
-        return lost + (lost != 0 ? error : 0) - step * slack_.steps[scenario];
+        return lost + (lost != 0 ? error : 0) - own[scenario] - step * slack_.steps[scenario];
     });
 }
 
@@ -48,9 +49,10 @@ Weight Tally::shed_weight(Weight keep) {
     if (counts_ && !slack_.empty()) {
         const double used = to_double(this->used(cash_max));
         const float error = 2 * error_;
-        const double per_step = model::most_of([this, used, error](std::size_t scenario) {
+        const Earmark& own = earmark();
+        const double per_step = model::most_of([this, used, error, &own](std::size_t scenario) {
             const double steps = slack_.steps[scenario];
-            return (use_[scenario] + (use_[scenario] != 0 ? error : 0) - used) /
+            return (use_[scenario] + (use_[scenario] != 0 ? error : 0) - own[scenario] - used) /
                    (steps > 1 ? steps : 1);
         });
         needed = per_step > 1e-6 ? std::ceil(per_step / slack_.step * whole_weight) : 0;
@@ -58,6 +60,34 @@ Weight Tally::shed_weight(Weight keep) {
     const auto kept = static_cast<Weight>(std::clamp<double>(needed, keep, weight_));
     loose_ = HUGE_VAL;
     return std::exchange(weight_, kept) - kept;
+}
+
+void Tally::trade_weight_for_earmark(Arena& arena) {
+    if (earmark_ == nullptr) earmark_ = arena.make<Earmark>();
+    const float step = lent_step();
+    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
+        float& own = (*earmark_)[scenario];
+        const float lent = step * static_cast<float>(slack_.steps[scenario]);
+        own = std::min(own + lent, worth_earmarking(scenario));
+    }
+    has_earmark_ = *earmark_ != no_earmark;
+    weight_ = 0;
+    loose_ = HUGE_VAL;
+}
+
+bool Tally::trim_earmark() {
+    if (!has_earmark_) return false;
+    bool is_trimmed = false;
+    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
+        const float needed = worth_earmarking(scenario);
+        if ((*earmark_)[scenario] <= needed * earmark_margin) continue;
+        (*earmark_)[scenario] = needed;
+        is_trimmed = true;
+    }
+    if (!is_trimmed) return false;
+    has_earmark_ = *earmark_ != no_earmark;
+    loose_ = HUGE_VAL;
+    return true;
 }
 
 double Tally::cost_of(const model::RoughCells& losses, const model::CellMap& cells,
@@ -79,8 +109,9 @@ Probes Tally::use_in(const model::Model& model) const {
 void Tally::fill_gaps(Money used, Gaps& gaps) const {
     const float step = lent_step();
     const float level = counts_ ? float_below(to_double(used)) - 2 * error_ : 0;
-    model::for_scenarios([this, step, level, &gaps](std::size_t scenario) {
-        const float lent = step * slack_.steps[scenario];
+    const Earmark& own = earmark();
+    model::for_scenarios([this, step, level, &gaps, &own](std::size_t scenario) {
+        const float lent = step * slack_.steps[scenario] + own[scenario];
         const float gap = (level + lent) * (1 - 0x1p-21F) - use_[scenario];
         gaps[scenario] = std::copysign(gap > 0 ? gap : 0.0F, lent > 0 ? 1.0F : -1.0F);
     });

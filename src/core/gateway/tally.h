@@ -1,6 +1,6 @@
 // One account's open orders on this gateway, by scenario, against its part of the account's slack.
 //
-//   used = max over s of (use[s] - weight x slack[s])
+//   used = max over s of (use[s] - weight x slack[s] - earmark[s])
 //
 // That one number is all that the budget must cover. What each scenario falls short of it by is its
 // gap: an order that loses only where there are gaps costs nothing more.
@@ -37,6 +37,13 @@ public:
     // Gives up weight beyond `keep` that no open order rests on, and returns how much.
     Weight shed_weight(Weight keep);
 
+    [[nodiscard]] bool has_earmark() const { return has_earmark_; }
+    [[nodiscard]] const Earmark& earmark() const { return has_earmark_ ? *earmark_ : no_earmark; }
+    // Gives up all weight. Of the slack that it had, it earmarks what open orders lose.
+    void trade_weight_for_earmark(Arena& arena);
+    // Gives up what of the earmark they no longer need. False if that is too little to tell of.
+    bool trim_earmark();
+
     // Working out `used` and the gaps reads every scenario. Until that is done again, the old gaps
     // stay good with `used` higher by this much, and it could be lower by at most loose().
     double take_growth() { return std::exchange(growth_, 0); }
@@ -57,6 +64,12 @@ public:
 
 private:
     static constexpr double worn_part = 0.002;
+    // An earmark bears a few ticks, until its gateway has weight again.
+    static constexpr float earmark_margin = 1.01F;
+
+    [[nodiscard]] float worth_earmarking(std::size_t scenario) const {
+        return use_[scenario] > 0 ? (use_[scenario] + 2 * error_) * earmark_margin : 0;
+    }
 
     [[nodiscard]] float lent_step() const { return float_below(part_of(weight_) * slack_.step); }
     [[nodiscard]] float most_over_slack(const model::RoughLosses& use) const;
@@ -68,6 +81,8 @@ private:
     float error_ = 0;  // nor off by more than this.
     Weight weight_ = 0;
     bool counts_ = false;
+    bool has_earmark_ = false;
+    Earmark* earmark_ = nullptr;  // Few accounts ever have one.
     Slack slack_;
     model::RoughLosses use_{};
 };

@@ -123,7 +123,8 @@ void Budgets::book_loans(Instant now) {
 }
 
 void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
-                       std::span<const Usage> usages, bool is_first) {
+                       std::span<const Usage> usages, std::span<const AccountEarmark> earmarks,
+                       bool is_first) {
     const Books& books = office_.books;
     book_loans(now);
     ahead().each(fills, seat, &FillUsage::account, [&](const FillUsage& filled) {
@@ -134,6 +135,7 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
     ahead().each(usages, seat, &Usage::account, [&](const Usage& usage) {
         AccountState& state = edit(usage.account);
         const WideMicros claimed = books.account(usage.account).claimed;
+        const bool has_earmarked = limits_.on_earmark(seat, usage, earmarks, state.safety);
         const bool is_pressing = leveller_.on_usage(now, seat, usage, is_first, state.allocation);
         // As for a fill: what it adds, and as much again for a move.
         const double added = to_double(books.account(usage.account).claimed - claimed);
@@ -142,7 +144,8 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
             !std::exchange(state.safety.has_new_debt, true)) {
             debtors_.push_back(place);
         }
-        if (!is_first && (is_pressing || !state.safety.fit.is_open)) touch(now, usage.account);
+        if (has_earmarked || (!is_first && (is_pressing || !state.safety.fit.is_open)))
+            touch(now, usage.account);
     });
 }
 
@@ -190,6 +193,7 @@ void Budgets::on_reclaimed(Seat seat) {
     sessions_.all()[seat] = {};
     for (std::size_t place = 0; place < states_.size(); ++place) {
         Leveller::on_reclaimed(seat, states_[place].allocation);
+        if (states_[place].safety.earmarked != 0) states_[place].safety.needs_summing = true;
         if (!office_.books.account(office_.books.account_at(place)).resting.empty()) {
             Limits::on_book_changed(states_[place].safety);
         }
@@ -285,7 +289,7 @@ void Budgets::settle_open_orders(Instant now) {
     const auto id_at = [&](std::uint32_t place) { return books.account_at(place); };
     const auto try_spots = [&](std::uint32_t place) {
         auto& [safety, allocation] = states_[place];
-        const double hidden = blind_spots_.of(books.account(id_at(place)), allocation).held;
+        const double hidden = blind_spots_.of(id_at(place), allocation).held;
         if (!lookout_.bears_blindness(place, stretch, hidden) &&
             !std::exchange(safety.has_new_debt, true)) {
             debtors_.push_back(place);

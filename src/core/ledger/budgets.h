@@ -24,7 +24,8 @@ public:
         leveller_.on_session(seat, id, edit(id).allocation);
     }
     void on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
-                  std::span<const Usage> usages, bool is_first);
+                  std::span<const Usage> usages, std::span<const AccountEarmark> earmarks,
+                  bool is_first);
     void on_report_end(Instant now, Seat seat, const BudgetReport& report);
     void on_prices(std::span<const InstrumentId> changed) {
         marks_.move(market_.prices(), changed, market_.place());

@@ -82,7 +82,7 @@ void Intake::read_usage(Instant now, Seat seat, const BudgetReport& report, Book
         bookmark.is_listed[office_.books.place_of(each.account)] = true;
         budgets_.on_session(seat, each.account);
     }
-    budgets_.on_usage(now, seat, fills, usage, is_first);
+    budgets_.on_usage(now, seat, fills, usage, report.earmarks, is_first);
     office_.append_if_large(now);
 }
 

@@ -58,7 +58,8 @@ struct Budget {
     Probes room{};  // An order that loses more than one of these can't fit anywhere.
     Weight weight_granted = 0;
     Weight weight_keep = whole_weight;  // Less is a recall of what no open order rests on.
-    std::uint32_t watched = 0;          // If set, report every change.
+    std::uint16_t watched = 0;          // If set, report every change.
+    std::uint16_t earmarks = 0;  // If set, earmark what open orders rest on, and return all weight.
     // Unless it is negative: whenever much more than this is free, return the excess unasked.
     float free_max = -1;
     // The account's room beside what this gateway has free or reserved. Only for telling a client.
@@ -73,13 +74,19 @@ struct Usage {
     Money reserved;            // The part of that which is only set aside for further moves.
     Probes open{};             // Their losses, or zeros if they are not counted by scenario.
     float overheld = 0;        // The part of each that tokens hold, and present prices don't need.
-    std::uint32_t padding = 0;
-    float demand = 0;          // The sum of the orders' charges,
-    float demand_squares = 0;  // and of their squares.
+    std::uint16_t leans = 0;   // Open orders have kept it from returning recalled weight.
+    std::uint16_t has_earmark = 0;  // The report has it. Otherwise there is none.
+    float demand = 0;               // The sum of the orders' charges,
+    float demand_squares = 0;       // and of their squares.
     Weight weight_granted = 0;
     Weight weight = 0;
     std::uint16_t recalled = 0;  // It answers a recall.
     std::uint16_t blocked = 0;   // A client has been told the room.
+};
+
+struct AccountEarmark {
+    AccountId account{};
+    Earmark earmark{};
 };
 
 // An account's fills at one exchange, at their tokens' charges, as the drop copy has them. It comes
@@ -159,6 +166,7 @@ struct BudgetReport {
     std::vector<Usage> usage;
     std::vector<Shortage> shortages;
     std::vector<ClosingUsage> closings;
+    std::vector<AccountEarmark> earmarks;
 };
 
 // Sent only once all that it rests on is saved.

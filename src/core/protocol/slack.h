@@ -27,6 +27,11 @@ struct Slack {
     friend bool operator==(const Slack&, const Slack&) = default;
 };
 
+// Slack that one gateway keeps for its open orders, in just the scenarios where they lose. It needs
+// no weight, and is lent to no other.
+using Earmark = std::array<float, scenarios_max>;
+inline constexpr Earmark no_earmark{};
+
 // An account's weights add up to no more than the whole. Like money, they travel as running totals
 // that wrap.
 using Weight = std::uint16_t;

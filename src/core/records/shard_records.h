@@ -69,6 +69,13 @@ struct SlackLent {
     Slack slack;
 };
 
+// All that the seat has of it beside its weight's part, until it is reclaimed.
+struct SlackEarmarked {
+    AccountId account{};
+    Seat seat = 0;
+    Earmark earmark{};
+};
+
 struct ClosingMoved {
     ClosingKey key;
     Incarnation incarnation{};
@@ -215,7 +222,8 @@ using ShardRecord =
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
                  FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
-                 PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted>;
+                 PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
+                 SlackEarmarked>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

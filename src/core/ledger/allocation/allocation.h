@@ -36,7 +36,9 @@ struct ScenarioSeat {
     Weight weight = 0;   // The most that it may hold.
     Weight keep = whole_weight;
     bool recalling = false;
-    bool has_slack = false;  // It has been sent the present loan.
+    bool must_earmark = false;  // That goes out with the recall.
+    bool leans = false;         // Its open orders kept it from meeting the last recall.
+    bool has_slack = false;     // It has been sent the present loan.
 };
 
 // The last split of an account, which stands until something has changed enough.
@@ -71,8 +73,10 @@ struct Allocation {
     std::vector<SeatState> seats;
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
     bool has_debts = false;
-    Instant refused_at;  // When a gateway was last short.
+    bool is_earmarking = false;  // No weight is granted until all of it is back.
+    Instant refused_at;          // When a gateway was last short.
     Instant weighed_at;
+    Instant earmarked_at;  // When all weight was last traded for earmarks.
     Flow flow;
     Instant flow_at;
     Sample unlearned;

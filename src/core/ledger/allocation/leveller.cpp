@@ -154,7 +154,7 @@ void Leveller::on_shortage(Instant now, Seat seat, const Shortage& shortage, Acc
     const double largest = std::ranges::max(shortage.losses);
     const double spare = state.safety.fit.capacity - allocation.used_of(state.safety.fit.claimed);
     Want want{.seat = seat, .cost = shortage.cost, .losses = shortage.losses};
-    weigh_want(want, state.safety, allocation);
+    weigh_want(shortage.account, want, state.safety, allocation);
     allocation.wants.on_refusal(now, want, shortage.waiting != 0, allocation.flow,
                                 std::max(spare, 0.0), hold);
     // The ceiling must make way for it in the next review, which comes before learn_flow().
@@ -209,7 +209,7 @@ void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allo
     if (fit.is_sure && allocation.has_debts) cover_debts(id, allocation);
 
     allocation.wants.expire(now);
-    for (Want& want : allocation.wants.all()) weigh_want(want, safety, allocation);
+    for (Want& want : allocation.wants.all()) weigh_want(id, want, safety, allocation);
     const WideMicros claimed = office_.books.account(id).claimed;
     const double pool = pool_of(fit, allocation);
     const double leased = fit.claimed - to_double(allocation.allotted);
@@ -276,6 +276,7 @@ void Leveller::add_budget(Seat seat, AccountId id, AccountState& state,
     ScenarioSeat& counted = allocation.scenario_seats[seat];
     budget.weight_granted = counted.granted;
     budget.weight_keep = std::exchange(counted.keep, whole_weight);
+    budget.earmarks = std::exchange(counted.must_earmark, false);
     if (counted.weight != 0 && !std::exchange(counted.has_slack, true)) {
         update.slacks.push_back({id, state.safety.loan ? state.safety.loan->lent() : Slack{}});
     }

@@ -85,10 +85,14 @@ private:
     // In leveller_weights.cpp.
     ScenarioSeat& scenario_seat(Seat seat, Allocation& allocation) const;
     void note_scenario_use(Seat seat, const Usage& usage, bool is_first, Allocation& allocation);
-    void weigh_want(Want& want, const Safety& safety, Allocation& allocation) const;
+    [[nodiscard]] double earmark_in(AccountId id, Seat seat, std::size_t probe) const;
+    void weigh_want(AccountId id, Want& want, const Safety& safety, Allocation& allocation) const;
     [[nodiscard]] int spare_weight(const Allocation& allocation) const;
     void aim_weights(const Allocation& allocation, double lent);
     void serve_wants(AccountId id, const Allocation& allocation);
+    [[nodiscard]] bool needs_earmarks(Instant now, const Want& want, const Safety& safety,
+                                      const Allocation& allocation) const;
+    bool ask_for_earmarks(AccountId id, Allocation& allocation);
     void level_weights(Instant now, AccountId id, const Safety& safety, Allocation& allocation);
 
     // In leveller_advice.cpp.

@@ -1,4 +1,8 @@
 // Who may use how much of an account's slack. Weight follows the orders, and a refused one first.
+//
+// Weight is one share for all scenarios, so sales of two holdings may each need over half of it,
+// though they never lose in the same one. Gateways then earmark what their open orders rest on, and
+// the weight is shared out afresh, over a loan of the rest.
 #include <numeric>
 
 #include "ledger/allocation/leveller.h"
@@ -48,6 +52,7 @@ void Leveller::note_scenario_use(Seat seat, const Usage& usage, bool is_first,
     const Weight weight = usage.weight + (counted.granted - usage.weight_granted);
     if (weight < std::exchange(counted.weight, weight)) allocation.weighed_at = {};
     if (usage.recalled != 0) counted.recalling = counted.keep != whole_weight;
+    if (usage.recalled != 0) counted.leans = usage.leans != 0;
 }
 
 void Leveller::on_new_slack(AccountId id, Allocation& allocation) {
@@ -58,8 +63,14 @@ void Leveller::on_new_slack(AccountId id, Allocation& allocation) {
     }
 }
 
+double Leveller::earmark_in(AccountId id, Seat seat, std::size_t probe) const {
+    const Earmark* earmark = office_.books.earmarks().find(id, seat);
+    return earmark != nullptr ? (*earmark)[model_.probes[probe]] : 0;
+}
+
 // Finds the least weight that makes the order as cheap as any can, going by the probes.
-void Leveller::weigh_want(Want& want, const Safety& safety, Allocation& allocation) const {
+void Leveller::weigh_want(AccountId id, Want& want, const Safety& safety,
+                          Allocation& allocation) const {
     want.charge = want.cost;
     if (!safety.loan || safety.loan->lent().empty()) return;
     const ScenarioSeat& counted = scenario_seat(want.seat, allocation);
@@ -70,7 +81,8 @@ void Leveller::weigh_want(Want& want, const Safety& safety, Allocation& allocati
     };
     const auto need_in = [&](std::size_t probe) {
         return want.losses[probe] * wanted_margin +
-               (counted.open == Probes{} ? 0 : counted.open[probe] - used);
+               (counted.open == Probes{} ? 0 : counted.open[probe] - used) -
+               earmark_in(id, want.seat, probe);
     };
     const auto cost_at = [&](double weight) {
         double cost = 0;
@@ -164,6 +176,41 @@ void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
     for (const Gap& gap : gaps_) aims_[gap.place] = gap.amount * ample;
 }
 
+// The order was refused with all the weight that recalls could bring, and is not known to lack
+// room.
+bool Leveller::needs_earmarks(Instant now, const Want& want, const Safety& safety,
+                              const Allocation& allocation) const {
+    if (!want.served || want.vain != Duration{} || !safety.fit.is_sure ||
+        now - allocation.earmarked_at < weigh_interval ||
+        want.weight < part_of(allocation.scenario_seats[want.seat].weight) / wanted_margin) {
+        return false;
+    }
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double room =
+            safety.room.by_scenario()[model_.probes[probe]] - std::min(safety.least, 0.0);
+        if (allocation.open[probe] + want.losses[probe] > room) return false;
+    }
+    return std::ranges::any_of(seats_, [&](Seat seat) {
+        return seat != want.seat && allocation.scenario_seats[seat].leans;
+    });
+}
+
+// All are asked, as earmarks make the loan smaller for whoever still rests on it. False once all
+// have answered.
+bool Leveller::ask_for_earmarks(AccountId id, Allocation& allocation) {
+    bool is_awaited = false;
+    for (const Seat seat : seats_) {
+        ScenarioSeat& counted = allocation.scenario_seats[seat];
+        counted.leans = false;
+        is_awaited = is_awaited || counted.weight != 0;
+        if (counted.weight == 0 || counted.recalling) continue;
+        counted.keep = 0;
+        counted.recalling = counted.must_earmark = true;
+        mark_changed(seat, id, allocation);
+    }
+    return is_awaited;
+}
+
 void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
                              Allocation& allocation) {
     if (!safety.loan || safety.loan->lent().empty() || seats_.empty()) return;
@@ -173,6 +220,12 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
     };
     const auto& wants = allocation.wants.all();
     const auto unmet = std::ranges::find_if(wants, is_unmet);
+    if (allocation.is_earmarking ||
+        (unmet != wants.end() && needs_earmarks(now, *unmet, safety, allocation))) {
+        allocation.earmarked_at = now;
+        allocation.is_earmarking = ask_for_earmarks(id, allocation);
+        if (allocation.is_earmarking) return;
+    }
     if (unmet == wants.end() && now - allocation.weighed_at < weigh_interval) return;
     if (safety.fit.is_sure) allocation.weighed_at = now;
 
@@ -209,7 +262,8 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
         double aim = aims_[place];
         for (std::size_t probe = 0; probe < probe_count && unmet == wants.end(); ++probe) {
             const double lent = safety.loan->lent()[model_.probes[probe]];
-            const double leant = counted.open[probe] - allocation.seats[seats_[place]].used;
+            const double leant = counted.open[probe] - allocation.seats[seats_[place]].used -
+                                 earmark_in(id, seats_[place], probe);
             if (lent > 0) aim = std::max(aim, std::min(1.0, wanted_ample * leant / lent));
         }
         const auto keep = static_cast<Weight>(aim * whole_weight);

@@ -11,6 +11,7 @@
 
 #include "ledger/books/account_book.h"
 #include "ledger/books/command_log.h"
+#include "ledger/books/earmarks.h"
 #include "ledger/books/noted_figures.h"
 
 namespace headroom::ledger {
@@ -100,6 +101,7 @@ public:
     void apply(const records::FillsReported& record);
     void apply(const records::FillsRisen& record);
     void apply(const records::SlackLent& record);
+    void apply(const records::SlackEarmarked& record) { earmarks_.take(record); }
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
     void apply(const records::RunStarted& record);
@@ -171,6 +173,7 @@ public:
     [[nodiscard]] const std::vector<Holder>& holders() const { return state_.holders; }
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
     [[nodiscard]] bool was_reclaimed(Incarnation incarnation) const;
+    [[nodiscard]] const Earmarks& earmarks() const { return earmarks_; }
     [[nodiscard]] const NotedMarks& noted_marks() const { return noted_marks_; }
     [[nodiscard]] const NotedVolatilities& noted_volatilities() const {
         return noted_volatilities_;
@@ -270,6 +273,7 @@ private:
     // By retired instrument: its underlying's price when positions in it were settled.
     std::map<InstrumentId, Price> final_prices_;
     std::set<InstrumentId> just_split_;  // Stocks.
+    Earmarks earmarks_;
     NotedMarks noted_marks_;
     NotedVolatilities noted_volatilities_;
     NotedFigures noted_figures_;

@@ -130,6 +130,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
     wire::put(out, Postscript{noted_figures_.beliefs, pairs_of(noted_figures_.followed),
                               pairs_of(noted_figures_.outlived), noted_figures_.doubted_closes,
                               unconfirmed_growth_});
+    wire::put(out, earmarks_.all());
     return true;
 }
 
@@ -143,7 +144,10 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     std::uint8_t may_lack = 0;
     may_lack_old_fills_ = wire::take(bytes, may_lack) ? may_lack != 0 : has_unbooked_fills();
     Postscript last{.unconfirmed_growth = rest.turnover.unconfirmed != 0 ? HUGE_VAL : 0};
-    if ((!bytes.empty() && !wire::take(bytes, last)) || !bytes.empty()) return false;
+    if (!bytes.empty() && !wire::take(bytes, last)) return false;
+    std::vector<records::SlackEarmarked> earmarks;
+    if ((!bytes.empty() && !wire::take(bytes, earmarks)) || !bytes.empty()) return false;
+    for (const records::SlackEarmarked& each : earmarks) earmarks_.take(each);
     noted_figures_ = {last.beliefs,
                       {last.followed.begin(), last.followed.end()},
                       {last.outlived.begin(), last.outlived.end()},

@@ -20,7 +20,7 @@ public:
     [[nodiscard]] bool survives(const Record& record) {
         using namespace records;
         if constexpr (is_one_of<Record, Joined, Granted, Allotted, Reported, FillsReported,
-                                FillsRisen, SlackLent, GivenUp, Sealed, MarksNoted,
+                                FillsRisen, SlackLent, SlackEarmarked, GivenUp, Sealed, MarksNoted,
                                 VolatilitiesNoted, BeliefsNoted, StocksFollowed>) {
             return true;
         } else if constexpr (is_one_of<Record, ClosingMoved>) {

@@ -70,8 +70,9 @@ bool Limits::is_waiting(const Safety& safety) {
            (safety.loan && !safety.loan->is_confirmed());
 }
 
-double Limits::claimed_of(const AccountBook& book, const AccountState& state) const {
-    return to_double(book.claimed) + blind_spots_.of(book, state.allocation).rise;
+double Limits::claimed_of(AccountId id, const AccountState& state) const {
+    return to_double(office_.books.account(id).claimed) +
+           blind_spots_.of(id, state.allocation).rise;
 }
 
 void Limits::look(Case& each) const {
@@ -125,10 +126,11 @@ void Limits::sum_up(Case& each) const {
     if (!std::exchange(safety.needs_summing, false)) return;
     const model::Losses& room = safety.room.by_scenario();
     safety.least = model::least(room);
+    safety.earmarked = office_.books.earmarks().largest(each.id);
     const SlackLoan::Capacity plain{safety.least, HUGE_VAL};
-    safety.capacities = safety.loan
-                            ? safety.loan->capacities(room, each.book.slack_lent, safety.lagging)
-                            : SlackLoan::Capacities{plain, plain};
+    safety.capacities = safety.loan ? safety.loan->capacities(room, each.book.slack_lent,
+                                                              safety.lagging, earmarked_in(each.id))
+                                    : SlackLoan::Capacities{plain, plain};
 }
 
 void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occasion) {
@@ -139,7 +141,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
         on_book_changed(safety);
     }
     if (book.run_completed == 0 && !safety.pending_run) return;
-    Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
+    Case each{now, id, book, safety, state.allocation, claimed_of(id, state)};
     each.is_for_look = occasion == Occasion::look;
     each.must_look = occasion != Occasion::levelling || safety.leeway_class < roomy_class;
     if (now < safety.just_booked_until) {
@@ -191,7 +193,8 @@ void Limits::settle_limit(Case& each) {
         safety.step = Step::in_force;
         return;
     }
-    const bool holds_nothing = book.claimed == 0 && book.slack_lent.empty();
+    const bool holds_nothing =
+        book.claimed == 0 && book.slack_lent.empty() && safety.earmarked == 0;
     const bool fits =
         holds_nothing || (!run && limit > book.limit) || each.left(safety.capacities.sure) >= 0;
     const bool is_shut = safety.terms.stop != Reason::none && safety.terms.reduces == 0;

@@ -2,7 +2,7 @@
 //
 // In every scenario in which a gateway could approve an order, this must hold:
 //
-//   budgets and debts + fills on their way + slack that is lent  <=  room
+//   budgets and debts + fills on their way + slack that is lent or earmarked  <=  room
 //
 // Nothing is granted, and no stop is lifted, unless it is sure to. A fill can't break it, since its
 // gateway gives up at least what it costs. Prices can, and the account is then stopped at once. A
@@ -37,6 +37,9 @@ public:
     void on_booked(Instant now, const DropEvent& event, Safety& safety);
     // Call it once the books have the fills as reported.
     void on_fills(Seat seat, const FillUsage& fills) const;
+    // Call it before the weight in the same `usage` is taken for returned. True if it has changed.
+    bool on_earmark(Seat seat, const Usage& usage, std::span<const AccountEarmark> reported,
+                    Safety& safety) const;
 
     enum class Occasion : std::uint8_t { change, look, levelling };
     void review(Instant now, AccountId id, AccountState& state, Occasion occasion);
@@ -93,7 +96,7 @@ private:
         [[nodiscard]] double spare() const;
     };
 
-    [[nodiscard]] double claimed_of(const AccountBook& book, const AccountState& state) const;
+    [[nodiscard]] double claimed_of(AccountId id, const AccountState& state) const;
     void look(Case& each) const;
     void value(Case& each);
     [[nodiscard]] bool is_worth_valuing(const Case& each) const;
@@ -110,6 +113,8 @@ private:
     void tell(const Case& each);
 
     // In limits_slack.cpp.
+    [[nodiscard]] model::Losses earmarked_in(AccountId id) const;
+    [[nodiscard]] model::Losses lendable(const Case& each) const;  // The room beside the earmarks.
     void follow_loan(Case& each);
     void lend(Case& each);
     static bool bound_loan(const Case& each);

@@ -101,7 +101,7 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     Safety& safety = state.safety;
     const AccountBook& book = office_.books.account(id);
     if (safety.stop_version == 0) return {};
-    const Case each{now, id, book, safety, state.allocation, claimed_of(book, state)};
+    const Case each{now, id, book, safety, state.allocation, claimed_of(id, state)};
     const bool is_open = safety.terms.stop == Reason::none;
     const double lent = safety.lent();
     const bool trades = is_open || (safety.terms.reduces != 0 && lent > 0);
@@ -109,7 +109,7 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
                           : is_open ? each.left(safety.capacities.now)
                                     : each.left_where_lent(safety.capacities.now);
     const double left = std::max(0.0, unused - safety.room.let_pass());
-    const BlindSpots::Unseen unseen = blind_spots_.of(book, state.allocation);
+    const BlindSpots::Unseen unseen = blind_spots_.of(id, state.allocation);
     const double gross = safety.room.gross() + safety.room.vega() + unseen.held;
     const double open = state.allocation.used_of(each.claimed) + (is_open ? 0 : lent);
     sheets_.follow(now, id, safety.room, sheet_off_part * (open + left), safety.listing);

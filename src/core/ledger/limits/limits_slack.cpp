@@ -30,6 +30,26 @@ double Limits::lagging_weight(const Case& each) const {
     return std::min(1.0, lagging + (any_unknown ? 1 - known : 0));
 }
 
+bool Limits::on_earmark(Seat seat, const Usage& usage, std::span<const AccountEarmark> reported,
+                        Safety& safety) const {
+    const Earmark* booked = office_.books.earmarks().find(usage.account, seat);
+    if (booked == nullptr && usage.has_earmark == 0) return false;
+    const auto found = std::ranges::find(reported, usage.account, &AccountEarmark::account);
+    const Earmark& earmark = found != reported.end() ? found->earmark : no_earmark;
+    if (earmark == (booked != nullptr ? *booked : no_earmark)) return false;
+    office_.commit(records::SlackEarmarked{usage.account, seat, earmark});
+    safety.needs_summing = true;
+    return true;
+}
+
+model::Losses Limits::earmarked_in(AccountId id) const {
+    model::Losses sum{};
+    office_.books.earmarks().for_each(id, [&](const Earmark& earmark) {
+        model::for_scenarios([&](std::size_t scenario) { sum[scenario] += earmark[scenario]; });
+    });
+    return sum;
+}
+
 void Limits::book_loan(const Case& each) {
     const Slack slack = each.safety.loan->to_book(each.book.slack_lent, each.safety.lagging == 0);
     if (slack != each.book.slack_lent) office_.commit(records::SlackLent{each.id, slack});
@@ -38,7 +58,7 @@ void Limits::book_loan(const Case& each) {
 void Limits::follow_loan(Case& each) {
     Safety& safety = each.safety;
     if (!safety.loan) {
-        if (each.book.slack_lent.empty()) return;
+        if (each.book.slack_lent.empty() && !office_.books.earmarks().has_any(each.id)) return;
         safety.loan = std::make_unique<SlackLoan>(each.book.slack_lent);
         safety.needs_summing = true;
     }
@@ -93,15 +113,23 @@ bool Limits::bound_loan(const Case& each) {
     return std::exchange(safety.slack_max, bound) != bound;
 }
 
+model::Losses Limits::lendable(const Case& each) const {
+    model::Losses room = earmarked_in(each.id);
+    const model::Losses& whole = each.safety.room.by_scenario();
+    model::for_scenarios([&](std::size_t s) { room[s] = whole[s] - room[s]; });
+    return room;
+}
+
 void Limits::lend(Case& each) {
     Safety& safety = each.safety;
     const Room& room = safety.room;
     const SlackLoan::Capacity capacity = safety.capacities.now;
     const Duration age = each.now - safety.lent_at;
-    const double unlent = safety.least - room.drift() - each.claimed;
+    const double least = safety.earmarked != 0 ? model::least(lendable(each)) : safety.least;
+    const double unlent = least - room.drift() - each.claimed;
 
     // The loan is in the way if it takes much of the money's room, or no longer fits by itself.
-    const double taken = safety.least - capacity.all;
+    const double taken = least - capacity.all;
     const bool in_the_way =
         taken > std::max(each.spare() / 16, 0.0) || (unlent >= 0 && each.left(capacity) < 0);
     const bool must =
@@ -120,9 +148,9 @@ void Limits::lend(Case& each) {
 
     const double drift =
         each.own_deficit() > 0 ? std::max(room.drift(), room.doubt()) : room.drift();
-    const double level = std::max(safety.least, each.claimed + drift - each.own_deficit());
+    const double level = std::max(least, each.claimed + drift - each.own_deficit());
     const bool is_rebounded = safety.loan && safety.loan->is_confirmed() && bound_loan(each);
-    model::Losses by_scenario = room.by_scenario();
+    model::Losses by_scenario = lendable(each);
     for (double& amount : by_scenario) amount = std::min(amount, level + safety.slack_max);
     if (!must && safety.loan && !is_rebounded) {
         const Slack& lent = safety.loan->lent();
@@ -138,9 +166,12 @@ void Limits::lend(Case& each) {
     // Keeping back what open orders rest on would turn them into debts.
     safety.slack_kept = kept;
     bool is_leant_on = false;
+    const model::Losses earmarked = earmarked_in(each.id);
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double above = by_scenario[marks_.model.probes[probe]] - level;
-        const double leant = each.allocation.open[probe] - each.allocation.used_of(each.claimed);
+        const std::size_t scenario = marks_.model.probes[probe];
+        const double above = by_scenario[scenario] - level;
+        const double leant = each.allocation.open[probe] - each.allocation.used_of(each.claimed) -
+                             earmarked[scenario];
         if (above <= 0 || leant <= 0) continue;
         is_leant_on = true;
         kept = std::min(kept, std::max(1 - leant / above, 0.0) / 2 + 1e-4);

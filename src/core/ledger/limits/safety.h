@@ -62,9 +62,10 @@ struct Safety {
     Fit fit;
 
     bool needs_valuing = true;  // The room may be too high.
-    bool needs_summing = true;  // The three below are out of date.
+    bool needs_summing = true;  // The four below are out of date.
     double least = 0;
     SlackLoan::Capacities capacities;
+    double earmarked = 0;  // No less than gateways have in any scenario.
     double lagging = 0;
     Instant valued_at;
     double valued_least = 0;  // Before the fills since.
@@ -105,8 +106,10 @@ struct Safety {
         needs_summing = true;
     }
 
-    // The most slack that is lent in any scenario.
-    [[nodiscard]] double lent() const { return loan ? loan->lent().step * Slack::steps_max : 0; }
+    // The most slack that is lent or earmarked in any scenario.
+    [[nodiscard]] double lent() const {
+        return (loan ? loan->lent().step * Slack::steps_max : 0) + earmarked;
+    }
     [[nodiscard]] bool is_shocked(double threshold) const {
         return room.largest_move() > threshold;
     }

@@ -75,14 +75,15 @@ Slack SlackLoan::to_book(const Slack& booked, bool all_settled) const {
 }
 
 SlackLoan::Capacities SlackLoan::capacities(const model::Losses& room, const Slack& booked,
-                                            double lagging) const {
+                                            double lagging, const model::Losses& earmarked) const {
     const auto beside = [&](const Slack& slack) {
         const auto over = [&](std::size_t s) {
-            return slack[s] + lagging * std::max(booked[s] - slack[s], 0.0) - room[s];
+            return slack[s] + lagging * std::max(booked[s] - slack[s], 0.0) + earmarked[s] -
+                   room[s];
         };
         return Capacity{-model::most_of(over), -model::most_of([&](std::size_t s) {
                             const double amount = over(s);
-                            return slack.steps[s] != 0 ? amount : -HUGE_VAL;
+                            return slack.steps[s] + earmarked[s] != 0 ? amount : -HUGE_VAL;
                         })};
     };
     const Capacity now = beside(lent_);

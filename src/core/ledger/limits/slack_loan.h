@@ -17,7 +17,7 @@ public:
     // How much money gateways may hold beside the loan.
     struct Capacity {
         double all = 0;         // In every scenario,
-        double where_lent = 0;  // and in those where something is lent.
+        double where_lent = 0;  // and in those where something is lent or earmarked.
     };
 
     // A new leader knows only what the books say.
@@ -48,7 +48,7 @@ public:
         Capacity sure;
     };
     [[nodiscard]] Capacities capacities(const model::Losses& room, const Slack& booked,
-                                        double lagging) const;
+                                        double lagging, const model::Losses& earmarked = {}) const;
 
 private:
     std::uint64_t first_version_ = 0;

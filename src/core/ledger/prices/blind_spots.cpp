@@ -291,12 +291,14 @@ void BlindSpots::prefetch(const AccountBook& book, const Allocation& allocation)
     }
 }
 
-BlindSpots::Unseen BlindSpots::of(const AccountBook& book, const Allocation& allocation) const {
+BlindSpots::Unseen BlindSpots::of(AccountId id, const Allocation& allocation) const {
     if (gateways_.empty() && !exchanges_.since) return {};
+    const AccountBook& book = office_.books.account(id);
+    const Earmarks& earmarks = office_.books.earmarks();
     const double lent = book.slack_lent.step * Slack::steps_max;
     // So many are a sign of overload, which a pass over them for each account would make worse.
     if (gateways_.size() > tuning::blind_spots_apart_max) {
-        const double all = to_double(book.claimed) + lent;
+        const double all = to_double(book.claimed) + lent + earmarks.largest(id);
         return {all, all > 0 ? all * stretch_max_ : 0};
     }
     Unseen unseen;
@@ -308,7 +310,8 @@ BlindSpots::Unseen BlindSpots::of(const AccountBook& book, const Allocation& all
     for (const Spot& spot : gateways_) {
         const std::optional<double> weight = allocation.weight_of(spot.seat);
         if (!weight && (unheard == nullptr || spot.stretch > unheard->stretch)) unheard = &spot;
-        add(spot, to_double(book.stake_of(spot.seat).claim()) + weight.value_or(0) * lent);
+        add(spot, to_double(book.stake_of(spot.seat).claim()) + weight.value_or(0) * lent +
+                      earmarks.largest(id, spot.seat));
     }
     // Those that this leader has never heard from may hold all the weight that the others don't.
     if (unheard != nullptr) add(*unheard, unknown_weight(allocation) * lent);

@@ -45,7 +45,7 @@ public:
         double held = 0;
         double rise = 0;
     };
-    [[nodiscard]] Unseen of(const AccountBook& book, const Allocation& allocation) const;
+    [[nodiscard]] Unseen of(AccountId id, const Allocation& allocation) const;
     void prefetch(const AccountBook& book, const Allocation& allocation) const;
 
     [[nodiscard]] double stretch_max() const { return stretch_max_; }
