@@ -54,13 +54,21 @@ Result<int> cancel_orders(Arguments arguments) {
         check_is_down(*file, nodes->front())
             .and_then(
                 [&] { return fix_venue::load_venue_file(file->path.parent_path() / venue_file); })
-            .and_then([](const auto& venue) { return fix_venue::cancel_open_orders(venue, 60s); });
+            .and_then([&](const auto& venue) {
+                return fix_venue::cancel_open_orders(venue, 60s, arguments.fields["letters"]);
+            });
     if (!sweep) return failure("{}; orders may still be live", sweep.error());
     for (const std::string& line : sweep->ended) fmt::print("ended       {}\n", line);
     for (const std::string& line : sweep->foreign) fmt::print("not ours    {}\n", line);
+    for (const std::string& line : sweep->unclear) fmt::print("left alone  {}\n", line);
     for (const std::string& line : sweep->open) fmt::print("still open  {}\n", line);
     if (!sweep->open.empty())
         return failure("the venue has not ended {} orders", sweep->open.size());
+    if (!sweep->unclear.empty()) {
+        return failure(
+            "{} orders were left alone; if release a579be9 placed them, repeat this with --letters",
+            sweep->unclear.size());
+    }
     if (!sweep->was_answered) {
         return failure(
             "the venue has listed nothing: it has no open order, or ignores the request");
@@ -100,6 +108,8 @@ void add_venue_commands(Commands& commands) {
                      "Cancel every order of an adapter that can't run, by the venue's list",
                      [=] { return cancel_orders(*arguments); });
     add_cluster_option(cancel, arguments->cluster);
+    cancel.add_option("--letters", fields["letters"],
+                      "The six that begin the ClOrdIDs of release a579be9");
     cancel.add_option("--node", fields["node"], "Such as exchange:0, if there are several");
 }
 

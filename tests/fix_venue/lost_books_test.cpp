@@ -51,7 +51,10 @@ TEST_F(LostBooks, TheirOrdersAreCancelledAndARestoreTradesAgain) {
     headroom("kill account A001 --cancel --why lost", said);
     EXPECT_THAT(must(config::read_file(said)), testing::HasSubstr("orders may still be live"));
     EXPECT_EQ(venue("open"), "3");
-    EXPECT_TRUE(command("cancel-orders"));
+    // Release a579be9 gave names like the second's, and so may a stranger.
+    EXPECT_FALSE(command("cancel-orders"));
+    EXPECT_EQ(venue("open"), "2");
+    EXPECT_TRUE(command("cancel-orders --letters YJJGNA"));
     EXPECT_EQ(venue("open"), "1");
     venue("cancel");
 

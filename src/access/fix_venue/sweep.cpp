@@ -27,7 +27,8 @@ std::string line_of(const Event& order) {
 
 class Sweeper final : private Session::Listener {
 public:
-    explicit Sweeper(const VenueFile& file) : session_(file.orders, {}, *this) {}
+    Sweeper(const VenueFile& file, std::string letters)
+        : session_(file.orders, {}, *this), letters_(std::move(letters)) {}
 
     Result<Sweep> run(Instant deadline) {
         while (refusal_.empty() && !is_done() && runtime::now() < deadline) {
@@ -48,6 +49,7 @@ public:
         if (!is_whole && open_.empty()) return failure("{}", complaint_);
         for (const auto& [first_id, order] : open_) sweep_.open.push_back(line_of(order.latest));
         sweep_.foreign = {foreign_.begin(), foreign_.end()};
+        sweep_.unclear = {unclear_.begin(), unclear_.end()};
         return sweep_;
     }
 
@@ -105,8 +107,9 @@ private:
     void on_event(const Event& event) {
         const bool is_open = adapter::is_open(event.news) || event.news == News::listed;
         const auto name = RequestName::parse(event.id);
-        if (!name) {
-            if (is_open && foreign_.insert(line_of(event)).second) listed_at_ = runtime::now();
+        if (!name || !(RequestName::is_signed(event.id) || name->books == letters_)) {
+            std::set<std::string>& left = name ? unclear_ : foreign_;
+            if (is_open && left.insert(line_of(event)).second) listed_at_ = runtime::now();
             return;
         }
         const std::string first_id = RequestName{name->books, name->number}.text();
@@ -133,9 +136,11 @@ private:
     std::int64_t wall_us() override { return runtime::wall_ns() / 1000; }
 
     Session session_;
+    std::string letters_;
     Sweep sweep_;
     std::map<std::string, Open> open_;
     std::set<std::string> foreign_;
+    std::set<std::string> unclear_;
     std::string refusal_;
     std::string complaint_ = "the venue has not finished its list in time";
     bool has_asked_ = false;
@@ -144,11 +149,11 @@ private:
 
 }  // namespace
 
-Result<Sweep> cancel_open_orders(VenueFile file, Duration timeout) {
+Result<Sweep> cancel_open_orders(VenueFile file, Duration timeout, std::string letters) {
     if (!file.asks_for_open_orders) return failure("ask_for_open_orders is false for this venue");
     file.orders.reset_on_logon = true;
     file.orders.resets_s.clear();
-    return Sweeper(file).run(runtime::now() + timeout);
+    return Sweeper(file, std::move(letters)).run(runtime::now() + timeout);
 }
 
 }  // namespace headroom::fix_venue

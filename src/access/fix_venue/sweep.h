@@ -13,9 +13,12 @@ struct Sweep {
     std::vector<std::string> ended;
     std::vector<std::string> open;     // Still, when the time was up.
     std::vector<std::string> foreign;  // No adapter gave their names, and they were left alone.
-    bool was_answered = false;         // A venue with no open order may say nothing.
+    // So were these, whose names only release a579be9 or a stranger would give.
+    std::vector<std::string> unclear;
+    bool was_answered = false;  // A venue with no open order may say nothing.
 };
 
-Result<Sweep> cancel_open_orders(VenueFile file, Duration timeout);
+// Orders whose names begin with `letters` and a dash count as an adapter's too.
+Result<Sweep> cancel_open_orders(VenueFile file, Duration timeout, std::string letters);
 
 }  // namespace headroom::fix_venue
