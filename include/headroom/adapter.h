@@ -66,11 +66,12 @@ enum class News : std::uint8_t {
     // `quantity` is the most that there can be, if that is known, and `time_s` the latest.
     missed,
     // As `accepted`, from a report that may only echo `id`, such as a status. It is taken for no
-    // amend's acceptance while it has the former quantity and limit.
+    // amend's acceptance while it has the former quantity, limit and stop price.
     described,
     // The venue has it pending, or parked for the night. It counts only if the books lack the
     // order.
     listed,
+    kept,  // A cancel was refused, and the order may still trade.
 };
 
 constexpr bool is_open(News news) { return news == News::accepted || news == News::described; }
@@ -162,6 +163,8 @@ public:
     // It starts as `down`. Leave that state only once the venue has sent what it kept meanwhile.
     void set_state(State state);
     void report(const Event& event);
+    // For `described`, with the stop price that the venue shows.
+    void report(const Event& event, Price stop_price);
     // Events may have been lost for good, so every open order is to be asked about. If they may be
     // trades of no such order, report `missed` too.
     void suspect_loss();

@@ -33,6 +33,12 @@ protected:
         tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
     }
     void ask(const OrderRequest& one) { request({one}), step(); }
+    void place(const OrderRequest& one, const Handling& handling) {
+        const std::uint64_t first = requests_sent_++;
+        tell(venue::gateway,
+             OrderBatch{venue::login, reports_.size(), first, {one}, {{first, handling}}});
+        step();
+    }
     template <class Message>
     void link(const Message& message) {
         tell(self, message), step();

@@ -125,6 +125,59 @@ TEST_F(DropCopyGaps, AResetAfterABreakIsALoss) {
     EXPECT_THAT(losses_, HasSubstr("were reset"));
 }
 
+TEST_F(DropCopyGaps, AnUnansweredLogoutExcusesNoReset) {
+    wall_s_ = reset_s + 10;
+    next("5");
+    const Descriptor silent = std::move(link_);
+    ASSERT_FALSE(resets(next_logon()));
+    log_on(1);
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next("1");
+    EXPECT_THAT(losses_, HasSubstr("were reset"));
+}
+
+TEST_F(DropCopyGaps, AVenueThatAnswersNoLogoutGetsItsResetAtTheSecond) {
+    wall_s_ = reset_s + 10;
+    next("5");
+    Descriptor silent = std::move(link_);
+    ASSERT_FALSE(resets(next_logon()));
+    log_on(next_++);
+    answer_test(next_++);
+    next("5");
+    silent = std::move(link_);
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next("1");
+    EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, AVenueMayAnswerALogoutByHangingUp) {
+    wall_s_ = reset_s + 10;
+    next("5");
+    shutdown(link_.get(), SHUT_WR);
+    const Descriptor ended = std::move(link_);
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next("1");
+    EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, AVenueThatIsShutGetsNoResetUntilItHasBeenSeenOpen) {
+    say(next_++, {'5'});
+    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    wall_s_ = reset_s + 10;
+    for (int count = 0; count < 4; ++count) {
+        session_->set_venue_open(count == 3);
+        ASSERT_FALSE(resets(next_logon()));
+        link_ = {};
+    }
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next("1");
+    EXPECT_THAT(alerts_, HasSubstr("compare the positions"));
+}
+
 TEST_F(DropCopyGaps, AResetDuringAnUpgradeRaisesOnlyAnAlert) {
     saved_ = {session_->place(), GapNotes::unrecorded(next_)};
     restart();

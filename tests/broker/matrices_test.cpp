@@ -3,6 +3,7 @@
 #include "broker/control.h"
 #include "broker/tickets.h"
 #include "broker/trades.h"
+#include "fix/codec.h"
 #include "fix_venue/reports.h"
 
 namespace headroom::broker {
@@ -34,7 +35,8 @@ protected:
         }
         for (const Event& event : is_copy_ ? fix_venue::events_in_copy(message)
                                            : fix_venue::events_in(message, refused)) {
-            tell(self, Reported{event});
+            const Price stop = fix_venue::stop_price_in(message);
+            stop == no_stop ? tell(self, Reported{event}) : tell(self, ReportedStop{event, stop});
         }
         step();
     }
@@ -67,6 +69,23 @@ protected:
     void open_day(const char* date, std::vector<Revised> contracts = {}) {
         listed_.take({listed_.edition() + 1, parse_date(date).value(), std::move(contracts)});
         link(Learned{listed_.since(listed_.extent()), listed_.revised_since(0)});
+    }
+
+    // Serial 2 is a stop to buy 10, and later ones amend it. With no limit it has a collar of 1%.
+    void place_stop(std::uint64_t serial, double stop, double limit = 0) {
+        OrderRequest one = serial == 2 ? order(2, 10) : amend(serial, 2, 10);
+        one.price = price_near(limit != 0 ? limit : stop * 1.01);
+        one.flags = limit != 0 ? 0 : OrderRequest::market;
+        place(one, {.stop_price = price_near(stop)});
+    }
+    // The tool finds rest while the venue is away, and the books change at 10:00:00.
+    void load_unheard(std::uint64_t query = 1) {
+        says("150=4|39=4");
+        link(ReferenceHeard{.day_closed = true});
+        link(StateChanged{State::cancels_only});
+        tell({Role::tool, 1}, RestQuery{query});
+        step();
+        link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
     }
 
     int reports_given_ = 0;
@@ -498,6 +517,18 @@ TEST_F(Matrices, ATradeInAnotherAdaptersInstrumentIsNotBookedTwice) {
     EXPECT_EQ(position(1), 7);
 }
 
+TEST_F(Matrices, OnlyTheFirstAdapterBooksATradeInASimulatedExchangesInstrument) {
+    settings_.topology.exchanges = 4;
+    const Event trade{.quantity = 3, .trade = "a", .account = "A", .security = {"S"}};
+    for (const std::uint32_t index : {2, 3}) {
+        const NodeId adapter{Role::exchange, index};
+        exchange_ = make_broker(*this, settings_, adapter, reference_, *this);
+        tell(adapter, Siblings{0b1100U & ~(1U << index), adapter::DropCopy::shared});
+        tell(adapter, Reported{trade});
+        EXPECT_EQ(position(), index == 2 ? 3 : 0);
+    }
+}
+
 TEST_F(Matrices, AnAdapterThatMayHaveMissedASplitSendsNoOrderAndHoldsOptionsByStrike) {
     open_day("2027-03-01");
     const std::string call = "167=OPT|201=1|202=90|541=20270301|32=1";
@@ -569,6 +600,146 @@ TEST_F(Matrices, AGapIsSettledByAsManyOverdueFills) {
     EXPECT_EQ(command(VenueAction::list).count, 1);
     says("150=F|39=1|32=2|31=100|14=5|151=5");
     EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, AGapIsNotSettledByAFillThatMayBeLater) {
+    link(Reported{{.news = News::missed, .quantity = 1, .time_s = 1'800'000'000}});
+    says("150=I|39=1|14=3|151=7");
+    step(2s);
+    says("150=F|39=1|32=1|31=100|14=1|151=9");
+    says("150=F|39=1|32=1|31=100|14=2|151=8|60=20270115-08:00:01");
+    EXPECT_EQ(command(VenueAction::list).count, 1);
+    says("150=F|39=1|32=1|31=100|14=3|151=7|60=20270115-08:00:00");
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, ATradeFromBeforeALoadThatComesAfterItIsHeld) {
+    outside("17=a|32=1|60=20270121-08:00:00");
+    load_unheard();
+    outside("17=a|32=1|60=20270121-08:00:00");
+    outside("32=2|60=20270121-10:00:01");
+    EXPECT_FALSE(is_stopped());
+    outside("32=4");
+    expect_held("may have it already");
+    outside("32=8|60=20270121-09:59:59");
+    link(StateChanged{State::up});
+    outside("32=16");
+    open_day("2027-01-22");
+    expect_held("may have it already");
+    EXPECT_EQ(position(), 19);
+}
+
+TEST_F(Matrices, ButNotOneFromBeforeAPlainNewDay) {
+    load_unheard(0);
+    outside("32=8|60=20270121-09:59:59");
+    EXPECT_EQ(position(), 8);
+}
+
+TEST_F(Matrices, AReplacedThatABustHasOvertakenCancelsNothing) {
+    ask(amend(2, 1, 10));
+    link(StateChanged{State::down});
+    is_copy_ = true;
+    says("11=@1-1|17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    says("11=@1-1|19=a|150=H|39=0|14=0|151=6");
+    step(5s);
+    is_copy_ = false;
+    says("11=@1-1|150=5|39=0|14=0|151=10");
+    says("11=@1-1|150=I|39=1|14=4|151=6");
+    link(StateChanged{State::up});
+    run_for(1100ms);
+    says("11=@1-1|150=I|39=0|14=0|151=6");
+    step(5s);
+    EXPECT_EQ(new_requests(), (Lines{"amend 1-1 1", "status 1-1"}));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, ButBustedLotsThatALaterAnswerStillHasOpenAreCancelled) {
+    is_copy_ = true;
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    says("19=a|150=H|39=0|14=0|151=6");
+    is_copy_ = false;
+    says("150=D|39=0|14=0|151=10");
+    run_for(1100ms);
+    says("150=I|39=0|14=0|151=10");
+    EXPECT_EQ(new_requests(), (Lines{"status 1", "cancel 1-1 1"}));
+    EXPECT_TRUE(is_stopped());
+}
+
+TEST_F(Matrices, ACorrectionUpwardsAcceptsAnAmendAsAFillDoes) {
+    says("17=a|150=F|39=1|32=8|31=100|14=8|151=2");
+    ask(amend(2, 1, 12));
+    is_copy_ = true;
+    says("11=@1-1|19=a|150=G|39=1|32=10|31=100|14=10|151=2");
+    EXPECT_THAT(new_reports(), Contains("amended 2 x12"));
+    EXPECT_EQ(control().open_orders, 1);
+    EXPECT_EQ(alerts_, 0);
+}
+
+// Its collar goes out in whole cents.
+TEST_F(Matrices, AStatusAcceptsAMovedStopOnlyIfItShowsThat) {
+    place_stop(2, 105.25);
+    says("11=@2|37=W|150=0|39=0|151=10|44=106.3|99=105.25");
+    std::uint64_t version = 0;
+    const auto expect_no_move = [&](const std::string& former) {
+        const std::string name = fmt::format("11=@2-{}|37=W|", ++version);
+        says(name + "150=I|39=0|151=10|" + former);
+        says(name + "35=9|41=@2|434=2|39=0");
+        EXPECT_EQ(new_reports(), Lines{fmt::format("amend_rejected {} x10", 2 + version)});
+    };
+    place_stop(3, 110.25);
+    expect_no_move("44=106.3|99=105.25");
+    place_stop(4, 110.25);
+    expect_no_move("44=106.3");
+    place_stop(5, 102.25);
+    expect_no_move("44=106.3");
+    place_stop(6, 104, 106.3);
+    expect_no_move("44=106.3|99=105.25");
+    place_stop(7, 102.25);
+    says("11=@2-5|37=W|150=I|39=0|151=10|44=103.27");
+    EXPECT_EQ(new_reports(), Lines{"amended 7 x10"});
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AStatusWithTheNewStopAloneAcceptsIt) {
+    place_stop(2, 105, 110);
+    place_stop(3, 106, 110);
+    says("11=@2-1|37=W|150=I|39=0|151=10|44=110|99=106");
+    EXPECT_EQ(new_reports(), Lines{"amended 3 x10"});
+}
+
+TEST_F(Matrices, AStatusThatFitsBothTermsAcceptsAnAmendOnlyInTheEnd) {
+    ask(amend(2, 1, 10));
+    run_for(4s);
+    says("11=@1-1|150=I|39=0|151=10|44=100");
+    EXPECT_EQ(new_reports(), Lines{});
+    run_for(8s);
+    says("11=@1-1|150=I|39=0|151=10|44=100");
+    EXPECT_EQ(new_reports(), Lines{"amended 2 x10"});
+}
+
+TEST_F(Matrices, ACancelThatLeavesLotsOpenEndsNothing) {
+    says("150=4|39=0|38=9|14=0|151=9");
+    run_for(1100ms);
+    EXPECT_EQ(new_requests(), Lines{"status 1"});
+    says("150=I|39=0|14=0|151=9");
+    EXPECT_EQ(control().open_orders, 1);
+    says("150=4|39=4|14=0|151=9");
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(Matrices, AnOrderThatIsEndedWhileTheSessionIsDownIsCancelledOnceItIsBack) {
+    link(StateChanged{State::down});
+    ask(cancel(1));
+    EXPECT_EQ(command(VenueAction::end_order, books_ + "1").error, "");
+    EXPECT_TRUE(is_at_rest());
+    EXPECT_EQ(control().cancels_waiting, 1);
+    link(StateChanged{State::up});
+    EXPECT_EQ(new_requests(), (Lines{"cancel 1-1 1", "status 1"}));
+    says("150=I|39=0|14=0|151=10");
+    EXPECT_TRUE(is_stopped());
+    says("11=@1-1|150=4|39=4|14=0");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(control().cancels_waiting, 0);
 }
 
 TEST_F(Matrices, ARejectGoesByItsNameRatherThanItsNumber) {

@@ -1,6 +1,8 @@
 // A reduce-only order goes to no venue behind orders or fills that leave it nothing to close.
 #include "broker/broker_fixture.h"
+#include "fix_venue/reports.h"
 #include "protocol/positions.h"
+#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -29,6 +31,16 @@ protected:
     void venue_says(Event event) {
         event.id = books_ + event.id;
         tell(self, Reported{event});
+    }
+    void rest(const OrderRequest& one) {
+        sent_for(one);
+        venue_says({News::accepted, std::to_string(one.serial)});
+    }
+    Lines amend_first(std::uint64_t serial, double price) {
+        OrderRequest change = sale(serial, price);
+        change.kind = RequestKind::amend;
+        change.replaces = 1;
+        return sent_for(change);
     }
     void sell_all() {
         sent_for(sale(1, 100));
@@ -65,6 +77,68 @@ TEST_F(ReduceOnlyAtAVenue, AnOrderWhoseCancelHasLeftIsAheadOfNone) {
     sent_for(sale(1, 101));
     sent_for(cancel(1));
     EXPECT_EQ(sent_for(close(2, 102)), Lines{"order 2"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, UnlessTheVenueRefusesThat) {
+    hold(100);
+    rest(sale(1, 101));
+    sent_for(cancel(1));
+    rest(close(2, 102));
+    const fix::Incoming refusal{{{35, "9"}, {11, books_ + "1-1"}, {39, "0"}, {434, "1"}}};
+    for (const Event& event : fix_venue::events_in(refusal)) tell(self, Reported{event});
+    run_for(5ms);
+    EXPECT_EQ(new_requests(), Lines{"cancel 2-1 2"});
+    EXPECT_EQ(sent_for(close(3, 102)), Lines{});
+}
+
+TEST_F(ReduceOnlyAtAVenue, ACancelThatWaitsBehindAnAmendHasNotLeft) {
+    hold(100);
+    rest(sale(1, 101));
+    amend_first(2, 101.5);
+    EXPECT_EQ(sent_for(cancel(1)), Lines{});
+    EXPECT_EQ(sent_for(close(3, 102)), Lines{});
+}
+
+TEST_F(ReduceOnlyAtAVenue, AnUnansweredAmendTowardsTheMarketMayHaveTraded) {
+    hold(100);
+    rest(sale(1, 105));
+    amend_first(2, 99);
+    EXPECT_EQ(sent_for(close(3, 98)), Lines{});
+}
+
+TEST_F(ReduceOnlyAtAVenue, ButItCancelsOnlyTheRestingOnesThatItWouldBeAheadOf) {
+    hold(100);
+    rest(sale(1, 105));
+    rest(close(2, 102));
+    EXPECT_EQ(amend_first(3, 103), Lines{"amend 1-1 1"});
+    venue_says({News::rejected, "1-1"});
+    run_for(5ms);
+    new_requests();
+    EXPECT_EQ(amend_first(4, 101), (Lines{"amend 1-2 1", "cancel 2-1 2"}));
+}
+
+TEST_F(ReduceOnlyAtAVenue, AnOutsideTradeCancelsItWithoutWaitingForALedger) {
+    hold(100);
+    rest(close(1, 102));
+    tell(self,
+         Reported{
+             {.quantity = 1, .trade = "T", .account = "A", .security = {"S"}, .side = Side::sell}});
+    run_for(5ms);
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, OneThatFillsBeforeItsCancelArrivesOpensNoPosition) {
+    hold(100);
+    rest(close(1, 102));
+    tell(self, Reported{{.quantity = 100,
+                         .trade = "T",
+                         .account = "A",
+                         .security = {"S"},
+                         .side = Side::sell}});
+    run_for(5ms);
+    venue_says({.news = News::fill, .id = "1", .quantity = 100, .trade = "U"});
+    const Quantity position = 100 + control().net_fills.at(0).quantity;
+    support::known_issue("reduce-only-behind-a-fill", [&] { EXPECT_EQ(position, 0); });
 }
 
 TEST_F(ReduceOnlyAtAVenue, APositionThatIsOldOrOvertakenCancelsNothing) {

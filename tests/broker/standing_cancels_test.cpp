@@ -8,12 +8,6 @@ using testing::HasSubstr;
 
 class Unanswered : public BrokerTest {
 protected:
-    void place(const OrderRequest& one, const Handling& handling) {
-        const std::uint64_t first = requests_sent_++;
-        tell(venue::gateway,
-             OrderBatch{venue::login, reports_.size(), first, {one}, {{first, handling}}});
-        step();
-    }
     std::string unrest() {
         step();
         tell({Role::tool, 1}, RestQuery{});
@@ -89,6 +83,18 @@ TEST_F(Unanswered, AVenueMayShutOnceItWasInStepAfterTheClose) {
     EXPECT_EQ(unrest(), "");
     link(ReferenceHeard{});
     EXPECT_THAT(unrest(), HasSubstr("not in step"));
+}
+
+TEST_F(Unanswered, ARestartAfterTheVenuesLogoutHoldsUpNoNight) {
+    place(order(1, 10), {.time_in_force = TimeInForce::good_till_cancelled});
+    hear({News::accepted, "1"});
+    link(ReferenceHeard{.day_closed = true});
+    link(StateChanged{State::down});
+    link(LoggedOut{});
+    link(Restarted{});
+    EXPECT_EQ(unrest(), "");
+    ask(cancel(1));
+    EXPECT_THAT(unrest(), HasSubstr("waits for its venue"));
 }
 
 TEST_F(Unanswered, ThereIsNoRestWhileATradeMayBeUnbooked) {

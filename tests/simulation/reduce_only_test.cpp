@@ -153,6 +153,24 @@ TEST_F(ReduceOnly, OpensNoShortRightAfterAnOrdinarySale) {
     EXPECT_EQ(position(investor), 0);
 }
 
+TEST_F(ReduceOnly, OpensNoShortRightAfterASaleThatWasNotAheadOfIt) {
+    start();
+    Order target = closing(investor, 1000);
+    target.venue_data = venue::fill_after(500'000, 1000);
+    offer(0, target, 101);
+    Order behind = sale(investor, 1000);
+    behind.venue_data = venue::fill_after(470'000, 1000);
+    offer(0, behind, 102);
+    ASSERT_EQ(open_orders(), 2U);
+    const NodeId exchange{Role::exchange, 0};
+    world().run_for(400ms);
+    cluster().apply(Fault::pause, exchange);
+    world().run_for(150ms);
+    cluster().apply(Fault::resume, exchange);
+    world().run_for(2s);
+    EXPECT_EQ(position(investor), 0);
+}
+
 TEST_F(ReduceOnly, OpensNoShortAfterASaleThatTheLedgerHasNotHeardOf) {
     start();
     cluster().tool().control(0, {.action = venue::ExchangeAction::stall_fills, .stall = 30ms});

@@ -117,10 +117,10 @@ public:
                 return view.extent == known.extent() && view.edition.number <= known.edition();
             };
             if (!is_known() && view.query == reference_query()) {
-                const bool is_loaded =
-                    view.day_is_dated != 0 && view.edition.number > known.edition();
+                const bool is_revised = view.edition.number > known.edition();
                 tell(broker::Learned{view.additions, view.edition, view.restated});
-                if (is_loaded) tell(broker::StatementLoaded{});
+                if (is_revised && view.day_is_dated != 0) tell(broker::StatementLoaded{});
+                if (is_revised) tell(broker::RevisedAt{runtime::wall_ns() / 1'000'000'000});
             }
             if (!is_known()) return;
             reference_heard_at_ = now;
@@ -222,6 +222,9 @@ void Adapter::stop() { parts_->loop().stop(); }
 void Adapter::watch(int descriptor) { parts_->watch(descriptor); }
 void Adapter::set_state(State state) { parts_->set_state(state); }
 void Adapter::report(const Event& event) { parts_->tell(broker::Reported{event}); }
+void Adapter::report(const Event& event, Price stop_price) {
+    stop_price == no_stop ? report(event) : parts_->tell(broker::ReportedStop{event, stop_price});
+}
 void Adapter::suspect_loss() { parts_->tell(broker::LossSuspected{}); }
 void Adapter::note_logout() { parts_->tell(broker::LoggedOut{}); }
 

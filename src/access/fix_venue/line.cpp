@@ -52,7 +52,8 @@ tl::unexpected<std::string> Line::last_failure() const {
 
 Result<> Line::read(runtime::ByteQueue& input) {
     const ssize_t count = stream_.receive(input, 64 << 10);
-    if (count == 0) return failure("it hung up");
+    has_ended_ = count == 0;
+    if (has_ended_) return failure("it hung up");
     if (count < 0 && errno != EAGAIN) return last_failure();
     return {};
 }

@@ -22,6 +22,8 @@ public:
     // Takes what it has sent from the front of `output`. The connection breaks unless an order is
     // delivered soon, while anything else may wait for a venue that reads slowly.
     Result<> write(runtime::ByteQueue& output, bool has_order);
+    // The venue has closed it, and all that it wrote before has been read.
+    [[nodiscard]] bool has_ended() const { return has_ended_; }
     // The kernel holds bytes that the venue has not acknowledged.
     [[nodiscard]] bool has_undelivered() const;
     // What this machine has yet to deliver will never be.
@@ -39,6 +41,7 @@ private:
     runtime::Stream stream_;
     std::optional<std::int64_t> sent_after_order_;  // Bytes, while one may be undelivered.
     bool is_connected_ = false;
+    bool has_ended_ = false;
 };
 
 }  // namespace headroom::fix_venue

@@ -67,6 +67,7 @@ public:
 
     void poll() override {
         orders_.poll();
+        drop_copy_.set_venue_open(orders_.is_logged_on());
         drop_copy_.poll();
         for (Session* session : {&orders_, &drop_copy_}) {
             if (session->take_suspicion()) adapter_.suspect_loss();
@@ -139,7 +140,7 @@ private:
                 adapter_.log(Level::alert,
                              fmt::format("{}: can't book {:?}", from.name(), text_of(message)));
             }
-            adapter_.report(event);
+            adapter_.report(event, stop_price_in(message));
         }
     }
 

@@ -196,6 +196,10 @@ std::optional<News> state_in(const fix::Incoming& message, char type, bool undoe
         return News::rumour;  // A repeat was rejected, and its first may stand.
     }
     if (type == '8' || (type == 'I' && status == '8')) return News::rejected;
+    if (is_among(type, "4C") && is_among(status, "0156AE") &&
+        quantity_in(message, tag::leaves_qty).value_or(0) > 0) {
+        return News::rumour;  // Only a part may have been cancelled.
+    }
     if ((!undoes && is_among(type, "4C")) || is_among(status, "24C")) return News::ended;
     if (type == '3' || is_among(status, "3B")) return News::day_ended;
     const bool is_open = is_among(status, "01579D") && !is_among(type, "6AE");
@@ -278,7 +282,9 @@ std::vector<Event> events_in_cancel_reject(const fix::Incoming& message) {
     if (is_among(status, "4C") || (message.field(tag::cxl_rej_reason) == "1" && status != '2')) {
         return {{News::unknown, message.field(tag::orig_cl_ord_id)}};
     }
-    return {};
+    const bool has_another = status == '6' || message.field(tag::cxl_rej_reason) == "3";
+    if (status == '2' || has_another) return {};
+    return {{News::kept, message.field(tag::cl_ord_id)}};
 }
 
 // Only an order or an amend is undone by being refused.
@@ -309,6 +315,11 @@ std::vector<Event> events_in_copy(const fix::Incoming& message) {
         events.push_back(std::move(event));
     }
     return events;
+}
+
+Price stop_price_in(const fix::Incoming& message) {
+    const std::int64_t micros = micros_in(message, tag::stop_px).value_or(0);
+    return micros == 0 ? no_stop : Price{micros};
 }
 
 std::vector<Event> events_in(const fix::Incoming& message, const Sent& refused) {

@@ -62,12 +62,7 @@ void Session::poll() {
     }
     if (line_ && !is_logged_on_ && now - dial_at_ > logon_patience) on_disconnect("no answer");
     if (order_unsent_since_ < now - write_patience) on_disconnect("it has stopped reading");
-    if (is_in_step_ && is_reset_due() && engine_.is_logged_on()) {
-        may_reset_ = true;
-        gaps_.on_leaving_in_step();
-        send_logout("the daily reset");
-        is_in_step_ = false;
-    }
+    if (is_in_step_ && is_reset_due() && engine_.is_logged_on()) leave_for_reset();
     if (broken_) hang_up(now);
     // Ahead of need, so that it shares the next order's sync.
     if (place_.unused_from - numbers_.next_outgoing < numbers_set_aside / 2) {
@@ -78,6 +73,20 @@ void Session::poll() {
 bool Session::is_reset_due() const {
     const auto next = std::ranges::upper_bound(settings_.resets_s, place_.logon_s);
     return next != settings_.resets_s.end() && *next <= listener_.wall_us() / 1'000'000;
+}
+
+// A drop copy may have been cut a while ago, and only an answer shows that nothing is missing. With
+// none, the next call has the old numbers. That one has only just got in step, and needs no answer.
+void Session::leave_for_reset() {
+    if (!settings_.is_drop_copy || called_after_reset_time_) allow_reset();
+    send_logout("the daily reset");
+    leaves_for_reset_ = true;
+    is_in_step_ = false;
+}
+
+void Session::allow_reset() {
+    may_reset_ = true;
+    gaps_.on_leaving_in_step();
 }
 
 void Session::dial(Instant now) {
@@ -91,6 +100,8 @@ void Session::dial(Instant now) {
     if (!connected) return on_disconnect(connected.error());
     if (!*connected) return;
     has_called_ = true;
+    called_after_reset_time_ = is_reset_due();
+    called_while_open_ = is_venue_open_;
     const bool may_reset = std::exchange(may_reset_, false) || place_.logon_s == 0;
     // A drop copy's old numbers may still bring the trades that were missed.
     const bool resets =
@@ -123,6 +134,9 @@ void Session::read(Instant now) {
         place_.next_incoming = numbers_.next_incoming;
     }
     input_.consume(input_.size() - rest.size());
+    if (leaves_for_reset_ && line_->has_ended() && !broken_ && !has_gap() && input_.empty()) {
+        allow_reset();
+    }
     if (!status) on_disconnect(status.error());
 }
 
@@ -148,12 +162,14 @@ void Session::receive(Instant now, fix::Incoming message) {
         was_logged_out_ = is_next;
         if (is_next) is_stopping_ ? gaps_.on_stopping_in_step() : gaps_.on_leaving_in_step();
     }
+    if (leaves_for_reset_ && type == "5" && is_next) allow_reset();
     engine_.receive(now, std::move(message));
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
     gaps_.on_logon();
     was_logged_out_ = false;
     unanswered_logons_ = 0;
+    resets_unasked_ = false;
     test_at_ = now;
 }
 
@@ -184,11 +200,13 @@ void Session::note_reset() {
     if (place_.logon_s == 0 || !settings_.is_drop_copy) return;
     if (finding == Gaps::Finding::loss) {
         report_loss("its numbers were reset before it was in step", gaps_.notes().heard_ms, 0);
-    } else if (finding == Gaps::Finding::unproven) {
+    } else if (finding == Gaps::Finding::unproven || resets_unasked_) {
         listener_.log(adapter::Level::alert,
-                      name() +
-                          ": its numbers were reset while the adapter was off; a trade from "
-                          "outside may be lost, so compare the positions with the venue's");
+                      fmt::format("{}: its numbers were reset {}; a trade from outside may be "
+                                  "lost, so compare the positions with the venue's",
+                                  name(),
+                                  resets_unasked_ ? "as the old ones got no answer"
+                                                  : "while the adapter was off"));
     }
 }
 
@@ -355,9 +373,10 @@ void Session::hang_up(Instant now) {
         listener_.log(adapter::Level::alert, complaint);
     }
     // Some venues refuse the last day's numbers without a word.
-    if (has_called_ && !is_logged_on_ && !before_reset_ && wants_reset() &&
-        ++unanswered_logons_ % logons_before_reset == 0) {
-        may_reset_ = true;
+    if (has_called_) {
+        resets_unasked_ = !is_logged_on_ && !before_reset_ && wants_reset() &&
+                          ++unanswered_logons_ >= logons_before_reset && called_while_open_;
+        if (resets_unasked_) may_reset_ = true, unanswered_logons_ = 0;
     }
     if (before_reset_) {
         place_ = *std::exchange(before_reset_, std::nullopt);
@@ -372,7 +391,7 @@ void Session::hang_up(Instant now) {
     framer_ = {};
     input_ = {};
     output_ = {};
-    has_called_ = is_logged_on_ = false;
+    has_called_ = is_logged_on_ = leaves_for_reset_ = false;
     ++round_;
     unanswered_since_ = order_unsent_since_ = Instant::max();
     pause_ = std::clamp(2 * pause_, pause_min, pause_max);

@@ -51,6 +51,9 @@ public:
     void send(const fix::Outgoing& message, bool is_order);
     // It is first in step once the venue has also read this.
     void begin_with(fix::Outgoing question) { first_question_ = std::move(question); }
+    // A venue that is shut may hang up on a Logon as one does that wants a reset. So that counts as
+    // a refusal only for a call that was made while this was true.
+    void set_venue_open(bool is_open) { is_venue_open_ = is_open; }
     // Poll for as long as it is leaving, and then close it.
     void log_out();
     [[nodiscard]] bool is_leaving() const { return is_logged_on_; }
@@ -60,6 +63,7 @@ public:
     [[nodiscard]] const std::string& name() const { return settings_.name; }
     [[nodiscard]] Place place() const { return before_reset_.value_or(place_); }
     [[nodiscard]] const GapNotes& gap_notes() const { return gaps_.notes(); }
+    [[nodiscard]] bool is_logged_on() const { return is_logged_on_; }
     [[nodiscard]] bool is_in_step() const { return is_in_step_; }
     // It is in step, has no gap, and has not left a request or a probe without a word for long.
     [[nodiscard]] bool is_prompt() const { return is_in_step_ && !is_slow_ && !has_gap(); }
@@ -83,6 +87,8 @@ private:
     void report_loss(std::string_view what, std::int64_t since_ms, std::int64_t count);
     void watch_gap(Instant now);
     void begin_round();
+    void leave_for_reset();
+    void allow_reset();
     void send_logout(const std::string& cause);
     void test(Instant now);
     void flush();
@@ -120,6 +126,11 @@ private:
     Instant stuck_since_;  // and since when.
     bool has_told_of_gap_ = false;
     bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
+    bool called_after_reset_time_ = false;
+    bool is_venue_open_ = true;
+    bool called_while_open_ = false;
+    bool resets_unasked_ = false;  // The old numbers got no answer at all.
+    bool leaves_for_reset_ = false;
     bool was_logged_out_ = false;
     int unanswered_logons_ = 0;  // In a row.
     bool has_called_ = false;

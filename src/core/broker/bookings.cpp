@@ -198,6 +198,9 @@ bool Bookings::has_leg(const Arrival& summary) {
 
 Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named order) {
     const Event& event = arrival.event;
+    if (arrival.edition == Arrival::before_the_night) {
+        return failure("it may be from before a load, split or expiry, which may have it already");
+    }
     Trade trade = record_of(arrival, order.ticket);
     trade.price = event.price;
     trade.quantity = static_cast<std::int32_t>(event.quantity);

@@ -9,6 +9,9 @@ namespace headroom::broker {
 
 // A report, and the state of the reference data when it came.
 struct Arrival {
+    // In place of an edition. See UnheardNight.
+    static constexpr std::uint32_t before_the_night = UINT32_MAX;
+
     adapter::Event event;
     Date business_date = Date::unknown;
     std::uint32_t edition = 0;

@@ -5,11 +5,12 @@
 namespace headroom::broker {
 namespace {
 
-std::optional<Saved> decode_saved(std::uint32_t version, Bytes bytes, SavedSince3& added) {
+std::optional<Saved> decode_saved(std::uint32_t version, Bytes bytes, SavedSince3& added,
+                                  SavedSince4& latest) {
     if (version == 1) return v1::decode_saved(bytes);
     Saved saved;
-    const bool is_whole =
-        wire::take(bytes, saved) && (version < 3 || wire::take(bytes, added)) && bytes.empty();
+    const bool is_whole = wire::take(bytes, saved) && (version < 3 || wire::take(bytes, added)) &&
+                          (version < 4 || wire::take(bytes, latest)) && bytes.empty();
     return is_whole ? std::optional(std::move(saved)) : std::nullopt;
 }
 
@@ -25,7 +26,7 @@ public:
           securities_(reference_),
           stops_(settings.topology, clearing_),
           orders_(settings, logins_, clearing_, observer_,
-                  {host, reference_, securities_, stops_, outlet, circumstances_}),
+                  {host, self.index, reference_, securities_, stops_, outlet, circumstances_}),
           bookings_(reference_, securities_, orders_, clearing_, circumstances_),
           held_(host, bookings_, stops_) {
         clearing_.name_holders_by(reference_);
@@ -46,7 +47,10 @@ public:
             unchecked_ends_.erase(end);
         });
         // Only a closed day is asked about, and shard 0's word of that may never come.
-        if (frame.type == RestQuery::type) circumstances_.heard.day_closed = true;
+        host_.dispatch<RestQuery>(frame, [&](const RestQuery& query) {
+            circumstances_.heard.day_closed = true;
+            if (query.id != 0 && !orders_.is_up() && doubt().empty()) night_.has_answered = true;
+        });
         host_.dispatch<venue::ExchangeControl>(frame, [&](const venue::ExchangeControl& control) {
             if (control.action > venue::ExchangeAction::cancel_all) return host_.reject_frame();
             on_control(now, from, control);
@@ -62,7 +66,7 @@ public:
     Instant on_tick(Instant now) override {
         circumstances_.closed_in_step =
             circumstances_.heard.day_closed && (circumstances_.closed_in_step || orders_.is_up());
-        if (orders_.is_up()) circumstances_.is_logged_out = false;
+        if (orders_.is_up()) circumstances_.is_logged_out = false, night_ = {};
         orders_.on_tick(now);
         held_.on_tick(now);
         if (!follows_v1_) stops_.tell_ledgers();
@@ -83,6 +87,7 @@ public:
                                circumstances_,
                                {unchecked_ends_.begin(), unchecked_ends_.end()}});
         wire::put(bytes, SavedSince3{orders_.uncounted(), bookings_.trades().forgotten().save()});
+        wire::put(bytes, SavedSince4{orders_.unasked(), night_});
         return bytes;
     }
 
@@ -100,7 +105,8 @@ public:
         follows_v1_ = format.second == 1;
         follows_v2_ = format.second <= 2;
         SavedSince3 added;
-        auto saved = decode_saved(format.second, bytes, added);
+        SavedSince4 latest;
+        auto saved = decode_saved(format.second, bytes, added, latest);
         if (saved) {
             if (auto restored = Counter::restore(now, saved->counter); !restored) return restored;
             stops_.restore(saved->stopped);
@@ -111,6 +117,8 @@ public:
         }
         unchecked_ends_ = {saved->unchecked_ends.begin(), saved->unchecked_ends.end()};
         circumstances_ = saved->circumstances;
+        orders_.restore_unasked(latest.unasked);
+        night_ = latest.night;
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
         if (follows_v2_) bookings_.follow_v2();
@@ -195,6 +203,7 @@ private:
         host_.dispatch<LoggedOut>(frame, [&](auto) { circumstances_.is_logged_out = true; });
         host_.dispatch<StatementLoaded>(frame,
                                         [&](auto) { supersede_if([](auto) { return true; }); });
+        host_.dispatch<RevisedAt>(frame, [&](RevisedAt at) { night_.on_revised(at.time_s); });
         host_.dispatch<Siblings>(frame,
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
@@ -204,6 +213,9 @@ private:
         });
         host_.dispatch<Bookmarked>(frame, [&](const auto& set) { bookmark_ = set.bookmark; });
         host_.dispatch<Reported>(frame, [&](const Reported& reported) { on(now, reported); });
+        host_.dispatch<ReportedStop>(frame, [&](const ReportedStop& shown) {
+            on(now, Reported{shown.event}, shown.stop_price);
+        });
         host_.dispatch<Learned>(frame, [&](const Learned& news) { on(now, news); });
     }
 
@@ -215,12 +227,14 @@ private:
         }
     }
 
-    void on(Instant now, const Reported& reported) {
+    void on(Instant now, const Reported& reported, Price stop_price = no_stop) {
         const adapter::Event& event = reported.event;
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
-            return held_.on_report(now, {event, reference_.date(), reference_.edition()});
+            const std::uint32_t edition =
+                night_.may_cover(event) ? Arrival::before_the_night : reference_.edition();
+            return held_.on_report(now, {event, reference_.date(), edition});
         }
-        orders_.on_event(now, event);
+        orders_.on_event(now, event, stop_price);
         // A fill that was held as a repeat may be among them.
         if (!follows_v2_ && orders_.lacks_fills(event)) held_.try_again(now);
     }
@@ -270,6 +284,7 @@ private:
     Reference reference_;
     Outlet& outlet_;
     Circumstances circumstances_;
+    UnheardNight night_;
     SecurityIndex securities_;
     Stops stops_;
     PlacedOrders orders_;

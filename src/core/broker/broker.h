@@ -14,6 +14,11 @@ struct Reported {
     static constexpr MessageType type = 476;
     adapter::Event event;
 };
+struct ReportedStop {
+    static constexpr MessageType type = 484;
+    adapter::Event event;
+    Price stop_price;
+};
 struct StateChanged {
     static constexpr MessageType type = 471;
     adapter::State state = adapter::State::down;
@@ -50,6 +55,11 @@ struct LoggedOut {
 // The edition that it has just learned came with a statement, or after one on the same night.
 struct StatementLoaded {
     static constexpr MessageType type = 483;
+};
+// When it learned the latest edition, in seconds since 1970.
+struct RevisedAt {
+    static constexpr MessageType type = 485;
+    std::int64_t time_s = 0;
 };
 struct Siblings {
     static constexpr MessageType type = 481;

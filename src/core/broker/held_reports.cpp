@@ -69,12 +69,13 @@ bool HeldReports::has_copy(const Event& event) const {
     });
 }
 
-// The drop copy has every fill of our orders, so one that it left out was in its gap.
+// The drop copy has every fill of our orders, so one that it left out was in its gap. One with no
+// time may be of any later moment.
 void HeldReports::count_as_found(const Event& fill) {
     const auto gap = std::ranges::find_if(held_, [&](const auto& each) {
         const Event& event = each.second.arrival.event;
         return event.news == adapter::News::missed && event.quantity > 0 &&
-               fill.time_s <= event.time_s;
+               fill.time_s <= event.time_s && (fill.time_s != 0 || event.time_s == 0);
     });
     if (gap == held_.end() || --gap->second.arrival.event.quantity > 0) return;
     host_.log(

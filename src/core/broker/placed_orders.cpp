@@ -23,17 +23,38 @@ bool is_within(const adapter::Event& event, const OrderRequest& terms, Quantity 
            (event.price == Price{} || beyond <= 1);
 }
 
+enum class Shown : std::uint8_t { former, amend, either };
+
+// How far inside the limit of `terms` a venue's is, if it can be theirs. A link rounds a collar.
+std::int64_t slack_of(const Terms& terms, Price limit) {
+    const OrderRequest& order = terms.request;
+    const std::int64_t inside = signed_quantity(order.side, order.price.micros - limit.micros);
+    if (std::abs(inside) <= 1) return 0;
+    return inside > 0 && (order.flags & OrderRequest::market) != 0 ? inside : INT64_MAX;
+}
+
 // A venue may put an amend's name on a report while it holds that amend, or has refused it. `limit`
 // is zero if the report has none.
-bool shows_terms_in_force(const Ticket& ticket, Quantity filled, Quantity open, Price limit) {
-    const OrderRequest& terms = ticket.terms.request;
-    const auto is_limit_of = [&](const OrderRequest& each) {
-        return limit != Price{} && std::abs(limit.micros - each.price.micros) <= 1;
+Shown terms_shown(const Ticket& ticket, Quantity filled, Quantity open, Price limit = {},
+                  Price stop = no_stop) {
+    const Terms& former = ticket.terms;
+    const Terms& amend = ticket.amend;
+    if (open == 0 || filled + open != former.request.quantity - ticket.undone) return Shown::amend;
+    const auto off_stop = [&](const Terms& terms) -> std::int64_t {
+        if (stop == no_stop || !terms.handling.is_stop()) return 0;
+        return std::abs(stop.micros - terms.handling.stop_price.micros);
     };
-    if (open == 0 || filled + open != terms.quantity - ticket.undone) return false;
-    if (!ticket.is_amending()) return limit == Price{} || is_limit_of(terms);
-    const OrderRequest& amend = ticket.amend.request;
-    return amend.quantity != terms.quantity || (is_limit_of(terms) && !is_limit_of(amend));
+    const std::int64_t slack = limit == Price{} ? 0 : slack_of(former, limit);
+    if (!ticket.is_amending()) {
+        return slack != INT64_MAX && off_stop(former) <= 1 ? Shown::former : Shown::amend;
+    }
+    if (amend.request.quantity != former.request.quantity) return Shown::former;
+    if (off_stop(former) != off_stop(amend)) {
+        return off_stop(former) < off_stop(amend) ? Shown::former : Shown::amend;
+    }
+    if (limit == Price{}) return Shown::either;
+    if (slack == INT64_MAX || slack > slack_of(amend, limit)) return Shown::amend;
+    return slack < slack_of(amend, limit) ? Shown::former : Shown::either;
 }
 
 // With no name, only a larger total is believed: that can free no charge.
@@ -45,7 +66,7 @@ bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Eve
             return ticket.filled + fill.quantity >= terms.quantity ||
                    signed_quantity(terms.side, fill.price.micros - terms.price.micros) > 1;
         }
-        return !shows_terms_in_force(ticket, fill.filled, fill.open, {});
+        return terms_shown(ticket, fill.filled, fill.open) != Shown::former;
     }
     const Quantity wanted = ticket.amend.request.quantity;
     return !RequestName::parse(fill.id) && wanted > ticket.terms.request.quantity &&
@@ -69,6 +90,7 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
     : Orders(settings, around.reference.accounts().size() + settings.additions_max, logins,
              clearing, observer),
       host_(around.host),
+      index_(around.index),
       reference_(around.reference),
       securities_(around.securities),
       stops_(around.stops),
@@ -113,6 +135,7 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
     ++amends_[ticket.login];
     tickets_.await(now, ticket);
     send(Ask::amend, ticket, ticket.amend, ticket.amend.version);
+    look_again_at(slot);
 }
 
 void PlacedOrders::cancel(Instant now, Slot slot) { want_cancel(now, ticket_in(slot)); }
@@ -129,6 +152,15 @@ void PlacedOrders::answer_mass_cancel(Login& asker, const Token& token,
     mass_cancels_[token].open += static_cast<std::int32_t>(slots.size());
 }
 
+venue::Orders::Pending PlacedOrders::pending_for(Slot slot) {
+    if (!numbers_.contains(slot)) return {};  // It has yet to start.
+    const Ticket& ticket = ticket_in(slot);
+    Pending pending{.is_unanswered = ticket.stage == Stage::sent,
+                    .outlasts_its_cancel = ticket.is_amending() || kept_.contains(ticket.number)};
+    if (ticket.is_amending()) pending.amend = {ticket.amend.request, ticket.amend.handling};
+    return pending;
+}
+
 void PlacedOrders::count_for_mass_cancel(const Asker& asker, bool is_cancelled) {
     MassCancelWait& wait = mass_cancels_.at(asker.token);
     wait.cancelled += is_cancelled ? 1 : 0;
@@ -139,7 +171,7 @@ void PlacedOrders::count_for_mass_cancel(const Asker& asker, bool is_cancelled) 
 
 std::uint64_t PlacedOrders::cancels_waiting() const {
     return tickets_.count_awaited([](const Ticket& each) { return each.wants_cancel; }) +
-           orphans_.size();
+           orphans_.size() + abandoned_.size();
 }
 
 std::uint64_t PlacedOrders::day_orders() const {
@@ -153,8 +185,10 @@ std::string PlacedOrders::doubt() const {
     const bool is_shut =
         circumstances_.closed_in_step && (open_orders() == 0 || circumstances_.is_logged_out);
     if (!is_up() && !is_shut) return "is not in step with its venue, which may have trades for it";
-    const std::size_t count = tickets_.count_awaited(
-        [](const Ticket& each) { return each.is_open() || each.lacks_fills(); });
+    // A venue that has shut can't answer the questions that follow a restart.
+    const std::size_t count = tickets_.count_awaited([&](const Ticket& each) {
+        return (each.is_open() && (is_up() || each.is_in_doubt())) || each.lacks_fills();
+    });
     if (count == 0) return {};
     return fmt::format(
         "waits for its venue's word or trades on {} orders; see `headroom venue list`", count);
@@ -227,9 +261,16 @@ void PlacedOrders::on_restart(Instant now) {
 void PlacedOrders::on_tick(Instant now) {
     if (state_ == State::down) return;
     orphans_.on_tick(now);
+    for (const std::uint64_t number : std::exchange(abandoned_, {})) {
+        Ticket* ticket = tickets_.find(number);
+        if (ticket == nullptr) continue;
+        cancel_by_each_name(*ticket);
+        send(Ask::status, *ticket, ticket->terms, ticket->terms.version);
+    }
     for (int count = 0; count < questions_per_tick_max; ++count) {
         Ticket* ticket = tickets_.take_due(now);
         if (ticket == nullptr) return;
+        const bool was_overtaken = overtaken_.erase(ticket->number) != 0;
         if (ticket->lacks_fills()) {
             alert(*ticket,
                   fmt::format("has filled {} by the venue's word, but trades have come for "
@@ -238,7 +279,7 @@ void PlacedOrders::on_tick(Instant now) {
                               ticket->is_open() ? " and it stays charged" : ""));
             ticket->is_overdue = true;
             review(now, *ticket);
-        } else if (!ticket->is_open() && ticket->stage != Stage::stray) {
+        } else if (!ticket->is_open() && ticket->stage != Stage::stray && !was_overtaken) {
             tickets_.settle(*ticket);
             continue;
         }
@@ -272,7 +313,9 @@ std::optional<std::uint32_t> PlacedOrders::sibling_of(const adapter::Event& even
     const auto id = siblings != 0 ? securities_.find(event.security) : std::nullopt;
     if (!id) return std::nullopt;
     const std::uint32_t home = exchange_of(topology_, *id, reference_.contract(*id));
-    return (siblings >> home & 1) != 0 ? std::optional(home) : std::nullopt;
+    const std::uint32_t adapters = siblings | 1U << index_;
+    const std::uint32_t owner = (adapters >> home & 1) != 0 ? home : std::countr_zero(adapters);
+    return owner != index_ ? std::optional(owner) : std::nullopt;
 }
 
 // A venue may put the firm's own account in a report, and name a derivative by its root alone.
@@ -295,7 +338,7 @@ Result<> PlacedOrders::check_terms(const adapter::Event& event, const Ticket& ti
     return check_terms(event, terms.account, terms.instrument, terms.side);
 }
 
-void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
+void PlacedOrders::on_event(Instant now, const adapter::Event& event, Price stop_price) {
     const auto [found, version] = find(event);
     if (found == nullptr) {
         if ((adapter::is_open(event.news) || event.news == News::listed) && sibling_of(event))
@@ -304,14 +347,13 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
     }
     if (event.news == News::listed) return;
     Ticket& ticket = *found;
-    const bool is_only_a_name =
-        event.news == News::described && ticket.is_open() && version > ticket.terms.version &&
-        version <= ticket.last_version &&
-        shows_terms_in_force(ticket, event.quantity, event.open, event.price);
-    const bool lacks_its_price = event.news == News::described && !event.is_latest &&
-                                 event.price == Price{} && ticket.is_amending() &&
-                                 version == ticket.amend.version &&
-                                 ticket.amend.request.quantity == ticket.terms.request.quantity;
+    if (event.news == News::kept) {
+        // Under an amend, one of a cancel's two names is always refused.
+        if (!ticket.is_open() || ticket.is_amending()) return;
+        kept_.insert(ticket.number);
+        return look_again_at(slot_of(ticket));
+    }
+    const std::uint64_t shown = version_shown(now, ticket, version, event, stop_price);
     ticket.last_version = std::max(ticket.last_version, version);
     const bool lasts = ticket.terms.handling.outlives_the_day();
     if (event.news == News::rumour) {
@@ -333,15 +375,25 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event) {
             on_ended(now, ticket);
         }
     } else {
-        // If the venue still has the former terms after so long, its refusal was lost.
-        if (is_only_a_name && event.is_latest && ticket.is_amending() &&
-            tickets_.wait_of(ticket) >= amend_patience) {
-            settle_amend(now, ticket, false);
-        }
-        on_open(now, ticket, is_only_a_name || lacks_its_price ? ticket.terms.version : version,
-                event);
+        on_open(now, ticket, shown, event);
     }
     review(now, ticket);
+}
+
+std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint64_t named,
+                                          const adapter::Event& event, Price stop_price) {
+    if (event.news != News::described || !ticket.is_open() || named <= ticket.terms.version ||
+        named > ticket.last_version) {
+        return named;
+    }
+    const Shown shown = terms_shown(ticket, event.quantity, event.open, event.price, stop_price);
+    if (shown == Shown::amend) return named;
+    // After so long, the venue's answer to the amend was lost.
+    if (event.is_latest && ticket.is_amending() && tickets_.wait_of(ticket) >= amend_patience) {
+        if (shown == Shown::either) return named;
+        settle_amend(now, ticket, false);
+    }
+    return ticket.terms.version;
 }
 
 void PlacedOrders::on_rumour(Instant now, Ticket& ticket, const adapter::Event& event) {
@@ -361,7 +413,13 @@ void PlacedOrders::on_open(Instant now, Ticket& ticket, std::uint64_t version,
     // The drop copy may have been ahead of this. Only an answer or a bust lowers the count.
     const bool is_answer = follows_v2_ || event.is_latest || !event.is_verbatim;
     const bool may_lower = (ticket.is_overdue && is_answer) || !event.undoes.empty();
-    ticket.reported = std::max(event.quantity, may_lower ? 0 : ticket.reported);
+    if (event.quantity + event.open == ticket.terms.request.quantity - ticket.undone) {
+        overtaken_.erase(ticket.number);
+    }
+    const bool may_count_undone =
+        overtaken_.contains(ticket.number) && event.quantity <= ticket.filled;
+    const Quantity count = may_count_undone ? ticket.booked() : event.quantity;
+    ticket.reported = std::max(std::min(count, event.quantity), may_lower ? 0 : ticket.reported);
     ticket.was_unknown = false;
     tickets_.set_venue_id(ticket, event.venue_id);
     const bool has_terms = adapter::is_open(event.news);
@@ -385,7 +443,8 @@ void PlacedOrders::on_accepted(Instant now, Ticket& ticket, std::uint64_t versio
 
 void PlacedOrders::check_charge(Instant now, Ticket& ticket, const adapter::Event& event) {
     // Undone lots are out of the venue's count, but no longer charged.
-    const Quantity undone = event.is_latest ? ticket.undone : 0;
+    const Quantity undone =
+        event.is_latest && !overtaken_.contains(ticket.number) ? ticket.undone : 0;
     if (ticket.is_open()) {
         if (ticket.is_uncharged || is_within(event, ticket.terms.request, undone)) return;
         if (ticket.is_amending() && is_within(event, ticket.amend.request, undone)) return;
@@ -432,7 +491,9 @@ void PlacedOrders::review(Instant now, Ticket& ticket) {
     if (!ticket.lacks_fills()) {
         ticket.is_overdue = false;
         if (ticket.has_ended) finish(now, ticket, Stage::ended);
-    } else if (!tickets_.is_awaited(ticket)) {
+    }
+    if ((ticket.lacks_fills() || overtaken_.contains(ticket.number)) &&
+        !tickets_.is_awaited(ticket)) {
         tickets_.await(now, ticket);
     }
     const bool stops = ticket.is_overdue || ticket.is_uncharged;
@@ -466,6 +527,7 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
 void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     const Slot slot = slot_of(ticket);
     uncounted_.erase(ticket.number);
+    kept_.erase(ticket.number);
     const OpenOrder& order = book_[slot];
     const std::int32_t left = order.open_quantity();
     const std::vector<Asker> askers = std::exchange(ticket.askers, {});
@@ -545,6 +607,11 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
         return 0;
     }
     const std::int32_t added = std::max(0, after.quantity - before.quantity);
+    if (added > 0 && event.is_verbatim && ticket->is_amending()) {
+        adapter::Event fill = event;
+        fill.quantity = added;
+        if (shows_amend(*ticket, find(event).version, fill)) settle_amend(now, *ticket, true);
+    }
     const bool replaces = before.quantity > 0 && after.quantity > 0;
     const auto word = [&](ReportKind kind, Price price, std::int32_t quantity) {
         Report said{token_of(*ticket), price, quantity, kind};
@@ -557,6 +624,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     if (replaces) report(login, word(ReportKind::corrected, after.price, after.quantity - added));
     const Quantity undone = before.quantity - (after.quantity - added);
     ticket->undone += undone;
+    if (undone > 0 && event.is_verbatim) overtaken_.insert(number);
     const Quantity least = follows_v2_ ? 0 : ticket->reported - undone;
     ticket->reported = event.is_verbatim ? std::max(event.filled, least)
                                          : std::min(ticket->reported, ticket->booked());
@@ -626,10 +694,14 @@ bool PlacedOrders::end(Instant now, std::string_view id) {
     if (!tickets_.is_awaited(*ticket)) return false;
     // If the venue has it after all, this ends it there too.
     if (ticket->is_open() && state_ != State::down) cancel_by_each_name(*ticket);
+    if (state_ == State::down && (ticket->is_open() || ticket->stage == Stage::stray)) {
+        abandoned_.insert(ticket->number);
+    }
     if (ticket->stage == Stage::sent) finish(now, *ticket, Stage::rejected);
     on_ended(now, *ticket);
     // The operator has booked the missing fills by hand, or knows that there were none.
     if (ticket->lacks_fills()) ticket->undone = ticket->filled - ticket->reported;
+    overtaken_.erase(ticket->number);
     tickets_.settle(*ticket);
     review(now, *ticket);
     return true;
@@ -670,6 +742,15 @@ PlacedOrders::Kept PlacedOrders::keep() const {
             state_,
             orphans_.save(),
             {mass_cancels_.begin(), mass_cancels_.end()}};
+}
+
+PlacedOrders::Unasked PlacedOrders::unasked() const {
+    return {{overtaken_.begin(), overtaken_.end()}, {abandoned_.begin(), abandoned_.end()}};
+}
+
+void PlacedOrders::restore_unasked(const Unasked& unasked) {
+    overtaken_ = {unasked.overtaken.begin(), unasked.overtaken.end()};
+    abandoned_ = {unasked.abandoned.begin(), unasked.abandoned.end()};
 }
 
 bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,

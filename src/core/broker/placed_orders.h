@@ -28,8 +28,14 @@ public:
         std::vector<Orphans::Orphan> orphans;
         std::vector<std::pair<Token, MassCancelWait>> mass_cancels;
     };
+    // The numbers of the tickets that the venue has yet to be asked about.
+    struct Unasked {
+        std::vector<std::uint64_t> overtaken;
+        std::vector<std::uint64_t> abandoned;
+    };
     struct Surroundings {
         Host& host;
+        std::uint32_t index;  // Of this exchange node.
         const Reference& reference;
         SecurityIndex& securities;
         Stops& stops;
@@ -46,11 +52,12 @@ public:
     void on_restart(Instant now);
     void on_tick(Instant now);
     // For any news but a trade.
-    void on_event(Instant now, const adapter::Event& event);
+    void on_event(Instant now, const adapter::Event& event, Price stop_price);
 
     // The order that the event is about, if it has one.
     Tickets::Named find(const adapter::Event& event);
-    // The other adapter that takes the orders in the event's instrument, if one does.
+    // The other adapter that has the event's instrument, if one does. The first adapter has those
+    // of simulated exchanges.
     std::optional<std::uint32_t> sibling_of(const adapter::Event& event);
     [[nodiscard]] std::uint64_t last_ticket() const { return tickets_.last_number(); }
     // Fails if the event names another side, or another account or instrument that is known.
@@ -91,6 +98,8 @@ public:
     [[nodiscard]] std::string doubt() const;
 
     [[nodiscard]] Kept keep() const;
+    [[nodiscard]] Unasked unasked() const;
+    void restore_unasked(const Unasked& unasked);
     // After the orders themselves. False if they don't fit.
     [[nodiscard]] bool take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,
                                  std::uint32_t version);
@@ -108,9 +117,12 @@ private:
     void cancel_for(Instant now, Slot slot, venue::Login& asker, const Token& token) override;
     void answer_mass_cancel(venue::Login& asker, const Token& token,
                             std::span<const Slot> slots) override;
-    bool is_unanswered(Slot slot) override { return ticket_in(slot).stage == Stage::sent; }
+    Pending pending_for(Slot slot) override;
 
     void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
+    // The version that a report of an open order speaks of, given the one that it names.
+    std::uint64_t version_shown(Instant now, Ticket& ticket, std::uint64_t named,
+                                const adapter::Event& event, Price stop_price);
     void on_open(Instant now, Ticket& ticket, std::uint64_t version, const adapter::Event& event);
     void on_accepted(Instant now, Ticket& ticket, std::uint64_t version);
     void check_charge(Instant now, Ticket& ticket, const adapter::Event& event);
@@ -133,6 +145,7 @@ private:
     Slot slot_of(const Ticket& ticket);
 
     Host& host_;
+    std::uint32_t index_;
     const Reference& reference_;
     SecurityIndex& securities_;
     Stops& stops_;
@@ -146,6 +159,11 @@ private:
     std::map<Token, MassCancelWait> mass_cancels_;
     std::uint64_t strays_ = 0;
     std::set<std::uint64_t> uncounted_;
+    // These have a bust or correction that the order session may not have reached. Its figures then
+    // still have the undone lots, so only the answer to a question a second later is believed.
+    std::set<std::uint64_t> overtaken_;
+    std::set<std::uint64_t> abandoned_;  // An operator ended these while no cancel could be sent.
+    std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     adapter::State state_ = adapter::State::down;

@@ -4,11 +4,12 @@
 #pragma once
 
 #include "broker/held_reports.h"
+#include "broker/unheard_night.h"
 
 namespace headroom::broker {
 
 inline constexpr std::uint64_t saved_magic = 0x5245'4b4f'5242'5248;  // "HRBROKER"
-inline constexpr std::uint32_t saved_version = 3;
+inline constexpr std::uint32_t saved_version = 4;
 
 struct Saved {
     Buffer counter;
@@ -26,6 +27,11 @@ struct Saved {
 struct SavedSince3 {
     std::vector<std::uint64_t> uncounted;
     std::vector<ForgottenTrades::Day> forgotten;
+};
+
+struct SavedSince4 {
+    PlacedOrders::Unasked unasked;
+    UnheardNight night;
 };
 
 }  // namespace headroom::broker

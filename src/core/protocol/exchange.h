@@ -331,7 +331,7 @@ struct DatedCancel {
 // orders rest. Those in `ending`, which are to expire or be split, are cancelled. It is repeated.
 struct RestQuery {
     static constexpr MessageType type = 417;
-    std::uint64_t id = 0;
+    std::uint64_t id = 0;              // Zero if nothing is to change but the day.
     std::vector<InstrumentId> ending;  // Ascending.
 };
 struct RestAnswer {

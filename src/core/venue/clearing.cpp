@@ -33,6 +33,7 @@ void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
     fill.id = copy.take_fill_id();
     if (reference_ != nullptr) fill.set_generation(reference_->generation_at(fill.account));
     net_fill(fill.account, fill.instrument) += signed_quantity(fill.side, fill.quantity);
+    if (watcher_) watcher_(fill.account, fill.instrument);
     observer_.on_event(now, {fill.token, fill.price, fill.id, 0, fill.account, fill.instrument,
                              fill.quantity, kind, fill.side});
     if (late) {

@@ -1,6 +1,8 @@
 // Numbers an exchange's fills, totals them, and puts them on the drop copies, badly if asked to.
 #pragma once
 
+#include <functional>
+
 #include "base/split_map.h"
 #include "protocol/reference.h"
 #include "protocol/settings.h"
@@ -21,6 +23,9 @@ public:
 
     // Each fill then says which holder of its account's place `reference` has.
     void name_holders_by(const Reference& reference) { reference_ = &reference; }
+    void watch_fills(std::function<void(AccountId, InstrumentId)> watcher) {
+        watcher_ = std::move(watcher);
+    }
     // `fill` has no id yet.
     void on_fill(Instant now, const DropEvent& fill);
     DropCopy& drop_copy(std::uint32_t shard) { return drop_copies_[shard]; }
@@ -49,6 +54,7 @@ private:
     Topology topology_;
     ExchangeObserver& observer_;
     const Reference* reference_ = nullptr;
+    std::function<void(AccountId, InstrumentId)> watcher_;
     std::vector<DropCopy> drop_copies_;
     SplitMap<Quantity> net_fills_;
     Mischief mischief_;

@@ -15,7 +15,13 @@ class KnownPositions {
 public:
     using Key = std::pair<AccountId, InstrumentId>;
 
-    explicit KnownPositions(Clearing& clearing) : clearing_(clearing) {}
+    explicit KnownPositions(Clearing& clearing) : clearing_(clearing) {
+        clearing.watch_fills([this](AccountId account, InstrumentId id) {
+            make_due({account, id});
+        });
+    }
+    KnownPositions(const KnownPositions&) = delete;
+    KnownPositions& operator=(const KnownPositions&) = delete;
 
     // Each becomes due. The shard must exist.
     void on_told(Instant now, const HeldPositions& told);

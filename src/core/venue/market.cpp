@@ -118,6 +118,11 @@ void Market::play_step(Instant now, Slot slot) {
     OpenOrder& order = book_[slot];
     const std::int32_t to_fill = std::min(order.fill_target, order.quantity) - order.filled;
     const std::int32_t part = to_fill / order.steps_left;
+    if (part > 0 && has_outlived_its_position(now, slot)) {
+        order.steps_left = 0;
+        end(now, order, EventKind::cancelled);
+        return ended_.push_back(slot);
+    }
     if (const std::int32_t shown = handling_of(slot).display_quantity; shown > 0 && shown < part) {
         // An iceberg shows its next part at the exchange's next turn.
         fill(now, order, shown);
@@ -179,7 +184,7 @@ void Market::close_for_the_day(Instant now, Slot slot) {
         const Handled& handled = handlings_.at(slot);
         const Script script = script_under(handled.handling, unpack(handled.script), order);
         const auto part = std::min(static_cast<std::int32_t>(script.fill_quantity), order.quantity);
-        if (part > 0) fill(now, order, part);
+        if (part > 0 && !has_outlived_its_position(now, slot)) fill(now, order, part);
         if (order.open_quantity() == 0) return remove(slot);
     }
     cancel(now, slot);

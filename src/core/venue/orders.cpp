@@ -67,7 +67,7 @@ void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
         handlings_.add(slot, book_[slot], {handling, request.venue_data, waits});
     }
     if (book_[slot].reduce_only != 0 && ends_unstarted(now, slot)) return;
-    positions_.make_due({request.account, request.instrument});
+    look_again_at(slot);
     start(now, slot, request, handling);
 }
 
@@ -95,7 +95,7 @@ void Orders::name_also(Slot slot, std::uint64_t serial) {
 
 void Orders::apply_amend(Slot slot, const OrderRequest& request, const Handling& handling) {
     OpenOrder& order = book_[slot];
-    positions_.make_due({order.account, order.instrument});
+    look_again_at(slot);
     std::swap(order.serial, order.alias);
     order.unit_charge = request.unit_charge;
     order.price = request.price;

@@ -75,6 +75,13 @@ public:
     [[nodiscard]] virtual std::uint64_t cancels_waiting() const { return 0; }
 
 protected:
+    // What a real venue has yet to settle about an order.
+    struct Pending {
+        bool is_unanswered = false;        // It may have traded on arrival.
+        bool outlasts_its_cancel = false;  // If it has one: that was refused, or has yet to leave.
+        std::optional<std::pair<OrderRequest, Handling>> amend;
+    };
+
     [[nodiscard]] virtual bool can_take(const Login& login, const OrderRequest& request,
                                         const Handling& handling) const = 0;
     // The order is in the book.
@@ -91,8 +98,7 @@ protected:
                {token, {}, static_cast<std::int32_t>(slots.size()), ReportKind::mass_cancelled});
     }
     virtual void close_for_the_day(Instant now, Slot slot) { cancel(now, slot); }
-    // It may have traded on arrival, for all that is known yet.
-    virtual bool is_unanswered(Slot /*slot*/) { return false; }
+    virtual Pending pending_for(Slot /*slot*/) { return {}; }
     virtual void on_restored(Slot /*slot*/) {}
 
     static void report(Login& login, const Report& report) {
@@ -103,6 +109,13 @@ protected:
     void name_also(Slot slot, std::uint64_t serial);
     // The amend's serial must be the alias.
     void apply_amend(Slot slot, const OrderRequest& request, const Handling& handling);
+    // The order may now be ahead of reduce-only ones.
+    void look_again_at(Slot slot) {
+        positions_.make_due({book_[slot].account, book_[slot].instrument});
+    }
+    // For an order that is about to trade. If it is reduce-only, and has more open than the
+    // position can take, it is given its cause and must end instead.
+    bool has_outlived_its_position(Instant now, Slot slot);
     // Tells the gateway, or the ledger, that the open quantity will not trade.
     void release(Instant now, const OpenOrder& order, EventKind kind);
     void remove(Slot slot);
@@ -151,7 +164,8 @@ private:
                                                  std::span<const Closable> limits,
                                                  bool only_reduce_only) const;
     // These two are in orders_reduce_only.cpp.
-    std::vector<Slot> slots_that_would_open(Instant now, const KnownPositions::Key& key);
+    std::vector<Slot> slots_that_would_open(Instant now, const KnownPositions::Key& key,
+                                            bool has_newcomer);
     bool ends_unstarted(Instant now, Slot slot);
     Listing take_listing(const Login& login, std::uint32_t shard);
     template <class Push>

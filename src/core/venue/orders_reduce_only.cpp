@@ -33,6 +33,14 @@ Line line_of(const Handling& handling, bool waits) {
     return waits ? Line::stops : Line::live;
 }
 
+std::int64_t rank_in(Line line, Side side, Price price, const Handling& handling) {
+    return signed_quantity(side, line == Line::stops ? handling.stop_price.micros : -price.micros);
+}
+
+Quantity closable_by(Side side, Quantity position) {
+    return std::max<Quantity>(0, -signed_quantity(side, position));
+}
+
 // `orders` are of one side, and oldest first.
 std::vector<Slot> slots_past_zero(std::vector<Queued> orders, Quantity closable) {
     std::vector<Slot> beyond;
@@ -69,7 +77,8 @@ std::vector<Slot> slots_past_zero(std::vector<Queued> orders, Quantity closable)
 }  // namespace
 
 // An order whose cancel has left is ahead of no order that follows that cancel.
-std::vector<Slot> Orders::slots_that_would_open(Instant now, const KnownPositions::Key& key) {
+std::vector<Slot> Orders::slots_that_would_open(Instant now, const KnownPositions::Key& key,
+                                                bool has_newcomer) {
     const std::optional<Quantity> position = positions_.of(now, key);
     if (!position || positions_.is_resting(now, key)) return {};
     const std::vector<Slot> slots = book_.slots_in(key.first, key.second);
@@ -79,29 +88,35 @@ std::vector<Slot> Orders::slots_that_would_open(Instant now, const KnownPosition
         std::vector<Queued> orders;
         for (auto slot = slots.rbegin(); slot != slots.rend(); ++slot) {
             const OpenOrder& order = book_[*slot];
-            if (order.side != side || order.open_quantity() <= 0 ||
-                order.cause != raw(CancelCause::exchange)) {
-                continue;
-            }
+            if (order.side != side || order.open_quantity() <= 0) continue;
+            const Pending pending = pending_for(*slot);
+            if (order.cause != raw(CancelCause::exchange) && !pending.outlasts_its_cancel) continue;
             const Handling handling = handling_of(*slot);
             const Line line = line_of(handling, order.is_handled && handlings_.at(*slot).waits);
             const bool seeks_market = order.is_market != 0 && !handling.is_stop() &&
                                       now - book_.arrived(*slot) < market_order_trades_within;
-            const bool is_hasty = order.reduce_only == 0 && line == Line::live &&
-                                  (seeks_market || !handling.may_rest() || is_unanswered(*slot));
-            orders.push_back(
-                {.slot = *slot,
-                 .line = line,
-                 .rank = signed_quantity(
-                     side, line == Line::stops ? handling.stop_price.micros : -order.price.micros),
-                 .age = orders.size(),
-                 .quantity = order.open_quantity(),
-                 .reduce_only = order.reduce_only != 0,
-                 .may_rest = handling.may_rest(),
-                 .may_trade_at_once = is_hasty});
+            Queued queued{.slot = *slot,
+                          .line = line,
+                          .rank = rank_in(line, side, order.price, handling),
+                          .age = orders.size(),
+                          .quantity = order.open_quantity(),
+                          .reduce_only = order.reduce_only != 0,
+                          .may_rest = handling.may_rest()};
+            bool is_hasty = seeks_market || !handling.may_rest() || pending.is_unanswered;
+            // Either terms may trade. An amend is older only than an order that has just come.
+            if (pending.amend && !queued.reduce_only) {
+                const auto& [amend, amends_handling] = *pending.amend;
+                const std::int64_t rank = rank_in(line, side, amend.price, amends_handling);
+                is_hasty = is_hasty || (has_newcomer && rank < queued.rank);
+                queued.rank = std::min(queued.rank, rank);
+                queued.quantity =
+                    std::max<Quantity>(queued.quantity, amend.quantity - order.filled);
+            }
+            queued.may_trade_at_once = is_hasty && !queued.reduce_only && line == Line::live;
+            orders.push_back(queued);
         }
         if (std::ranges::none_of(orders, &Queued::reduce_only)) continue;
-        const Quantity closable = std::max<Quantity>(0, -signed_quantity(side, *position));
+        const Quantity closable = closable_by(side, *position);
         std::ranges::copy(slots_past_zero(std::move(orders), closable), std::back_inserter(beyond));
     }
     return beyond;
@@ -109,7 +124,8 @@ std::vector<Slot> Orders::slots_that_would_open(Instant now, const KnownPosition
 
 bool Orders::ends_unstarted(Instant now, Slot slot) {
     OpenOrder& order = book_[slot];
-    const std::vector<Slot> beyond = slots_that_would_open(now, {order.account, order.instrument});
+    const std::vector<Slot> beyond =
+        slots_that_would_open(now, {order.account, order.instrument}, true);
     if (std::ranges::find(beyond, slot) == beyond.end()) return false;
     note_cause(slot, CancelCause::position_closed);
     release(now, order, EventKind::cancelled);
@@ -117,9 +133,18 @@ bool Orders::ends_unstarted(Instant now, Slot slot) {
     return true;
 }
 
+bool Orders::has_outlived_its_position(Instant now, Slot slot) {
+    const OpenOrder& order = book_[slot];
+    if (order.reduce_only == 0) return false;
+    const std::optional<Quantity> position = positions_.of(now, {order.account, order.instrument});
+    if (!position || order.open_quantity() <= closable_by(order.side, *position)) return false;
+    note_cause(slot, CancelCause::position_closed);
+    return true;
+}
+
 void Orders::guard_reduce_only(Instant now) {
     for (const KnownPositions::Key& key : positions_.take_due(now)) {
-        for (const Slot slot : slots_that_would_open(now, key)) {
+        for (const Slot slot : slots_that_would_open(now, key, false)) {
             cancel_because(now, slot, CancelCause::position_closed);
         }
     }
