@@ -1,16 +1,15 @@
-# The folder of `archive` lacks the fills of ended gateways' orders (open)
+# The folder of `archive` lacked the fills of ended gateways' orders
 
 **Found by** an outside test.
 
-**How it showed.** After a restart of its gateway, an order has its approval in the folder and no end. `export fills`
-and `explain` have the fill, and the cluster keeps it.
+**How it showed.** After a restart of its gateway, an order had its approval in the folder and no end. `export fills` and `explain` had the fill.
 
-**Cause.** The command copies gateways' journals, and such a fill is only in a shard's.
+**Cause.** The command copied gateways' journals, and such a fill is only in a shard's.
 
-**Fix.** None. A shard's journal doesn't say which fills a gateway recorded before it ended, so adding only the others
-means counting each order's fills in both, from the start, at every run. Adding all of them gives the folder most fills
-twice, or files of another form, and either breaks programs that read it.
+**Fix.** It also follows each shard's journal, and writes what is late to files of the same columns. A fill or a cancel that follows the closing of
+its login is late. A shard doesn't know which earlier fills the gateway recorded, so the run that finds the closing compares the two journals, once.
 
-**Test.** `Trail.TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd`, which is expected to fail.
+**Test.** `Trail.TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd`.
 
-**Cost.** None.
+**Cost.** A run reads what is new in the shards' journals, and an ended gateway's fills are in memory while they are compared. A file may have no rows.
+Where a gateway's records were deleted, a fill that it missed within 5 s of the first that is left is taken to be among them.

@@ -2,7 +2,6 @@
 #include "client/names.h"
 #include "csv/reader.h"
 #include "operate/floor.h"
-#include "support/known_issue.h"
 #include "venue/script.h"
 
 namespace headroom::operate {
@@ -114,13 +113,26 @@ TEST_F(Trail, GoodTillDateEndsWithItsLastDayThoughItsGatewayHasGone) {
 }
 
 TEST_F(Trail, TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd) {
+    const auto rows = [&] { return archived({{"event"}, {"account"}, {"quantity"}}); };
+    const auto has = [&](const std::string& row) {
+        return eventually([&] { return std::ranges::count(rows(), row) != 0; });
+    };
+    rest({.account = "A002", .quantity = 4, .venue_data = venue::fill_after(0, 4)});
+    ASSERT_TRUE(has("fill|A002|4|"));
+    rest({.quantity = 7});
+    // One fills before its login is closed, and the other after.
+    rest({.account = "A003", .venue_data = venue::fill_after(300'000, 10)});
     rest({.venue_data = venue::fill_after(2'000'000, 10)});
+    ASSERT_TRUE(eventually([&] { return exchanges().orders == 4; }));
     entrances_[0] = {};
-    ASSERT_TRUE(
-        eventually([&] { return run("export fills f.csv").output.starts_with("wrote 1 "); }));
-    const std::vector<std::string> events = archived({{"event"}});
-    support::known_issue("archive_folder_lacks_fills",
-                         [&] { EXPECT_THAT(events, testing::Contains("fill|")); });
+    ASSERT_TRUE(has("fill|A003|10|") && has("fill|A001|10|"));
+    ASSERT_TRUE(eventually([&] { return account("A001").adopted.size() == 1; }));
+    act("close-day");
+    EXPECT_TRUE(has("cancelled|A001|7|"));
+    EXPECT_THAT(rows(), testing::UnorderedElementsAre("approve|A001|10|", "approve|A002|4|",
+                                                      "approve|A003|10|", "fill|A001|10|",
+                                                      "fill|A002|4|", "fill|A003|10|",
+                                                      "approve|A001|7|", "cancelled|A001|7|"));
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "operate/archive_folder.h"
 #include "operate/cancellers.h"
 #include "operate/journals.h"
+#include "operate/late_reports.h"
 #include "operate/table.h"
 #include "operate/words.h"
 #include "protocol/labels.h"
@@ -25,6 +26,16 @@ using records::Record;
 
 constexpr Duration archiver_patience = 60s;  // Without any progress.
 constexpr Duration ask_archivers_every = 50ms;
+// A file with no rows saves later runs from reading so many of a shard's entries again.
+constexpr journal::Index entries_worth_a_file = 100'000;
+
+Header archive_columns() {
+    return joined({{"event", "reason"},
+                   order_columns(),
+                   {"short_sale"},
+                   handling_columns(),
+                   {"cancelled_by", "why"}});
+}
 
 std::string_view event_name(const Record& record) {
     if (record.kind == Kind::report) return report_name(record.report);
@@ -96,11 +107,6 @@ Result<> write_records(Session& session, Incarnation writer, const std::vector<R
 // nothing if there are no more. Gives the number of rows.
 Result<std::uint64_t> copy_stretch(Session& session, journal::JournalId journal,
                                    const ArchiveFolder& folder, Stretch& wanted, Stretch& copied) {
-    const Header header = joined({{"event", "reason"},
-                                  order_columns(),
-                                  {"short_sale"},
-                                  handling_columns(),
-                                  {"cancelled_by", "why"}});
     const journal::Index first = wanted.first;
     std::optional<journal::Index> resumes;
     std::vector<Record> batch;
@@ -118,7 +124,7 @@ Result<std::uint64_t> copy_stretch(Session& session, journal::JournalId journal,
         });
     };
     const auto is_full = [&] { return resumes || batch.size() >= Approvals::batch_rows; };
-    auto rows = write_table(folder.draft(journal), header, [&](Table& table) {
+    auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
         Result<> done;
         for (bool has_more = true; done && has_more;) {
             done = read_from(session, journal, std::max(first, copied.last + 1), collect, is_full);
@@ -150,6 +156,32 @@ Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
             if (!rows) return rows;
             total += *rows;
             last = std::max(last, copied.last);
+        }
+    }
+    return total;
+}
+
+// Gives the number of new rows.
+Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
+                                        const ArchiveFolder& folder) {
+    const journal::JournalId journal = journal::journal_of_shard(shard);
+    std::uint64_t total = 0;
+    for (Stretch wanted : folder.lacking(journal)) {
+        for (journal::Index kept = wanted.first - 1; wanted.first <= wanted.last;) {
+            const auto late = find_late_reports(session, shard, wanted);
+            if (!late) return tl::unexpected(late.error());
+            const Stretch read = late->entries;
+            if (read.last == 0) break;
+            wanted.first = late->is_cut_short ? read.last + 1 : wanted.last + 1;
+            if (late->reports.empty() && read.last - read.first < entries_worth_a_file) continue;
+            auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
+                return write_records(session, Incarnation{}, late->reports, table);
+            });
+            if (!rows) return rows;
+            const bool follows = std::exchange(kept, read.last) + 1 == read.first;
+            if (auto done = folder.keep_draft(journal, read, follows); !done)
+                return tl::unexpected(done.error());
+            total += *rows;
         }
     }
     return total;
@@ -217,6 +249,12 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
                               .and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
     std::uint64_t records = 0;
+    // These come first, as they are told by the gateways' records, which may then be deleted.
+    for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+        auto rows = copy_late_reports(session, shard, *opened);
+        if (!rows) return rows;
+        records += *rows;
+    }
     for (const journal::JournalInfo& info : *journals) {
         const auto reply = session.look({.brief = 1}, ledger_patience);
         if (!reply) return tl::unexpected(reply.error());

@@ -42,7 +42,9 @@ bool take(std::string_view& text, std::string_view start) {
 
 bool is_draft(std::string_view name) {
     take(name, partial_prefix);
-    return take_number(name, 16) != 0 && name == draft_ending;
+    const std::size_t size = name.size();
+    take_number(name, 16);
+    return name.size() < size && name == draft_ending;
 }
 
 }  // namespace

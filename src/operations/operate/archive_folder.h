@@ -2,6 +2,8 @@
 //
 //   INCARNATION-LAST.csv.zst              the entries after those of the file before it
 //   INCARNATION-LAST-from-FIRST.csv.zst   those after a stretch that could not be read
+//
+// A shard's number stands in place of the incarnation for the files of late_reports.h.
 #pragma once
 
 #include <map>

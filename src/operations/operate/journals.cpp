@@ -72,6 +72,12 @@ Result<> read_from(Session& session, journal::JournalId journal, journal::Index 
         .map([&](std::size_t losses) { session.note_losses(losses); });
 }
 
+Result<> read_what_is_left(Session& session, journal::JournalId journal,
+                           const std::function<Result<>(const journal::Entry&)>& visit,
+                           journal::Sieve sieve) {
+    return read_counting(session, journal, 1, visit, {}, std::move(sieve)).map([](std::size_t) {});
+}
+
 Result<> read_in_batches(Session& session, journal::JournalId journal, journal::Index first,
                          const std::function<Result<>(const journal::Entry&)>& visit,
                          const std::function<bool()>& is_full,

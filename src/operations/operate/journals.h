@@ -16,8 +16,12 @@ Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session
 Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,
                    const std::function<Result<>(const journal::Entry&)>& visit,
                    const std::function<bool()>& has_enough = {}, journal::Sieve sieve = {});
-// The same, but it stops reading to call `flush` whenever `is_full`, and at the end. So that one
-// may read other journals.
+// From its start, where what no keeper or archiver has is not counted among the session's losses.
+Result<> read_what_is_left(Session& session, journal::JournalId journal,
+                           const std::function<Result<>(const journal::Entry&)>& visit,
+                           journal::Sieve sieve = {});
+// As read_from(), but it stops reading to call `flush` whenever `is_full`, and at the end. So that
+// one may read other journals.
 Result<> read_in_batches(Session& session, journal::JournalId journal, journal::Index first,
                          const std::function<Result<>(const journal::Entry&)>& visit,
                          const std::function<bool()>& is_full,

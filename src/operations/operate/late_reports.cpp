@@ -1,0 +1,163 @@
+#include "operate/late_reports.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <set>
+
+#include "archive/topics.h"
+#include "operate/journals.h"
+
+namespace headroom::operate {
+namespace {
+
+using journal::Index;
+using records::Dropped;
+using records::Record;
+
+// A fill is booked within this time of its gateway's record of it, by their two clocks.
+constexpr std::int64_t booked_within_us = 5'000'000;
+
+using Closings = std::map<std::uint32_t, Index>;  // The entry that has it, by exchange.
+
+// The fills in a gateway's own journal.
+struct Recorded {
+    using Terms = std::tuple<std::uint64_t, Quantity, std::int64_t>;
+
+    // Each counts once. One from before a gap in the journal may have been in the gap.
+    bool take(const Record& fill) {
+        const auto found = counts.find({fill.token.serial, fill.quantity, fill.price.micros});
+        if (found == counts.end() || found->second == 0) return fill.wall_us < whole_from_us;
+        --found->second;
+        return true;
+    }
+
+    boost::unordered_flat_map<Terms, std::uint32_t> counts;
+    std::int64_t whole_from_us = 0;
+};
+
+Result<Recorded> read_recorded(Session& session, Incarnation incarnation) {
+    Recorded recorded;
+    const auto count = [&](const Record& record) {
+        if (record.is_trade() && record.report != ReportKind::busted)
+            ++recorded.counts[{record.token.serial, record.quantity, record.price.micros}];
+    };
+    Index last = 0;
+    const auto visit = [&](const journal::Entry& entry) {
+        return records::read_header(entry.bytes).and_then([&](const records::EntryHeader& head) {
+            if (std::exchange(last, entry.index) + 1 != entry.index)
+                recorded.whole_from_us = head.wall_us + booked_within_us;
+            return records::visit_entry(entry.bytes, count);
+        });
+    };
+    return read_what_is_left(session, journal::journal_of(incarnation), visit).map([&] {
+        return std::move(recorded);
+    });
+}
+
+Record report_of(const DropEvent& event, std::int64_t wall_ns) {
+    const bool is_fill = event.kind == DropKind::fill;
+    return {.kind = records::Kind::report,
+            .report = is_fill ? ReportKind::fill : ReportKind::cancelled,
+            .token = event.token,
+            .quantity = event.quantity,
+            .price = event.price,
+            .wall_us = wall_ns / 1000,
+            .cause = is_fill ? CancelCause::exchange : event.cause(),
+            .asker = is_fill ? std::uint16_t{0} : event.asker()};
+}
+
+template <class Visit>
+Result<> for_each_event(const journal::Entry& entry, const Visit& visit) {
+    return for_each<Dropped>(entry.bytes, [&](const Dropped& dropped) {
+        for (const DropEvent& event : dropped.events) {
+            if (event.token.incarnation != Incarnation{}) visit(entry.index, dropped, event);
+        }
+    });
+}
+
+class Search {
+public:
+    Search(Session& session, std::uint32_t shard)
+        : session_(session), journal_(journal::journal_of_shard(shard)) {}
+
+    Result<LateReports> run(Stretch wanted) && {
+        Result<> done = find_lives(wanted).and_then([&] { return find_closings(); });
+        for (auto each = closings_.begin(); done && each != closings_.end(); ++each)
+            done = add_reports(each->first, each->second);
+        return done.map([&] { return std::move(late_); });
+    }
+
+private:
+    Result<> find_lives(Stretch wanted) {
+        Stretch& read = late_.entries;
+        bool& has_ended = late_.is_cut_short;
+        const auto visit = [&](const journal::Entry& entry) -> Result<> {
+            has_ended =
+                entry.index > wanted.last || (read.last != 0 && entry.index != read.last + 1);
+            if (has_ended) return {};
+            read = {read.last == 0 ? entry.index : read.first, entry.index};
+            return for_each_event(entry, [&](Index, const Dropped&, const DropEvent& event) {
+                lives_.insert(event.token.incarnation);
+            });
+        };
+        return read_from(session_, journal_, wanted.first, visit, [&] { return has_ended; });
+    }
+
+    // From the journal's start to the end of the stretch.
+    template <class Visit>
+    Result<> read_events(journal::Sieve sieve, const Visit& visit) {
+        const auto visit_entry = [&](const journal::Entry& entry) {
+            return entry.index > late_.entries.last ? Result<>{} : for_each_event(entry, visit);
+        };
+        return read_what_is_left(session_, journal_, visit_entry, std::move(sieve));
+    }
+
+    Result<> find_closings() {
+        if (lives_.empty()) return {};
+        journal::Sieve sieve;
+        for (const Incarnation each : lives_) sieve.push_back(archive::about_life(each));
+        return read_events(sieve, [&](Index at, const Dropped& dropped, const DropEvent& event) {
+            if (closes_login(event.kind) && lives_.contains(event.token.incarnation))
+                closings_[event.token.incarnation].try_emplace(dropped.exchange, at);
+        });
+    }
+
+    Result<> add_reports(Incarnation incarnation, const Closings& closings) {
+        const Index first = late_.entries.first;
+        const bool closes_now =
+            std::ranges::any_of(closings, [&](const auto& each) { return each.second >= first; });
+        auto recorded = closes_now ? read_recorded(session_, incarnation) : Recorded{};
+        if (!recorded) return tl::unexpected(recorded.error());
+        boost::unordered_flat_set<std::pair<std::uint32_t, std::uint64_t>> fills_seen;
+        std::set<std::uint32_t> closed;
+        const auto visit = [&](Index at, const Dropped& dropped, const DropEvent& event) {
+            const auto closing = closings.find(dropped.exchange);
+            if (event.token.incarnation != incarnation || closing == closings.end()) return;
+            if (closes_login(event.kind)) closed.insert(dropped.exchange);
+            const bool is_new_fill = event.kind == DropKind::fill &&
+                                     fills_seen.emplace(dropped.exchange, event.id).second;
+            if (!is_new_fill && event.kind != DropKind::released) return;
+            if (std::max(at, closing->second) < first) return;
+            const Record report = report_of(event, dropped.wall_ns);
+            if (!is_new_fill || closed.contains(dropped.exchange) || !recorded->take(report))
+                late_.reports.push_back(report);
+        };
+        return read_events(
+            {archive::about_serials(incarnation, 0, UINT64_MAX), archive::about_life(incarnation)},
+            visit);
+    }
+
+    Session& session_;
+    journal::JournalId journal_;
+    LateReports late_;
+    std::set<Incarnation> lives_;  // That the stretch says anything about.
+    std::map<Incarnation, Closings> closings_;
+};
+
+}  // namespace
+
+Result<LateReports> find_late_reports(Session& session, std::uint32_t shard, Stretch wanted) {
+    return Search(session, shard).run(wanted);
+}
+
+}  // namespace headroom::operate

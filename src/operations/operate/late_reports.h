@@ -1,0 +1,23 @@
+// The fills and cancels that only a shard's journal has, as their orders' gateway had ended.
+//
+// A gateway hears nothing once an exchange has closed its login. It may have ended well before
+// that, and its journal is sealed by then. So a closing is the time to compare the two journals,
+// and whatever follows it is late.
+#pragma once
+
+#include "operate/archive_folder.h"
+#include "operate/session.h"
+#include "records/codec.h"
+
+namespace headroom::operate {
+
+struct LateReports {
+    Stretch entries;                       // Its last is zero if none could be read.
+    bool is_cut_short = false;             // More entries follow them.
+    std::vector<records::Record> reports;  // With the times at which they were booked.
+};
+
+// Those that are known to be late by the first unbroken run of entries in `wanted`, and not before.
+Result<LateReports> find_late_reports(Session& session, std::uint32_t shard, Stretch wanted);
+
+}  // namespace headroom::operate
