@@ -44,9 +44,16 @@ protected:
             told[message[tag::cl_ord_id]] += message[tag::exec_type];
         return told;
     }
+    std::string texts_of(const std::string& name) {
+        std::string texts;
+        for (FixFields& message : peer.received()) {
+            if (message[tag::cl_ord_id] == name) texts += message[tag::text];
+        }
+        return texts;
+    }
     void expect_story(const std::string& name, const std::string& story) {
         wait([&] { return stories()[name].size() >= story.size(); });
-        EXPECT_EQ(stories()[name], story) << name;
+        EXPECT_EQ(stories()[name], story) << name << ": " << texts_of(name);
     }
 
     LiveCluster live;

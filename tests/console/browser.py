@@ -282,9 +282,9 @@ def point_through_a_crash(page):
     page.open("")
     page.click("#accounts th[data-key=limit] button")
     page.shows("#accounts th[aria-sort]", "Limit")
-    first = page.text("#accounts tbody td")
     page.point_at("#accounts tbody tr")
     page.shows("#accounts-note", "Rows keep their places")
+    first = page.text("#accounts tbody td")  # Until now, any run could put a twin ahead of it.
     page.run(f"withdraw {first} 90000000 --why test")
 
     def shows_deficit():
