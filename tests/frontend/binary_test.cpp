@@ -224,6 +224,25 @@ TEST_F(Binary, ACancelIsNotRefusedWhileItsOrderMayStillArrive) {
     EXPECT_THAT(next_events(2), ElementsAre("1 saved", "report 1 5"));
 }
 
+TEST_F(Binary, ACancelThroughAnotherGatewayIsReportedOnceThoughTheFirstComesBack) {
+    log_in();
+    for (int order = 0; order < 2; ++order) submit({.quantity = 5});
+    next_events(2);
+    first.backend.acknowledge();
+    next_events(2);
+    const Token token = first.backend.token(1);
+    first.server.reset();
+    ASSERT_TRUE(client->cancel(token));
+    until([&] { return second.backend.cancelled.size() == 1; });
+    second.backend.report({.token = token, .quantity = 5, .kind = ReportKind::cancelled});
+    EXPECT_THAT(next_events(1), ElementsAre("report 1 5"));
+
+    first.backend.report(1, ReportKind::cancelled, 5);
+    first.backend.report(2, ReportKind::cancelled, 4);
+    first.listen();
+    EXPECT_THAT(next_events(1), ElementsAre("report 2 4"));
+}
+
 TEST_F(Binary, AnAmendRestsOnTheGatewaysOwnViewOfTheOldOrder) {
     log_in();
     submit({.quantity = 5});

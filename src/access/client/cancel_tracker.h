@@ -1,8 +1,10 @@
 // A client's cancels that have had no outcome yet, so that no break loses one. It has no I/O.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "headroom/types.h"
@@ -26,6 +28,13 @@ public:
         numbers_[cancel.token] = ++number_;
         sent_[number_] = cancel;
         if (sent_.size() > cancels_max) on_outcome(Token(sent_.begin()->second.token));
+        if (cancel.connection.incarnation != cancel.token.incarnation) note_foreign(cancel.token);
+    }
+    // An order that is cancelled through another gateway is reported by its own too, if that lives.
+    // True for a `cancelled` report that is not the first.
+    bool is_told_already(const Token& token) {
+        const auto found = foreign_.find(token);
+        return found != foreign_.end() && std::exchange(found->second, true);
     }
     void on_outcome(const Token& token) {
         const auto number = numbers_.extract(token);
@@ -64,11 +73,20 @@ public:
     }
 
 private:
+    void note_foreign(const Token& token) {
+        if (foreign_.emplace(token, false).second) foreign_by_age_.push_back(token);
+        if (foreign_by_age_.size() <= cancels_max) return;
+        foreign_.erase(foreign_by_age_.front());
+        foreign_by_age_.pop_front();
+    }
+
     std::uint64_t number_ = 0;
     std::map<std::uint64_t, Sent> sent_;
     std::map<Token, std::uint64_t> numbers_;
     std::map<std::uint64_t, bool> due_;  // True for one that is postponed.
     std::set<Token> spare_;
+    std::map<Token, bool> foreign_;  // True once it has been reported as cancelled.
+    std::deque<Token> foreign_by_age_;
 };
 
 }  // namespace headroom::client

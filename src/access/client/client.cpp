@@ -211,6 +211,7 @@ private:
         if (report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected) {
             cancels_.on_outcome(report.token);
         }
+        if (report.kind == ReportKind::cancelled && cancels_.is_told_already(report.token)) return;
         listener_.on_report(report);
     }
     void on(Connection /*connection*/, const CancelRefused& message) override {
