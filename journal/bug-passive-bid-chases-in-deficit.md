@@ -2,7 +2,7 @@
 
 **Found by** an outside test's record, and shown in the simulator.
 
-**How it showed.** An account in deficit that had opted out of the cancelling amended a bid from 90 to the market's 100. That was approved, though the same order, sent anew, was blocked.
+**How it showed.** An account in deficit that had opted out of the cancelling amended a bid from 90 to a cent below the market's 100. That was approved, though the same order, sent anew, was blocked.
 
 **Cause.** A passive order is charged as if it were at the market, and an amend pays only for what it adds. So exposure stayed the same, but an order that
 could still have been cancelled became a trade, which deepened the positions' own deficit.

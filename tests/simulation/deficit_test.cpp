@@ -130,7 +130,7 @@ TEST_F(NewDeficit, MovesNoPassiveOrderToTheMarketButOneThatCloses) {
         made.price = price_near(price);
         made.replaces = {ask(0, made, 100ms).answer.value_or(Answer{}).token, made.quantity};
         EXPECT_NE(made.replaces.token.serial, 0U);
-        made.price = price_near(100);
+        made.price = price_near(100 - 0.01 * sign_of(made.side));
         return made;
     };
     const std::array deepening{rest_at(90, order(holder, 100)), rest_at(90, order(flat, 100)),
