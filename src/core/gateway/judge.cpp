@@ -15,9 +15,6 @@ constexpr auto acquire = std::memory_order_acquire;
 constexpr double price_max = 1e9;
 // The Board's prices are floats, and an order at the market must not be valued above its own price.
 constexpr double mark_rounding = 1e-7;
-// Of its underlying's price. A quote can't tell an option that is worth less from one worth
-// nothing.
-constexpr double worthless_part = 1e-5;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
@@ -461,11 +458,8 @@ bool Judge::sells_off_worthless(const Order& order, const Answer& answer) const 
         basis_.misprint != Misprint{}) {
         return false;
     }
-    const double loss = to_double(answer.token.unit_charge) / instrument.multiplier() -
-                        std::ranges::min(std::span(risks_).first(model::cell_count));
-    const double worth_max = priced_by_.value + loss;
-    return worth_max <= std::min(to_double(answer.worst_price),
-                                 worthless_part * std::abs(basis_.mark.underlying));
+    return to_double(answer.worst_price) >= priced_by_.value &&
+           model::is_worthless(instrument.specification(), basis_.mark);
 }
 
 // It blocks only what is known not to fit anywhere.

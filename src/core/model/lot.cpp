@@ -157,6 +157,16 @@ double value_of(const Specification& specification, Mark mark) {
     return vectorised([&] { return Valued(specification, mark, 1).values[still]; });
 }
 
+bool is_worthless(const Specification& option, Mark mark) {
+    constexpr double deviations_min = 7;  // It is then worth less than 1e-12 of its strike.
+    const double way = option.kind == InstrumentKind::put ? -1 : 1;
+    const double scanned = std::max(std::abs(mark.underlying), option.floor) * option.scan_range;
+    const double nearest = option.part * (mark.underlying + way * scanned);
+    const double deviation = mark.volatility * (1 + volatility_shock) * option.root_years;
+    return nearest > 0 &&
+           way * std::log(option.strike / nearest) > deviation * (deviations_min + deviation / 2);
+}
+
 Money unit_charge(const Contract& contract, Price underlying_price, Side side, Price price) {
     RiskArray risks;
     const LotQuote quote =

@@ -80,6 +80,8 @@ inline LotQuote linear_quote(const Specification& specification, float price, Si
 LotQuote quote_of(const Specification& specification, Mark mark, Side side, RiskArray& risks);
 
 double value_of(const Specification& specification, Mark mark);
+// In every cell, and by far less than a quote's rounding.
+bool is_worthless(const Specification& option, Mark mark);
 
 // Always above covered_charge. It saturates at money_max.
 inline Money unit_charge(LotQuote quote, double multiplier, Side side, Price price) {
