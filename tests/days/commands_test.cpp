@@ -1,4 +1,5 @@
 #include "days/days.h"
+#include "venue/feed.h"
 
 namespace headroom::operate {
 namespace {
@@ -126,6 +127,16 @@ TEST_F(Days, NewVolatilitiesAndRangesReachChargesAndLimits) {
     // The puts are worth 4.2 more, and lose about 1.2 less in the worst scenario.
     EXPECT_NEAR(before - limit("A001"), 50'000 * 3.0, 50'000);
     EXPECT_THAT(run("actions").output, HasSubstr("set scan ranges and volatilities"));
+
+    // The feed's volatility is the one that tells a gift.
+    const venue::MovePrices quote{.id = 1, .set = {{id_of("ACME-P100"), 0, price_near(0.3)}}};
+    ASSERT_TRUE(cluster_->client().ask<venue::PricesMoved>({{Role::feed, 0}}, quote, 30s));
+    ASSERT_TRUE(eventually([&] {
+        const auto view = must(session_->look({.brief = 1, .with_market = 1}, 30s)).message;
+        return view.prices[index_of(id_of("ACME-P100"))] == price_near(0.3);
+    }));
+    EXPECT_THAT(refusal("correct A003 ACME-P100 -5000 --price 8.4"), HasSubstr("CHECK A003"));
+    order("correct A003 ACME-P100 -5000 --price 4.2");
 }
 
 TEST_F(Days, ALoadShowsItsDifferencesAppliesWholeAndKeepsControls) {
@@ -321,6 +332,13 @@ TEST_F(Days, RenamesAndMovesKeepRulesAndOrdersAndTakeTheNewDesksControls) {
     edit("files/instruments.csv", "ACME,ACME,industry", "ACME,ACME,energy");
     act("close-day");
     order("load files --date 2027-03-19 --apply");
+    // A desk's rules can be lifted once it has no accounts.
+    edit("files/accounts.csv", "A003,equities", "A003,passing");
+    order("load files --date 2027-03-19 --apply");
+    act("controls", {{"desk", "passing"}, {"quantity_max", "5"}});
+    edit("files/accounts.csv", "A003,passing", "A003,equities");
+    order("load files --date 2027-03-19 --apply");
+    act("controls", {{"desk", "passing"}, {"quantity_max", "0"}});
     act("open-day");
     for (int life = 0; life < 2; ++life) {
         EXPECT_EQ(reason({.account = "A002", .symbol = "BYTE", .price = 70}), "restricted");

@@ -29,15 +29,17 @@ struct Files {
     std::string accounts = "A,d,client,100000\n";
     std::string positions = "A,ACME,1000\n";
     std::string as_of;
+    std::string expiry_column = "expiry";
 };
 
 class Night : public csv::FolderTest {
 protected:
     csv::Statement read(const Files& files, Date day) {
-        put("instruments.csv",
-            "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry,volatility,"
-            "settlement,root,deliverable\n" +
-                padded(files.instruments, 12));
+        put("instruments.csv", "symbol,underlying,sector,kind,multiplier,price,scan_range,strike," +
+                                   files.expiry_column +
+                                   ",volatility,"
+                                   "settlement,root,deliverable\n" +
+                                   padded(files.instruments, 12));
         put("accounts.csv", "account,desk,kind,equity\n" + files.accounts);
         put("positions.csv",
             "account,symbol,quantity,as_of\n" + padded(files.positions, 3, files.as_of));
@@ -84,6 +86,7 @@ protected:
         const Market market(ours(), feed_);
         const bool is_dated = books_->standing().turnover.day_is_dated != 0;
         Firm firm{ours(), details, market, split_, killed_, true, is_dated, renamed_};
+        firm.controlled_desks = controlled_;
         firm.traded_since = traded_since_;
         firm.files = digest_of(files.instruments + files.accounts + files.positions);
         must(plan_load(plan, firm, read(files, day)));
@@ -109,6 +112,7 @@ protected:
     ShardView feed_;
     std::set<std::string> split_;
     std::set<std::string> killed_;
+    std::set<std::string> controlled_;
     std::map<std::string, std::string> renamed_;
     std::vector<LoadedFiles> traded_since_;
     Command last_load_;
@@ -622,6 +626,58 @@ TEST_F(Night, LeavingAKilledDeskNeedsConfirming) {
     killed_ = {"d"};
     EXPECT_THAT(load({.accounts = "A,e,client,100000\n"}).objections,
                 ElementsAre(HasSubstr("killed desk")));
+}
+
+TEST_F(Night, RespellingADeskThatHasControlsNeedsConfirming) {
+    found({.accounts = "A,d,client,100000\nB,e,client,1\n"});
+    controlled_ = {"d"};
+    EXPECT_THAT(load({.accounts = "A,e,client,100000\n"}).objections, IsEmpty());
+    controlled_ = {"e"};
+    EXPECT_THAT(load({.accounts = "A,E,client,100000\n"}).objections,
+                ElementsAre(HasSubstr("the controls of desk e")));
+}
+
+TEST_F(Night, DaysThatAreCountedFromTheLastCloseRenewNoOption) {
+    const auto files = [](int soon, int late) {
+        return Files{.instruments = fmt::format("{}SOON,ACME,,call,100,,,90,{},0.3\n"
+                                                "LATE,ACME,,call,100,,,90,{},0.3\n",
+                                                acme, soon, late),
+                     .positions = "A,SOON,10\n",
+                     .expiry_column = "expiry_days"};
+    };
+    found(files(0, 30));
+    for (int night_load = 0; night_load < 2; ++night_load) {
+        load(files(0, 30));
+        EXPECT_NE(ours().contract(id_of("SOON")).retired, 0);
+        EXPECT_EQ(ours().contract(id_of("LATE")).expiry_days, 27);
+        EXPECT_EQ(lots("ACME"), 1000);
+    }
+    found(files(5, 30));
+    load(files(2, 27));
+    EXPECT_EQ(ours().contract(id_of("LATE")).expiry_days, 27);
+}
+
+TEST_F(Night, OtherCashHidesNoDividend) {
+    const auto stocks = [](double x, double y, double z) {
+        return fmt::format("X,,x,stock,1,{},0.12\nY,,y,stock,1,{},0.12\nZ,,z,stock,1,{},0.12\n", x,
+                           y, z);
+    };
+    const auto is_superseded = [&](const char* symbol) {
+        return ours().contract(id_of(symbol)).superseded_price() != Price{};
+    };
+    // Z's official close is only a little under the feed's.
+    const std::string pair = "A,X,30000\nA,Y,-10000\nA,Z,-20000\n";
+    for (const bool is_paid : {true, false}) {
+        found({stocks(100, 100, 100), "A,d,house,500000\n", pair});
+        load({stocks(99, 98, 99.8), is_paid ? "A,d,house,504000\n" : "A,d,house,494000\n", pair});
+        EXPECT_EQ(is_superseded("X"), is_paid);
+        EXPECT_EQ(is_superseded("Y"), is_paid);
+        EXPECT_FALSE(is_superseded("Z"));
+    }
+    const std::string unequal = "A,X,20000\nB,X,10\n";
+    found({stocks(100, 100, 100), "A,d,house,300000\nB,d,house,1000\n", unequal});
+    load({stocks(99.5, 100, 100), "A,d,house,300000\nB,d,house,997\n", unequal});
+    EXPECT_TRUE(is_superseded("X"));
 }
 
 TEST_F(Night, AnAdjustedOptionKeepsItsRootAndDeliverable) {

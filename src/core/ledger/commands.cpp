@@ -33,13 +33,19 @@ Result<> check_controls(const Command& command) {
     return {};
 }
 
-bool has_desk(const Reference& reference, const std::string& desk) {
-    return std::any_of(reference.accounts().begin(), reference.accounts().end(),
-                       [&](const Account& account) { return account.desk == desk; });
+// One that a load has emptied still has its rules, until they are lifted.
+bool has_desk(const Books& books, const std::string& desk) {
+    const auto is_its = [&](const OwnControls& each) {
+        return each.scope == Scope::desk && each.desk == desk;
+    };
+    return std::ranges::count(books.reference().accounts(), desk, &Account::desk) != 0 ||
+           std::ranges::any_of(books.standing().own_controls, is_its) ||
+           std::ranges::any_of(books.standing().desks,
+                               [&](const auto& each) { return each.first == desk; });
 }
 
 Result<> check_own_controls(const Books& books, const Command& command) {
-    if (command.scope == Scope::desk && !has_desk(books.reference(), command.desk)) {
+    if (command.scope == Scope::desk && !has_desk(books, command.desk)) {
         return failure("there is no desk '{}'", command.desk);
     }
     if (command.scope != Scope::desk &&
@@ -213,7 +219,7 @@ Result<> Commands::check_one(const Command& command) const {
     switch (command.kind) {
         case CommandKind::kill:
         case CommandKind::revive: {
-            if (command.scope == Scope::desk && !has_desk(books.reference(), command.desk)) {
+            if (command.scope == Scope::desk && !has_desk(books, command.desk)) {
                 return failure("there is no desk '{}'", command.desk);
             }
             if (command.scope == Scope::gateway && command.target >= gateways_max) {

@@ -3,6 +3,7 @@
 #include "client/names.h"
 #include "model/pricing.h"
 #include "model/run.h"
+#include "model/underlyings.h"
 
 namespace headroom::operate {
 namespace {
@@ -39,6 +40,11 @@ Market::Market(const Reference& reference, const ShardView& view)
         believed[index_of(each.underlying)] =
             price_near(std::pow(to_double(each.border), 2) / to_double(close));
     }
+}
+
+double Market::value_of_lot(InstrumentId id, const Contract& contract) const {
+    return lot_value(model::at_tick(contract, heard[index_of(id)]),
+                     believed[index_of(contract.underlying)]);
 }
 
 void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, const Contract& before,

@@ -30,6 +30,9 @@ struct Market {
     // From an answer with_market.
     Market(const Reference& reference, const ShardView& view);
 
+    // At the feed's volatility, which the books go by.
+    [[nodiscard]] double value_of_lot(InstrumentId id, const Contract& contract) const;
+
     std::vector<Price> heard;   // The feed's last, which may be stale or for other shares.
     std::vector<Price> closes;  // At the last close, or as a load or a split has stated them since.
     std::vector<Price> believed;  // The first if it fits the books, or else the second.
@@ -54,6 +57,7 @@ struct Firm {
     Date last_opened = Date::unknown;
     std::vector<LoadedFiles> traded_since;  // See Recent.
     Money files;                            // The digest of those that are now given.
+    std::set<std::string> controlled_desks;
 };
 
 // Adds the line that tells how a contract changes, and the change itself, if there is any.

@@ -40,6 +40,7 @@ Result<Plan> Planner::begin() {
     reference_ = session_.reference();
     day_closed_ = reply->message.day_closed != 0;
     halts_ = reply->message.halts;
+    own_controls_ = reply->message.own_controls;
     day_is_dated_ = reply->message.day_is_dated != 0;
     return Plan{.revision = {.extent = reference_->extent(),
                              .edition = reference_->edition(),
@@ -63,8 +64,7 @@ Result<Market> Planner::market(bool Market::*has) {
 void Planner::check_holder(Plan& plan, const AccountDetail& book, const Market& market,
                            double change) const {
     const Worth before = worth_of(book.row.cash, book.positions, [&](InstrumentId id) {
-        const Contract& contract = reference_->contract(id);
-        return lot_value(contract, market.believed[index_of(contract.underlying)]);
+        return market.value_of_lot(id, reference_->contract(id));
     });
     check_jump(plan, reference_->account(book.row.account).name, before, change);
 }
@@ -368,7 +368,7 @@ Result<Plan> Planner::delist(const std::string& symbol, Price price) {
     const auto gain_of = [&](InstrumentId held) {
         Contract contract = reference_->contract(held);
         if (contract.underlying != *id) return 0.0;
-        const double now = lot_value(contract, prices->believed[index_of(*id)]);
+        const double now = prices->value_of_lot(held, contract);
         contract.retired = 1;
         return lot_value(contract, price) - now;
     };
@@ -395,7 +395,7 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
     const Contract& contract = reference_->contract(*instrument);
     const auto prices = check_price(symbol, contract, price).and_then([&] { return market(); });
     if (!prices) return tl::unexpected(prices.error());
-    const double fair = lot_value(contract, prices->believed[index_of(contract.underlying)]);
+    const double fair = prices->value_of_lot(*instrument, contract);
     const long double micros = static_cast<long double>(lots) * price.micros * contract.multiplier;
     if (lots == 0 || lots > adjusted_quantity_max || lots < -adjusted_quantity_max ||
         std::abs(micros) > money_max.micros) {
@@ -445,7 +445,7 @@ Result<Plan> Planner::exercise(const std::string& account, const std::string& sy
     const Money cash = money_below(-units * terms.strike);
     check_holder(*plan, *book, *prices,
                  units * (to_double(price) - terms.strike) -
-                     static_cast<double>(lots) * lot_value(terms, price));
+                     static_cast<double>(lots) * prices->value_of_lot(*option, terms));
     plan->revision.adjustments = {
         {*id, cash, {{*option, 0, -lots}, {terms.underlying, 0, delivered}}}};
     plan->differences = {fmt::format("{}: {} {:+}, {} {:+}, cash {}", account, symbol, -lots,

@@ -76,6 +76,7 @@ private:
     Rest rest_;
     std::shared_ptr<const Reference> reference_;
     std::vector<HaltRow> halts_;  // Of all but single accounts.
+    std::vector<OwnControls> own_controls_;
     bool day_closed_ = false;
     bool day_is_dated_ = false;
     bool has_no_order_on_its_way_ = false;

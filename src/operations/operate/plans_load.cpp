@@ -58,6 +58,9 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     for (const HaltRow& halt : halts_) {
         if (halt.scope == Scope::desk) firm.killed_desks.insert(halt.desk);
     }
+    for (const OwnControls& each : own_controls_) {
+        if (each.scope == Scope::desk && !each.is_off()) firm.controlled_desks.insert(each.desk);
+    }
     return plan_load(*plan, firm, *statement)
         .and_then(
             [&] { return find_places(session_, plan->revision, *ours, statement->firm, timeout_); })

@@ -7,6 +7,8 @@ namespace {
 
 // A feed's last trade and an official close differ by about this much on any night.
 constexpr double dividend_min = 0.001;
+// Of the cash that a hidden dividend is to explain, this part may remain.
+constexpr double misfit_max = 0.2;
 // The price that an operator gives for a split is the close, or near it.
 constexpr double after_split_move_max = 0.04;
 
@@ -78,9 +80,7 @@ public:
         }
         const std::vector<double> with_dividends = unexplained;
         std::ranges::sort(fallen, {}, [&](InstrumentId id) { return stated(id) / believed(id); });
-        for (const InstrumentId id : fallen) {
-            if (firm_.has_own_feed) find_dividend(id, unexplained);
-        }
+        if (firm_.has_own_feed) find_dividends(fallen, unexplained);
         // An option's mark may explain a change as a price, or a change of cash as no change.
         for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
             const Worth worth = before(account, believed_, false);
@@ -290,15 +290,66 @@ private:
                         name(account), moved));
     }
 
+    [[nodiscard]] double fall_of(InstrumentId id) const {
+        return (closed_at(id) - stated(id)) * firm_.reference.contract(id).multiplier;
+    }
+    // Takes its dividend, so many times over, from what each holder has unexplained.
+    void explain(InstrumentId id, double times, std::vector<double>& unexplained) {
+        for (const Holder& each : holders_[id])
+            unexplained[each.account] -= times * each.lots * fall_of(id);
+    }
+    // What its holders would then have unexplained, together.
+    double left_after(InstrumentId id, double times, const std::vector<double>& unexplained) {
+        double sum = 0;
+        for (const Holder& each : holders_[id])
+            sum += std::abs(unexplained[each.account] - times * each.lots * fall_of(id));
+        return sum;
+    }
+
     // Most holders have had cash for at least half of what the price has fallen by.
-    void find_dividend(InstrumentId id, std::vector<double>& unexplained) {
-        const double fall = (closed_at(id) - stated(id)) * firm_.reference.contract(id).multiplier;
-        const std::vector<Holder>& all = holders_[id];
-        const auto is_paid = [&](const Holder& each) {
-            return unexplained[each.account] / each.lots > fall / 2;
+    void find_dividends(const std::vector<InstrumentId>& fallen, std::vector<double>& unexplained) {
+        std::vector<InstrumentId> rest;
+        for (const InstrumentId id : fallen) {
+            const std::vector<Holder>& all = holders_[id];
+            const auto is_paid = [&](const Holder& each) {
+                return unexplained[each.account] / each.lots > fall_of(id) / 2;
+            };
+            if (2 * std::ranges::count_if(all, is_paid) > std::ssize(all)) {
+                take_dividend(id, unexplained);
+            } else {
+                rest.push_back(id);
+            }
+        }
+        for (const InstrumentId id : hidden_dividends(std::move(rest), unexplained))
+            take_dividend(id, unexplained);
+    }
+
+    // A short's dividend can hide a long's, and a fee a small holder's. So the other falls are all
+    // taken for dividends, but for those that explain nothing, and what remains must fit closely.
+    std::vector<InstrumentId> hidden_dividends(std::vector<InstrumentId> stocks,
+                                               const std::vector<double>& unexplained) {
+        std::vector<double> left = unexplained;
+        for (const InstrumentId id : stocks) explain(id, 1, left);
+        const auto drop_while = [&](const auto& is_none) {
+            const auto drops = [&](InstrumentId id) {
+                if (!is_none(id)) return false;
+                explain(id, -1, left);
+                return true;
+            };
+            while (std::erase_if(stocks, drops) != 0) continue;
         };
-        if (2 * std::ranges::count_if(all, is_paid) <= std::ssize(all)) return;
-        for (const Holder& each : all) unexplained[each.account] -= each.lots * fall;
+        drop_while(
+            [&](InstrumentId id) { return left_after(id, -1, left) <= left_after(id, 0, left); });
+        drop_while([&](InstrumentId id) {
+            return left_after(id, 0, left) >=
+                   misfit_max * std::min(left_after(id, -1, left), left_after(id, 0, unexplained));
+        });
+        return stocks;
+    }
+
+    void take_dividend(InstrumentId id, std::vector<double>& unexplained) {
+        const double fall = fall_of(id);
+        explain(id, 1, unexplained);
         if (loaded_.reference.contract(id).superseded_price() == Price{}) {
             for (const Holder& each : left_out_holders_[id])
                 unexplained[each.account] -= each.lots * fall;

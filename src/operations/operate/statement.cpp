@@ -16,6 +16,45 @@ constexpr Money cash_noise{2};
 // From a Thursday, over Easter.
 constexpr std::int32_t night_days_max = 5;
 
+// The night's first load has moved the date on, and the books don't keep the one before.
+std::int32_t days_since_last_day(const Plan& plan, const Firm& firm) {
+    const Date day = plan.revision.date;
+    if (firm.reference.date() == Date::unknown) return night_days_max;
+    if (plan.revision.days != 0) return day - firm.reference.date();
+    if (!firm.day_is_dated) return night_days_max;
+    if (firm.last_opened != Date::unknown && day - firm.last_opened > 0)
+        return day - firm.last_opened;
+    return next_weekday(day + -3) == day ? 3 : 1;
+}
+
+// Whether most of the options that we know seem to have gained these days, as they do in files
+// that count `expiry_days` from the day that they were cut on.
+bool counts_from_earlier(const Plan& plan, const Reference& ours, const csv::Statement& statement,
+                         std::int32_t days) {
+    std::ptrdiff_t votes = 0;
+    for (const std::string& symbol : statement.with_bare_days) {
+        const auto own = ours.find_instrument(symbol);
+        const auto id = statement.firm.find_instrument(symbol);
+        if (!own || !id || ours.contract(*own).retired != 0) continue;
+        const double left = ours.contract(*own).expiry_days - plan.revision.days;
+        votes += statement.firm.contract(*id).expiry_days == left + days ? 1 : -1;
+    }
+    return votes > 0;
+}
+
+Result<csv::Statement> with_days_passed(csv::Statement statement, std::uint32_t days) {
+    Revision ageing{statement.firm.extent(), statement.firm.edition()};
+    for (const InstrumentId id : statement.firm.ids_beyond({})) {
+        const auto& [symbol, sector, contract] = statement.firm.instrument(id);
+        if (statement.with_bare_days.contains(symbol))
+            ageing.contracts.push_back({.instrument = id, .contract = aged(contract, days)});
+    }
+    return revise(statement.firm, ageing).map([&](Reference firm) {
+        statement.firm = std::move(firm);
+        return std::move(statement);
+    });
+}
+
 class Load {
 public:
     Load(Plan& plan, const Firm& firm, const csv::Statement& statement)
@@ -26,6 +65,7 @@ public:
           stated_(statement.firm),
           ids_(match_instruments(firm, statement, plan.revision.days)),
           listed_(ours_) {
+        for (const Account& account : ours_.accounts()) desks_.insert(account.desk);
         for (const Account& account : stated_.accounts()) {
             for (const Position& each : account.positions) held_.insert(each.instrument);
         }
@@ -72,21 +112,10 @@ public:
     }
 
 private:
-    // The night's first load has moved the date on, and the books don't keep the one before.
-    [[nodiscard]] std::int32_t days_since_last_day() const {
-        const Date day = stated_.date();
-        if (ours_.date() == Date::unknown) return night_days_max;
-        if (plan_.revision.days != 0) return day - ours_.date();
-        if (!firm_.day_is_dated) return night_days_max;
-        if (firm_.last_opened != Date::unknown && day - firm_.last_opened > 0)
-            return day - firm_.last_opened;
-        return next_weekday(day + -3) == day ? 3 : 1;
-    }
-
     // It is of the day that it starts, or of the last one.
     void check_dates() {
         const Date day = stated_.date();
-        const std::int32_t age_max = days_since_last_day();
+        const std::int32_t age_max = days_since_last_day(plan_, firm_);
         const auto fits = [&](Date date) { return day - date >= 0 && day - date <= age_max; };
         for (const std::string& text : statement_.dates) {
             if (std::ranges::any_of(csv::readings_of(text), fits)) continue;
@@ -228,7 +257,7 @@ private:
     Result<> load_instruments() {
         for (const InstrumentId id : stated_.ids_beyond({})) {
             Instrument instrument = stated_.instrument(id);
-            Contract& contract = instrument.contract;
+            Contract& contract = instrument.contract = stated_.contract(id);
             contract.underlying = ids_[index_of(contract.underlying)].value_or(InstrumentId{});
             if (const auto own = ids_[index_of(id)]) {
                 if (auto done = restate(id, *own, contract); !done) return done;
@@ -406,6 +435,13 @@ private:
                 fmt::format("{}: it would leave the killed desk {}, and trade again", account.name,
                             known.desk));
         }
+        // A desk that nobody has heard of may be the same one, spelt otherwise.
+        if (firm_.controlled_desks.contains(known.desk) &&
+            !firm_.controlled_desks.contains(account.desk) && !desks_.contains(account.desk)) {
+            plan_.objections.push_back(
+                fmt::format("{}: it would leave the controls of desk {} for the new desk {}",
+                            account.name, known.desk, account.desk));
+        }
     }
 
     // A statement that was cut before an expiry still holds the option.
@@ -431,6 +467,7 @@ private:
     const Reference& stated_;
     std::vector<std::optional<InstrumentId>> ids_;  // Ours, by the stated instrument's index.
     std::set<InstrumentId> held_;                   // Stated ids.
+    std::set<std::string> desks_;                   // Before the load.
     std::vector<InstrumentId> left_out_options_;    // That trade.
     Reference listed_;                              // Ours, with the new names and instruments.
     std::map<InstrumentId, std::string> roots_;     // For options that it adjusts, by underlying.
@@ -443,7 +480,16 @@ std::string left_out_line(const std::string& account) {
 }
 
 Result<> plan_load(Plan& plan, const Firm& firm, const csv::Statement& statement) {
-    return Load(plan, firm, statement).plan();
+    const std::int32_t days = days_since_last_day(plan, firm);
+    if (firm.reference.date() == Date::unknown ||
+        !counts_from_earlier(plan, firm.reference, statement, days)) {
+        return Load(plan, firm, statement).plan();
+    }
+    plan.differences.push_back("expiry_days: the files count them from " +
+                               date_text(plan.revision.date + -days));
+    return with_days_passed(statement, days).and_then([&](const csv::Statement& today) {
+        return Load(plan, firm, today).plan();
+    });
 }
 
 }  // namespace headroom::operate

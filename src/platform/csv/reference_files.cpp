@@ -144,6 +144,8 @@ void read_delivery(Reader& reader, InstrumentRow& row, Reading reading) {
         if (reading.statement != nullptr) reading.statement->with_settlement.insert(symbol);
     }
     if (!contract.is_option()) return;
+    if (reader.empty(expiry_column) && reader.empty(today_column) && reading.statement != nullptr)
+        reading.statement->with_bare_days.insert(symbol);
     if (!reader.empty(root_column) && reading.statement != nullptr)
         reading.statement->with_root.insert(symbol);
     if (!reader.empty(root_column) && reader.text(root_column) != row.underlying) {

@@ -43,6 +43,7 @@ struct Statement {
     std::set<std::string> with_settlement;
     std::set<std::string> with_deliverable;
     std::set<std::string> with_root;
+    std::set<std::string> with_bare_days;  // They have `expiry_days`, and no date to count from.
     std::set<std::string> with_cancel_on_deficit;  // Accounts.
     std::set<std::string> dates;                   // That the files say they are of, as written.
 };
