@@ -21,7 +21,7 @@ jump. The check reads no more memory unless the price is in doubt. Speed was not
 excused, for `gain_wait` (`BadPrint.SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess`). It doesn't hear of cancels, so a full account that
 reprices or replaces its sales in a real crash must mark them reduce-only. The count takes 64 to 128 bytes for each account.
 
-**Still open** Each gateway counts for itself, and reduce-only orders come on top, so the holding can be excused once on each. One count needs a right that
+**Still open** Each gateway counts for itself, so the holding can be excused once on each. One count needs a right that
 the ledger splits among gateways, as reduce-only orders have, and an ordinary order must not wait for one.
 Charging them all would refuse a full account's ordinary sales in every real crash of a name. The test is
 `KnownIssuesPrints.SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding`.

@@ -285,7 +285,8 @@ TEST_P(Rooms, LoseNoMoreToAnyMoveThanAnOldSheetSaysWithHowFarItIsOff) {
         Listing listing;
         const auto follow = [&] {
             story.value();
-            sheets.follow(Instant{1s}, {}, story.room, HUGE_VAL, listing);
+            sheets.follow(Instant{1s}, {}, {story.dice.reference, story.book()}, story.room,
+                          HUGE_VAL, listing);
         };
         follow();
         while (story.dice.chance(0.5)) {

@@ -214,6 +214,19 @@ TEST_F(DeficitProof, AShortPrintCancelsNothingThoughNoRunHasSeenTheHolding) {
     EXPECT_EQ(open_orders(), 0);
 }
 
+TEST_F(DeficitProof, AShortPrintCancelsNothingThroughAFailover) {
+    const AccountId holder = add_account(blueprint.firm, 8000, {{alfa, 0, 1000}});
+    start();
+    for (int turn = 0; turn < 4; ++turn) rest(at(80, order(holder, 100)));
+    move_to(88, 2s);
+    ASSERT_TRUE(has_alerted(holder));
+    restart(cluster().leader(cluster().settings().topology.shard_of(holder)));
+    world().run_for(2s);
+    EXPECT_EQ(open_orders(), 4);
+    world().run_for(6s);
+    EXPECT_EQ(open_orders(), 0);
+}
+
 TEST_F(DeficitProof, OneIsFoundInTheOrdersOfASlowExchange) {
     start();
     const auto bids = ten_bids(tight);

@@ -28,6 +28,18 @@ TEST_F(HiddenFall, CountsThoughItIsInDoubtItself) {
     EXPECT_FALSE(may_spend(holder));
 }
 
+TEST_F(HiddenFall, IsNotUndoneByAHighPrintOfTheSameName) {
+    blueprint.run_time = 60s;
+    start();
+    print(alfa, 90, 200ms);
+    print(alfa, 900, 0s);
+    for (int turn = 0; turn < 10; ++turn) {
+        world().run_for(200ms);
+        EXPECT_FALSE(may_spend(holder)) << turn;
+    }
+    EXPECT_EQ(reason(0, order(holder, 100, delta), 100ms), Reason::none);
+}
+
 TEST_F(BadPrint, AHedgeOnTheSameUnderlyingNets) {
     const AccountId hedged =
         add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});

@@ -86,6 +86,16 @@ TEST_F(BadPrint, AGatewayThatStartsDuringAHighPrintSellsNoPutCheaply) {
     world().run_for(3s);
     EXPECT_GE(charge(sale(roomy, 1, alfa_put), 5), 0.99 * put);
     print(alfa, 100, 50ms);
+    EXPECT_NEAR(charge(sale(roomy, 1), 200), 12, 0.01);
+}
+
+TEST_F(BadPrint, AGatewayThatStartsDuringAPrintOfTheStatedPriceChargesForTheTrueOne) {
+    start();
+    print(alfa, 200, gain_wait + 1s);
+    print(alfa, 100, 50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(3s);
     EXPECT_NEAR(charge(sale(roomy, 1), 200), 24, 0.01);
 }
 
@@ -106,6 +116,72 @@ TEST_F(BadPrint, SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess) {
     EXPECT_NEAR(charge(sale(investor, 300), 50), 300 * 12, 1);
     EXPECT_NEAR(charge(sale(investor, 100), 50), 100 * 12, 1);
     EXPECT_GE(charge(sale(investor, 100), 50), 100 * 62);
+}
+
+TEST_F(BadPrint, AReduceOnlySaleAtALowPrintUsesUpTheHolding) {
+    start();
+    print(alfa, 50, 50ms);
+    EXPECT_NEAR(charge(closing(investor, 950), 50), 950 * 6, 1);
+    EXPECT_NEAR(charge(sale(investor, 100), 50), 50 * 12 + 50 * 62, 1);
+}
+
+// Each has lost next to nothing by the print.
+TEST_F(BadPrint, OnlyWhatALowPrintHasCostTheHoldingsExcusesASale) {
+    Contract call = blueprint.firm.contract(alfa_call);
+    call.strike = 150;
+    const InstrumentId far = blueprint.firm.add(Instrument{"FAR", "metals", call}).value();
+    const AccountId with_calls = add_account(blueprint.firm, 1e5, {{far, 0, 100}});
+    const AccountId hedged = add_account(blueprint.firm, 1e5, {{alfa, 0, 100}, {alfa_put, 0, 10}});
+    const AccountId bidder = add_account(blueprint.firm, 1e5);
+    start();
+    ASSERT_FALSE(std::isnan(charge(order(bidder, 1000), 30)));
+    world().run_for(50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(6s);
+    print(alfa, 50, 50ms);
+    EXPECT_NEAR(charge(sale(with_calls, 100), 50), 100 * 62, 10);
+    EXPECT_NEAR(charge(sale(bidder, 100), 50), 100 * 62, 1);
+    EXPECT_NEAR(charge(sale(hedged, 80), 50), 80 * 62 - 640, 20);
+}
+
+TEST_F(BadPrint, OnlyItsOwnWriterIsExcusedABidAtAHighVolatility) {
+    const AccountId writer = add_account(blueprint.firm, 1e5, {{alfa_put, 0, -10}});
+    start();
+    print(alfa_put, 3, 50ms);
+    const double in_full = charge(order(roomy, 10, alfa_put), 30);
+    EXPECT_EQ(charge(order(investor, 10, alfa_put), 30), in_full);
+    EXPECT_LT(charge(order(writer, 10, alfa_put), 30), in_full / 2);
+    EXPECT_EQ(charge(order(writer, 10, alfa_put), 30), in_full);
+}
+
+TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders) {
+    const AccountId writer = add_account(blueprint.firm, 25'000, {{alfa_put, 0, -100}});
+    const AccountId covered =
+        add_account(blueprint.firm, 33'000, {{alfa, 0, 1000}, {alfa_call, 0, -100}});
+    start();
+    print(alfa_put, 0.6, 0s);
+    print(alfa, 70, 50ms);
+    EXPECT_EQ(reason(0, order(writer, 100, alfa_put), 200ms), Reason::none);
+    EXPECT_EQ(reason(0, sale(covered, 900), 200ms), Reason::none);
+}
+
+TEST_F(BadPrint, AGatewayThatStartsDuringAPrintKnowsWhatHadLasted) {
+    start();
+    print(alfa, 300, 50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(3s);
+    EXPECT_NEAR(charge(order(roomy, 1), 300), 212, 0.01);
+    print(alfa, 100, 50ms);
+    EXPECT_NEAR(charge(sale(roomy, 1), 100), 12, 0.01);
+}
+
+TEST_F(BadPrint, ABidAtAHighPrintPaysFromWhereARealFallHadTakenThePrice) {
+    start();
+    print(alfa, 80, 50ms);
+    print(alfa, 130, 50ms);
+    EXPECT_NEAR(charge(order(roomy, 1), 130), 50 + 9.6, 0.01);
 }
 
 TEST_F(BadPrint, AHolderCanSellInARealCrash) {

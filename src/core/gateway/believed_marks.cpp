@@ -6,93 +6,165 @@ namespace {
 // The check keeps an instrument's line in its cache, so a belief that wanders is not written there.
 constexpr float ranges_ignored = 0.1;
 
-// Each way in which `believed` may be right where it makes a figure of `mark` doubtful.
-void for_each_truth(const model::Specification& specification, model::Mark mark,
-                    model::Mark believed, auto visit) {
+// `mark`, with each figure that `believed` makes doubtful put back.
+model::Mark where_doubted(const model::Specification& specification, model::Mark mark,
+                          model::Mark believed) {
     const auto doubted = [&](model::Mark alone) {
         return may_be_misprinted(specification, alone, believed);
     };
-    const bool doubts_price = doubted({mark.underlying, believed.volatility});
-    const bool doubts_volatility = doubted({believed.underlying, mark.volatility});
-    if (doubts_price) visit(model::Mark{believed.underlying, mark.volatility});
-    if (doubts_volatility) visit(model::Mark{mark.underlying, believed.volatility});
-    if (doubts_price && doubts_volatility) visit(believed);
+    return {
+        doubted({mark.underlying, believed.volatility}) ? believed.underlying : mark.underlying,
+        doubted({believed.underlying, mark.volatility}) ? believed.volatility : mark.volatility};
 }
 
-// Or the last that have lasted, once any have.
-model::Mark first_seen(const Board& board, InstrumentId id) {
-    const model::Mark& seen = board.before_jump[index_of(id)];
-    return {read_shared(seen.underlying), read_shared(seen.volatility)};
+// Each way in which `before` may be right where it differs from `mark`.
+void for_each_truth(model::Mark mark, model::Mark before, auto visit) {
+    const bool doubts_price = before.underlying != mark.underlying;
+    const bool doubts_volatility = before.volatility != mark.volatility;
+    if (doubts_price) visit(model::Mark{before.underlying, mark.volatility});
+    if (doubts_volatility) visit(model::Mark{mark.underlying, before.volatility});
+    if (doubts_price && doubts_volatility) visit(before);
+}
+
+model::Mark read(const model::Mark& shared) {
+    return {read_shared(shared.underlying), read_shared(shared.volatility)};
+}
+
+// Until a figure has lasted, the first that was seen stands for it.
+model::Mark before_jump(const Board& board, InstrumentId id, model::Mark mark) {
+    const model::Mark lasted = read(board.before_jump[index_of(id)].lasted);
+    const model::Mark latest = read(board.before_jump[index_of(id)].latest);
+    const auto [price, volatility] =
+        where_doubted(board.instruments[index_of(id)].specification(), mark, lasted);
+    const auto before = [](float now, float old, float last) {
+        return old == now ? now : static_cast<float>(model::further_from(now, last, old));
+    };
+    return {before(mark.underlying, price, latest.underlying),
+            before(mark.volatility, volatility, latest.volatility)};
 }
 
 // A stated price may be months old, and a whole market's move is no lone print.
 model::Mark before_lone_jump(const Board& board, InstrumentId id, model::Mark mark) {
-    const auto [price, volatility] = first_seen(board, id);
+    const auto [price, volatility] = before_jump(board, id, mark);
     const bool is_market_wide = board.market_way.load() == (mark.underlying < price ? -1 : 1);
     return {is_market_wide ? mark.underlying : price, volatility};
 }
 
-// What the account's holdings lose for each unit that the underlying moves either way.
-struct Exposure {
-    double against = 0;  // The way in which the order gains.
-    double with = 0;
-};
-
-bool is_bearish(const InstrumentLine& line, const Order& order) {
-    return (order.side == Side::sell) != (line.specification().kind == InstrumentKind::put);
+// Whether the account's holdings on the underlying can lose in the same move as the order.
+bool may_be_a_hedge(const Board& board, const InstrumentLine& line, const Order& order) {
+    const auto [slot, fall, rise] = board.sheets.sensitivity(order.account, line.slot.load());
+    const bool is_put = line.specification().kind == InstrumentKind::put;
+    return ((order.side == Side::sell) != is_put ? rise : fall) > 0;
 }
 
-Exposure exposure_of(const Board& board, const InstrumentLine& line, const Order& order) {
-    const auto [slot, fall, rise] = board.sheets.sensitivity(order.account, line.slot.load());
-    return is_bearish(line, order) ? Exposure{fall, rise} : Exposure{rise, fall};
+// In units of the underlying, what a lot has lost since that was at `before`.
+double units_lost(const InstrumentLine& line, model::Mark mark, float before) {
+    const model::Specification specification = line.specification();
+    const double loss = model::value_of(specification, {before, mark.volatility}) -
+                        model::value_of(specification, mark);
+    return line.multiplier() * loss / std::abs(before - mark.underlying);
+}
+
+Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, const Order& order) {
+    const InstrumentLine& line = board.instruments[index_of(order.instrument)];
+    const std::uint32_t slot = line.slot.load();
+    const bool has_jumped = before.underlying != mark.underlying;
+    const bool has_fallen = mark.underlying < before.underlying;
+    double lost = 0;
+    double own_lots = 0;
+    bool is_listed = false;
+    bool lacks_options = false;
+    const bool is_read = board.sheets.visit_held(order.account, [&](Held each) {
+        lacks_options = lacks_options || each.index == Sheet::any_option;
+        if (each.index >= board.instrument_count.load()) return;
+        const InstrumentLine& other = board.instruments[each.index];
+        if (other.slot.load() != slot) return;
+        is_listed = true;
+        if (&other == &line) own_lots = each.lots;
+        if (!has_jumped || each.lots == 0) return;
+        const model::Mark at{mark.underlying, other.volatility.load()};
+        lost += each.lots * units_lost(other, at, before.underlying);
+    });
+    // The right to close proves a holding that the sheet may be too long to list.
+    if (!is_listed || (lacks_options && order.closes)) {
+        const Sensitivity row = board.sheets.sensitivity(order.account, slot);
+        const double against = has_fallen ? row.fall : row.rise;
+        const double with = has_fallen ? row.rise : row.fall;
+        lost = std::min(against / (1 + line.specification().scan_range), against - with);
+    }
+    const double sign = sign_of(order.side);
+    const auto lots = static_cast<double>(order.quantity);
+    Excuses excuses{{order.account, slot, false, has_fallen},
+                    {order.account, index_of(order.instrument), true, sign < 0}};
+    if (has_jumped && is_read) {
+        excuses.price.held = static_cast<float>(lost);
+        excuses.price.units =
+            static_cast<float>(-sign * lots * units_lost(line, mark, before.underlying));
+    }
+    if (line.is_option() && sign * (mark.volatility - before.volatility) > 0) {
+        const double held = is_read ? -sign * own_lots : 0;
+        excuses.volatility.held = static_cast<float>(order.closes ? std::max(held, lots) : held);
+        excuses.volatility.units = static_cast<float>(lots);
+    }
+    return excuses;
 }
 
 }  // namespace
 
-// The account's room has lost the jump on what it holds already.
-Excuse excuse_of(const Board& board, const Order& order) {
-    const InstrumentLine& line = board.instruments[index_of(order.instrument)];
-    const auto [against, with] = exposure_of(board, line, order);
-    const double held = std::min(against / (1 + line.specification().scan_range), against - with);
-    return {order.account, line.slot.load(), is_bearish(line, order), static_cast<float>(held),
-            static_cast<float>(static_cast<double>(order.quantity) * line.multiplier())};
+Excuses excuse_of(const Board& board, const Order& order) {
+    const model::Mark mark = board.mark_of(board.instruments[index_of(order.instrument)]);
+    return excuses_at(board, mark, before_lone_jump(board, order.instrument, mark), order);
 }
 
 Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& order,
                              const ExcusedLots& excused) {
     const InstrumentLine& line = board.instruments[index_of(order.instrument)];
-    // A close must pass in a real crash too, unless it takes away a hedge.
-    if (order.closes && exposure_of(board, line, order).with <= 0) return {};
     const model::Specification specification = line.specification();
     model::RiskArray risks;
     const auto quote_at = [&](model::Mark at) {
         return model::quote_of(specification, at, order.side, risks);
     };
     const model::LotQuote marked = quote_at(mark);
-    double loss = 0;
+    double margin = marked.loss;
     const auto consider = [&](model::Mark truth) {
         const model::LotQuote quote = quote_at(truth);
         // A bid high enough to trade there is already charged for all that it is above the mark.
         if (order.side == Side::sell || quote.value < marked.value)
-            loss = std::max(loss, quote.loss);
+            margin = std::max(margin, quote.loss);
     };
-    for_each_truth(specification, mark, line.believed(), consider);
-    if (line.has_rival_belief()) {
-        for_each_truth(specification, mark, first_seen(board, order.instrument), consider);
-    }
+    for_each_truth(mark, where_doubted(specification, mark, line.believed()), consider);
+    for_each_truth(mark, before_jump(board, order.instrument, mark), consider);
     // A thin book may fill it at its own price, however far that is from the true one.
     const double sign = sign_of(order.side);
     const double price = order.price == market_price ? marked.value : to_double(order.price);
-    double overpaying = 0;
-    for_each_truth(specification, mark, before_lone_jump(board, order.instrument, mark),
-                   [&](model::Mark truth) {
-                       const model::LotQuote quote = quote_at(truth);
-                       const double over =
-                           std::min(sign * price, sign * marked.value) - sign * quote.value;
-                       if (over > 0) overpaying = std::max(overpaying, quote.loss + over);
-                   });
-    const bool is_excused = overpaying > loss && excused.allows(excuse_of(board, order));
-    if (!is_excused) loss = std::max(loss, overpaying);
+    const auto loss_from = [&](model::Mark before) {
+        double loss = margin;
+        for_each_truth(mark, before, [&](model::Mark truth) {
+            const model::LotQuote quote = quote_at(truth);
+            const double over = std::min(sign * price, sign * marked.value) - sign * quote.value;
+            if (over > 0) loss = std::max(loss, quote.loss + over);
+        });
+        return loss;
+    };
+    model::Mark before = before_lone_jump(board, order.instrument, mark);
+    double loss = loss_from(before);
+    const bool overpays = loss > margin;
+    // A close must pass in a real crash too, unless it takes away a hedge.
+    if (order.closes && !may_be_a_hedge(board, line, order)) return {0, overpays};
+    bool is_excused = false;
+    if (overpays) {
+        const Excuses excuses = excuses_at(board, mark, before, order);
+        if (excuses.volatility.units > 0 &&
+            (order.closes || excused.part_allowed(excuses.volatility) == 1)) {
+            before.volatility = mark.volatility;
+            loss = loss_from(before);
+            is_excused = true;
+        }
+        if (const double part = excused.part_allowed(excuses.price); part > 0) {
+            loss = std::lerp(loss, loss_from({mark.underlying, before.volatility}), part);
+            is_excused = true;
+        }
+    }
     return {loss > marked.loss ? float_above(loss) : 0, is_excused};
 }
 
@@ -113,9 +185,11 @@ void BelievedMarks::publish(std::uint32_t index, const Contract& contract) {
     };
     const model::Band price = band_of(index_of(contract.underlying));
     const model::Band volatility = contract.is_option() ? band_of(index) : model::Band{};
-    write_shared(board_.before_jump[index].underlying,
-                 figures_[index_of(contract.underlying)].seen.centre);
-    write_shared(board_.before_jump[index].volatility, figures_[index].seen.centre);
+    auto& [lasted, latest] = board_.before_jump[index];
+    write_shared(lasted.underlying, figures_[index_of(contract.underlying)].seen.centre);
+    write_shared(lasted.volatility, figures_[index].seen.centre);
+    write_shared(latest.underlying, figures_.latest(index_of(contract.underlying)));
+    write_shared(latest.volatility, figures_.latest(index));
     InstrumentLine& line = board_.instruments[index];
     const model::Mark shown = line.believed();
     if (is_off(price, shown.underlying) || is_off(volatility, shown.volatility) ||
@@ -139,6 +213,23 @@ void BelievedMarks::revise(const Reference& reference, std::span<const Instrumen
         figures_.revise(id, reference.contract(id), ticks[index_of(id)]);
     }
     for (const InstrumentId id : instruments) publish(index_of(id), reference.contract(id));
+}
+
+// An option is listed only once it has left its contract's volatility.
+void BelievedMarks::inherit(const Reference& reference, std::span<const Figure> beliefs) {
+    std::vector<float> told(figures_.size(), NAN);
+    for (const auto [id, figure] : beliefs) {
+        if (index_of(id) < told.size() && reference.is_listed(id)) told[index_of(id)] = figure;
+    }
+    for (std::uint32_t index = 0; index < told.size(); ++index) {
+        const Contract& contract = reference.contract(reference.id_at(index));
+        if (figures_.has_lasted(index) || std::isnan(told[index_of(contract.underlying)])) continue;
+        figures_.inherit(index, contract,
+                         std::isnan(told[index]) ? contract.volatility : told[index]);
+    }
+    for (std::uint32_t index = 0; index < told.size(); ++index) {
+        publish(index, reference.contract(reference.id_at(index)));
+    }
 }
 
 void BelievedMarks::on_tick(Instant now, const Reference& reference, std::span<const Price> ticks,

@@ -24,12 +24,13 @@ struct Misprint {
     // What one unit must be charged on top of its distance through the mark, if a figure of that is
     // in doubt and the believed one is right. Zero unless that is more than its worst loss there.
     float loss = 0;
-    bool is_excused = false;  // It would be more but for the account's holding. See excuse_of().
+    bool is_excused = false;  // It counts against the account's holding. See excuse_of().
 
     friend bool operator==(const Misprint&, const Misprint&) = default;
 };
 
-Excuse excuse_of(const Board& board, const Order& order);
+// What the account's room has lost by a jump already, an order need not pay for again.
+Excuses excuse_of(const Board& board, const Order& order);
 Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& order,
                              const ExcusedLots& excused);
 
@@ -54,6 +55,8 @@ public:
     void extend(const Reference& reference);
     void revise(const Reference& reference, std::span<const InstrumentId> instruments,
                 std::span<const Price> ticks);
+    // A leader's word, for the figures that this gateway has not seen last.
+    void inherit(const Reference& reference, std::span<const Figure> beliefs);
     void on_tick(Instant now, const Reference& reference, std::span<const Price> ticks,
                  bool are_fresh);
 

@@ -139,8 +139,11 @@ struct Board {
     Table<InstrumentLine> instruments;
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;
-    // By index: the last figures that had lasted, or else the first that were seen.
-    Table<model::Mark> before_jump;
+    struct BeforeJump {
+        model::Mark lasted;  // Or else a leader's word, or the first that were seen.
+        model::Mark latest;  // The last that were in no doubt.
+    };
+    Table<BeforeJump> before_jump;  // By index.
     std::vector<ShardLine> shards;
     std::vector<LenderLine> lenders;  // By shard.
     std::atomic<std::uint32_t> account_count{0};

@@ -12,13 +12,20 @@
 
 namespace headroom::gateway {
 
-// In units of the underlying.
+// What a jump has cost an account's holdings, and what an order would overpay by it. Both are in
+// units of the underlying for a price, and in lots of the option for a volatility.
 struct Excuse {
     AccountId account{};
-    std::uint32_t slot = 0;
-    bool is_bearish = false;
+    std::uint32_t place = 0;  // The underlying's slot, or the option's index.
+    bool is_volatility = false;
+    bool has_fallen = false;
     float held = 0;
     float units = 0;
+};
+
+struct Excuses {
+    Excuse price;
+    Excuse volatility;
 };
 
 class ExcusedLots {
@@ -26,23 +33,30 @@ public:
     ExcusedLots(std::size_t accounts, Duration kept_for, const Clock& clock)
         : entries_(std::bit_ceil(2 * accounts + probes)), kept_for_(kept_for), clock_(clock) {}
 
-    [[nodiscard]] bool allows(const Excuse& excuse) const {
+    // The part of its units that is within what is left of the holding.
+    [[nodiscard]] double part_allowed(const Excuse& excuse) const {
+        if (!(excuse.units > 0 && excuse.held > 0)) return 0;
         const Instant now = clock_();
         const std::size_t place = place_of(now, excuse);
-        if (place == no_place || excuse.units > excuse.held * rounding) return false;
+        if (place == no_place) return 0;
         const Excuse sum = sum_with(now, place, excuse);
-        return sum.units <= sum.held * rounding;
+        const double excess = std::max(sum.units - sum.held, excuse.units - excuse.held);
+        return excess <= rounding * sum.held ? 1 : std::max(0.0, 1 - excess / excuse.units);
     }
-    void count(const Excuse& excuse) {
+    void count(const Excuses& excuses) {
         const Instant now = clock_();
-        const std::size_t place = place_of(now, excuse);
-        if (place != no_place) entries_[place] = {sum_with(now, place, excuse), now + kept_for_};
+        for (const Excuse& excuse : {excuses.price, excuses.volatility}) {
+            const std::size_t place =
+                excuse.units > 0 && excuse.held > 0 ? place_of(now, excuse) : no_place;
+            if (place != no_place)
+                entries_[place] = {sum_with(now, place, excuse), now + kept_for_};
+        }
     }
 
 private:
     static constexpr std::size_t probes = 16;
     static constexpr std::size_t no_place = SIZE_MAX;
-    static constexpr float rounding = 1.0001F;
+    static constexpr float rounding = 1e-4F;
 
     struct Entry {
         Excuse sum;
@@ -58,7 +72,7 @@ private:
     }
     [[nodiscard]] std::size_t place_of(Instant now, const Excuse& excuse) const {
         const auto key_of = [](const Excuse& each) {
-            return std::tuple{raw(each.account), each.slot, each.is_bearish};
+            return std::tuple{raw(each.account), each.place, each.is_volatility, each.has_fallen};
         };
         const std::size_t first = boost::hash_value(key_of(excuse));
         std::size_t vacant = no_place;

@@ -21,6 +21,10 @@ public:
     void apply(std::uint32_t shard, const Rules& rules);
     // After apply(). New contracts end every lease, and `claims` are marked by them.
     void follow(std::uint32_t shard, const Edition& edition, Claims& claims);
+    // After follow(). A gateway that starts during a bad print would take that for the truth.
+    void inherit(std::uint32_t shard, std::span<const Figure> beliefs) {
+        if (!beliefs.empty() && agrees_with(shard)) believed_.inherit(*reference_, beliefs);
+    }
     // A shard's limits rest on its own contracts, so its lease counts only while they are ours.
     [[nodiscard]] bool agrees_with(std::uint32_t shard) const {
         return editions_[shard] == edition();

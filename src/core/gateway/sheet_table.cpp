@@ -12,8 +12,6 @@ constexpr auto release = std::memory_order_release;
 
 // More than a sum of floats can be off by, as a part of its terms' sizes.
 constexpr float rounding = 1e-3;
-// A few microseconds of the check.
-constexpr std::uint32_t rows_searched_max = 8192;
 
 // One lane for the copy of prices before the look, and one for the copy after.
 using Pair = float __attribute__((vector_size(16)));
@@ -83,7 +81,7 @@ void SheetTable::set(const Sheet& sheet) {
     const auto count = static_cast<std::uint32_t>(sheet.rows.size());
     const std::uint32_t version = line.version.load(std::memory_order_relaxed);
     line.version.store(version + 1, std::memory_order_relaxed);
-    const auto end = static_cast<std::uint32_t>(count + sheet.options.size());
+    const auto end = static_cast<std::uint32_t>(count + sheet.held.size());
     if (end > line.capacity) {
         line.capacity = end + end / 2 + 4;
         line.rows.store(storage_.make<Sensitivity>(line.capacity), release);
@@ -94,7 +92,10 @@ void SheetTable::set(const Sheet& sheet) {
         write_shared(row->fall, each.fall);
         write_shared((row++)->rise, each.rise);
     }
-    for (const std::uint32_t option : sheet.options) write_shared((row++)->slot, option);
+    for (const Held& each : sheet.held) {
+        write_shared(row->slot, each.index);
+        write_shared((row++)->fall, each.lots);
+    }
     ends_[raw(sheet.account)].store(end, release);
     line.of_run.store(std::min(sheet.of_run, count), release);
     line.count.store(count, release);
@@ -160,19 +161,15 @@ Sensitivity SheetTable::sensitivity(AccountId account, std::uint32_t slot) const
 
 bool SheetTable::may_hold_swung(AccountId account, const MoveTable& moves,
                                 std::uint32_t swings) const {
-    const Line& line = lines_[raw(account)];
-    const std::uint32_t version = line.version.load(acquire);
-    const std::uint32_t count = line.count.load(acquire);
-    const std::uint32_t end = ends_[raw(account)].load(acquire);
-    if (count >= end) return true;
-    for (const Sensitivity& row : std::span(line.rows.load(acquire), end).subspan(count)) {
-        const std::uint32_t option = read_shared(row.slot);
-        if (option >= slots_max_) return true;
+    bool lists_any = false;
+    bool has_swung = false;
+    const bool is_read = visit_held(account, [&](Held each) {
+        lists_any = true;
         // The numbers wrap around.
-        if (static_cast<std::int32_t>(read_shared(moves.swung_at[option]) - swings) > 0)
-            return true;
-    }
-    return version % 2 != 0 || line.version.load(acquire) != version;
+        has_swung = has_swung || each.index >= slots_max_ ||
+                    static_cast<std::int32_t>(read_shared(moves.swung_at[each.index]) - swings) > 0;
+    });
+    return !is_read || !lists_any || has_swung;
 }
 
 }  // namespace headroom::gateway

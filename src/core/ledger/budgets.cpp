@@ -33,7 +33,7 @@ void Budgets::age_prices(Instant now) {
                            now < market_.fresh_until(), books.noted_figures());
     // The belief of a stock that waits is in the old shares.
     std::erase_if(record.figures,
-                  [&](const records::Figure& each) { return books.is_awaited(each.instrument); });
+                  [&](const Figure& each) { return books.is_awaited(each.instrument); });
     if (!record.figures.empty()) office_.commit(record);
 }
 

@@ -22,6 +22,16 @@ static void update_draft(const Books& books, std::span<const AccountTerms> chang
     }
 }
 
+// The belief of a stock that waits may be in the old shares.
+static std::vector<Figure> beliefs_of(const Books& books) {
+    std::vector<Figure> beliefs;
+    for (const InstrumentId id : books.reference().ids_beyond({})) {
+        const std::optional<float> belief = books.noted_figures().belief_in(id);
+        if (belief && !books.is_awaited(id)) beliefs.push_back({id, *belief});
+    }
+    return beliefs;
+}
+
 Rules Budgets::take_rules(Session& session) const {
     const Standing& standing = office_.books.standing();
     Rules rules{.controls = standing.controls,
@@ -63,6 +73,7 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     update.confirm = 1;
     update.lends = allotments_.has_lender();
     update.rules = {take_rules(session)};
+    if (session.is_newcomer) update.rules.front().beliefs = beliefs_of(books);
     sessions_.send(now, session, update);
 }
 

@@ -22,8 +22,10 @@ void LastingFigures::add(InstrumentId id, const Contract& contract) {
     const std::size_t index = index_of(id);
     beliefs_.resize(std::max(beliefs_.size(), index + 1));
     stays_.resize(beliefs_.size());
+    latest_.resize(beliefs_.size());
     const Band stated = stated_band(contract);
     beliefs_[index] = {stated, stated};
+    latest_[index] = stated.centre;
     stays_[index] = {.stated = stated.centre};
 }
 
@@ -53,6 +55,7 @@ std::span<const std::uint32_t> LastingFigures::age(Instant now, Duration wait,
             beliefs_[index].seen = Band::around(contract, figure, doubted_beyond);
             stay.stage = Stage::seen;
         }
+        if (are_fresh) see(index, figure);
         if (!are_fresh || stay.since > now || !stay.band.has(figure)) {
             stay.band = Band::around(contract, figure, stays_within);
             stay.since = now;
@@ -65,12 +68,14 @@ std::span<const std::uint32_t> LastingFigures::age(Instant now, Duration wait,
 
 void LastingFigures::inherit(std::uint32_t index, const Contract& contract, double figure) {
     beliefs_[index].seen = Band::around(contract, figure, doubted_beyond);
+    latest_[index] = static_cast<float>(figure);
     stays_[index].stage = Stage::seen;
 }
 
 void LastingFigures::confirm(std::uint32_t index, const Contract& contract, Price tick) {
     const Band band = Band::around(contract, figure_of(contract, tick), doubted_beyond);
     beliefs_[index] = {band, band};
+    latest_[index] = band.centre;
     stays_[index].stage = Stage::lasted;
 }
 

@@ -20,6 +20,11 @@ inline double figure_of(const Contract& contract, Price tick) {
     return contract.is_option() ? volatility_of(contract, tick) : to_double(tick);
 }
 
+// Of two figures that a jump may have left, the one that credits it least.
+inline double further_from(double jump, double one, double other) {
+    return std::abs(one - jump) > std::abs(other - jump) ? one : other;
+}
+
 struct Band {
     float centre = 0;
     float reach = 0;
@@ -68,12 +73,20 @@ public:
     // Looks at the next few instruments, and gives their indexes. A stale figure doesn't last.
     std::span<const std::uint32_t> age(Instant now, Duration wait, const Reference& reference,
                                        std::span<const Price> ticks, bool are_fresh);
+    void see(std::uint32_t index, double figure) {
+        if (beliefs_[index].seen.has(figure)) latest_[index] = static_cast<float>(figure);
+    }
     // In place of the first that this node sees.
     void inherit(std::uint32_t index, const Contract& contract, double figure);
     void confirm(std::uint32_t index, const Contract& contract, Price tick);
 
     [[nodiscard]] std::size_t size() const { return beliefs_.size(); }
     [[nodiscard]] const Belief& operator[](std::uint32_t index) const { return beliefs_[index]; }
+    // The last that was in no doubt. A jump must not undo a real move that has yet to last.
+    [[nodiscard]] float latest(std::uint32_t index) const { return latest_[index]; }
+    [[nodiscard]] double before(std::uint32_t index, double jump) const {
+        return further_from(jump, latest_[index], beliefs_[index].seen.centre);
+    }
     [[nodiscard]] bool has_seen(std::uint32_t index) const {
         return stays_[index].stage != Stage::unseen;
     }
@@ -91,7 +104,8 @@ private:
         Stage stage = Stage::unseen;
     };
 
-    std::vector<Belief> beliefs_;  // These two are by index.
+    std::vector<Belief> beliefs_;  // These three are by index.
+    std::vector<float> latest_;
     std::vector<Stay> stays_;
     std::vector<std::uint32_t> aged_;
     std::size_t next_ = 0;

@@ -30,6 +30,12 @@ struct OwnControls {
 };
 inline constexpr std::size_t own_controls_max = 1024;
 
+// An underlying's price, or an option's volatility.
+struct Figure {
+    InstrumentId instrument{};
+    float figure = 0;
+};
+
 struct Rules {
     Controls controls;
     std::uint8_t gateway_killed = 0;
@@ -40,6 +46,8 @@ struct Rules {
     Additions additions;
     Edition edition;  // The shard's, with the contracts that the gateway lacks of it.
     std::vector<RestatedAccount> restated;  // Likewise.
+    // Only for a gateway that is new to the shard. See records::BeliefsNoted.
+    std::vector<Figure> beliefs;
 };
 
 }  // namespace headroom

@@ -82,12 +82,21 @@ struct Sensitivity {
     float rise = 0;
 };
 
+struct Held {
+    std::uint32_t index = 0;  // The instrument's.
+    float lots = 0;
+
+    friend bool operator==(const Held&, const Held&) = default;
+};
+
 struct Sheet {
     AccountId account{};
     std::uint32_t of_run = 0;  // So many rows, the first, are for the holdings of its run.
     std::vector<Sensitivity> rows;
-    // The indexes of its options, ascending. If they are too many, this has only `any_option`.
-    std::vector<std::uint32_t> options;
+    // A row is an upper bound, and tells what is held only if it is for the run's stock alone. This
+    // has the underlyings of all other rows, and every option, ascending. If the options are too
+    // many, `any_option` stands for them, and their underlyings have no lots.
+    std::vector<Held> held;
 
     static constexpr std::uint32_t any_option = UINT32_MAX;
     static constexpr std::size_t options_max = 192;

@@ -197,10 +197,6 @@ struct VolatilitiesNoted {
     float change = 0;
 };
 
-struct Figure {
-    InstrumentId instrument{};
-    float figure = 0;
-};
 // The last prices and volatilities that had lasted, or else the first that were seen, where those
 // have changed. See model::LastingFigures.
 struct BeliefsNoted {

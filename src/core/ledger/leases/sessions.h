@@ -23,6 +23,7 @@ struct Session {
     NodeId gateway;
     std::uint64_t number = 0;
     bool joined_now = false;
+    bool is_newcomer = false;  // It began with no update from this shard.
     bool open = false;
     bool owes_everything = false;  // Its first update has not been sent.
     bool owes_answer = false;

@@ -112,7 +112,8 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     const BlindSpots::Unseen unseen = blind_spots_.of(id, state.allocation);
     const double gross = safety.room.gross() + safety.room.vega() + unseen.held;
     const double open = state.allocation.used_of(each.claimed) + (is_open ? 0 : lent);
-    sheets_.follow(now, id, safety.room, sheet_off_part * (open + left), safety.listing);
+    sheets_.follow(now, id, {office_.books.reference(), book}, safety.room,
+                   sheet_off_part * (open + left), safety.listing);
     if (trades) set_amounts(each, left);
     tell(each);
     const double drift = safety.room.drift();

@@ -78,6 +78,9 @@ void Limits::watch_deficit(Case& each) {
     const bool is_current = !office_.books.is_outdated(each.id);
     const bool is_suspect = is_current && left + each.claimed - used < 0 &&
                             used + safety.lent() > by_run.least && can_prove(each);
+    // The last leader may have been waiting out a print that its latest run has seen.
+    if (safety.moved_at == Instant{})
+        safety.moved_at = is_suspect && used > 0 ? now : now - doubtful_deficit_wait;
     const bool was_in_deficit = safety.deficit_since != Instant{};
     if (!is_suspect) {
         if (safety.inquest_at != Instant{}) inquests_.drop(each.id);
@@ -107,7 +110,7 @@ bool Limits::may_be_by_print(const Case& each, std::span<const RestingOrder> ord
     };
     const Safety& safety = each.safety;
     return safety.room.largest_move() > doubtful_move ||
-           (safety.moved_at != Instant{} && each.now - safety.moved_at < doubtful_deficit_wait) ||
+           each.now - safety.moved_at < doubtful_deficit_wait ||
            std::ranges::any_of(each.book.holdings, is_doubted, &Holding::instrument) ||
            std::ranges::any_of(orders, is_doubted, &RestingOrder::instrument);
 }

@@ -76,6 +76,7 @@ void Beliefs::on_tick(InstrumentId id, Price tick) {
     if (figures_.has_seen(index_of(id)) && !figures_[index_of(id)].seen.has(to_double(tick))) {
         watched.has_jumped = true;
     }
+    figures_.see(index_of(id), to_double(tick));
     follow(index_of(id), tick);
 }
 
@@ -178,13 +179,12 @@ Beliefs::Quote Beliefs::as_run(const Basis& basis, const Holding& holding, Quote
 
 Beliefs::Quote Beliefs::before_jump(InstrumentId id, Quote now) const {
     Contract& contract = now.contract;
-    if (const Band& seen = figures_[index_of(contract.underlying)].seen;
-        !seen.has(to_double(now.price))) {
-        now.price = price_near(seen.centre);
+    if (const std::uint32_t index = index_of(contract.underlying);
+        !figures_[index].seen.has(to_double(now.price))) {
+        now.price = price_near(figures_.before(index, to_double(now.price)));
     }
-    if (const Band& seen = figures_[index_of(id)].seen;
-        contract.is_option() && !seen.has(contract.volatility)) {
-        contract.volatility = seen.centre;
+    if (contract.is_option() && !figures_[index_of(id)].seen.has(contract.volatility)) {
+        contract.volatility = figures_.before(index_of(id), contract.volatility);
     }
     return now;
 }
@@ -193,7 +193,8 @@ Beliefs::Quote Beliefs::believed(InstrumentId id, Quote quote) const {
     const auto put_back = [&](InstrumentId of, double figure) -> std::optional<double> {
         const auto& belief = figures_[index_of(of)];
         if (!belief.doubts(figure)) return std::nullopt;
-        return belief.seen.has(figure) ? belief.stated.centre : belief.seen.centre;
+        return belief.seen.has(figure) ? belief.stated.centre
+                                       : figures_.before(index_of(of), figure);
     };
     Contract& contract = quote.contract;
     if (const auto price = put_back(contract.underlying, to_double(quote.price))) {

@@ -17,6 +17,7 @@ void Marks::take_in(const Reference& reference, prices::Client& market) {
 void Marks::extend(const Reference& reference, std::span<const Price> market) {
     const std::vector<InstrumentId> added = underlyings_.extend(reference, market);
     prices_.resize(underlyings_.snapshot().size());
+    ids_.resize(prices_.size());
     ticks_.resize(underlyings_.instruments());
     volatilities_.resize(ticks_.size());
     stated_.resize(ticks_.size());
@@ -35,6 +36,7 @@ void Marks::extend(const Reference& reference, std::span<const Price> market) {
                         volatilities_[index_of(id)]);
         } else {
             prices_[underlyings_.slot_of(id)] = tick;
+            ids_[underlyings_.slot_of(id)] = id;
         }
     }
     swings.end_batch();

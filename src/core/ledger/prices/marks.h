@@ -33,6 +33,7 @@ public:
 
     [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] Price price(Slot slot) const { return prices_[slot]; }
+    [[nodiscard]] InstrumentId underlying_in(Slot slot) const { return ids_[slot]; }
     // These two are by index. An option has a volatility before it has a tick.
     [[nodiscard]] std::span<const Price> ticks() const { return ticks_; }
     [[nodiscard]] std::span<const float> volatilities() const { return volatilities_; }
@@ -73,7 +74,8 @@ private:
     [[nodiscard]] double set_volatility(std::uint32_t index, double volatility);
 
     model::Underlyings underlyings_;
-    std::vector<Price> prices_;  // By slot.
+    std::vector<Price> prices_;  // These two are by slot.
+    std::vector<InstrumentId> ids_;
     std::vector<Price> ticks_;
     std::vector<float> volatilities_;  // Zero for an underlying.
     std::vector<double> stated_;       // The contracts' own,

@@ -25,13 +25,14 @@ public:
     explicit Sheets(const Marks& marks) : marks_(marks) {}
 
     // It is worth sending at once if it is off by more than `tolerated`.
-    void follow(Instant now, AccountId id, const Room& room, double tolerated, Listing& listing);
+    void follow(Instant now, AccountId id, const Basis& basis, const Room& room, double tolerated,
+                Listing& listing);
 
     std::vector<Sheet> changed;  // It grows until the caller clears it.
 
 private:
     void add_rows(std::span<const Slopes::Block> blocks);
-    void list_options(const Slopes& options);
+    void list_held(const Basis& basis, const Room& room);
     [[nodiscard]] double excess(std::span<const Sensitivity> rows,
                                 std::span<const Sensitivity> listed);
 
