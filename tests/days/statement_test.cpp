@@ -10,6 +10,7 @@
 #include "operate/request.h"
 #include "publish/inbox.h"
 #include "records/v2/layout.h"
+#include "support/known_issue.h"
 #include "support/results.h"
 
 namespace headroom::operate {
@@ -454,6 +455,23 @@ TEST_F(Night, ALaterDividendFromTheSameCloseCountsOnceToo) {
         inbox.take_ticks(ticks);
         EXPECT_EQ(ticks.at(0).price, price_near(price)) << date_text(day);
     }
+}
+
+TEST_F(Night, ADividendThatAnEarlierReleaseLoadedCountsOnce) {
+    found({});
+    Contract paid = ours().contract({});
+    paid.opening_price = price_near(90);
+    Revision old{ours().extent(), ours().edition(), 1, 3, monday};
+    old.contracts = {{.contract = paid}};
+    old.adjustments = {{.cash = money_below(10'000)}};
+    old.is_v2 = 1;
+    books_->apply(Command{.kind = CommandKind::revise, .revision = {old}});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    inbox.put_price({}, "ACME", price_near(100));
+    std::vector<prices::Tick> ticks;
+    inbox.take_ticks(ticks);
+    support::known_issue("old_load_marks_no_dividend",
+                         [&] { EXPECT_EQ(ticks.at(0).price, price_near(90)); });
 }
 
 TEST_F(Night, ADividendOutlastsAHoliday) {

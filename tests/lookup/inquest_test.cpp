@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace headroom::lookup {
 namespace {
 
@@ -247,6 +249,41 @@ TEST_F(Inquests, AnIdThatMayHaveBeenDeletedIsNotCalledAbsent) {
     reclaim();
     EXPECT_EQ(ask(1).fate, Fate::unknown);
     EXPECT_EQ(ask(2).fate, Fate::approved);
+}
+
+class OldOrder : public Inquests {
+protected:
+    OldOrder() {
+        journals[journal::journal_of(dead)].emplace_back();
+        to_journal(dead, Kind::approval, 2);
+    }
+    Outcome followed() {
+        drop(DropKind::fill, 1, 1, 2);
+        to_shard(records::Sealed{dead});
+        drop(DropKind::resting, 1, 0, 8);
+        reclaim();
+        drop(DropKind::fill, 1, 2, 3);
+        return ask({.id = {{dead, 1}, 1},
+                    .account = account,
+                    .with_amends = true,
+                    .token = token(1)})
+            .outcome;
+    }
+};
+
+TEST_F(OldOrder, IsFollowedByItsTokenOnceItsApprovalIsDeleted) {
+    const Outcome outcome = followed();
+    EXPECT_EQ(outcome.fate, Fate::approved);
+    EXPECT_TRUE(outcome.reclaimed);
+    EXPECT_EQ(outcome.filled, 5);
+    EXPECT_EQ(outcome.resting, 5);
+    EXPECT_EQ(ask(1).fate, Fate::unknown) << "to one who has no token";
+}
+
+TEST_F(OldOrder, IsFollowedOnceItsPacksAreMovedAway) {
+    journals[journal::journal_of_shard(0)].emplace_back();
+    const Outcome outcome = followed();
+    support::known_issue("old_packs_strand_orders", [&] { EXPECT_EQ(outcome.resting, 5); });
 }
 
 TEST_F(Inquests, TheLivingIncarnationCanVouchForAnAbsence) {

@@ -1,5 +1,8 @@
 // The prices that a leader notes for its successor must fit the journal, however many there are.
+#include <ctime>
+
 #include "scenario.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -25,6 +28,36 @@ TEST(ManyStocks, AreNotedOverSeveralEntries) {
     ASSERT_TRUE(ready) << ready.error();
     EXPECT_GT(largest, journal::entry_bytes_max / 16);
     EXPECT_LT(largest, journal::entry_bytes_max / 4);
+}
+
+// A simulated turn takes no time, so this goes by the processor's.
+TEST(ManyStocks, AreImportedInShortTurns) {
+    Blueprint blueprint{.firm = make_instruments(), .keeper_sizes = {}, .replica_sizes = {}};
+    Topology& topology = blueprint.settings.topology;
+    topology.shards = topology.ledgers = topology.gateways = topology.exchanges = 1;
+    blueprint.settings.additions_max = 25'000;
+    add_account(blueprint.firm, 1000);
+    Command import{.kind = CommandKind::add_instruments,
+                   .target = blueprint.firm.extent().listings()};
+    while (import.instruments.size() < blueprint.settings.additions_max) {
+        import.instruments.push_back({fmt::format("S{}", import.instruments.size()), "metals",
+                                      blueprint.firm.contract(alfa)});
+    }
+    Cluster cluster(1, blueprint);
+    const Result<> ready = cluster.wait_until_ready();
+    ASSERT_TRUE(ready) << ready.error();
+    const std::uint64_t id = cluster.tool().command(import);
+    std::clock_t last = std::clock();
+    std::clock_t longest = 0;
+    cluster.world().on_send = [&](NodeId from, NodeId, Frame) {
+        const std::clock_t before = std::exchange(last, std::clock());
+        if (from.role == Role::ledger) longest = std::max(longest, last - before);
+        return true;
+    };
+    ASSERT_TRUE(cluster.world().run_until([&] { return cluster.tool().finished(id); }, 3s));
+    ASSERT_GT(cluster.tool().shard(0).value_or(ShardView{}).extent.instruments, 25'000U);
+    support::known_issue("large_import_unseats_leaders",
+                         [&] { EXPECT_LT(longest, CLOCKS_PER_SEC / 50); });
 }
 
 }  // namespace

@@ -54,9 +54,11 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
         if (leg == outcomes.size()) outcomes.emplace_back();
         if (is_settled(outcomes[leg])) continue;
         const bool with_amends = leg == 0 && !ticket.closed();
-        const lookup::Reply reply = switchboard_.look_up(
-            permit_,
-            {.id = ticket.legs[leg].id, .account = ticket.account_id, .with_amends = with_amends});
+        const lookup::Reply reply =
+            switchboard_.look_up(permit_, {.id = ticket.legs[leg].id,
+                                           .account = ticket.account_id,
+                                           .with_amends = with_amends,
+                                           .token = ticket.legs[leg].token});
         if (with_amends) lifecycle_.recall_replacements(ticket, reply);
         outcomes[leg] = reply.outcome;
     }

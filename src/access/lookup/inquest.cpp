@@ -25,6 +25,8 @@ Reply Inquest::ask(const Question& question) {
     Search& search = searches_[question.id];
     search.shards.set(number);
     search.vouched = search.vouched || question.vouched;
+    const bool has_token = question.token.incarnation == incarnation_;
+    if (has_token) amends_.try_emplace(question.token.serial);
     if (question.with_amends && !std::exchange(search.with_amends, true)) {
         // Earlier scans sifted the amends out.
         search.next = 1;
@@ -42,13 +44,16 @@ Reply Inquest::ask(const Question& question) {
     if (record && record->account !=
                       (search.record ? question.account : without_generation(question.account)))
         return {};
+    const bool is_deleted =
+        !record && has_token && lost_ && search.scanned.sealed[number] && shard.reclaimed();
+    if (is_deleted) record = records::Record{.token = question.token};
     if (record && record->reason == Reason::none && shard.sealed()) {
         const std::uint64_t serial = record->token.serial;
         const std::uint64_t last = question.with_amends ? UINT64_MAX : serial;
         if (!shards_.at(number).knows(archive::about_serials(incarnation_, serial, last)))
             return {};
     }
-    const Fate fate = fate_of(search, listed != nullptr, number);
+    const Fate fate = is_deleted ? Fate::approved : fate_of(search, listed != nullptr, number);
     if (fate == Fate::unknown) return {};
 
     Reply reply{{.fate = fate, .reclaimed = shard.reclaimed(record)}};

@@ -16,6 +16,9 @@ struct Question {
     bool vouched = false;
     // Also find its amends. An approved order is then unknown until its incarnation is reclaimed.
     bool with_amends = false;
+    // The one that the asker was given for it, if any. It stands in for an approval that is
+    // deleted.
+    Token token;
     Asker asker = nullptr;
 
     friend auto operator<=>(const Question&, const Question&) = default;
