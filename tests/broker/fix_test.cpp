@@ -96,6 +96,9 @@ TEST(Translate, AFutureGoesAndComesByItsRootAndMonth) {
     for (const auto& [symbol, fields] : {std::pair{"ESH0", "55=ES|200=203003|"},
                                          {"ESZ9", "55=ES|200=202912|"},
                                          {"CLF31", "55=CL|200=203101|"},
+                                         {"CLG2031", "55=CL|200=203102|"},
+                                         {"IM1000", "55=IM1000|"},
+                                         {"FTSEJ4000", "55=FTSEJ4000|"},
                                          {"STOXX50", "55=STOXX50|"},
                                          {"CRUDE", "55=CRUDE|"}}) {
         const InstrumentId id = must(

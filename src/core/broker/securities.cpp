@@ -27,7 +27,7 @@ void add_maturity(adapter::Security& future, Date today) {
     }
     // Nothing is listed so far ahead, or still trades so long after: DAX40 is a name.
     const int this_year = today == Date::unknown ? undated_year : year_of(today);
-    if (digits == 2 && (year < this_year - years_max || year > this_year + years_max)) return;
+    if (year < this_year - years_max || year > this_year + years_max) return;
     future.underlying = symbol.substr(0, letter);
     future.expiry = fmt::format("{:04}-{:02}", year, month + 1);
 }
