@@ -10,6 +10,6 @@ the pool, and one was recalled. A recall leaves a hair less than the target, whi
 **Fix.** Unless an order or a lower limit presses, a surplus that is only rounding is not recalled. A lower low mark ended it too, but moved
 whole stocks that had stayed.
 
-**Test.** `Seed.BudgetsComeToRestWhenNobodyTrades`.
+**Test.** `IdleBudget.IsNotRecalledToAndFroOverRounding`, where it cost 5,000 updates a second. `Seed.BudgetsComeToRestWhenNobodyTrades` keeps the seed.
 
 **Cost.** None known.

@@ -205,5 +205,29 @@ TEST_F(Budget, AKillSwitchInForceStopsEveryGatewayAndOutlivesAFailover) {
     EXPECT_TRUE(insist(1, order(roomy, 1), 100ms));
 }
 
+using IdleBudget = Scenario;
+
+// Each gateway's stock is less than a mean order, so its low mark is its target.
+TEST_F(IdleBudget, IsNotRecalledToAndFroOverRounding) {
+    std::vector<std::pair<AccountId, Quantity>> accounts;
+    for (int limit = 200; limit <= 600; limit += 50) {
+        for (const Quantity large : {15, 25, 35, 45, 60})
+            accounts.emplace_back(add_account(blueprint.firm, limit, {}), large);
+    }
+    start();
+    for (std::uint32_t turn = 0; turn < 12; ++turn) {
+        for (const auto& [account, large] : accounts) {
+            const Ticket& ticket = ask(turn % 3, order(account, turn / 3 == 1 ? large : 2), 100ms);
+            if (ticket.approved())
+                cluster().gateway(turn % 3).cancel(ticket.answer.value_or(Answer{}).token);
+        }
+        world().run_for(20ms);
+    }
+    world().run_for(10s);
+    const Duration since = world().now();
+    world().run_for(1s);
+    EXPECT_EQ(traced(TraceKind::update_applied, since).size(), 0U);
+}
+
 }  // namespace
 }  // namespace headroom::sim
