@@ -19,6 +19,22 @@ INSTANTIATE_TEST_SUITE_P(, SmallHolding, testing::Values(0, -100'000));
 
 using AdoptedClose = Scenario;
 
+TEST_F(AdoptedClose, KeepsNoRightIfItEndedWithItsGateway) {
+    start();
+    Order close = closing(investor, 600);
+    close.handling.cancel_on_disconnect = true;
+    for (const Order& each : {close, closing(investor, 400), sale(investor, 1000)}) {
+        ASSERT_EQ(reason(0, each, 100ms), Reason::none);
+    }
+    world().run_for(1s);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(2s);
+    ASSERT_EQ(open_orders(), 2);
+    EXPECT_EQ(reason(1, closing(investor, 601), 100ms), Reason::would_open);
+    EXPECT_EQ(reason(1, closing(investor, 600), 100ms), Reason::none);
+}
+
 TEST_F(AdoptedClose, GivesItsRightBackWhenItIsCancelledBesideAnOrdinarySale) {
     start();
     const Ticket& close = ask(0, closing(investor, 1000), 100ms);

@@ -187,11 +187,14 @@ struct DropEvent {
     AccountId account{};
     InstrumentId instrument{};
     std::int32_t quantity = 0;
-    // For an unsaved order. A fill or a release has 1 here if its order was reduce-only.
+    // For an unsaved order. A fill or a release has 1 here if its order was reduce-only. What
+    // rests has `ordinary` if it is known not to be.
     std::uint32_t connection = 0;
     DropKind kind = DropKind::fill;
     Side side = Side::buy;
     std::uint64_t replaces : 46 = 0;  // For an unsaved amend, the serial that it named.
+
+    static constexpr std::uint32_t ordinary = 2;
 
     // A release replaces nothing, and holds its cause there. Earlier releases left a zero.
     void set_cause(CancelCause cause, std::uint16_t asker) {

@@ -32,7 +32,9 @@ struct OpenOrder {
     std::uint8_t steps_left = 0;
     ShortSale short_sale = ShortSale::none;
     std::uint8_t reduce_only = 0;
-    std::uint8_t is_handled = 0;  // Handlings has the rest.
+    std::uint8_t is_handled : 1 = 0;  // Handlings has the rest.
+    // Release 4b40c14 told no exchange which orders were reduce-only, and gave them no expiry.
+    std::uint8_t is_told : 7 = 0;
     // Of the first wish to cancel it, as in a Report. A real venue confirms that only later.
     std::uint16_t cause : 4 = 0;
     std::uint16_t asker : 12 = 0;

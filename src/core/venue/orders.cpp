@@ -60,7 +60,8 @@ void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
                                 .is_market = (request.flags & OrderRequest::market) != 0,
                                 .short_sale = request.short_sale,
                                 .reduce_only = (request.flags & OrderRequest::reduce_only) != 0,
-                                .is_handled = !handling.is_plain()});
+                                .is_handled = !handling.is_plain(),
+                                .is_told = request.expires != never_expires});
     if (!handling.is_plain()) {
         const bool waits =
             handling.is_stop() || handling.time_in_force == TimeInForce::at_the_close;
@@ -400,12 +401,14 @@ std::vector<Slot> Orders::slots_of(const Login& login) const {
 }
 
 DropEvent Orders::drop_event(const OpenOrder& order, DropKind kind) const {
+    const std::uint32_t if_resting =
+        order.is_told != 0 && order.reduce_only == 0 ? DropEvent::ordinary : 0;
     return {.token = {logins_[order.login].id, order.serial, order.unit_charge},
             .price = order.price,
             .account = order.account,
             .instrument = order.instrument,
             .quantity = order.open_quantity(),
-            .connection = kind != DropKind::resting && order.reduce_only != 0,
+            .connection = kind == DropKind::resting ? if_resting : order.reduce_only != 0,
             .kind = kind,
             .side = order.side,
             .short_sale = order.short_sale};

@@ -6,7 +6,8 @@ void RestingSums::add(const DropEvent& resting) {
     const Money unit = resting.token.unit_charge;
     if (unit < Money{} || resting.quantity <= 0) return;
     const Money charge = times(unit, resting.quantity).value_or(money_max);
-    auto& places = places_[(resting.side == Side::buy ? 0 : 2) + (unit == Money{} ? 0 : 1)];
+    auto& places = places_[(resting.connection == DropEvent::ordinary ? 0 : 4) +
+                           (resting.side == Side::buy ? 0 : 2) + (unit == Money{} ? 0 : 1)];
     const std::uint64_t key = std::uint64_t{raw(resting.account)} << 32 | raw(resting.instrument);
     std::size_t& place = places.try_emplace(key, sums_.size()).first->second;
     if (place == sums_.size() || sums_[place].event.quantity > INT32_MAX - resting.quantity ||
@@ -15,6 +16,7 @@ void RestingSums::add(const DropEvent& resting) {
         sums_.push_back({.event = {.token = {.incarnation = resting.token.incarnation},
                                    .account = resting.account,
                                    .instrument = resting.instrument,
+                                   .connection = resting.connection,
                                    .kind = DropKind::resting_sum,
                                    .side = resting.side}});
         sums_.back().event.set_prices(resting.price, resting.price);

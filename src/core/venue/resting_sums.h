@@ -22,8 +22,9 @@ private:
     };
 
     std::vector<Sum> sums_;
-    // By account and instrument, and then by side and by whether the orders are charged.
-    std::array<boost::unordered_flat_map<std::uint64_t, std::size_t>, 4> places_;
+    // By account and instrument, and then by side and by whether the orders are ordinary, and
+    // charged.
+    std::array<boost::unordered_flat_map<std::uint64_t, std::size_t>, 8> places_;
 };
 
 }  // namespace headroom::venue

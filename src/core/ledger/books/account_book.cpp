@@ -133,6 +133,7 @@ void AccountBook::add_resting(const Lot& added) {
         return;
     }
     place->quantity += added.quantity;
+    place->ordinary += std::min(added.ordinary, INT32_MAX - place->ordinary);
     place->bids += added.bids;
     place->bid_min = std::min(place->bid_min, added.bid_min);
     place->bid_max = std::max(place->bid_max, added.bid_max);
@@ -152,6 +153,7 @@ void AccountBook::end_resting(const Lot& ended) {
         return;
     }
     place->quantity -= ended.quantity;
+    place->ordinary -= std::min(ended.ordinary, place->ordinary);
     place->bids -= std::clamp(ended.bid_max, place->bid_min, place->bid_max) *
                    static_cast<double>(ended.quantity);
 }
@@ -199,10 +201,13 @@ void AccountBook::adopt(Seat seat, Incarnation incarnation) {
     resting.erase(listed.first, listed.second);
     for (Lot& lot : lots) {
         lot.seat = adopted_seat;
+        const Quantity closing =
+            std::max<Quantity>(0, lot.quantity - std::exchange(lot.ordinary, 0));
         add_resting(lot);
         for (const ClosingStake& each : rights) {
             if (each.held() <= 0 || !is_for(each.key, lot)) continue;
-            closing_stake(each.key, {}).granted += std::min(each.held(), lot.quantity);
+            const Quantity most = each.key.right == Right::close ? closing : lot.quantity;
+            if (most > 0) closing_stake(each.key, {}).granted += std::min(each.held(), most);
         }
     }
 }

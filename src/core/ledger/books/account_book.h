@@ -61,7 +61,8 @@ struct Lot {
     Seat seat = adopted_seat;
     InstrumentId instrument{};
     Side side = Side::buy;
-    std::uint8_t padding[7]{};
+    std::uint8_t padding[3]{};
+    std::int32_t ordinary = 0;  // At least so many are not reduce-only. Unused once adopted.
     Quantity quantity = 0;
     double bids = 0;  // Summed over the lots.
     double bid_min = 0;

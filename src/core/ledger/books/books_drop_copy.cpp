@@ -169,14 +169,17 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
     const auto bid_of = [&](Price price) { return sign_of(event.side) * to_double(price); };
     const double low = bid_of(is_sum ? event.lowest_price() : event.price);
     const double high = bid_of(is_sum ? event.highest_price() : event.price);
+    const bool rests = is_sum || event.kind == DropKind::resting;
+    const bool is_ordinary = seat && event.connection == (rests ? DropEvent::ordinary : 0);
     const Lot lot{.seat = seat.value_or(adopted_seat),
                   .instrument = event.instrument,
                   .side = event.side,
+                  .ordinary = is_ordinary ? std::max(event.quantity, 0) : 0,
                   .quantity = event.quantity,
                   .bids = bid_of(event.price) * event.quantity,
                   .bid_min = std::min(low, high),
                   .bid_max = std::max(low, high)};
-    if (is_sum || event.kind == DropKind::resting) return book.add_resting(lot);
+    if (rests) return book.add_resting(lot);
     if (is_listed && !seat && event.connection != 0) {
         // An adopted reduce-only order takes its right to close with it.
         const ClosingKey key{event.account, event.instrument, event.side};
