@@ -37,6 +37,18 @@ protected:
     std::uint32_t edition_ = 0;
 };
 
+// The call is worth a few dollars at its first strike, and over 50 at the new one.
+TEST_F(Revising, TheSimulatedExchangeValuesAnOptionByItsNewTerms) {
+    start();
+    command(change(alfa_call, &Contract::strike, 50));
+    Order stop = filling(sale(roomy, 1, alfa_call));
+    stop.price = stop.handling.stop_price = price_near(40);
+    const Ticket* waiting = insist(0, stop, 2s);
+    ASSERT_NE(waiting, nullptr);
+    world().run_for(1s);
+    EXPECT_EQ(waiting->last_report, std::nullopt);
+}
+
 TEST_F(Revising, ARunOnOldContractsDoesNotCount) {
     blueprint.run_time = 1s;
     start();

@@ -5,6 +5,7 @@
 #include "adapter/books_file.h"
 #include "base/or_throw.h"
 #include "broker/broker.h"
+#include "protocol/editions.h"
 
 namespace headroom::adapter {
 namespace {
@@ -51,7 +52,8 @@ Settings overlay(Settings settings, Bytes stored) {
 bool is_routine(NodeId from, Frame frame) {
     static const std::size_t heartbeat_bytes = wire::encode(OrderBatch{}).size();
     return from.role == Role::prices || frame.type == ExchangePing::type ||
-           frame.type == DropConfirm::type || frame.type == broker::Bookmarked::type ||
+           frame.type == EditionMade::type || frame.type == DropConfirm::type ||
+           frame.type == broker::Bookmarked::type ||
            (frame.type == OrderBatch::type && frame.body.size() == heartbeat_bytes);
 }
 

@@ -54,7 +54,7 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take(now, from, frame, &Leader::on_shard_query) ||
            take(now, from, frame, &Leader::on_account_query) ||
            recovery_.on_message(now, from, frame) || roll_call_.on_message(now, from, frame) ||
-           left_out_.on_message(now, from, frame);
+           left_out_.on_message(now, from, frame) || editions_.on_message(from, frame);
 }
 
 void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
@@ -129,6 +129,7 @@ Instant Leader::on_tick(Instant now) {
         drop_copies_.book_held(now);
         left_out_.on_tick(now);
         revisions_.on_tick(now);
+        editions_.on_tick(now);
         if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
         const bool opening = runs_.on_tick(now);
         const bool behind = budgets_.work(now, drop_copies_.all_heard_at());

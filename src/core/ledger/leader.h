@@ -3,6 +3,7 @@
 
 #include "ledger/commands.h"
 #include "ledger/drop_copies.h"
+#include "ledger/edition_teller.h"
 #include "ledger/failover/detour.h"
 #include "ledger/intake.h"
 #include "ledger/leases/roll_call.h"
@@ -64,6 +65,7 @@ private:
     LeftOutSearch left_out_;
     Commands commands_;
     Revisions revisions_;
+    EditionTeller editions_{office_};
     Views views_;
     std::deque<Views::Pass> passes_;
     std::optional<std::uint32_t> unannounced_node_;

@@ -5,11 +5,17 @@
 #include "model/run.h"
 #include "model/underlyings.h"
 #include "prices/client.h"
+#include "protocol/editions.h"
 #include "venue/counter.h"
 #include "venue/market.h"
 
 namespace headroom::venue {
 namespace {
+
+// Once contracts have been revised, the saved books begin with this and with those.
+constexpr std::uint64_t contracts_magic = 0x544e'4f43'5244'4548;  // "HEDRCONT"
+// The answer may be large, and a paused exchange finds many notices at once.
+constexpr Duration edition_asked_every = 100ms;
 
 // A killed exchange replays the messages that it stored, and release 0.1's end sooner. Zeros do for
 // what they lack.
@@ -49,6 +55,13 @@ public:
         if (prices_.on_message(now, from, frame)) return;
         const auto on_ping = [&](ExchangePing ping) { host_.send(from, ExchangePong{ping, now}); };
         if (host_.dispatch<ExchangePing>(frame, on_ping)) return;
+        const auto on_made = [&](EditionMade made) {
+            if (made.number <= edition_ || now < ask_edition_at_) return;
+            ask_edition_at_ = now + edition_asked_every;
+            host_.send(from, EditionQuery{edition_});
+        };
+        if (host_.dispatch<EditionMade>(frame, on_made)) return;
+        if (host_.dispatch<EditionAnswer>(frame, [&](const auto& answer) { take(answer); })) return;
         has_news_ = true;
         Buffer lengthened;
         if (const std::size_t lacking = bytes_lacking(frame)) {
@@ -77,9 +90,42 @@ public:
         return std::min(next_ping, std::max(flush_at_, market_.next_due(next_ping)));
     }
 
+    [[nodiscard]] Buffer save(Instant now) const override {
+        Buffer books = Counter::save(now);
+        if (edition_ == 0) return books;
+        Buffer head = wire::encode(contracts_magic);
+        wire::put(head, edition_);
+        wire::put(head, contracts_);
+        books.insert(books.begin(), head.begin(), head.end());
+        return books;
+    }
+
+    Result<> restore(Instant now, Bytes bytes) override {
+        std::uint64_t magic = 0;
+        if (Bytes rest = bytes; wire::take(rest, magic) && magic == contracts_magic) {
+            const std::size_t founded = contracts_.size();
+            if (!wire::take(rest, edition_) || !wire::take(rest, contracts_) ||
+                contracts_.size() != founded) {
+                return failure("the exchange's saved contracts are damaged");
+            }
+            bytes = rest;
+        }
+        return Counter::restore(now, bytes);
+    }
+
 private:
     Orders& orders() override { return market_; }
     [[nodiscard]] const Orders& orders() const override { return market_; }
+
+    void take(const EditionAnswer& answer) {
+        if (answer.known > edition_ || answer.edition.number <= edition_) return;
+        edition_ = answer.edition.number;
+        ask_edition_at_ = {};
+        for (const Revised& each : answer.edition.contracts) {
+            if (raw(each.instrument) < contracts_.size())
+                contracts_[raw(each.instrument)] = each.contract;
+        }
+    }
 
     void on_outside(Instant now, NodeId from, const OutsideTrade& trade) {
         if (trade.quantity <= 0 || trade.side > Side::sell) return host_.reject_frame();
@@ -124,7 +170,9 @@ private:
         return prices[index];
     }
 
-    std::vector<Contract> contracts_;
+    std::vector<Contract> contracts_;  // Of the first instruments only.
+    std::uint32_t edition_ = 0;
+    Instant ask_edition_at_;
     prices::Client prices_;
     Market market_;
     std::set<std::uint64_t> outside_trades_;
