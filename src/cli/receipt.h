@@ -15,7 +15,8 @@ inline Result<int> report(const operate::Receipt& receipt) {
     for (const std::string& note : receipt.notes) fmt::print("{}\n", note);
     fmt::print("{}\n", operate::describe(receipt));
     if (!receipt.state) return exit_unknown;
-    return receipt.state == CommandState::in_force ? 0 : exit_not_in_force;
+    return receipt.state == CommandState::in_force && !receipt.cancels_are_lost ? 0
+                                                                                : exit_not_in_force;
 }
 
 }  // namespace headroom::cli

@@ -169,6 +169,7 @@ TEST_F(VenueTest, ItRefusesToRunOnBooksThatAreOutOfDate) {
         EXPECT_THAT(support::error_of(children), HasSubstr("is new or out of date"));
         must(live.nodes->kill("exchange:0"));
     }
+    EXPECT_EQ(exit_code_of("kill firm --cancel --why lost"), 3);
 }
 
 TEST_F(VenueTest, ItIsNotAtRestWhileItDoesNotHearShardZero) {

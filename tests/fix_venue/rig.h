@@ -103,12 +103,13 @@ protected:
     }
 
     // Whether `headroom venue` succeeds.
-    bool command(const std::string& words) {
-        const std::string line =
-            fmt::format("'{}/headroom' venue {} --cluster '{}' >/dev/null 2>&1", BUILD_FOLDER,
-                        words, live.nodes->file().path.string());
-        return std::system(line.c_str()) == 0;
+    int exit_code_of(const std::string& words) {
+        const std::string line = fmt::format("'{}/headroom' {} --cluster '{}' >/dev/null 2>&1",
+                                             BUILD_FOLDER, words, live.nodes->file().path.string());
+        const int status = std::system(line.c_str());
+        return WIFEXITED(status) ? WEXITSTATUS(status) : -1;
     }
+    bool command(const std::string& words) { return exit_code_of("venue " + words) == 0; }
 
     std::string log() { return must(config::read_file(live.nodes->file().log_file("exchange:0"))); }
 

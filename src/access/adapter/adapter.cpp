@@ -12,6 +12,7 @@
 #include "broker/broker.h"
 #include "config/files.h"
 #include "config/founding.h"
+#include "config/refusals.h"
 #include "directory/member.h"
 #include "protocol/operator.h"
 #include "runtime/clock.h"
@@ -67,8 +68,14 @@ public:
             broker_ = made.get();
             return made;
         };
-        books_ =
-            or_throw(DurableExchange::open(loop(), runtime::now(), file_.settings, path_, make));
+        auto opened = DurableExchange::open(loop(), runtime::now(), file_.settings, path_, make);
+        // The note only serves `kill --cancel`, so no error of its own counts.
+        const config::Path note = config::unopened_file(file_, self_);
+        if (!opened)
+            std::ignore = config::replace_file(note, opened.error(), config::Readers::owner);
+        books_ = or_throw(std::move(opened));
+        std::error_code ignored;
+        std::filesystem::remove(note, ignored);
         requests_.clear();  // The replay's. They may have been sent, so they are only asked about.
         tell(broker::StateChanged{State::down});
         tell(broker::Restarted{});
@@ -192,7 +199,7 @@ private:
         or_throw(config::replace_file(refusal_path(), cause, config::Readers::owner));
         throw std::runtime_error(cause);
     }
-    [[nodiscard]] config::Path refusal_path() const { return path_.parent_path() / "refused"; }
+    [[nodiscard]] config::Path refusal_path() const { return config::refusal_file(file_, self_); }
 
     Descriptor signals_;
     Descriptor watched_{epoll_create1(EPOLL_CLOEXEC)};

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "config/files.h"
+#include "config/refusals.h"
 #include "ledger/books/account_book.h"
 #include "operate/account.h"
 #include "protocol/exchange.h"
@@ -109,6 +111,15 @@ std::string who_has_not_confirmed(Session& session, const Command& halt, Duratio
 
 std::string who_has_not_cancelled(Session& session, const Command& kill) {
     return who_has_not_confirmed(session, kill, cancel_patience, {});
+}
+
+std::optional<NodeId> adapter_without_books(const config::ClusterFile& file) {
+    for (const NodeId node : file.nodes(Role::exchange)) {
+        for (const auto note : {config::refusal_file, config::unopened_file}) {
+            if (config::is_present(note(file, node)).value_or(false)) return node;
+        }
+    }
+    return std::nullopt;
 }
 
 Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout) {

@@ -9,6 +9,10 @@ namespace headroom::operate {
 // none.
 std::string who_has_not_cancelled(Session& session, const Command& kill);
 
+// An adapter that has refused its books, if this machine has its folder. No cancel reaches its
+// orders.
+std::optional<NodeId> adapter_without_books(const config::ClusterFile& file);
+
 // A kill's cancels are repeated only until its revive.
 Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout);
 

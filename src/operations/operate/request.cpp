@@ -322,6 +322,11 @@ Result<Receipt> give(Session& session, const Request& request, Command command, 
     if (command.kind == CommandKind::kill && command.flag != 0 &&
         receipt.state == CommandState::in_force)
         receipt.not_cancelled_at = who_has_not_cancelled(session, command);
+    if (!receipt.not_cancelled_at.empty()) {
+        const std::optional<NodeId> adapter = adapter_without_books(session.file());
+        receipt.cancels_are_lost = adapter.has_value();
+        if (adapter) receipt.not_cancelled_at = node_name(*adapter);
+    }
     const bool undoes =
         command.kind == CommandKind::revive || command.kind == CommandKind::open_day;
     if (undoes && receipt.state == CommandState::in_force)

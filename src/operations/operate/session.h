@@ -35,6 +35,7 @@ struct Receipt {
     std::string still_stopped_by;    // After an undo: a wider stop that covers the same orders.
     std::vector<std::string> notes;  // Such as the closed accounts that an import replaces.
     std::string not_cancelled_at;    // After a kill that cancels: an exchange that isn't done.
+    bool cancels_are_lost = false;   // That is an adapter which can't use its books.
     bool is_overtaken = false;       // See CommandReply.
 };
 

@@ -214,6 +214,12 @@ std::string describe(const Receipt& receipt) {
     if (*receipt.state == CommandState::rejected) return receipt.error;
     if (!receipt.still_stopped_by.empty())
         return "undone everywhere, but its orders stay blocked by " + receipt.still_stopped_by;
+    if (receipt.cancels_are_lost) {
+        return fmt::format(
+            "in force everywhere, but {} can't use its books, and cancels nothing; orders may "
+            "still be live, so see `headroom venue cancel-orders`",
+            receipt.not_cancelled_at);
+    }
     if (!receipt.not_cancelled_at.empty()) {
         return fmt::format(
             "in force everywhere, but {} has not confirmed the cancels; orders may still be live",

@@ -1,0 +1,17 @@
+// The notes that an adapter leaves in its folder when it can't use its books. Each holds the cause.
+#pragma once
+
+#include "config/cluster_file.h"
+
+namespace headroom::config {
+
+// The books are new or out of date. It stays, and no later start gets past it.
+inline Path refusal_file(const ClusterFile& file, NodeId adapter) {
+    return file.disk_folder(adapter) / "refused";
+}
+// The last start could not open them. It goes with the first that can.
+inline Path unopened_file(const ClusterFile& file, NodeId adapter) {
+    return file.disk_folder(adapter) / "unopened";
+}
+
+}  // namespace headroom::config
