@@ -73,5 +73,21 @@ TEST_F(LiveStop, AnOrdinaryOneKeepsItsCollarWhateverTheVenue) {
     EXPECT_EQ(moved->last_report, ReportKind::amend_rejected);
 }
 
+// A dip that no gateway saw may have left it resting at its limit.
+TEST_F(LiveStop, OneThatCouldRestKeepsItsCollarThoughNoDipWasSeen) {
+    start();
+    Order stop = sale(roomy, 10);
+    stop.handling.stop_price = price_near(95);
+    stop.price = price_near(101);
+    const Ticket* first = insist(0, stop, 500ms);
+    ASSERT_NE(first, nullptr);
+    stop.price = stop.handling.stop_price = price_near(50);
+    stop.replaces = {first->answer->token, 10};
+    const Ticket* moved = insist(0, stop, 500ms);
+    ASSERT_NE(moved, nullptr);
+    world().run_for(100ms);
+    EXPECT_EQ(moved->last_report, ReportKind::amend_rejected);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -383,12 +383,18 @@ bool Life::is_shielded(std::uint64_t serial, const RingRecord& approval) const {
 // The check has charged it as if it still waited for its stop.
 bool Life::worsens_live_stop(std::uint64_t serial, const RingRecord& amend) const {
     if (!amend.has_handling) return false;
-    const bool is_ahead = way_to_stop(around_.ring.handling_at(serial - 1), amend.side,
-                                      around_.board.value_of(amend.instrument)) > 0;
-    const bool is_live = amend.closes || triggers_.is_triggered(amend.related);
-    const OpenOrder* old = is_ahead && is_live ? orders_.find(amend.related) : nullptr;
-    return old != nullptr && old->price != shielded_price(old->side) &&
-           (old->side == Side::buy ? amend.price > old->price : amend.price < old->price);
+    const double value = around_.board.value_of(amend.instrument);
+    const bool is_ahead = way_to_stop(around_.ring.handling_at(serial - 1), amend.side, value) > 0;
+    const OpenOrder* old = is_ahead ? orders_.find(amend.related) : nullptr;
+    if (old == nullptr || old->price == shielded_price(old->side)) return false;
+    const auto is_beyond = [&](double price, double other) {
+        return old->side == Side::buy ? price > other : price < other;
+    };
+    // A dip that nobody saw leaves an order resting only if its limit is not through the market.
+    const double limit = to_double(old->price);
+    const bool may_be_live =
+        amend.closes || triggers_.is_triggered(amend.related) || !is_beyond(limit, value);
+    return may_be_live && is_beyond(to_double(amend.price), limit);
 }
 
 // A protective stop is never through the market, however far that is from it. No amend makes one
