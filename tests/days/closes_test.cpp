@@ -96,6 +96,7 @@ TEST_F(Closes, NothingExpiresAtAJumpThatTheFeedCorrects) {
 
 TEST_F(Closes, OptionsExpireAtAJumpOnceItIsConfirmed) {
     close_after_a_jump();
+    EXPECT_THAT(refusal("delist ACME --price 60"), HasSubstr("which no trade, deposit or price"));
     order("unrestrict ACME");
     wait_for([](const ShardView& view) { return view.doubted_closes.empty(); });
     order("open-day");

@@ -18,6 +18,7 @@ Books restored() {
 // Version 2 kept no closes, which today's books take from a revision.
 Buffer without_closes(Books books) {
     books.apply(records::ClosesNoted{});
+    books.apply(records::ClosingFiguresNoted{.is_first = 1});
     return checkpoint_of(books);
 }
 

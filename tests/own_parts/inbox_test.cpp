@@ -203,5 +203,18 @@ TEST_F(Published, APriceStaysWithItsSymbolThroughARestore) {
     EXPECT_EQ(price("CHEAP", 10), FeedResult::taken);
 }
 
+TEST_F(Published, AFormerSymbolStandsUntilTheSourceUsesTheNewOne) {
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    const Revision rename{.extent = firm.extent(),
+                          .edition = firm.edition(),
+                          .labels = {{acme, "APEX", firm.instrument(acme).sector}}};
+    inbox.follow(std::make_shared<Reference>(revise(firm, rename).value()));
+    EXPECT_EQ(price("ACME", 90), FeedResult::taken);
+    EXPECT_EQ(take_tick(acme), 90);
+    EXPECT_EQ(price("APEX", 91), FeedResult::taken);
+    EXPECT_EQ(price("ACME", 5), FeedResult::unknown_symbol);
+    EXPECT_EQ(take_tick(acme), 91);
+}
+
 }  // namespace
 }  // namespace headroom::publish

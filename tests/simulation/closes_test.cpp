@@ -66,5 +66,84 @@ TEST_F(DoubtedClose, StaysSoThroughAFailoverUntilItHasLasted) {
     command({.kind = CommandKind::open_day});
 }
 
+class ClosingFigures : public BadPrint {
+protected:
+    void TearDown() override {}  // The audit knows only the first edition of the contracts.
+
+    ShardView view() { return cluster().tool().shard(0, {.with_market = 1}).value_or(ShardView{}); }
+    std::optional<Price> at_close(InstrumentId id) { return price_among(view().at_close, id); }
+    void set_feed(Fault fault) {
+        cluster().apply(fault, Market::feed);
+        world().run_for(1s);
+    }
+    void give(CommandKind kind) {
+        command({.kind = kind});
+        world().run_for(100ms);
+    }
+    void revise(Revision revision) {
+        revision.extent = blueprint.firm.extent();
+        command({.kind = CommandKind::revise, .revision = {std::move(revision)}});
+    }
+};
+
+TEST_F(ClosingFigures, AreTheLastOfAFeedThatIsBackBeforeTheMorning) {
+    start();
+    print(alfa, 101, 100ms);
+    set_feed(Fault::pause);
+    give(CommandKind::close_day);
+    set_feed(Fault::resume);
+    print(alfa, 91, 100ms);
+    give(CommandKind::open_day);
+    EXPECT_EQ(at_close(alfa), price_near(101));
+}
+
+TEST_F(ClosingFigures, AreUnknownWhereARestartHasLostAMove) {
+    start();
+    print(alfa_call, 0.4, 0s);
+    print(alfa, 115, 1s);
+    set_feed(Fault::pause);
+    for (const Fault fault : {Fault::power_loss, Fault::start}) {
+        for (const NodeId node : world().nodes()) {
+            if (node.role == Role::ledger || node.role == Role::prices ||
+                node.role == Role::gateway)
+                cluster().apply(fault, node);
+        }
+    }
+    world().run_for(6s);
+    give(CommandKind::close_day);
+    EXPECT_EQ(at_close(alfa), unknown_at_close);
+    EXPECT_EQ(at_close(alfa_call), unknown_at_close);
+    EXPECT_EQ(at_close(delta), blueprint.firm.contract(delta).opening_price);
+    EXPECT_EQ(at_close(alfa_put), std::nullopt);
+}
+
+TEST_F(ClosingFigures, KeepTheVolatilitiesThatTheFeedOrAnOperatorChangesLater) {
+    start();
+    print(alfa_call, 0.35, 100ms);
+    give(CommandKind::close_day);
+    give(CommandKind::open_day);
+    print(alfa_call, 0.44, 100ms);
+    Contract put = blueprint.firm.contract(alfa_put);
+    put.volatility = 0.6;
+    revise({.contracts = {{alfa_put, 0, put}}});
+    EXPECT_EQ(at_close(alfa_call), price_near(0.35));
+    EXPECT_EQ(at_close(alfa_put), price_near(0.3));
+}
+
+TEST_F(ClosingFigures, KeepAStatedPriceThatTheFeedHasYetToAgreeWith) {
+    start();
+    give(CommandKind::close_day);
+    Contract stock = blueprint.firm.contract(delta);
+    stock.opening_price = {};
+    revise({.starts_day = 1,
+            .contracts = {{delta, 0, stock}},
+            .awaited = {awaiting(delta, price_near(75), price_near(0.75))}});
+    print(delta, 74, 100ms);
+    give(CommandKind::open_day);
+    give(CommandKind::close_day);
+    EXPECT_EQ(view().has_closes, 1);
+    EXPECT_EQ(price_among(view().closes, delta), Price{});
+}
+
 }  // namespace
 }  // namespace headroom::sim

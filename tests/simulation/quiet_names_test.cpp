@@ -149,5 +149,24 @@ TEST_F(QuietNames, AHoldingThatHasStoppedTickingLeavesNoRoomButMakesNoDeficit) {
     EXPECT_NE(insist(0, order(holder, 500, banks[0]), 2s), nullptr);
 }
 
+// A successor can't tell by itself that the name fell before its market did.
+TEST_F(QuietNames, WhatAHaltedHoldingHasLostOutlastsItsLeader) {
+    blueprint.settings.topology.shards = 1;
+    const AccountId holder = add_account(blueprint.firm, 17'000, {{quiet_bank, 0, 1000}});
+    start();
+    cluster().market().move({quiet_bank}, 0.9);
+    world().run_for(3s);
+    slide(banks, 0.9);
+    world().run_for(3s);
+    const Order more = order(holder, 500, banks[0]);
+    EXPECT_EQ(insist(0, more, 100ms), nullptr);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    cluster().apply(Fault::start, leader);
+    EXPECT_EQ(insist(0, more, 5s), nullptr);
+    cluster().market().move({quiet_bank}, 0.999);
+    EXPECT_NE(insist(0, more, 2s), nullptr);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -320,8 +320,12 @@ bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     const Instant fills_known = std::min(exchanges_heard_at, awaited_fills_.booked_until(now));
     lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));
     follow_hearing(now);
-    if (marks_.are_fresh(now))
-        marks_.guesses.follow(now, office_.books.reference(), marks_.underlyings());
+    if (marks_.are_fresh(now)) {
+        const records::GuessesNoted record =
+            marks_.guesses.follow(now, office_.books.reference(), marks_.underlyings(),
+                                  marks_.ticks(), office_.books.noted_figures());
+        if (!record.guesses.empty()) office_.commit(record);
+    }
     const bool has_swept_once = swept_edition_.has_value();
     if (unswept_ > 0) sweep(now);
     if (has_swept_once || unswept_ == 0) {

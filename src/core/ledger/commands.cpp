@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/prices/closing_figures.h"
 #include "ledger/tuning.h"
 
 namespace headroom::ledger {
@@ -13,7 +14,6 @@ constexpr std::size_t added_bytes_max = 32 << 20;
 // The leader answers nobody while it makes a run's snapshot or checks its outcome.
 constexpr std::size_t imported_positions_max = 50'000;
 constexpr Quantity imported_quantity_max = 1'000'000'000'000;
-constexpr std::size_t last_prices_max = 200'000;  // They must fit in one journal entry.
 constexpr Duration cancel_interval_at_first = 200ms;
 constexpr Duration cancel_interval = 2s;
 
@@ -335,42 +335,18 @@ void Commands::settle_leftovers() {
     }
 }
 
-// The feed has stopped before the close. Its last prices stand in for the closes, as the day may
-// open before it is back. Nothing expires at them, as the close that follows still awaits its own.
-void Commands::note_last_prices() {
-    const Books& books = office_.books;
-    const Marks& marks = budgets_.marks();
-    records::ClosesNoted record;
-    records::ClosesDoubted doubted;
-    bool has_news = false;
-    for (const InstrumentId id : books.reference().ids_beyond({})) {
-        const Contract& contract = books.reference().contract(id);
-        if (contract.is_option() || index_of(id) >= marks.ticks().size()) continue;
-        if (record.closes.size() == last_prices_max) break;
-        const Price tick = marks.ticks()[index_of(id)];
-        // A node that has heard no price has the opening one.
-        const bool is_heard = tick != contract.opening_price;
-        record.closes.push_back({id, 0, is_heard ? tick : books.close_of(id)});
-        has_news = has_news || (is_heard && tick != books.close_of(id));
-        if (is_heard && marks.beliefs.is_lone_jump(id, tick)) doubted.underlyings.push_back(id);
-    }
-    if (!has_news) return;
-    std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
-    std::ranges::sort(doubted.underlyings);
-    office_.commit(record);
-    if (doubted.underlyings != books.noted_figures().doubted_closes) office_.commit(doubted);
-}
-
 void Commands::carry_out(Instant now, Command command) {
     std::erase_if(versions_,
                   [&](const auto& each) { return each.second <= sessions_.confirmed_version(); });
     versions_[command.id] = sessions_.next_version();
     command.saved_from = office_.appended() + 1;
-    if (command.kind == CommandKind::close_day && !office_.books.standing().day_closed) {
+    const bool closes_day =
+        command.kind == CommandKind::close_day && !office_.books.standing().day_closed;
+    if (closes_day) {
         Date today = office_.books.reference().date();
         if (today == Date::unknown) today = Date{} + command.wall_ns * 1ns / std::chrono::days(1);
         closed_through_ = next_weekday(today) + -1;
-        if (!budgets_.marks().are_fresh(now)) note_last_prices();
+        if (!budgets_.marks().are_fresh(now)) note_last_prices(office_, budgets_.marks());
     }
     for (const Revision& revision : command.revision) {
         // What an expired option delivers must be there to be split.
@@ -379,6 +355,7 @@ void Commands::carry_out(Instant now, Command command) {
     }
     const Halt before = is_halt(command) ? office_.books.halt_named_by(command) : Halt::none;
     office_.commit(command);
+    if (closes_day) note_closing_figures(now, office_, budgets_.marks());
     if (keeps_halt(command, before)) {
         office_.commit(records::HaltKept{
             {command.scope, before == Halt::stop_and_cancel, command.target, command.desk}});

@@ -22,7 +22,6 @@ private:
     bool keeps_halt(const Command& command, Halt before) const;
     void alert_dropped(const Reassignment& reassignment) const;
     void settle_leftovers();
-    void note_last_prices();
     void carry_out(Instant now, Command command);
     void cancel_some(Instant now);
     bool is_in_force(const Command& command) const;

@@ -125,13 +125,16 @@ void NightWatch::note_closes() {
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
         if (contract.is_option() || record.closes.size() == closes_max) continue;
-        record.closes.push_back({id, 0, market_.prices()[index]});
+        const bool is_stated = office_.books.awaits_stated_price(id);
+        record.closes.push_back(
+            {id, 0, is_stated ? office_.books.close_of(id) : market_.prices()[index]});
     }
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
     office_.commit(record);
     records::ClosesDoubted doubted;
     for (const auto& [id, padding, close] : record.closes) {
-        if (beliefs_.is_lone_jump(id, close)) doubted.underlyings.push_back(id);
+        if (beliefs_.is_lone_jump(id, close) && !office_.books.awaits_stated_price(id))
+            doubted.underlyings.push_back(id);
     }
     if (doubted.underlyings != office_.books.noted_figures().doubted_closes)
         office_.commit(doubted);

@@ -82,7 +82,7 @@ bool Revisions::is_at_rest() const {
     return books.standing().day_closed;
 }
 
-void Revisions::add_to(Instant /*now*/, ShardView& view, bool exchanges_heard) const {
+void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const {
     const Reference& reference = office_.books.reference();
     view.day_is_dated = office_.books.standing().turnover.day_is_dated;
     if (view.query.with_additions != 0 && view.additions.end() == reference.extent()) {
@@ -98,16 +98,34 @@ void Revisions::add_to(Instant /*now*/, ShardView& view, bool exchanges_heard) c
     const Standing& standing = office_.books.standing();
     view.closes = standing.closes;
     view.has_closes = standing.has_closes;
-    const Marks& marks = budgets_.marks();
-    if (!marks.beliefs.has_any_jumped()) return;
-    for (const InstrumentId id : reference.ids_beyond({})) {
-        const Contract& option = reference.contract(id);
-        if (!option.is_option() || index_of(id) >= marks.ticks().size()) continue;
-        const auto then = marks.beliefs.before_lone_jump(id, option, marks.ticks());
-        if (then && then->contract.volatility != marks.live(id, option).volatility)
-            view.before_jumps.push_back({id, 0, price_near(then->contract.volatility)});
+    for (const auto& [id, figure] : office_.books.noted_figures().at_close) {
+        view.at_close.push_back({id, 0, figure});
     }
-    std::ranges::sort(view.before_jumps, {}, &UnderlyingPrice::underlying);
+    view.before_jumps = before_jumps(now);
+}
+
+// The belief of a stock that waits may be in other shares.
+std::vector<UnderlyingPrice> Revisions::before_jumps(Instant now) const {
+    const Books& books = office_.books;
+    const Marks& marks = budgets_.marks();
+    const std::vector<InstrumentId>& doubted = books.noted_figures().doubted_closes;
+    std::vector<UnderlyingPrice> all;
+    if (!marks.beliefs.has_any_jumped() && doubted.empty()) return all;
+    for (const InstrumentId id : books.reference().ids_beyond({})) {
+        if (index_of(id) >= marks.ticks().size()) continue;
+        const Contract& contract = books.reference().contract(id);
+        const auto then = marks.beliefs.before_lone_jump(id, contract, marks.ticks());
+        if (contract.is_option()) {
+            if (then && then->contract.volatility != marks.live(id, contract).volatility)
+                all.push_back({id, 0, price_near(then->contract.volatility)});
+        } else if (!books.is_awaited(id) &&
+                   (marks.are_fresh(now) ? then.has_value()
+                                         : std::ranges::binary_search(doubted, id))) {
+            all.push_back({id, 0, price_near(marks.beliefs.believed_price(id))});
+        }
+    }
+    std::ranges::sort(all, {}, &UnderlyingPrice::underlying);
+    return all;
 }
 
 }  // namespace headroom::ledger

@@ -82,6 +82,17 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
     }
 }
 
+// The market may have gone on since, which shows only if the name lags by more than that guess.
+void QuietNames::take_inherited(Instant now) {
+    for (const auto [slot, move] : std::exchange(inherited_, {})) {
+        Name& name = names_[slot];
+        const float level = sectors_[name.sector].level;
+        const float behind = move / name.scan_range;
+        if ((level - name.followed) / behind < 1) name.followed = level - behind;
+        name.changed_at = now - age_max_;
+    }
+}
+
 std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<const float> prices) {
     changed_.clear();
     if (now < due_) return changed_;
@@ -98,6 +109,11 @@ std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<co
                 std::clamp(own_step, std::min(sector.moved, 0.0F), std::max(sector.moved, 0.0F));
             name.price = prices[slot];
         }
+    }
+    take_inherited(now);
+    for (std::size_t slot = 0; slot < names_.size(); ++slot) {
+        Name& name = names_[slot];
+        const Group& sector = sectors_[name.sector];
         const float behind = sector.level - name.followed;
         const bool is_fresh = name.has_ticked && now - name.changed_at < age_max_;
         const bool is_off = !is_fresh && std::abs(behind) > move_ignored;

@@ -20,6 +20,8 @@ public:
     explicit QuietNames(Duration age_max) : age_max_(age_max) {}
 
     void add(Slot slot, const Contract& contract);
+    // Before the first sweep: another node had guessed this at the price that the name still has.
+    void inherit(Slot slot, float move) { inherited_.push_back({slot, move}); }
     // True if the name had a guess, which is then void.
     bool on_price(Slot slot) {
         return std::exchange(states_[slot], State::ticked) == State::guessed;
@@ -65,6 +67,7 @@ private:
         void take_median();
     };
 
+    void take_inherited(Instant now);
     void follow_markets(Instant now, std::span<const float> prices);
 
     const Duration age_max_;
@@ -76,6 +79,7 @@ private:
     Instant due_;
     bool awaits_opening_ = false;
     std::vector<Guess> changed_;
+    std::vector<Guess> inherited_;
 };
 
 }  // namespace headroom::model

@@ -242,6 +242,8 @@ struct ShardQuery {
 
     friend bool operator==(const ShardQuery&, const ShardQuery&) = default;
 };
+inline constexpr Price unknown_at_close = market_price;
+
 struct ShardView {
     static constexpr MessageType type = 603;
     std::uint32_t shard = 0;
@@ -283,7 +285,10 @@ struct ShardView {
     std::vector<Price> prices;  // and the underlyings' prices by id, even if they are stale.
     std::vector<UnderlyingPrice> closes;        // See records::ClosesNoted.
     std::uint8_t has_closes = 0;                // They are of the day that is now closed.
-    std::vector<UnderlyingPrice> before_jumps;  // The volatilities that lone jumps have left.
+    std::vector<UnderlyingPrice> before_jumps;  // The figures that lone jumps have left.
+    // What the last close truly had, ascending, where `closes` or an option's contract may not say
+    // so. It may be `unknown_at_close`, or for a volatility that was in doubt, zero.
+    std::vector<UnderlyingPrice> at_close;
 };
 
 // Answered for each of the accounts that belongs to the shard, or for the first if they are large.

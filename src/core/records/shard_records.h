@@ -213,13 +213,29 @@ struct ClosesDoubted {
     std::vector<InstrumentId> underlyings;
 };
 
+// Part of ShardView::at_close, in the entries that follow a `close-day`.
+struct ClosingFiguresNoted {
+    std::uint8_t is_first = 0;
+    std::vector<UnderlyingPrice> figures;
+};
+
+// How far a quiet name is taken to have gone from its last price, as a part of that. Zero ends it.
+struct Guess {
+    InstrumentId underlying{};
+    float move = 0;
+    Price price;
+};
+struct GuessesNoted {
+    std::vector<Guess> guesses;
+};
+
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
                  FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
                  PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
-                 SlackEarmarked>;
+                 SlackEarmarked, ClosingFiguresNoted, GuessesNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

@@ -74,17 +74,17 @@ bool Operator::finished(std::uint64_t command) const {
                         [&](const auto& request) { return std::get<2>(request.first) == command; });
 }
 
-std::optional<ShardView> Operator::shard(std::uint32_t shard) {
+std::optional<ShardView> Operator::shard(std::uint32_t shard, ShardQuery query) {
     const Key key{ShardView::type, shard, 0};
-    post(key, replicas_of(shard), ShardQuery{.shard = shard, .with_accounts = 1});
+    query.shard = shard;
+    post(key, replicas_of(shard), query);
     return await<ShardView>(key);
 }
 
 void Operator::confirm_doubted_prices() {
     for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
-        const Key key{ShardView::type, shard, 0};
-        post(key, replicas_of(shard), ShardQuery{.shard = shard, .brief = 1, .with_market = 1});
-        const ShardView view = await<ShardView>(key).value_or(ShardView{});
+        const ShardView view =
+            this->shard(shard, {.brief = 1, .with_market = 1}).value_or(ShardView{});
         for (const AwaitedPrice& each : view.awaited) {
             command({.kind = CommandKind::restrict, .target = raw(each.underlying)});
         }

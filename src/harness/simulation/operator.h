@@ -32,7 +32,7 @@ public:
     [[nodiscard]] const std::vector<Given>& given() const { return given_; }
 
     // These run the world until the answer comes, so don't call them from one of its events.
-    std::optional<ShardView> shard(std::uint32_t shard);
+    std::optional<ShardView> shard(std::uint32_t shard, ShardQuery query = {.with_accounts = 1});
     // Says of each stock that waits as if it had split that its move is real, as the alert asks.
     void confirm_doubted_prices();
     std::optional<std::vector<AccountDetail>> accounts(std::size_t count);

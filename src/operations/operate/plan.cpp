@@ -19,9 +19,9 @@ Market::Market(const Reference& reference, const ShardView& view)
     : heard(view.prices),
       closes(reference.opening_prices()),
       jumped_closes(view.doubted_closes.begin(), view.doubted_closes.end()),
+      before_jumps(view.before_jumps),
       is_fresh(view.prices_fresh != 0),
-      has_closes(view.has_closes != 0),
-      has_had_a_close(!view.closes.empty()) {
+      has_closes(view.has_closes != 0) {
     const std::vector<Price> openings = closes;
     heard.resize(closes.size());
     for (const UnderlyingPrice& each : view.closes)
@@ -40,6 +40,13 @@ Market::Market(const Reference& reference, const ShardView& view)
         believed[index_of(each.underlying)] =
             price_near(std::pow(to_double(each.border), 2) / to_double(close));
     }
+}
+
+Market Market::without_jumps() && {
+    for (const auto& [id, padding, figure] : before_jumps) {
+        heard.at(index_of(id)) = believed.at(index_of(id)) = figure;
+    }
+    return std::move(*this);
 }
 
 double Market::value_of_lot(InstrumentId id, const Contract& contract) const {

@@ -30,6 +30,8 @@ struct Market {
     // From an answer with_market.
     Market(const Reference& reference, const ShardView& view);
 
+    // For a price that an operator gives, which a print that may be bad must not vouch for.
+    [[nodiscard]] Market without_jumps() &&;
     // At the feed's volatility, which the books go by.
     [[nodiscard]] double value_of_lot(InstrumentId id, const Contract& contract) const;
 
@@ -39,9 +41,9 @@ struct Market {
     // Stocks whose close came after a step that may have been a split, and is not confirmed.
     std::set<InstrumentId> doubted_closes;
     std::set<InstrumentId> jumped_closes;  // Underlyings whose close may be a bad print.
+    std::vector<UnderlyingPrice> before_jumps;
     bool is_fresh = false;
     bool has_closes = false;  // They are of the day that is now closed.
-    bool has_had_a_close = false;
 };
 
 // The cluster, as a plan finds it.

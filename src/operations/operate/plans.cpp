@@ -61,6 +61,10 @@ Result<Market> Planner::market(bool Market::*has) {
     return failure("the ledger's prices are stale; is the feed up?");
 }
 
+Result<Market> Planner::believable_market() {
+    return market().map([](Market found) { return std::move(found).without_jumps(); });
+}
+
 void Planner::check_holder(Plan& plan, const AccountDetail& book, const Market& market,
                            double change) const {
     const Worth before = worth_of(book.row.cash, book.positions, [&](InstrumentId id) {
@@ -362,7 +366,7 @@ Result<Plan> Planner::delist(const std::string& symbol, Price price) {
     if (reference_->contract(*id).is_option()) return failure("'{}' is an option", symbol);
     const auto prices = check_price(symbol, reference_->contract(*id), price)
                             .and_then([&] { return wait_for_rest(); })
-                            .and_then([&] { return market(); });
+                            .and_then([&] { return believable_market(); });
     const auto ours = prices.and_then([&](const Market&) { return books(); });
     if (!ours) return tl::unexpected(ours.error());
     const auto gain_of = [&](InstrumentId held) {
@@ -393,7 +397,8 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
     if (!instrument) return failure("there is no symbol '{}'", symbol);
     if (seller == account) return failure("the two accounts are the same");
     const Contract& contract = reference_->contract(*instrument);
-    const auto prices = check_price(symbol, contract, price).and_then([&] { return market(); });
+    const auto prices =
+        check_price(symbol, contract, price).and_then([&] { return believable_market(); });
     if (!prices) return tl::unexpected(prices.error());
     const double fair = prices->value_of_lot(*instrument, contract);
     const long double micros = static_cast<long double>(lots) * price.micros * contract.multiplier;
@@ -439,7 +444,7 @@ Result<Plan> Planner::exercise(const std::string& account, const std::string& sy
         std::abs(delivered * underlying.multiplier - units) > 1e-6) {
         return failure("that doesn't deliver whole lots; book what is paid with `correct`");
     }
-    const auto prices = market();
+    const auto prices = believable_market();
     if (!prices) return tl::unexpected(prices.error());
     const Price price = prices->believed[index_of(terms.underlying)];
     const Money cash = money_below(-units * terms.strike);

@@ -58,6 +58,7 @@ private:
     std::string unrest_at_exchanges(const std::vector<InstrumentId>& ending, Rest rest);
     // It waits until `has` is set in it, if that is given.
     Result<Market> market(bool Market::*has = nullptr);
+    Result<Market> believable_market();
     Result<std::vector<AccountDetail>> books();
     Result<AccountDetail> book_of(AccountId id);
     Result<InstrumentId> live_instrument(const std::string& symbol) const;

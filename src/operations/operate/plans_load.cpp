@@ -17,6 +17,28 @@ InstrumentId id_in(const Reference& to, const Reference& from, InstrumentId id) 
     return to.find_instrument(from.instrument(id).symbol).value_or(InstrumentId{UINT32_MAX});
 }
 
+// An underlying's price at the last close, or an option's tick.
+Result<Price> closing_figure(InstrumentId id, const Reference& all, const ShardView& view,
+                             const Market& market) {
+    const std::string& symbol = all.instrument(id).symbol;
+    const std::optional<Price> noted = price_among(view.at_close, id);
+    if (noted == unknown_at_close) {
+        return failure(
+            "{}, whose last close the ledger did not see; bring the account with a load, or import "
+            "it with no positions and book those with `correct`",
+            symbol);
+    }
+    if (!all.contract(id).is_option()) return noted.value_or(market.closes[index_of(id)]);
+    if (noted != Price{}) return noted.value_or(Price{});
+    // It was in doubt at the close.
+    const auto before = price_among(view.before_jumps, id);
+    if (!before || view.day_closed == 0) return before.value_or(market.heard[index_of(id)]);
+    return failure(
+        "{}, whose volatility may be a bad print; wait for gain_wait, or `unrestrict` it if the "
+        "move is real",
+        symbol);
+}
+
 }  // namespace
 
 Result<std::vector<AccountDetail>> Planner::books() {
@@ -83,7 +105,7 @@ Result<> Planner::restate_equities(std::span<Account> imported, const Reference&
     for (Account& account : imported) {
         double gained = 0;
         for (const Position& each : account.positions) {
-            Contract contract = all.contract(each.instrument);
+            const Contract& contract = all.contract(each.instrument);
             const InstrumentId underlying = contract.underlying;
             if (!reference_->is_listed(underlying)) continue;
             if (prices.doubted_closes.contains(underlying)) {
@@ -94,21 +116,13 @@ Result<> Planner::restate_equities(std::span<Account> imported, const Reference&
             }
             if (auto lasted = check_close(underlying, all, prices); !lasted) return lasted;
             const double listed = model::value_of(contract, contract.opening_price);
-            // No volatility is noted at a close, and the feed's is nearer to it than the files'.
-            if (prices.has_had_a_close && reference_->is_listed(each.instrument)) {
-                const auto before = price_among(view.before_jumps, each.instrument);
-                if (before && view.day_closed != 0) {
-                    return failure(
-                        "'{}' holds {}, whose volatility may be a bad print; wait for gain_wait, "
-                        "or "
-                        "`unrestrict` it if the move is real",
-                        account.name, all.instrument(each.instrument).symbol);
-                }
-                contract = model::at_tick(contract,
-                                          before.value_or(prices.heard[index_of(each.instrument)]));
+            const auto price = closing_figure(underlying, all, view, prices);
+            const auto tick = closing_figure(each.instrument, all, view, prices);
+            if (!price || !tick) {
+                return failure("'{}' holds {}", account.name, (price ? tick : price).error());
             }
             gained += static_cast<double>(each.quantity) * contract.multiplier *
-                      (model::value_of(contract, prices.closes[index_of(underlying)]) - listed);
+                      (model::value_of(model::at_tick(contract, *tick), *price) - listed);
         }
         account.equity = account.equity - money_above(gained);
     }

@@ -38,6 +38,7 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
         }
         reference_.reset();
         quotes_.clear();
+        renamed_.clear();
         changed_.clear();
         voids_rest_ = true;
     }
@@ -50,6 +51,7 @@ void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<Awaited
     const auto before = std::exchange(reference_, std::move(reference));
     quotes_.resize(reference_->instruments().size());
     if (!before) return take_early();
+    if (before != reference_) note_renames(*before);
     if (before->edition() == reference_->edition()) return;
     for (Quote& quote : quotes_) {
         if (quote.price == market_price || !reference_->is_listed(quote.underlying)) continue;
@@ -62,6 +64,32 @@ void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<Awaited
             set_volatility(quote.underlying, contract.volatility);
         }
     }
+}
+
+void Inbox::note_renames(const Reference& before) {
+    for (const Quote& quote : quotes_) {
+        const InstrumentId id = quote.underlying;
+        if (quote.price == market_price || !before.is_listed(id) || !reference_->is_listed(id))
+            continue;
+        const std::string& former = before.instrument(id).symbol;
+        if (former != reference_->instrument(id).symbol) {
+            former_symbols_[former] = id;
+            renamed_.insert(id);
+        }
+    }
+}
+
+// Once the source has used the new symbol, it may give the old one to another company.
+std::optional<InstrumentId> Inbox::find(std::string_view symbol) {
+    const auto id = reference_->find_instrument(symbol);
+    if (id) {
+        renamed_.erase(*id);
+        return id;
+    }
+    const auto former = former_symbols_.find(symbol);
+    const bool stands = former != former_symbols_.end() && renamed_.contains(former->second) &&
+                        reference_->is_listed(former->second);
+    return stands ? std::optional(former->second) : std::nullopt;
 }
 
 // The source had split the stock before the books did, so the price was read at the old strike.
@@ -172,7 +200,7 @@ FeedResult Inbox::put_price(Instant now, std::string_view symbol, Price price) {
 }
 
 FeedResult Inbox::take_price(std::string_view symbol, Price price, Instant alive_at) {
-    const auto id = reference_->find_instrument(symbol);
+    const auto id = find(symbol);
     if (!id) return FeedResult::unknown_symbol;
     const Contract& contract = reference_->contract(*id);
     // Sources send 0 for "no quote", and that would put every holder in deficit.
@@ -202,7 +230,7 @@ FeedResult Inbox::put_volatility(std::string_view symbol, double volatility) {
 }
 
 FeedResult Inbox::take_volatility(std::string_view symbol, double volatility) {
-    const auto id = reference_->find_instrument(symbol);
+    const auto id = find(symbol);
     if (!id) return FeedResult::unknown_symbol;
     Contract contract = reference_->contract(*id);
     if (!contract.is_option()) return FeedResult::not_an_option;

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "headroom/feed.h"
 #include "prices/protocol.h"
@@ -60,6 +61,8 @@ private:
     };
 
     void take(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited);
+    void note_renames(const Reference& before);
+    [[nodiscard]] std::optional<InstrumentId> find(std::string_view symbol);
     void take_early();
     Early* early_for(std::string_view symbol);
     FeedResult take_price(std::string_view symbol, Price price, Instant alive_at = {});
@@ -74,6 +77,8 @@ private:
     std::shared_ptr<const Reference> reference_;
     std::vector<AwaitedPrice> awaited_;  // Ascending.
     std::map<std::string, Early, std::less<>> early_;
+    std::map<std::string, InstrumentId, std::less<>> former_symbols_;
+    std::set<InstrumentId> renamed_;  // Those that have had no value under their new symbols.
     bool voids_rest_ = false;
     std::vector<Quote> quotes_;  // By index.
     std::vector<std::uint32_t> changed_;

@@ -123,6 +123,8 @@ public:
     void apply(const records::MarksNoted& record);
     void apply(const records::VolatilitiesNoted& record);
     void apply(const records::BeliefsNoted& record);
+    void apply(const records::ClosingFiguresNoted& record);
+    void apply(const records::GuessesNoted& record);
     void apply(const records::StocksFollowed& record);
     void apply(const records::ClosesDoubted& record) {
         noted_figures_.doubted_closes = record.underlyings;
@@ -166,6 +168,10 @@ public:
     [[nodiscard]] bool is_past_settling(InstrumentId id) const;
     // Its underlying has split and not traded since, so a fill must be in the old shares.
     [[nodiscard]] bool is_just_split(InstrumentId id) const;
+    // A split or a load has stated its price, and the feed has yet to agree.
+    [[nodiscard]] bool awaits_stated_price(InstrumentId id) const {
+        return is_just_split(id) && is_awaited(id);
+    }
     // By an operator, or until a price arrives. An underlying stands for its options too.
     [[nodiscard]] std::vector<InstrumentId> restricted() const;
     [[nodiscard]] std::vector<InstrumentId> closable() const;
@@ -246,6 +252,8 @@ private:
     void forget_departed(const Revision& revision, const std::map<InstrumentId, Price>& finals);
     void note_final_prices(const Revision& revision, const Reference& before);
     void note_growth(const Revision& revision, const Reference& before);
+    void forget_closing_figures();
+    void keep_closing_volatilities(const Revision& revision, const Reference& before);
     void forget_old_figures(const Revision& revision);
     void await(const Revision& revision);
     void forget_splits_that_trade();

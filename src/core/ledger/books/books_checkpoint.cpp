@@ -55,6 +55,12 @@ struct Postscript {
     double unconfirmed_growth = 0;
 };
 
+// Or before this.
+struct Afterword {
+    Pairs<InstrumentId, Price> at_close;
+    Pairs<InstrumentId, records::Guess> guesses;
+};
+
 struct FillTotalsV2 {
     Seat seat = 0;
     std::uint32_t exchange = 0;
@@ -131,6 +137,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                               pairs_of(noted_figures_.outlived), noted_figures_.doubted_closes,
                               unconfirmed_growth_});
     wire::put(out, earmarks_.all());
+    wire::put(out, Afterword{pairs_of(noted_figures_.at_close), pairs_of(noted_figures_.guesses)});
     return true;
 }
 
@@ -146,12 +153,16 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     Postscript last{.unconfirmed_growth = rest.turnover.unconfirmed != 0 ? HUGE_VAL : 0};
     if (!bytes.empty() && !wire::take(bytes, last)) return false;
     std::vector<records::SlackEarmarked> earmarks;
-    if ((!bytes.empty() && !wire::take(bytes, earmarks)) || !bytes.empty()) return false;
+    if (!bytes.empty() && !wire::take(bytes, earmarks)) return false;
+    Afterword afterword;
+    if ((!bytes.empty() && !wire::take(bytes, afterword)) || !bytes.empty()) return false;
     for (const records::SlackEarmarked& each : earmarks) earmarks_.take(each);
     noted_figures_ = {last.beliefs,
                       {last.followed.begin(), last.followed.end()},
                       {last.outlived.begin(), last.outlived.end()},
-                      last.doubted_closes};
+                      last.doubted_closes,
+                      {afterword.at_close.begin(), afterword.at_close.end()},
+                      {afterword.guesses.begin(), afterword.guesses.end()}};
     unconfirmed_growth_ = last.unconfirmed_growth;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
     noted_marks_ = rest.noted_marks;
@@ -199,6 +210,8 @@ Result<> Books::restore(Bytes checkpoint) {
         return failure("a checkpoint of shard {} is damaged, or is from other reference files",
                        shard_);
     }
+    if (format != checkpoint_format && (standing_.day > 1 || standing_.day_closed))
+        forget_closing_figures();
     for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
         if (state_.holders[seat].stage != Stage::vacant) {
             seats_[state_.holders[seat].incarnation] = seat;

@@ -77,8 +77,10 @@ void Books::apply_standing(const Command& command) {
             }
             break;
         case CommandKind::close_day:
+            if (std::exchange(standing_.day_closed, true)) break;
             // Closes that were noted while the day was open are not this night's.
-            if (!std::exchange(standing_.day_closed, true)) standing_.has_closes = false;
+            standing_.has_closes = false;
+            forget_closing_figures();
             break;
         case CommandKind::open_day:
             if (std::exchange(standing_.day_closed, false)) ++standing_.day;

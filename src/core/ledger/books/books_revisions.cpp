@@ -163,7 +163,10 @@ void Books::await(const Revision& revision) {
     }
     const auto restate = [&](InstrumentId id) {
         const Contract& contract = reference_.contract(id);
-        if (!contract.is_option()) closes[id] = contract.opening_price;
+        if (!contract.is_option()) {
+            closes[id] = contract.opening_price;
+            noted_figures_.at_close.erase(id);
+        }
         noted_figures_.followed.erase(id);
         doubted.erase(id);
     };
@@ -239,6 +242,27 @@ void Books::note_growth(const Revision& revision, const Reference& before) {
     unconfirmed_growth_ = (1 + unconfirmed_growth_) * (1 + growth) - 1;
 }
 
+// Until a leader has noted them, which those of earlier releases didn't.
+void Books::forget_closing_figures() {
+    noted_figures_.at_close.clear();
+    for (const InstrumentId id : reference_.ids_beyond({})) {
+        if (!reference_.contract(id).is_option()) noted_figures_.at_close[id] = unknown_at_close;
+    }
+}
+
+// A load's volatility is the close's. Any other is later.
+void Books::keep_closing_volatilities(const Revision& revision, const Reference& before) {
+    for (const auto& [id, padding, contract] : revision.contracts) {
+        if (!before.is_listed(id) || before.contract(id).volatility == contract.volatility)
+            continue;
+        if (revision.starts_day != 0) {
+            noted_figures_.at_close.erase(id);
+        } else if (revision.is_v2 == 0) {
+            noted_figures_.at_close.try_emplace(id, price_near(before.contract(id).volatility));
+        }
+    }
+}
+
 void Books::forget_old_figures(const Revision& revision) {
     const auto forget = [this](InstrumentId id) {
         std::vector<float>& beliefs = noted_figures_.beliefs;
@@ -269,6 +293,7 @@ void Books::apply_revision(const Revision& revision) {
     const Reference before = std::exchange(reference_, std::move(*revised));
     note_final_prices(revision, before);
     note_growth(revision, before);
+    keep_closing_volatilities(revision, before);
     forget_old_figures(revision);
     const auto is_revised = [&](const auto& each) {
         return reference_.edition_of(each.instrument) > revision.edition;
@@ -359,6 +384,20 @@ void Books::apply(const records::BeliefsNoted& record) {
     for (const auto [id, figure] : record.figures) {
         if (index_of(id) >= beliefs.size()) beliefs.resize(index_of(id) + 1, NAN);
         beliefs[index_of(id)] = figure;
+    }
+}
+
+void Books::apply(const records::ClosingFiguresNoted& record) {
+    std::map<InstrumentId, Price>& all = noted_figures_.at_close;
+    if (record.is_first != 0) all.clear();
+    for (const auto& [id, padding, figure] : record.figures)
+        all.emplace_hint(all.end(), id, figure);
+}
+
+void Books::apply(const records::GuessesNoted& record) {
+    for (const records::Guess& each : record.guesses) {
+        noted_figures_.guesses[each.underlying] = each;
+        if (each.move == 0) noted_figures_.guesses.erase(each.underlying);
     }
 }
 

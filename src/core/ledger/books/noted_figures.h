@@ -4,7 +4,7 @@
 #include <cmath>
 #include <map>
 
-#include "protocol/revision.h"
+#include "records/shard_records.h"
 
 namespace headroom::ledger {
 
@@ -14,6 +14,8 @@ struct NotedFigures {
     std::map<InstrumentId, Price> followed;
     std::map<InstrumentId, Price> outlived;
     std::vector<InstrumentId> doubted_closes;  // Ascending.
+    std::map<InstrumentId, Price> at_close;    // See ShardView::at_close.
+    std::map<InstrumentId, records::Guess> guesses;
 
     [[nodiscard]] std::optional<float> belief_in(InstrumentId id) const {
         if (index_of(id) >= beliefs.size() || std::isnan(beliefs[index_of(id)])) return {};

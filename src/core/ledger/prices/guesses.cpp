@@ -10,23 +10,45 @@ void Guesses::set(Slot slot, float move) {
     ++version_;
 }
 
-void Guesses::follow(Instant now, const Reference& reference,
-                     const model::Underlyings& underlyings) {
-    if (underlyings.extent() != reference.extent()) return;
-    if (extent_ != reference.extent()) {
-        moves_.resize(underlyings.snapshot().size());
-        ignored_.resize(moves_.size());
-        for (const InstrumentId id : reference.ids_beyond(extent_)) {
-            if (!underlyings.is_underlying(id)) continue;
-            const Contract& contract = reference.contract(id);
-            const Slot slot = underlyings.slot_of(id);
-            names_.add(slot, contract);
-            ignored_[slot] = scan_ranges_ignored * static_cast<float>(contract.scan_range);
-            set(slot, 0);
-        }
-        extent_ = reference.extent();
+void Guesses::take_in(const Reference& reference, const model::Underlyings& underlyings) {
+    moves_.resize(underlyings.snapshot().size());
+    ids_.resize(moves_.size());
+    ignored_.resize(moves_.size());
+    for (const InstrumentId id : reference.ids_beyond(extent_)) {
+        if (!underlyings.is_underlying(id)) continue;
+        const Contract& contract = reference.contract(id);
+        const Slot slot = underlyings.slot_of(id);
+        names_.add(slot, contract);
+        ids_[slot] = id;
+        ignored_[slot] = scan_ranges_ignored * static_cast<float>(contract.scan_range);
+        set(slot, 0);
     }
-    for (const auto [slot, move] : names_.on_tick(now, underlyings.snapshot())) set(slot, move);
+    extent_ = reference.extent();
+}
+
+records::GuessesNoted Guesses::follow(Instant now, const Reference& reference,
+                                      const model::Underlyings& underlyings,
+                                      std::span<const Price> ticks, const NotedFigures& noted) {
+    records::GuessesNoted record;
+    if (underlyings.extent() != reference.extent()) return record;
+    const bool is_first = ids_.empty();
+    if (extent_ != reference.extent()) take_in(reference, underlyings);
+    for (auto each = noted.guesses.begin(); is_first && each != noted.guesses.end(); ++each) {
+        const auto [id, move, price] = each->second;
+        if (reference.is_listed(id) && ticks[index_of(id)] == price) {
+            names_.inherit(underlyings.slot_of(id), move);
+        } else {
+            record.guesses.push_back({id});
+        }
+    }
+    for (const auto [slot, move] : names_.on_tick(now, underlyings.snapshot())) {
+        set(slot, move);
+        const auto found = noted.guesses.find(ids_[slot]);
+        const float before = found != noted.guesses.end() ? found->second.move : 0;
+        if (std::abs(moves_[slot] - before) > part_unnoted * ignored_[slot])
+            record.guesses.push_back({ids_[slot], moves_[slot], ticks[index_of(ids_[slot])]});
+    }
+    return record;
 }
 
 }  // namespace headroom::ledger

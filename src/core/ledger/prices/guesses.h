@@ -3,6 +3,7 @@
 // A guess takes room away. It never blocks an order, makes a deficit or cancels.
 #pragma once
 
+#include "ledger/books/noted_figures.h"
 #include "model/quiet_names.h"
 
 namespace headroom::ledger {
@@ -11,7 +12,12 @@ class Guesses {
 public:
     using Slot = model::Underlyings::Slot;
 
-    void follow(Instant now, const Reference& reference, const model::Underlyings& underlyings);
+    // It starts from the noted guesses, and gives those that are now too far from them. `ticks` are
+    // by index.
+    [[nodiscard]] records::GuessesNoted follow(Instant now, const Reference& reference,
+                                               const model::Underlyings& underlyings,
+                                               std::span<const Price> ticks,
+                                               const NotedFigures& noted);
 
     // As a part of the last price. Most are zero.
     [[nodiscard]] float move_of(Slot slot) const { return slot < moves_.size() ? moves_[slot] : 0; }
@@ -24,12 +30,15 @@ private:
     // accounts.
     static constexpr Duration quiet_after = 2s;
     static constexpr float scan_ranges_ignored = 0.25;
+    static constexpr float part_unnoted = 0.2;  // Of what is ignored.
 
     void set(Slot slot, float move);
+    void take_in(const Reference& reference, const model::Underlyings& underlyings);
 
     model::QuietNames names_{quiet_after};
     Extent extent_;
-    std::vector<float> moves_;  // These two are by slot.
+    std::vector<float> moves_;  // These three are by slot.
+    std::vector<InstrumentId> ids_;
     std::vector<float> ignored_;
     std::size_t count_ = 0;
     std::uint64_t version_ = 0;

@@ -1,0 +1,16 @@
+// What a leader notes of the market when the day closes, beside what NightWatch does.
+#pragma once
+
+#include "ledger/office.h"
+#include "ledger/prices/marks.h"
+
+namespace headroom::ledger {
+
+// Call it before the command, if the feed has stopped. Its last prices stand in for the closes, as
+// the day may open before it is back. Nothing expires at them, as the close still awaits its own.
+void note_last_prices(Office& office, const Marks& marks);
+
+// Call it after the command. See ShardView::at_close.
+void note_closing_figures(Instant now, Office& office, const Marks& marks);
+
+}  // namespace headroom::ledger
