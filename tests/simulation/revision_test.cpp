@@ -49,6 +49,28 @@ TEST_F(Revising, TheSimulatedExchangeValuesAnOptionByItsNewTerms) {
     EXPECT_EQ(waiting->last_report, std::nullopt);
 }
 
+TEST_F(Revising, TheSimulatedExchangeValuesAnImportedOption) {
+    start();
+    Contract call = blueprint.firm.contract(alfa_call);
+    call.strike = 50;
+    const InstrumentId added{blueprint.firm.extent().instruments};
+    command({.kind = CommandKind::add_instruments,
+             .target = raw(added),
+             .instruments = {{"C50", "metals", call}}});
+    world().run_for(1s);
+    std::vector<const Ticket*> stops;
+    for (const double price : {40, 60}) {
+        Order stop = filling(sale(roomy, 1, alfa_call));
+        stop.instrument = added;
+        stop.price = stop.handling.stop_price = price_near(price);
+        stops.push_back(insist(0, stop, 2s));
+        ASSERT_NE(stops.back(), nullptr);
+    }
+    world().run_for(1s);
+    EXPECT_EQ(stops[0]->last_report, std::nullopt);
+    EXPECT_EQ(stops[1]->last_report, ReportKind::fill);
+}
+
 TEST_F(Revising, ARunOnOldContractsDoesNotCount) {
     blueprint.run_time = 1s;
     start();

@@ -12,7 +12,7 @@ TEST_F(Editions, RevisedContractsAreSavedAndAnOlderAnswerChangesNothing) {
         Contract call = reference_.contract(InstrumentId{1});
         call.strike = strike;
         tell(ledger,
-             EditionAnswer{0, {edition, Date::unknown, {{InstrumentId{1}, edition, call}}}});
+             EditionAnswer{{}, {edition, reference_.extent()}, {{InstrumentId{1}, edition, call}}});
     };
     const Buffer founding = exchange_->save(now_);
     revise(2, 45);

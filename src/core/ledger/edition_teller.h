@@ -1,4 +1,4 @@
-// Tells the exchanges of each edition, and gives its contracts to those that ask.
+// Tells the exchanges of each edition and import, and gives the contracts to those that ask.
 #pragma once
 
 #include "ledger/office.h"
@@ -10,28 +10,15 @@ class EditionTeller {
 public:
     explicit EditionTeller(Office& office) : office_(office) {}
 
-    bool on_message(NodeId from, Frame frame) {
-        return office_.shard == 0 && office_.host.dispatch<EditionQuery>(frame, [&](auto query) {
-            office_.send(from, EditionAnswer{query.known,
-                                             office_.books.reference().revised_since(query.known)});
-        });
-    }
-
-    void on_tick(Instant now) {
-        const std::uint32_t edition = office_.books.reference().edition();
-        if (office_.shard != 0 || edition == 0 || (edition == told_ && now < repeat_at_)) return;
-        told_ = edition;
-        repeat_at_ = now + told_every;
-        for (std::uint32_t index = 0; index < office_.routes.size(); ++index) {
-            office_.send({Role::exchange, index}, EditionMade{edition});
-        }
-    }
+    bool on_message(NodeId from, Frame frame);
+    void on_tick(Instant now);
 
 private:
-    static constexpr Duration told_every = 500ms;
+    [[nodiscard]] ContractsKnown latest() const;
 
     Office& office_;
-    std::uint32_t told_ = 0;
+    ContractsKnown told_{0, office_.books.founding()};
+    bool has_news_ = false;  // The founding files no longer value every option.
     Instant repeat_at_;
 };
 

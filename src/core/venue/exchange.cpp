@@ -12,7 +12,7 @@
 namespace headroom::venue {
 namespace {
 
-// Once contracts have been revised, the saved books begin with this and with those.
+// Once contracts have been revised or added, the saved books begin with this and with those.
 constexpr std::uint64_t contracts_magic = 0x544e'4f43'5244'4548;  // "HEDRCONT"
 // The answer may be large, and a paused exchange finds many notices at once.
 constexpr Duration edition_asked_every = 100ms;
@@ -47,7 +47,10 @@ public:
           prices_(host, settings, opening_prices(settings, reference)),
           market_(settings, reference.accounts().size() + settings.additions_max, logins_,
                   clearing_, observer_, [this](InstrumentId id) { return latest_price(id); }) {
-        for (const Instrument& each : reference.instruments()) contracts_.push_back(each.contract);
+        for (std::uint32_t index = 0; index < reference.instruments().size(); ++index) {
+            contracts_.push_back({InstrumentId{index}, 0, reference.instruments()[index].contract});
+        }
+        known_.extent = reference.extent();
         clearing_.set_mischief(mischief);
     }
 
@@ -56,9 +59,9 @@ public:
         const auto on_ping = [&](ExchangePing ping) { host_.send(from, ExchangePong{ping, now}); };
         if (host_.dispatch<ExchangePing>(frame, on_ping)) return;
         const auto on_made = [&](EditionMade made) {
-            if (made.number <= edition_ || now < ask_edition_at_) return;
+            if (known_.covers(made.latest) || now < ask_edition_at_) return;
             ask_edition_at_ = now + edition_asked_every;
-            host_.send(from, EditionQuery{edition_});
+            host_.send(from, EditionQuery{known_});
         };
         if (host_.dispatch<EditionMade>(frame, on_made)) return;
         if (host_.dispatch<EditionAnswer>(frame, [&](const auto& answer) { take(answer); })) return;
@@ -92,9 +95,9 @@ public:
 
     [[nodiscard]] Buffer save(Instant now) const override {
         Buffer books = Counter::save(now);
-        if (edition_ == 0) return books;
+        if (!is_revised_) return books;
         Buffer head = wire::encode(contracts_magic);
-        wire::put(head, edition_);
+        wire::put(head, known_);
         wire::put(head, contracts_);
         books.insert(books.begin(), head.begin(), head.end());
         return books;
@@ -103,9 +106,8 @@ public:
     Result<> restore(Instant now, Bytes bytes) override {
         std::uint64_t magic = 0;
         if (Bytes rest = bytes; wire::take(rest, magic) && magic == contracts_magic) {
-            const std::size_t founded = contracts_.size();
-            if (!wire::take(rest, edition_) || !wire::take(rest, contracts_) ||
-                contracts_.size() != founded) {
+            is_revised_ = true;
+            if (!wire::take(rest, known_) || !wire::take(rest, contracts_)) {
                 return failure("the exchange's saved contracts are damaged");
             }
             bytes = rest;
@@ -118,12 +120,14 @@ private:
     [[nodiscard]] const Orders& orders() const override { return market_; }
 
     void take(const EditionAnswer& answer) {
-        if (answer.known > edition_ || answer.edition.number <= edition_) return;
-        edition_ = answer.edition.number;
+        if (!known_.covers(answer.known) || known_.covers(answer.latest)) return;
+        known_ = answer.latest;
+        is_revised_ = true;
         ask_edition_at_ = {};
-        for (const Revised& each : answer.edition.contracts) {
-            if (raw(each.instrument) < contracts_.size())
-                contracts_[raw(each.instrument)] = each.contract;
+        for (const Revised& each : answer.contracts) {
+            const std::size_t index = index_of(each.instrument);
+            contracts_.resize(std::max(contracts_.size(), index + 1));
+            contracts_[index] = each;
         }
     }
 
@@ -158,11 +162,21 @@ private:
     }
 
     [[nodiscard]] std::optional<Price> latest_price(InstrumentId id) const {
-        const std::span<const Price> prices = prices_.prices();
-        if (raw(id) < contracts_.size() && contracts_[raw(id)].is_option()) {
-            const Contract option = model::at_tick(contracts_[raw(id)], prices[index_of(id)]);
-            return price_near(model::value_of(option, prices[index_of(option.underlying)]));
+        const std::uint32_t index = index_of(id);
+        if (index < contracts_.size() && contracts_[index].instrument == id &&
+            contracts_[index].contract.is_option()) {
+            // Its place has its volatility, if that has ticked.
+            const Contract option =
+                model::at_tick(contracts_[index].contract, tick_of(id).value_or(Price{}));
+            const std::optional<Price> underlying = tick_of(option.underlying);
+            if (!underlying) return std::nullopt;
+            return price_near(model::value_of(option, *underlying));
         }
+        return tick_of(id);
+    }
+
+    [[nodiscard]] std::optional<Price> tick_of(InstrumentId id) const {
+        const std::span<const Price> prices = prices_.prices();
         const std::uint32_t index = index_of(id);
         if (index >= prices.size() || prices_.id_at(index) != id || prices[index] == market_price) {
             return std::nullopt;
@@ -170,8 +184,9 @@ private:
         return prices[index];
     }
 
-    std::vector<Contract> contracts_;  // Of the first instruments only.
-    std::uint32_t edition_ = 0;
+    std::vector<Revised> contracts_;  // By place.
+    ContractsKnown known_;
+    bool is_revised_ = false;
     Instant ask_edition_at_;
     prices::Client prices_;
     Market market_;
