@@ -21,7 +21,12 @@ jump. The check reads no more memory unless the price is in doubt. Speed was not
 excused, for `gain_wait` (`BadPrint.SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess`). It doesn't hear of cancels, so a full account that
 reprices or replaces its sales in a real crash must mark them reduce-only. The count takes 64 to 128 bytes for each account.
 
-**Still open** Each gateway counts for itself, so the holding can be excused once on each. One count needs a right that
-the ledger splits among gateways, as reduce-only orders have, and an ordinary order must not wait for one.
-Charging them all would refuse a full account's ordinary sales in every real crash of a name. The test is
-`KnownIssuesPrints.SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding`.
+**Still open** Each gateway counts for itself, so the holding can be excused once on each. The test is
+`KnownIssuesPrints.SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding`. Only the first of these was built.
+
+| Attempt | Why not |
+| --- | --- |
+| Each gateway excuses an equal share | With three gateways, sound holders' plain orders could close only a part in a real crash. Charging them all is worse. |
+| The ledger keeps the other gateways' excuses out of the room | After a real fall of 30%, it takes up to 70% of the room of every large holder, for all their orders. |
+| One charge for every sale, between the margin and the whole distance | It is safe while the orders rest. Once some fill, the room that they free can be spent while the others are still undercharged. |
+| A right that the ledger splits, as reduce-only orders have | It is exact, but in a real crash a holder's first plain sale on each gateway would be refused while the right is fetched. |

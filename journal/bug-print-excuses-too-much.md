@@ -10,10 +10,12 @@ slopes, which are upper bounds: an option or an adopted order counts at all its 
 didn't use it up.
 
 **Fix** A sheet lists the lots wherever its row doesn't tell them. The check prices those at both ends of the jump, and excuses no more than they have lost.
-A volatility is excused only for closing that option. Reduce-only orders count. An order that exceeds what is left pays for the excess alone.
+A volatility is excused only for closing that option. An order that exceeds what is left pays for the excess alone. Reduce-only orders use the excuse
+up for the others. The position bounds them, so they are themselves spared a fixed part: what the holdings have lost, over what the losing ones have.
 
 **Test** `BadPrint.OnlyWhatALowPrintHasCostTheHoldingsExcusesASale`, `OnlyItsOwnWriterIsExcusedABidAtAHighVolatility` and
-`AReduceOnlySaleAtALowPrintUsesUpTheHolding`. For sound holders, `WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders`.
+`AReduceOnlySaleAtALowPrintUsesUpTheHolding`. For sound holders, `WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders` and
+`AWriterThatHasTriedBeforeCanStillBuyItsPutsBack`.
 
 **Cost** A sheet has 4 more bytes for each option, and 8 for each name with options or fills. While a price is in doubt, the check prices the account's
 options on that name, up to 192. Speed was not measured. A sheet can be 4 s behind small fills, and the excuse with it.

@@ -7,7 +7,9 @@
 **Cause** A price in doubt was put back to the run's, or to the last that had lasted for `gain_wait`. Both were from before the fall.
 
 **Fix** Ledgers and gateways also keep the last figure that was in no doubt. A jump counts from that, if it is the further of the two.
+During the jump a leader journals that figure for its successor.
 
-**Test** `HiddenFall.IsNotUndoneByAHighPrintOfTheSameName`, `BadPrint.ABidAtAHighPrintPaysFromWhereARealFallHadTakenThePrice`.
+**Test** `HiddenFall.IsNotUndoneByAHighPrintOfTheSameName` and `NorIfTheLeaderChangesDuringThatPrint`,
+`BadPrint.ABidAtAHighPrintPaysFromWhereARealFallHadTakenThePrice`.
 
 **Cost** 4 bytes for each instrument in a ledger, and 12 in a gateway. A gateway samples that figure, 256 instruments in 4 ms.

@@ -69,6 +69,28 @@ TEST_F(BadPrint, AShortCanBeClosedAfterARealJump) {
     EXPECT_EQ(reason(0, close, 500ms), Reason::none);
 }
 
+// Once a part has filled, its sheet can't tell the rest from a hedge.
+TEST_F(BadPrint, AWriterThatHasTriedBeforeCanStillBuyItsPutsBack) {
+    const AccountId writer = add_account(blueprint.firm, 5000, {{alfa_put, 0, -100}});
+    start();
+    print(alfa, 70);
+    ASSERT_LT(detail(writer).row.limit, Money{});
+    Order close = order(writer, 100, alfa_put);
+    close.closes = true;
+    close.handling.time_in_force = TimeInForce::immediate_or_cancel;
+    for (int turn = 0; turn < 2; ++turn) {
+        EXPECT_EQ(reason(0, close, 500ms), Reason::none) << turn;
+        world().run_for(100ms);
+    }
+    close.handling = {};
+    close.quantity = 50;
+    for (int turn = 0; turn < 2; ++turn) {
+        EXPECT_EQ(reason(0, filling(close), 500ms), Reason::none) << turn;
+        world().run_for(1s);
+    }
+    EXPECT_EQ(position(writer, alfa_put), 0);
+}
+
 // A print puts it in deficit, and makes its short leg seem to be all its risk. In truth each share
 // that it buys back adds 6 to its margin.
 class MisprintedPair : public BadPrint {

@@ -40,6 +40,18 @@ TEST_F(HiddenFall, IsNotUndoneByAHighPrintOfTheSameName) {
     EXPECT_EQ(reason(0, order(holder, 100, delta), 100ms), Reason::none);
 }
 
+TEST_F(HiddenFall, NorIfTheLeaderChangesDuringThatPrint) {
+    blueprint.run_time = 60s;
+    start();
+    print(alfa, 90, 200ms);
+    print(alfa, 900, 200ms);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    cluster().apply(Fault::start, leader);
+    EXPECT_EQ(insist(0, order(holder, 1000, delta), 3s), nullptr);
+    EXPECT_EQ(reason(0, order(holder, 100, delta), 100ms), Reason::none);
+}
+
 TEST_F(BadPrint, AHedgeOnTheSameUnderlyingNets) {
     const AccountId hedged =
         add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});

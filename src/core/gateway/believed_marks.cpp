@@ -71,6 +71,7 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
     const bool has_jumped = before.underlying != mark.underlying;
     const bool has_fallen = mark.underlying < before.underlying;
     double lost = 0;
+    double lost_gross = 0;
     double own_lots = 0;
     bool is_listed = false;
     bool lacks_options = false;
@@ -83,14 +84,17 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
         if (&other == &line) own_lots = each.lots;
         if (!has_jumped || each.lots == 0) return;
         const model::Mark at{mark.underlying, other.volatility.load()};
-        lost += each.lots * units_lost(other, at, before.underlying);
+        const double units = each.lots * units_lost(other, at, before.underlying);
+        lost += units;
+        lost_gross += std::max(units, 0.0);
     });
     // The right to close proves a holding that the sheet may be too long to list.
     if (!is_listed || (lacks_options && order.closes)) {
         const Sensitivity row = board.sheets.sensitivity(order.account, slot);
         const double against = has_fallen ? row.fall : row.rise;
         const double with = has_fallen ? row.rise : row.fall;
-        lost = std::min(against / (1 + line.specification().scan_range), against - with);
+        lost = lost_gross =
+            std::min(against / (1 + line.specification().scan_range), against - with);
     }
     const double sign = sign_of(order.side);
     const auto lots = static_cast<double>(order.quantity);
@@ -98,6 +102,7 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
                     {order.account, index_of(order.instrument), true, sign < 0}};
     if (has_jumped && is_read) {
         excuses.price.held = static_cast<float>(lost);
+        if (lost > 0) excuses.part_for_closes = lost / lost_gross;
         excuses.price.units =
             static_cast<float>(-sign * lots * units_lost(line, mark, before.underlying));
     }
@@ -160,7 +165,9 @@ Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& 
             loss = loss_from(before);
             is_excused = true;
         }
-        if (const double part = excused.part_allowed(excuses.price); part > 0) {
+        const double part =
+            order.closes ? excuses.part_for_closes : excused.part_allowed(excuses.price);
+        if (part > 0 && excuses.price.units > 0) {
             loss = std::lerp(loss, loss_from({mark.underlying, before.volatility}), part);
             is_excused = true;
         }

@@ -26,6 +26,9 @@ struct Excuse {
 struct Excuses {
     Excuse price;
     Excuse volatility;
+    // Reduce-only orders are within the positions, however often they are sent. This part of what
+    // the price has cost those is left after what it has gained others.
+    double part_for_closes = 0;
 };
 
 class ExcusedLots {

@@ -113,7 +113,10 @@ records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& 
         if (!are_fresh || !figures_.has_seen(index)) continue;
         std::optional<float> before = noted.belief_in(id);
         if (!before && contract.is_option()) before = contract.volatility;
-        const float figure = figures_[index].seen.centre;
+        // A successor must count a jump from where this leader does.
+        const float figure = watched.is_off ? static_cast<float>(figures_.before(
+                                                  index, model::figure_of(contract, ticks[index])))
+                                            : figures_[index].seen.centre;
         if (!before || !Band::around(contract, *before, ranges_unnoted).has(figure))
             record.figures.push_back({id, figure});
     }
