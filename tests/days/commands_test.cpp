@@ -107,6 +107,15 @@ TEST_F(Days, ExpiriesAreDatesOnceTheBusinessDateIsKnown) {
     EXPECT_EQ(reason({.symbol = "SAT", .quantity = 1, .price = 1}), "restricted");
 }
 
+TEST_F(Days, AnImportsDateCountsThoughTheClusterHasNone) {
+    write("new.csv", "business_date," + std::string(option_header) +
+                         "2027-03-19,MON,ACME,,call,100,,,500,2027-03-22,0.3\n");
+    order("import --instruments new.csv");
+    act("close-day");
+    order("open-day --date 2027-03-22");
+    EXPECT_EQ(contract("MON").expiry_days, 0);
+}
+
 TEST_F(Days, NewVolatilitiesAndRangesReachChargesAndLimits) {
     order("correct A001 ACME-P100 -500 --price 4.2");
     const Ticket put{.account = "A002", .symbol = "ACME-P100", .quantity = 1, .price = 1};
@@ -137,6 +146,12 @@ TEST_F(Days, NewVolatilitiesAndRangesReachChargesAndLimits) {
     }));
     EXPECT_THAT(refusal("correct A003 ACME-P100 -5000 --price 8.4"), HasSubstr("CHECK A003"));
     order("correct A003 ACME-P100 -5000 --price 4.2");
+
+    // The contract's own volatility is news to a feed that has another.
+    write("again.csv", "symbol,volatility\nACME-P100,60%\nACME-C100,30%\n");
+    const std::string again = order("risk-terms again.csv");
+    EXPECT_THAT(again, HasSubstr("ACME-P100: volatility"));
+    EXPECT_THAT(again, Not(HasSubstr("ACME-C100")));
 }
 
 TEST_F(Days, ALoadShowsItsDifferencesAppliesWholeAndKeepsControls) {
@@ -225,15 +240,19 @@ TEST_F(Days, OptionsThatExpireOnTheNightOfASplitAreSettledInNewShares) {
     write(
         "new.csv",
         "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,volatility\n"
-        "C150,ACME,,call,100,,,150,0,0.3\nP150,ACME,,put,100,,,150,0,0.3\n");
+        "C150,ACME,,call,100,,,150,0,0.3\nP150,ACME,,put,100,,,150,0,0.3\n"
+        "CENT,ACME,,call,100,,,99.99,0,0.3\nLEVEL,ACME,,put,100,,,100,0,0.3\n");
     order("import --instruments new.csv");
     order("correct A002 C150 1 --price 0");
     order("correct A003 P150 1 --price 0");
+    order("correct A001 CENT 1 --price 0");
+    order("correct A001 LEVEL 3 --price 0");
     act("close-day");
     order("split ACME 2:1 --price 100");
     act("open-day");
     EXPECT_FALSE(positions("A002").contains("ACME"));
     EXPECT_EQ(positions("A003").at("ACME"), -200);
+    EXPECT_EQ(positions("A001").at("ACME"), 2200) << "the cent is one of the old shares";
 
     // The new price never comes, and whoever no longer holds the stock need not wait for it.
     act("close-day");

@@ -675,6 +675,27 @@ TEST_F(Night, DaysThatAreCountedFromTheLastCloseRenewNoOption) {
     EXPECT_EQ(ours().contract(id_of("LATE")).expiry_days, 27);
 }
 
+TEST_F(Night, AHeldOptionsStatedVolatilityDisplacesTheFeedsThoughItIsTheContracts) {
+    const Files files{
+        acme +
+            "HELD,ACME,,call,100,,,100,2027-06-18,0.3\nREST,ACME,,call,100,,,110,2027-06-18,0.3\n",
+        "A,d,client,100000\n", "A,HELD,100\n"};
+    found(files);
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    for (const char* symbol : {"HELD", "REST"}) {
+        inbox.put_volatility(symbol, 0.44);
+        feed_.prices[index_of(id_of(symbol))] = price_near(0.44);
+    }
+    std::vector<prices::Tick> ticks;
+    inbox.take_ticks(ticks);
+    load(files);
+    inbox.follow(std::make_shared<Reference>(ours()));
+    inbox.take_ticks(ticks);
+    ASSERT_EQ(ticks.size(), 1);
+    EXPECT_EQ(ticks[0].underlying, id_of("HELD"));
+    EXPECT_EQ(ticks[0].price, price_near(0.3));
+}
+
 TEST_F(Night, OtherCashHidesNoDividend) {
     const auto stocks = [](double x, double y, double z) {
         return fmt::format("X,,x,stock,1,{},0.12\nY,,y,stock,1,{},0.12\nZ,,z,stock,1,{},0.12\n", x,

@@ -68,6 +68,9 @@ struct Reassignment {
 
 // The parts take effect in this order.
 struct Revision {
+    // In the padding of a settlement: its options' last day was in other shares.
+    static constexpr std::uint32_t has_split = 1;
+
     Extent extent;              // With `edition`, the reference data that it was worked out from.
     std::uint32_t edition = 0;  // See makes_edition().
     std::uint8_t starts_day = 0;

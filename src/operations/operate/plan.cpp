@@ -88,6 +88,15 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
         plan.differences.push_back(fmt::format("{}: {}", symbol, fmt::join(parts, ", ")));
 }
 
+void displace_feeds_volatility(const Market& market, InstrumentId id, const Contract& before,
+                               Contract& after) {
+    const double in_force = model::volatility_of(before, market.heard[index_of(id)]);
+    if (after.retired == 0 && after.volatility == before.volatility &&
+        price_near(in_force) != price_near(after.volatility)) {
+        after.volatility = std::nextafter(after.volatility, 0.0);
+    }
+}
+
 void expire(Plan& plan, const Reference& before, const Reference& after,
             std::span<const Price> prices, std::set<InstrumentId> underlyings) {
     for (const InstrumentId id : before.ids_beyond({})) {

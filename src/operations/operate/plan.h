@@ -66,6 +66,11 @@ struct Firm {
 void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, const Contract& before,
                      const Contract& after);
 
+// A feed gives way only to a volatility that has changed. So one that is stated anew, while the
+// feed has another, is changed by the least amount.
+void displace_feeds_volatility(const Market& market, InstrumentId id, const Contract& before,
+                               Contract& after);
+
 // Settles what is retired only `after`, and all that is retired on `underlyings`, at these prices.
 void expire(Plan& plan, const Reference& before, const Reference& after,
             std::span<const Price> prices, std::set<InstrumentId> underlyings = {});

@@ -102,6 +102,10 @@ Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
     if (today == Date::unknown) {
         revision.date = date.value_or(Date::unknown);
         revision.days = day_is_dated_ ? 0 : 1;
+        const Date counted = recent_changes(session_.shared_actions(), *reference_).imported_date;
+        if (date && counted != Date::unknown && *date - counted > 0 &&
+            *date - counted <= days_between_max)
+            revision.days = static_cast<std::uint32_t>(*date - counted);
         return {};
     }
     revision.date = date.value_or(next_weekday(today));
@@ -193,6 +197,11 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
         .and_then([&] { return market(day_is_dated_ ? nullptr : &Market::has_closes); })
         .and_then([&](const Market& prices) {
             expire(*plan, *reference_, *after, prices.closes);
+            const Recent recent = recent_changes(session_.shared_actions(), *reference_);
+            for (UnderlyingPrice& each : plan->revision.settlements) {
+                if (recent.split_tonight.contains(reference_->instrument(each.underlying).symbol))
+                    each.padding = Revision::has_split;
+            }
             return check_settlements(*plan, *reference_, prices);
         })
         .map([&] { return std::move(*plan); });
@@ -231,7 +240,8 @@ Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> d
 // An option whose range was its underlying's follows it, unless it has a row of its own.
 Result<Plan> Planner::risk_terms(const config::Path& file) {
     auto plan = begin();
-    if (!plan) return plan;
+    const auto prices = plan.and_then([&](const Plan&) { return market(); });
+    if (!prices) return tl::unexpected(prices.error());
     enum { symbol, scan_range, volatility };
     csv::Reader reader(file, {{"symbol"}, {"scan_range", false}, {"volatility", false}});
     std::map<InstrumentId, Contract> changed;
@@ -255,6 +265,7 @@ Result<Plan> Planner::risk_terms(const config::Path& file) {
         if (!reader.empty(volatility)) {
             if (!contract.is_option()) reader.fail(volatility, "only an option has one");
             contract.volatility = reader.fraction(volatility);
+            displace_feeds_volatility(*prices, *id, reference_->contract(*id), contract);
         }
         if (const auto valid = check_contract(contract); !valid) {
             reader.fail_row(reader.line(), valid.error());

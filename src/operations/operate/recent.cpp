@@ -26,7 +26,11 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
     std::vector<LoadedFiles> tonight;
     for (const Command* each : actions) {
         const std::string& words = each->desk;
+        if (each->kind == CommandKind::add_instruments && each->amount != Money{})
+            recent.imported_date = Date{} + static_cast<std::int32_t>(each->amount.micros);
         if (each->kind == CommandKind::open_day) {
+            if (recent.imported_date != Date::unknown)
+                recent.imported_date = recent.imported_date + 1;
             recent.dated_wall_ns = each->wall_ns;
             // It has an amount if it was given a date of its own.
             recent.last_opened = each->amount == Money{} ? loaded : Date::unknown;

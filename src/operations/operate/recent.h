@@ -15,6 +15,7 @@ struct Recent {
     std::map<std::string, std::string> renamed;  // Present symbols, by former ones.
     Date last_opened = Date::unknown;            // If a load gave that day its date.
     std::optional<std::int64_t> dated_wall_ns;   // Of the last `open-day` or load.
+    Date imported_date = Date::unknown;  // The one that the books count from, by an import's files.
     std::vector<LoadedFiles> traded_since;  // The last night's loads whose day has been opened.
 };
 

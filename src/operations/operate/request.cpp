@@ -415,6 +415,8 @@ Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& fi
     instruments.kind = CommandKind::add_instruments;
     instruments.target = base->extent().listings();
     instruments.flag = session.file().feeds == 0 ? 1 : 0;
+    if (base->date() == Date::unknown && all->date() != Date::unknown)
+        instruments.amount = Money{all->date() - Date{}};  // See Recent::imported_date.
     std::vector<AwaitedPrice> awaited;
     for (const InstrumentId id : all->ids_beyond(base->extent())) {
         instruments.instruments.push_back(all->instrument(id));

@@ -329,6 +329,7 @@ private:
                 contract.part_under = before.part_under;
             }
             take_mark(id, contract);
+            if (held_.contains(id)) displace_feeds_volatility(firm_.market, own, before, contract);
             contract.opening_price = before.opening_price;
         } else {
             contract.sector = listed_.number_sector(stated_.instrument(id).sector);

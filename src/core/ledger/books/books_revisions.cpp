@@ -18,9 +18,15 @@ Quantity whole_part(long double lots) {
 }
 
 // As clearing houses do: an option on a stock must be in the money by a cent, and one that is on a
-// future or pays cash by any amount.
+// future or pays cash by any amount. A split has made the cent smaller.
 bool is_exercised(const Contract& option, double gain, const Revision& revision) {
-    const bool by_any = (option.on_future != 0 || option.pays_cash) && revision.is_v2 == 0;
+    const auto& all = revision.settlements;
+    const auto found =
+        std::ranges::lower_bound(all, option.underlying, {}, &UnderlyingPrice::underlying);
+    const bool has_split = found != all.end() && found->underlying == option.underlying &&
+                           found->padding == Revision::has_split;
+    const bool by_any =
+        (option.on_future != 0 || option.pays_cash || has_split) && revision.is_v2 == 0;
     return gain >= (by_any ? 1e-6 : 0.01) - 1e-9;
 }
 
