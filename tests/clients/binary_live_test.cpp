@@ -209,13 +209,20 @@ TEST_F(BinaryLive, AGatewayThatIsCutOffAloneKeepsAnsweringOnTheSameConnection) {
 TEST_F(BinaryLive, ApprovalsOfAGatewayThatIsCutOffAreHandedBack) {
     trade_through([&] {
         must(live.nodes->cut(victim));
-        const auto approved = [&] {
-            return std::count_if(stories.begin(), stories.end(), [](const auto& at) {
-                return at.second.approved && !at.second.acknowledged;
+        const auto earlier = stories;
+        const auto has_answered = [&](bool approved) {
+            return std::any_of(stories.begin(), stories.end(), [&](const auto& at) {
+                return !earlier.contains(at.first) && at.second.answers != 0 &&
+                       at.second.approved == approved && !at.second.acknowledged;
             });
         };
+        // Orders still get out in the turn that the gateway is in. Its refusals show the cut.
         send(20);
-        EXPECT_TRUE(eventually([&] { return client.poll(1ms), approved() > 0; }));
+        EXPECT_TRUE(eventually([&] {
+            std::this_thread::sleep_for(5ms);
+            return send(1), has_answered(true) && has_answered(false);
+        }));
+        send(20);
         must(live.nodes->wipe(victim));
     });
     EXPECT_TRUE(

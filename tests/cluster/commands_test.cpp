@@ -12,6 +12,8 @@
 namespace headroom::cluster {
 namespace {
 
+auto succeeds() { return testing::EndsWith("status 0"); }
+
 class Commands : public testing::Test {
 protected:
     ~Commands() override {
@@ -33,12 +35,16 @@ protected:
         return must(config::read_file(output)) + child.ending().value_or("hangs");
     }
     config::ClusterFile file() { return must(config::load(home_ / "cluster.toml")); }
+    void allow_stalls() {
+        ASSERT_THAT(run("init"), succeeds());
+        config::ClusterFile edited = file();
+        edited.settings.blind_max = support::stall_max;
+        must(config::save(edited, home_ / "cluster.toml"));
+    }
 
     support::TemporaryFolder folder_;
     config::Path home_ = folder_.path();  // Where commands run.
 };
-
-auto succeeds() { return testing::EndsWith("status 0"); }
 
 TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
     ASSERT_THAT(run("up"), succeeds());
@@ -98,10 +104,7 @@ TEST_F(Commands, TheReadmesFirstClusterWorksAsPrinted) {
 }
 
 TEST_F(Commands, AClosingOrderPassesAtTheFirstTryAndOnlyOnce) {
-    ASSERT_THAT(run("init"), succeeds());
-    config::ClusterFile edited = file();
-    edited.settings.blind_max = support::stall_max;
-    must(config::save(edited, home_ / "cluster.toml"));
+    allow_stalls();
     ASSERT_THAT(run("up"), succeeds());
     ASSERT_THAT(run("order buy A001 EMBR 5 --fill 5"), succeeds());
     EXPECT_THAT(run("order sell A001 EMBR 5 --closes --patience-ms 0"), succeeds());
@@ -111,6 +114,7 @@ TEST_F(Commands, AClosingOrderPassesAtTheFirstTryAndOnlyOnce) {
 }
 
 TEST_F(Commands, MovedPricesReachTheGateways) {
+    allow_stalls();
     ASSERT_THAT(run("up"), succeeds());
     // Zero if the order is not approved.
     const auto charge = [&] {
