@@ -4,6 +4,23 @@
 namespace headroom::sim {
 namespace {
 
+class CappedDeficit : public Scenario {};
+
+// The audit at the end is part of the test.
+TEST_F(CappedDeficit, ASaleBeforeAFallBuysNoRoomAndLeaksNothing) {
+    const AccountId capped = add_account(blueprint.firm, 100000, {{alfa, 0, 1000}});
+    blueprint.run_time = 3s;
+    start();
+    command({.kind = CommandKind::cap_limit, .target = raw(capped), .amount = Money{}});
+    world().run_for(1s);
+    Order early = filling(sale(capped, 200));
+    early.price = price_near(98);
+    EXPECT_EQ(name_of(reason(0, early, 1s)), "none");
+    cluster().market().move({alfa}, 0.85, 100ms);
+    world().run_for(7300ms);
+    EXPECT_EQ(name_of(reason(2, filling(sale(capped, 500)), 1s)), "none");
+}
+
 struct Plight {
     const char* name;
     Position held;

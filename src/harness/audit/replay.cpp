@@ -198,7 +198,10 @@ private:
         const double by_run = in_force_ == nullptr
                                   ? largest(use_.losses())
                                   : limit + excess_of(use_.losses(), room_.by_run());
-        result_.exposure.include(by_run - drift, by_run + drift);
+        // Under a cap, what fills have gained buys no room.
+        const double unearned =
+            room_.is_capped() ? std::max(0.0, -use_.losses()[calm_scenario]) : 0;
+        result_.exposure.include(by_run - drift, by_run + unearned + drift);
         if (in_force_ == nullptr) return;
 
         const double truly = limit + excess_of(use_.losses(), room_.truly(time_ns, 0));

@@ -90,10 +90,9 @@ public:
     // At this instant's prices, whether or not they are past the threshold.
     [[nodiscard]] const ByScenario& truly(std::int64_t time_ns, std::int64_t age_ns);
     [[nodiscard]] const Use& portfolio() const { return portfolio_; }
+    [[nodiscard]] bool is_capped() const { return !std::isinf(limit_.equity_cap); }
     // How far the true room can be off, if the portfolio's losses are off by so much.
-    [[nodiscard]] double drift_for(double drift) const {
-        return std::isinf(limit_.equity_cap) ? drift : 2 * drift;
-    }
+    [[nodiscard]] double drift_for(double drift) const { return is_capped() ? 2 * drift : drift; }
 
 private:
     [[nodiscard]] bool surely_fits(Use& use, std::int64_t time_ns, const Swap& swap);
