@@ -9,6 +9,6 @@ from the keepers or an exchange. The second sent one order under the default `bl
 
 **Fix.** The first waits for an approval and for a refusal among the orders that it sends after the cut. The second allows stalls as the other live tests do. No assertion on the outcome changed.
 
-**Test.** Those two.
+**Test.** Those two. `BinaryLive.AGatewayIsLostJustAsItIsCutOff` keeps the old timing, with every assertion that holds whether or not an approval is lost.
 
 **Cost.** None.

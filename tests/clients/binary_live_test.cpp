@@ -206,6 +206,20 @@ TEST_F(BinaryLive, AGatewayThatIsCutOffAloneKeepsAnsweringOnTheSameConnection) {
     EXPECT_TRUE(eventually([&] { return own.poll(5ms), check() == Verdict::approve; }));
 }
 
+// Whether any approval is lost depends on how far the gateway had got.
+TEST_F(BinaryLive, AGatewayIsLostJustAsItIsCutOff) {
+    trade_through([&] {
+        must(live.nodes->cut(victim));
+        const auto awaits_saving = [](const auto& at) {
+            return at.second.approved && !at.second.acknowledged;
+        };
+        send(20);
+        EXPECT_TRUE(eventually(
+            [&] { return client.poll(1ms), std::ranges::any_of(stories, awaits_saving); }));
+        must(live.nodes->wipe(victim));
+    });
+}
+
 TEST_F(BinaryLive, ApprovalsOfAGatewayThatIsCutOffAreHandedBack) {
     trade_through([&] {
         must(live.nodes->cut(victim));
