@@ -872,6 +872,60 @@ TEST_F(Matrices, AnAmendWhoseRefusalWasLostIsRejectedInTheEnd) {
     EXPECT_EQ(new_reports(), Lines{"amend_rejected 2 x5"});
 }
 
+TEST_F(Matrices, AnswersUnderTheNameInForceRejectAnAmendInTheEnd) {
+    for (const int serial : {2, 3}) {
+        const int quantity = serial == 2 ? 20 : 10;
+        ask(amend(serial, 1, quantity));
+        run_for(4s);
+        says("150=I|39=0|151=10|44=100");
+        run_for(8s);
+        says("150=I|39=E|151=10|44=100");
+        EXPECT_EQ(new_reports(), Lines{});
+        run_for(8s);
+        says("150=I|39=0|151=10|44=100");
+        EXPECT_EQ(new_reports(), Lines{fmt::format("amend_rejected {} x{}", serial, quantity)});
+    }
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AReplacedThatANamelessLastFillHasOvertakenRaisesNoAlert) {
+    ask(amend(2, 1, 10));
+    is_copy_ = true;
+    says("11=|17=a|150=F|39=2|32=10|31=100|14=10|151=0");
+    is_copy_ = false;
+    says("11=@1-1|150=5|39=0|14=0|151=10");
+    EXPECT_EQ(new_requests(), Lines{"amend 1-1 1"});
+    EXPECT_EQ(alerts_, 0);
+    says("11=@1-1|150=D|39=1|14=10|151=2");
+    EXPECT_THAT(new_requests(), Contains("cancel 1-2 1-1"));
+}
+
+TEST_F(Matrices, ACorrectionBackToEarlierTermsUnderOneIdIsNoRepeat) {
+    says("17=a|150=F|39=2|32=10|31=100|14=10|60=20270120-10:00:00");
+    const auto correct = [&](int lots, int minute) {
+        says(fmt::format("17=a|19=a|150=G|39=4|32={0}|31=100|14={0}|60=20270120-10:0{1}:00", lots,
+                         minute));
+        return position();
+    };
+    EXPECT_EQ(correct(8, 1), 8);
+    EXPECT_EQ(correct(9, 2), 9);
+    EXPECT_EQ(correct(8, 1), 9);
+    EXPECT_EQ(correct(9, 3), 9);
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(correct(8, 4), 9);
+    expect_held("earlier correction");
+}
+
+TEST_F(Matrices, AWeeklyFutureIsNotBookedAsItsMonths) {
+    list({"VXH27", "all", {.kind = InstrumentKind::future, .scan_range = 0.1}});
+    outside("55=VX|167=FUT|200=202703|32=2");
+    const auto future = raw(listed_.find_instrument("VXH27").value());
+    EXPECT_EQ(position(future), 2);
+    outside("55=VX|167=FUT|200=202703w2|32=3");
+    EXPECT_EQ(position(future), 2);
+    expect_held("not imported");
+}
+
 TEST_F(Matrices, AListedOrderThatTheBooksLackIsCancelledThoughPendingOrParked) {
     for (const char* fields :
          {"11=@2|39=3|59=1", "11=@3|39=A", "11=@4-1|41=@4|39=E", "11=@5|39=3|59=0", "39=A"}) {

@@ -98,7 +98,9 @@ adapter::Security security_in(const fix::Incoming& message) {
         const bool has_own = !own.empty() && message.field(tag::security_id_source) == "8";
         return {has_own ? own : symbol, kind};
     }
-    const std::string of_month = is_option ? "-" + date.substr(6) : "";
+    // A week, as in 202703w2, is another contract than its month's.
+    const bool is_weekly = date.find_first_of("wW") != std::string::npos;
+    const std::string of_month = is_option || is_weekly ? "-" + date.substr(6) : "";
     return {"", kind, symbol, strike, date.substr(0, 4) + "-" + date.substr(4, 2) + of_month};
 }
 

@@ -93,6 +93,9 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     for (const Trades::Number number :
          trades_.named(Trades::key_of(event.trade), key_within(order.ticket, event, event.trade))) {
         const Likeness likeness = compare(trades_[number], arrival, order.ticket);
+        if (likeness == Likeness::same && may_correct_again(number, event)) {
+            return failure("it is like an earlier correction, but later, and may be a new one");
+        }
         if (likeness == Likeness::same) return adopt(now, trades_[number], event, order);
         is_unclear = is_unclear || likeness == Likeness::unclear;
     }
@@ -136,6 +139,18 @@ Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
         seconds_apart(trade, event).value_or(INT64_MAX) <= copies_apart_s_max;
     if (is_of_its_day) return agrees ? Likeness::same : Likeness::unclear;
     return agrees ? Likeness::unclear : Likeness::other;
+}
+
+// Corrections under their trade's own name differ only in their terms, which may come round again.
+bool Bookings::may_correct_again(Trades::Number earlier, const Event& event) {
+    if (follows_v2_ || event.news != News::correction ||
+        !event.trade.starts_with(event.undoes + "/") ||
+        seconds_apart(trades_[earlier], event).value_or(0) <= copies_apart_s_max) {
+        return false;
+    }
+    const Trades::Number fill = trades_.fill_of(earlier);
+    return fill != 0 && fill != earlier && trades_[fill].quantity != 0 &&
+           (trades_[fill].quantity != event.quantity || trades_[fill].price != event.price);
 }
 
 // A broker's drop copy often has all of the firm's trades, whichever session made them.

@@ -48,6 +48,7 @@ private:
     enum class Likeness : std::uint8_t { same, other, unclear };
 
     Likeness compare(const Trade& trade, const Arrival& arrival, const Ticket* ticket);
+    bool may_correct_again(Trades::Number earlier, const adapter::Event& event);
     bool has_leg(const Arrival& summary);
     Result<bool> is_for_sibling(const adapter::Event& event);
     bool is_dismissed(const Arrival& arrival);

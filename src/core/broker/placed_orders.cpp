@@ -382,18 +382,17 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event, Price stop
 
 std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint64_t named,
                                           const adapter::Event& event, Price stop_price) {
-    if (event.news != News::described || !ticket.is_open() || named <= ticket.terms.version ||
-        named > ticket.last_version) {
+    if (event.news != News::described || !ticket.is_open() || named > ticket.last_version) {
         return named;
     }
     const Shown shown = terms_shown(ticket, event.quantity, event.open, event.price, stop_price);
     if (shown == Shown::amend) return named;
     // After so long, the venue's answer to the amend was lost.
     if (event.is_latest && ticket.is_amending() && tickets_.wait_of(ticket) >= amend_patience) {
-        if (shown == Shown::either) return named;
+        if (shown == Shown::either && named != ticket.terms.version) return named;
         settle_amend(now, ticket, false);
     }
-    return ticket.terms.version;
+    return std::min(named, ticket.terms.version);
 }
 
 void PlacedOrders::on_rumour(Instant now, Ticket& ticket, const adapter::Event& event) {
@@ -423,6 +422,11 @@ void PlacedOrders::on_open(Instant now, Ticket& ticket, std::uint64_t version,
     ticket.was_unknown = false;
     tickets_.set_venue_id(ticket, event.venue_id);
     const bool has_terms = adapter::is_open(event.news);
+    // The drop copy has already brought fills for all that this shows.
+    if (!follows_v2_ && has_terms && ticket.stage == Stage::ended && event.open > 0 &&
+        event.quantity + event.open <= ticket.booked()) {
+        ticket.terms.version = std::max(ticket.terms.version, version);
+    }
     on_accepted(now, ticket, has_terms ? version : 0);
     if (has_terms && version == ticket.terms.version) check_charge(now, ticket, event);
 }
