@@ -124,6 +124,22 @@ TEST_F(StalePrices, ARestartedGatewayApprovesNothingOnALookFromBeforeItsStart) {
     EXPECT_NE(insist(0, order(investor, 100), 2s), nullptr);
 }
 
+// The gateways hear of the new feed first, so the ledger is deaf for a while.
+TEST_F(StalePrices, AFeedThatRestartsAtTheSamePricesLeavesNoAccountStopped) {
+    const AccountId account = add_account(blueprint.firm, 100000, {{alfa, 0, 100}});
+    start();
+    deafen_ledgers();
+    restart(Market::feed);
+    world().run_for(blueprint.settings.price_age_max + 1s);
+    mend();
+    world().run_for(5s);
+    for (int look = 0; look < 20; ++look) {
+        ASSERT_EQ(name_of(detail(account).row.stop), "none");
+        world().run_for(50ms);
+    }
+    EXPECT_EQ(name_of(reason(0, order(account, 7000), 1s)), "none");
+}
+
 TEST_F(StalePrices, AStartBeforeTheFeedCancelsNoOrder) {
     start();
     move_to(107);

@@ -47,7 +47,8 @@ void BlindSpots::follow_prices(Instant now, bool moved) {
     }
     if (moved || newer_.lows.size() != prices.size()) newer_.include(prices);
     if (moved) widen_spots(prices);
-    if (moved) moves_.add(now, marks_.place());
+    // No place in a restarted feed covers one in the last, even if no price has changed.
+    if (moved || marks_.place().life != moves_.newest().life) moves_.add(now, marks_.place());
     moves_.age(now - office_.settings.price_grace);
 }
 
