@@ -9,6 +9,6 @@ lifted.
 
 **Fix.** Leaving a desk that has controls for a new one needs confirming. A desk that has a kill or controls can be named without accounts.
 
-**Test.** `Night.RespellingADeskThatHasControlsNeedsConfirming`, `Days.RenamesAndMovesKeepRulesAndOrdersAndTakeTheNewDesksControls`.
+**Test.** `Night.RespellingADeskThatHasControlsNeedsConfirming`, `Days.ADesksRulesCanBeLiftedOnceItHasNoAccounts`.
 
 **Cost.** None.

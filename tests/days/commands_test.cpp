@@ -351,13 +351,6 @@ TEST_F(Days, RenamesAndMovesKeepRulesAndOrdersAndTakeTheNewDesksControls) {
     edit("files/instruments.csv", "ACME,ACME,industry", "ACME,ACME,energy");
     act("close-day");
     order("load files --date 2027-03-19 --apply");
-    // A desk's rules can be lifted once it has no accounts.
-    edit("files/accounts.csv", "A003,equities", "A003,passing");
-    order("load files --date 2027-03-19 --apply");
-    act("controls", {{"desk", "passing"}, {"quantity_max", "5"}});
-    edit("files/accounts.csv", "A003,passing", "A003,equities");
-    order("load files --date 2027-03-19 --apply");
-    act("controls", {{"desk", "passing"}, {"quantity_max", "0"}});
     act("open-day");
     for (int life = 0; life < 2; ++life) {
         EXPECT_EQ(reason({.account = "A002", .symbol = "BYTE", .price = 70}), "restricted");
@@ -368,6 +361,19 @@ TEST_F(Days, RenamesAndMovesKeepRulesAndOrdersAndTakeTheNewDesksControls) {
         EXPECT_TRUE(open_orders_become(2));
         restart();
     }
+}
+
+TEST_F(Days, ADesksRulesCanBeLiftedOnceItHasNoAccounts) {
+    ASSERT_EQ(run("snapshot files").exit_code, 0);
+    act("close-day");
+    edit("files/accounts.csv", "A003,options", "A003,passing");
+    order("load files --date 2027-03-19 --apply");
+    act("controls", {{"desk", "passing"}, {"quantity_max", "5"}});
+    edit("files/accounts.csv", "A003,passing", "A003,options");
+    order("load files --date 2027-03-19 --apply");
+    EXPECT_THAT(run("rules").output, HasSubstr("passing: quantity_max 5"));
+    act("controls", {{"desk", "passing"}, {"quantity_max", "0"}});
+    EXPECT_THAT(run("rules").output, HasSubstr("passing: quantity_max 0"));
 }
 
 TEST_F(Days, ADelistingPaysOutAndAnEmptyAccountCanBeClosed) {

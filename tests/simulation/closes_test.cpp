@@ -68,7 +68,10 @@ TEST_F(DoubtedClose, StaysSoThroughAFailoverUntilItHasLasted) {
 
 class ClosingFigures : public BadPrint {
 protected:
-    void TearDown() override {}  // The audit knows only the first edition of the contracts.
+    // The audit knows only the first edition of the contracts.
+    void TearDown() override {
+        if (!is_revised_) BadPrint::TearDown();
+    }
 
     ShardView view() { return cluster().tool().shard(0, {.with_market = 1}).value_or(ShardView{}); }
     std::optional<Price> at_close(InstrumentId id) { return price_among(view().at_close, id); }
@@ -83,7 +86,11 @@ protected:
     void revise(Revision revision) {
         revision.extent = blueprint.firm.extent();
         command({.kind = CommandKind::revise, .revision = {std::move(revision)}});
+        is_revised_ = true;
     }
+
+private:
+    bool is_revised_ = false;
 };
 
 TEST_F(ClosingFigures, AreTheLastOfAFeedThatIsBackBeforeTheMorning) {
@@ -115,6 +122,8 @@ TEST_F(ClosingFigures, AreUnknownWhereARestartHasLostAMove) {
     EXPECT_EQ(at_close(alfa_call), unknown_at_close);
     EXPECT_EQ(at_close(delta), blueprint.firm.contract(delta).opening_price);
     EXPECT_EQ(at_close(alfa_put), std::nullopt);
+    set_feed(Fault::resume);
+    give(CommandKind::open_day);
 }
 
 TEST_F(ClosingFigures, KeepTheVolatilitiesThatTheFeedOrAnOperatorChangesLater) {

@@ -155,6 +155,22 @@ TEST_F(BadPrint, OnlyItsOwnWriterIsExcusedABidAtAHighVolatility) {
     EXPECT_EQ(charge(order(writer, 10, alfa_put), 30), in_full);
 }
 
+// What the short leg has lost by the print, the long one has gained.
+TEST_F(BadPrint, ASpreadsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays) {
+    Contract put = blueprint.firm.contract(alfa_put);
+    put.strike -= 1;
+    const InstrumentId lower = blueprint.firm.add(Instrument{"LOWER", "metals", put}).value();
+    const AccountId spread = add_account(blueprint.firm, 1e5, {{alfa_put, 0, -10}, {lower, 0, 10}});
+    start();
+    print(lower, 3, 0s);
+    print(alfa_put, 3, 50ms);
+    const double in_full = charge(order(roomy, 5, alfa_put), 30);
+    EXPECT_GT(charge(order(spread, 5, alfa_put), 30), 0.95 * in_full);
+    Order close = order(spread, 5, alfa_put);
+    close.closes = true;
+    EXPECT_GT(charge(close, 30), 0.95 * in_full);
+}
+
 TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders) {
     const AccountId writer = add_account(blueprint.firm, 25'000, {{alfa_put, 0, -100}});
     const AccountId covered =

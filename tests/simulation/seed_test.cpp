@@ -27,6 +27,9 @@ TEST(Seed, AnAmendAwayFromAStalePriceIsNoOverspend) { EXPECT_EQ(simulate(3556).p
 // Each gateway's stock is less than an order, so its low mark is about its target.
 TEST(Seed, BudgetsComeToRestWhenNobodyTrades) { EXPECT_EQ(simulate(4003822).problem, ""); }
 
+// An account that has lost on fills since its run is capped.
+TEST(Seed, ACapCancelsNoOrderTooMany) { EXPECT_EQ(simulate(4002975).problem, ""); }
+
 TEST(Seed, NodesWithoutPricesBreakNoPromiseAndEveryDeficitIsTrue) {
     for (std::uint64_t seed = first_blinding_seed; seed < first_blinding_seed + 40; ++seed) {
         EXPECT_EQ(simulate(seed).problem, "") << seed;

@@ -65,6 +65,18 @@ double units_lost(const InstrumentLine& line, model::Mark mark, float before) {
     return line.multiplier() * loss / std::abs(before - mark.underlying);
 }
 
+// What a lot has lost by a doubted volatility.
+double lost_by_volatility(const Board& board, std::uint32_t index, float underlying) {
+    const InstrumentLine& line = board.instruments[index];
+    if (!line.is_option()) return 0;
+    const model::Mark mark{underlying, line.volatility.load()};
+    const float before = before_jump(board, InstrumentId{index}, mark).volatility;
+    if (before == mark.volatility) return 0;
+    const model::Specification specification = line.specification();
+    return line.multiplier() * (model::value_of(specification, {underlying, before}) -
+                                model::value_of(specification, mark));
+}
+
 Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, const Order& order) {
     const InstrumentLine& line = board.instruments[index_of(order.instrument)];
     const std::uint32_t slot = line.slot.load();
@@ -73,6 +85,8 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
     double lost = 0;
     double lost_gross = 0;
     double own_lots = 0;
+    double by_volatility = 0;
+    double by_volatility_gross = 0;
     bool is_listed = false;
     bool lacks_options = false;
     const bool is_read = board.sheets.visit_held(order.account, [&](Held each) {
@@ -82,6 +96,11 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
         if (other.slot.load() != slot) return;
         is_listed = true;
         if (&other == &line) own_lots = each.lots;
+        if (before.volatility != mark.volatility) {
+            const double loss = each.lots * lost_by_volatility(board, each.index, mark.underlying);
+            by_volatility += loss;
+            by_volatility_gross += std::max(loss, 0.0);
+        }
         if (!has_jumped || each.lots == 0) return;
         const model::Mark at{mark.underlying, other.volatility.load()};
         const double units = each.lots * units_lost(other, at, before.underlying);
@@ -110,6 +129,8 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
         const double held = is_read ? -sign * own_lots : 0;
         excuses.volatility.held = static_cast<float>(order.closes ? std::max(held, lots) : held);
         excuses.volatility.units = static_cast<float>(lots);
+        if (is_read && by_volatility_gross > 0)
+            excuses.part_for_volatility = std::max(by_volatility, 0.0) / by_volatility_gross;
     }
     return excuses;
 }
@@ -151,7 +172,7 @@ Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& 
         });
         return loss;
     };
-    model::Mark before = before_lone_jump(board, order.instrument, mark);
+    const model::Mark before = before_lone_jump(board, order.instrument, mark);
     double loss = loss_from(before);
     const bool overpays = loss > margin;
     // A close must pass in a real crash too, unless it takes away a hedge.
@@ -159,16 +180,22 @@ Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& 
     bool is_excused = false;
     if (overpays) {
         const Excuses excuses = excuses_at(board, mark, before, order);
-        if (excuses.volatility.units > 0 &&
-            (order.closes || excused.part_allowed(excuses.volatility) == 1)) {
-            before.volatility = mark.volatility;
-            loss = loss_from(before);
+        const bool closes_option = excuses.volatility.units > 0 &&
+                                   (order.closes || excused.part_allowed(excuses.volatility) == 1);
+        const auto loss_from_price = [&](float from) {
+            const double in_full = loss_from({from, before.volatility});
+            if (!closes_option) return in_full;
+            return std::lerp(in_full, loss_from({from, mark.volatility}),
+                             excuses.part_for_volatility);
+        };
+        if (closes_option) {
+            loss = loss_from_price(before.underlying);
             is_excused = true;
         }
         const double part =
             order.closes ? excuses.part_for_closes : excused.part_allowed(excuses.price);
         if (part > 0 && excuses.price.units > 0) {
-            loss = std::lerp(loss, loss_from({mark.underlying, before.volatility}), part);
+            loss = std::lerp(loss, loss_from_price(mark.underlying), part);
             is_excused = true;
         }
     }

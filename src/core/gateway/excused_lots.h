@@ -29,6 +29,8 @@ struct Excuses {
     // Reduce-only orders are within the positions, however often they are sent. This part of what
     // the price has cost those is left after what it has gained others.
     double part_for_closes = 0;
+    // The same for volatilities and any order, as a spread's legs offset each other.
+    double part_for_volatility = 1;
 };
 
 class ExcusedLots {
