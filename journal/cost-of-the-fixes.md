@@ -10,6 +10,11 @@ in turn, at 2M orders/s on 60 gateways and one 32-core AMD EPYC virtual machine.
 | `day` | The same | `f4772b0` | 131,742 (102,077) | 70,195 to 133,381 | `48f9187` | 161,100 (124,705) | 92,518 to 161,771 |
 | `shock` | 9901 to 9903 | `48f9187` | 79,146 (48,559) | 73,590 to 82,588 | `19a359c` | 57,537 (25,706) | 49,968 to 94,304 |
 | `day` | The same | `48f9187` | 93,993 (72,671) | 86,261 to 267,632 | `19a359c` | 118,848 (83,132) | 53,186 to 227,263 |
+| `peak` | 9931 to 9933 | `e6543ff` | 19,662 (430) | 16,006 to 31,649 | `35f10c8` | 18,471 (334) | 18,333 to 23,024 |
+| `shock` | The same | `e6543ff` | 70,776 (37,572) | 65,222 to 93,193 | `35f10c8` | 101,457 (69,646) | 66,878 to 110,295 |
+| `day` | The same | `e6543ff` | 122,123 (94,386) | 111,299 to 196,822 | `35f10c8` | 150,611 (114,749) | 123,468 to 170,814 |
+| `chaos` | The same | `e6543ff` | 146,855 (117,778) | 135,421 to 183,559 | `35f10c8` | 184,613 (142,150) | 135,383 to 207,002 |
 
 - The first step has the fixes for stale prices, false deficits, cancels and storage. `day` was worse on every seed, with 17 to 25% more denied.
 - The second has those for bad prints, reduce-only orders and overload. Each workload was worse on one seed and better on two, so no cost shows beyond the host's noise.
+- The third has earmarks, and doubts of prices and volatilities that outlast a failover. `shock` was worse on every seed, and `day` and `chaos` on two. One failover took 507 ms.
