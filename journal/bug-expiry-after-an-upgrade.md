@@ -1,14 +1,15 @@
-# After an upgrade on an expiry night, options expire at the next morning's price (open)
+# After an upgrade on an expiry night, options expired at the next morning's price
 
 **Found by** an outside test.
 
-**How it shows** Release a579be9 closed an option's last day with its stock at 105. After the upgrade the feed started at 99, and `open-day` let calls
+**How it showed.** Release a579be9 closed an option's last day with its stock at 105. After the upgrade the feed started at 99, and `open-day` let calls
 at 100 lapse.
 
-**Cause** That release noted no closes, so the feed's first prices stand for them, as after a close with stale prices.
+**Cause.** That release noted no closes, so the feed's first prices stood for them. So they did where the ledgers had restarted without a feed before the close.
 
-**What would mend it** The close is on no record, so only a refusal can. The books know that it is unknown, and [imports](bug-import-at-other-figures.md)
-are refused by that. Refusing `open-day` too would keep the whole firm shut until a load, also where the feed starts with the true closes. That was not
-built. A load on that night, or a feed that starts with the closes, gives the right price.
+**Fix.** The close is on no record, but the books know that it is unknown, as [imports](bug-import-at-other-figures.md) are refused by that. Now `open-day`,
+and a load that leaves the underlying out, are refused too if anything that is held would expire at it. A load of just that price ends the refusal.
 
-**Test** Expected to fail: `KnownIssueAtAClose.NothingExpiresAtAPriceFromAfterAnUpgrade`.
+**Test.** `Night.NothingThatIsHeldExpiresAtACloseThatNoLeaderSaw`.
+
+**Cost.** Such a night needs a load, even where the feed starts with the true closes.

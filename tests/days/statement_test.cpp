@@ -211,6 +211,28 @@ TEST_F(Night, WrittenCallsDoNotHideASmallSplit) {
     EXPECT_TRUE(books_->is_awaited(id_of("ACME")));
 }
 
+TEST_F(Night, AnExerciseDoesNotHideASplit) {
+    for (const char* expiry : {"2027-03-19", "2027-04-16"}) {
+        for (const auto& [held, calls, ratio] : {std::tuple{1000, 10, 1.25},
+                                                 {0, 10, 1.25},
+                                                 {3000, -10, 1.25},
+                                                 {1000, 10, 1.1},
+                                                 {1000, 10, 2.0},
+                                                 {1000, 10, 1.0}}) {
+            SCOPED_TRACE(fmt::format("{} {} {} {}", expiry, held, calls, ratio));
+            const std::string account = "A,d,client,100000\n";
+            found({fmt::format("{}C,ACME,,call,100,,,80,{},0.3\n", acme, expiry), account,
+                   fmt::format("A,C,{}\n", calls) +
+                       (held == 0 ? "" : fmt::format("A,ACME,{}\n", held))});
+            const Plan plan =
+                load({fmt::format("ACME,,tech,stock,1,{:.2f},0.12\n", 100 / ratio), account,
+                      fmt::format("A,ACME,{:.0f}\n", (held + 100 * calls) * ratio)});
+            EXPECT_THAT(plan.objections, IsEmpty());
+            EXPECT_EQ(books_->is_awaited(id_of("ACME")), ratio != 1);
+        }
+    }
+}
+
 TEST_F(Night, ANightsSecondStatementIsOfTheLastCloseToo) {
     found({});
     load({});
@@ -559,6 +581,26 @@ TEST_F(Night, WhatTheFilesLeaveOutExpiresAtTheClose) {
     feed_.prices[0] = price_near(92);
     load({bolt, "B,d,client,1\n", ""});
     EXPECT_EQ(lots("ACME"), -2000);
+}
+
+// The close that is noted is the feed's first price since.
+TEST_F(Night, NothingThatIsHeldExpiresAtACloseThatNoLeaderSaw) {
+    const std::string bolt = "BOLT,,tech,stock,1,40,0.12\n";
+    for (const bool is_held : {true, false}) {
+        found({acme + bolt + "C,ACME,,call,100,,,100,2027-03-19,0.3\n",
+               "A,d,client,100000\nB,d,client,1\n", is_held ? "A,C,10\n" : ""});
+        feed_.has_closes = 1;
+        feed_.closes = {{id_of("ACME"), 0, price_near(99)}};
+        feed_.at_close = {{id_of("ACME"), 0, unknown_at_close}};
+        const auto leave_out = [&] { load({bolt, "B,d,client,1\n", ""}); };
+        if (!is_held) {
+            EXPECT_NO_THROW(leave_out());
+            continue;
+        }
+        EXPECT_THAT(leave_out, testing::ThrowsMessage<std::exception>(HasSubstr("did not see")));
+        EXPECT_THAT(load({"ACME,,tech,stock,1,105,0.12\n", "", ""}).objections, IsEmpty());
+        EXPECT_EQ(lots("ACME"), 1000);
+    }
 }
 
 TEST_F(Night, ANewAccountsExpiredOptionIsSettledThoughItWasNeverListed) {

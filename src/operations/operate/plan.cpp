@@ -26,6 +26,9 @@ Market::Market(const Reference& reference, const ShardView& view)
     heard.resize(closes.size());
     for (const UnderlyingPrice& each : view.closes)
         closes.at(index_of(each.underlying)) = each.price;
+    for (const UnderlyingPrice& each : view.at_close) {
+        if (each.price == unknown_at_close) unseen_closes.insert(each.underlying);
+    }
     believed = heard;
     // A ledger that has heard no price since it started has the opening price.
     for (std::size_t index = 0; index < heard.size() && !is_fresh; ++index) {
@@ -151,6 +154,24 @@ Result<> check_settlements(const Plan& plan, const Reference& reference, const M
             "options on '{}' expire, but it closed at {} as if it had split; enter the `split`, "
             "or `unrestrict` it if the move is real",
             reference.instrument(id).symbol, client::decimal_of(price.micros));
+    }
+    return {};
+}
+
+Result<> check_unseen_closes(std::span<const Position> positions, const Reference& before,
+                             const Reference& after, const Market& market) {
+    for (const Position& each : positions) {
+        if (!before.is_listed(each.instrument)) continue;
+        const Contract& contract = before.contract(each.instrument);
+        if (contract.retired != 0 || after.contract(each.instrument).retired == 0 ||
+            !market.unseen_closes.contains(contract.underlying)) {
+            continue;
+        }
+        return failure(
+            "'{}' is held and expires, but the ledger did not see the close of '{}'; `load` files "
+            "that have that price, even with no accounts",
+            before.instrument(each.instrument).symbol,
+            before.instrument(contract.underlying).symbol);
     }
     return {};
 }

@@ -41,6 +41,8 @@ struct Market {
     // Stocks whose close came after a step that may have been a split, and is not confirmed.
     std::set<InstrumentId> doubted_closes;
     std::set<InstrumentId> jumped_closes;  // Underlyings whose close may be a bad print.
+    // Those whose close no leader saw. `closes` has an older price, or the feed's first since.
+    std::set<InstrumentId> unseen_closes;
     std::vector<UnderlyingPrice> before_jumps;
     bool is_fresh = false;
     bool has_closes = false;  // They are of the day that is now closed.
@@ -82,6 +84,9 @@ void keep_superseded_prices(Revision& revision, const Reference& reference);
 Result<> check_close(InstrumentId underlying, const Reference& reference, const Market& market);
 // Fails if the plan settles anything at a close that is in doubt.
 Result<> check_settlements(const Plan& plan, const Reference& reference, const Market& market);
+// Fails if any of the positions ends `after` the plan, at a close that no leader saw.
+Result<> check_unseen_closes(std::span<const Position> positions, const Reference& before,
+                             const Reference& after, const Market& market);
 
 // The first of ACME1, ACME2 and so on that none of the stock's options has.
 std::string unused_root(const Reference& reference, InstrumentId stock);

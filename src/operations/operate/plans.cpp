@@ -202,9 +202,21 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
                 if (recent.split_tonight.contains(reference_->instrument(each.underlying).symbol))
                     each.padding = Revision::has_split;
             }
-            return check_settlements(*plan, *reference_, prices);
+            return check_settlements(*plan, *reference_, prices).and_then([&] {
+                return check_holders_closes(*after, prices);
+            });
         })
         .map([&] { return std::move(*plan); });
+}
+
+Result<> Planner::check_holders_closes(const Reference& after, const Market& market) {
+    if (market.unseen_closes.empty()) return {};
+    return books().and_then([&](const std::vector<AccountDetail>& all) {
+        Result<> known;
+        for (auto each = all.begin(); known && each != all.end(); ++each)
+            known = check_unseen_closes(each->positions, *reference_, after, market);
+        return known;
+    });
 }
 
 // The feed hears of a load within a poll. One that is off hears of it before its first price.

@@ -68,6 +68,7 @@ private:
     // Objects if this change of the account's equity is a jump.
     void check_holder(Plan& plan, const AccountDetail& book, const Market& market,
                       double change) const;
+    Result<> check_holders_closes(const Reference& after, const Market& market);
     void split_options(Plan& plan, InstrumentId stock, std::uint32_t after, std::uint32_t before,
                        Price price) const;
     void wait_for_superseded_prices();

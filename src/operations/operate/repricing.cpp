@@ -22,6 +22,9 @@ struct Holder {
     std::uint32_t account = 0;
     double lots = 0;
     double ratio = 0;  // Of its lots after the load to those before.
+    // What tonight's exercises have added to `lots`, and have cost.
+    double delivered = 0;
+    double paid = 0;
 };
 
 class Repricing {
@@ -40,11 +43,20 @@ public:
             for (const Position& each : loaded.books[account].positions) {
                 next[each.instrument] = static_cast<double>(each.quantity);
             }
+            std::map<InstrumentId, Holder> stocks;
             for (const auto& [id, padding, quantity] : firm.books[account].positions) {
                 const auto lots = static_cast<double>(quantity);
                 if (firm.reference.contract(id).is_option()) continue;
-                (is_stated ? holders_ : left_out_holders_)[id].push_back(
-                    {account, lots, next[id] / lots});
+                stocks[id] = {account, lots, next[id] / lots};
+                (is_stated ? holders_ : left_out_holders_)[id].push_back(stocks[id]);
+            }
+            if (!is_stated) continue;
+            add_exercises(account, stocks, next);
+            for (auto& [id, holder] : stocks) {
+                holder.lots += holder.delivered;
+                if (std::abs(holder.lots) < 1) continue;
+                holder.ratio = next[id] / holder.lots;
+                after_exercises_[id].push_back(holder);
             }
         }
         for (const InstrumentId id : firm.reference.ids_beyond({})) {
@@ -143,8 +155,7 @@ private:
             .equity;
     }
 
-    double usual_ratio(InstrumentId id) {
-        std::vector<Holder>& all = holders_[id];
+    double usual_ratio(InstrumentId id, std::vector<Holder>& all) {
         if (all.empty()) return strike_ratios_.contains(id) ? strike_ratios_[id] : 1;
         const auto middle = all.begin() + std::ssize(all) / 2;
         std::ranges::nth_element(all, middle, {}, &Holder::ratio);
@@ -169,7 +180,7 @@ private:
     }
 
     // The price has moved against the holders' shares, and most of them have not paid for those.
-    bool is_small_split(InstrumentId id, double ratio, Price old) {
+    bool is_small_split(InstrumentId id, std::span<const Holder> all, double ratio, Price old) {
         const double moved = stated(id) / to_double(old);
         if (std::abs(ratio - 1) < after_split_move_max ||
             !(std::abs(moved * ratio - 1) < std::abs(ratio - 1) / 2)) {
@@ -179,10 +190,53 @@ private:
         const auto has_not_paid = [&](const Holder& each) {
             const double gain = after(each.account, loaded_.prices) -
                                 before(each.account, loaded_.prices, true).equity -
-                                gain_in_options(each.account, id);
+                                gain_in_options(each.account, id) + each.paid -
+                                each.delivered * lot;
             return gain / (each.lots * (ratio - 1) * lot) > 0.5;
         };
-        return 2 * std::ranges::count_if(holders_[id], has_not_paid) > std::ssize(holders_[id]);
+        return 2 * std::ranges::count_if(all, has_not_paid) > std::ssize(all);
+    }
+
+    // The stated price in the old shares, if these holders' shares have changed in step with it.
+    std::optional<Price> before_split(InstrumentId id, std::vector<Holder>& all) {
+        const std::uint32_t index = index_of(id);
+        const double ratio = usual_ratio(id, all);
+        const Price unsplit = price_near(std::clamp(stated(id) * ratio, 0.0, 1e12));
+        const auto was_at = [&](Price old) {
+            return is_near(loaded_.prices[index], unsplit) ? is_small_split(id, all, ratio, old)
+                                                           : is_near(unsplit, old);
+        };
+        if (was_at(believed_[index]) || was_at(firm_.market.closes[index])) return unsplit;
+        return std::nullopt;
+    }
+
+    // Options in the money that the files no longer have were exercised, and a split applies to
+    // what they delivered too. A split may replace those that live on by new ones, though.
+    void add_exercises(std::uint32_t account, std::map<InstrumentId, Holder>& stocks,
+                       const std::map<InstrumentId, double>& next) const {
+        const std::vector<Position>& held = firm_.books[account].positions;
+        const auto is_new = [&](const Position& each) {
+            return loaded_.reference.contract(each.instrument).is_option() &&
+                   !std::ranges::binary_search(held, each.instrument, {}, &Position::instrument);
+        };
+        const bool has_new = std::ranges::any_of(loaded_.books[account].positions, is_new);
+        for (const auto& [id, padding, lots] : held) {
+            const Contract option = in_delivered_units(firm_.reference.contract(id));
+            const Contract& stock = firm_.reference.contract(option.underlying);
+            const double gone = static_cast<double>(lots) - (next.contains(id) ? next.at(id) : 0);
+            const int way = option.kind == InstrumentKind::call ? 1 : -1;
+            const Market& market = firm_.market;
+            const Price close =
+                (market.has_closes ? market.closes : market.believed)[index_of(option.underlying)];
+            if (!option.is_option() || option.pays_cash || gone * static_cast<double>(lots) <= 0 ||
+                way * (to_double(close) - option.strike) <= 0 ||
+                (has_new && aged(option, plan_.revision.days).retired == 0)) {
+                continue;
+            }
+            Holder& holder = stocks.try_emplace(option.underlying, Holder{account}).first->second;
+            holder.delivered += way * gone * option.multiplier / stock.multiplier;
+            holder.paid += way * gone * option.multiplier * option.strike;
+        }
     }
 
     // A price that looks like a split's, where nobody's shares have changed, is taken only as an
@@ -191,17 +245,15 @@ private:
         const std::uint32_t index = index_of(id);
         const Price price = loaded_.prices[index];
         const Price last_stated = firm_.reference.contract(id).opening_price;
-        const double ratio = usual_ratio(id);
-        const Price unsplit = price_near(std::clamp(stated(id) * ratio, 0.0, 1e12));
-        const auto was_at = [&](Price old) {
-            return is_near(price, unsplit) ? is_small_split(id, ratio, old) : is_near(unsplit, old);
-        };
-        const bool has_split = was_at(believed_[index]) || was_at(firm_.market.closes[index]);
+        const double ratio = usual_ratio(id, holders_[id]);
+        std::optional<Price> unsplit = before_split(id, holders_[id]);
+        if (!unsplit) unsplit = before_split(id, after_exercises_[id]);
+        const bool has_split = unsplit.has_value();
         if (!has_split &&
             (!looks_like_split(believed_[index], price) || is_near(price, last_stated))) {
             return false;
         }
-        if (has_split) believed_[index] = unsplit;
+        if (unsplit) believed_[index] = *unsplit;
         if (has_split || holders_[id].empty() || std::abs(ratio - 1) > after_split_move_max)
             splits_[id] = has_split;
         for_old_books_[index] = believed_[index];
@@ -274,7 +326,8 @@ private:
     void check_tonights_split(InstrumentId id, bool has_split) {
         if (!firm_.split_tonight.contains(firm_.reference.instrument(id).symbol)) return;
         const double moved = stated(id) / to_double(firm_.reference.contract(id).opening_price);
-        const bool is_in_step = std::abs(moved * usual_ratio(id) - 1) < std::abs(moved - 1) / 2;
+        const bool is_in_step =
+            std::abs(moved * usual_ratio(id, holders_[id]) - 1) < std::abs(moved - 1) / 2;
         if (!has_split && !is_in_step && std::abs(moved - 1) <= after_split_move_max) return;
         plan_.objections.push_back(fmt::format(
             "{}: the files would undo tonight's split; were they cut before it?", symbol(id)));
@@ -372,6 +425,7 @@ private:
     std::vector<Price> in_force_;                          // After the load.
     std::map<InstrumentId, std::vector<Holder>> holders_;  // Only these tell what has happened.
     std::map<InstrumentId, std::vector<Holder>> left_out_holders_;
+    std::map<InstrumentId, std::vector<Holder>> after_exercises_;  // The stated holders, then.
     std::map<InstrumentId, double> strike_ratios_;  // Old to new, of some option on the stock.
     std::map<InstrumentId, bool> splits_;           // True if more than the price shows it.
 };

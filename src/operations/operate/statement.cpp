@@ -101,6 +101,11 @@ public:
             prices[index_of(*own)] = closes[index_of(*own)] = stated_.contract(id).opening_price;
             unstated.doubted_closes.erase(*own);
             unstated.jumped_closes.erase(*own);
+            unstated.unseen_closes.erase(*own);
+        }
+        for (const AccountDetail& book : books) {
+            if (auto known = check_unseen_closes(book.positions, ours_, *after, unstated); !known)
+                return known;
         }
         if (auto done = reprice(plan_, firm_, {*after, books, prices, stated_, left_out_options_});
             !done) {
