@@ -21,4 +21,4 @@ The node saves no position, so its books keep their format, and earlier inputs r
 `ReduceOnly.ATargetAndAStopBothRest` and `ReduceOnlyAtAVenue.*`.
 
 **Cost.** A reduce-only order may be cancelled for an order that never trades. While any rests, its adapter syncs twice a second more for each shard.
-For up to 0.5 s after an adapter's checkpoint, only the ledger's trim guards those that rest. One new message.
+One new message.

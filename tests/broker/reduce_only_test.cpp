@@ -7,7 +7,6 @@
 namespace headroom::broker {
 namespace {
 
-// The books are not saved and restored between steps, as that forgets the positions.
 class ReduceOnlyAtAVenue : public BrokerTest {
 protected:
     void hold(Quantity quantity, std::uint64_t fills_through = 0, Duration age = {}) {
@@ -55,6 +54,25 @@ TEST_F(ReduceOnlyAtAVenue, AFillThatNoLedgerHasBookedCounts) {
     hold(100);
     EXPECT_EQ(sent_for(close(3, 99)), Lines{});
     EXPECT_EQ(new_reports(), (Lines{"fill 1 x100", "cancelled 2 x100", "cancelled 3 x100"}));
+}
+
+TEST_F(ReduceOnlyAtAVenue, ACheckpointKeepsThePositions) {
+    hold(100);
+    step();
+    sell_all();
+    step();
+    EXPECT_EQ(sent_for(close(2, 99)), Lines{});
+}
+
+TEST_F(ReduceOnlyAtAVenue, APositionFromBeforeTheLastBootGivesWayToANewOne) {
+    run_for(1s);
+    hold(0);
+    const Buffer books = exchange_->save(now_);
+    now_ -= 500ms;
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    ASSERT_TRUE(exchange_->restore(now_, books));
+    hold(100);
+    EXPECT_EQ(sent_for(close(1, 99)), Lines{"order 1"});
 }
 
 TEST_F(ReduceOnlyAtAVenue, AFillThatIsBookedCountsOnce) {

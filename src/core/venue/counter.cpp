@@ -7,9 +7,9 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-// Four lists come first: the amends since version 2, the handlings since 3, the ages since 4, and
-// the former serials since 5.
-constexpr std::uint32_t saved_version = 5;
+// Five lists come first: the amends since version 2, the handlings since 3, the ages since 4, the
+// former serials since 5, and the known positions since 6.
+constexpr std::uint32_t saved_version = 6;
 
 struct SavedExchange {
     std::vector<Logins::Saved> logins;
@@ -99,6 +99,7 @@ Buffer Counter::save(Instant now) const {
     wire::put(bytes, orders().save_handlings(saved.market));
     wire::put(bytes, orders().save_ages(now));
     wire::put(bytes, orders().save_former());
+    wire::put(bytes, orders().save_positions(now));
     wire::put(bytes, saved);
     return bytes;
 }
@@ -124,10 +125,12 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
     std::vector<Handled> handlings;
     std::vector<Duration> ages;
     std::vector<FormerSerials::Saved> former;
+    std::vector<KnownPositions::Saved> positions;
     const bool whole = (format.second < 2 || wire::take(bytes, amends)) &&
                        (format.second < 3 || wire::take(bytes, handlings)) &&
                        (format.second < 4 || wire::take(bytes, ages)) &&
-                       (format.second < 5 || wire::take(bytes, former));
+                       (format.second < 5 || wire::take(bytes, former)) &&
+                       (format.second < 6 || wire::take(bytes, positions));
     const auto saved = wire::decode<SavedExchange>(bytes);
     if (!whole || !saved) return failure("the exchange's saved state is damaged");
     if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
@@ -139,6 +142,7 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
         logins_.restore(now, saved->logins[place], amends[place]);
     }
     clearing_.restore(saved->clearing);
+    orders().restore_positions(now, positions);
     if (orders().restore(now, saved->market, handlings, ages) && orders().restore_former(former)) {
         return {};
     }

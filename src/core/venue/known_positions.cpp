@@ -59,4 +59,24 @@ void KnownPositions::rest_after_look(Instant now, const Key& key, std::size_t or
     known_.at(key).rests_until = now + static_cast<std::int64_t>(orders) * rest_per_order;
 }
 
+std::vector<KnownPositions::Saved> KnownPositions::save(Instant now) const {
+    std::vector<Saved> all;
+    for (const auto& [key, known] : known_) {
+        if (of(now, key))
+            all.push_back(
+                {key.first, key.second, known.less_net_fills, known.read_at, known.edition});
+    }
+    return all;
+}
+
+void KnownPositions::restore(Instant now, std::span<const Saved> saved) {
+    for (const Saved& each : saved) {
+        if (each.read_at > now) continue;  // It is from before this machine's last boot.
+        const Key key{each.account, each.instrument};
+        known_[key] = {
+            each.less_net_fills, each.read_at, {}, static_cast<std::uint32_t>(each.edition)};
+        due_.insert(key);
+    }
+}
+
 }  // namespace headroom::venue

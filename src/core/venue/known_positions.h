@@ -1,6 +1,4 @@
 // The positions that ledgers have told an exchange of, brought up to its own latest fill.
-//
-// They are not saved: a ledger soon tells them again.
 #pragma once
 
 #include <map>
@@ -14,6 +12,13 @@ namespace headroom::venue {
 class KnownPositions {
 public:
     using Key = std::pair<AccountId, InstrumentId>;
+    struct Saved {
+        AccountId account{};
+        InstrumentId instrument{};
+        Quantity less_net_fills = 0;
+        Instant read_at;
+        std::uint64_t edition = 0;
+    };
 
     explicit KnownPositions(Clearing& clearing) : clearing_(clearing) {
         clearing.watch_fills([this](AccountId account, InstrumentId id) {
@@ -38,6 +43,10 @@ public:
     [[nodiscard]] bool is_resting(Instant now, const Key& key) const;
     // So that looks at very many orders take a small part of the exchange's time.
     void rest_after_look(Instant now, const Key& key, std::size_t orders);
+
+    // A running exchange goes on from each of its checkpoints, and can't wait to be told again.
+    [[nodiscard]] std::vector<Saved> save(Instant now) const;
+    void restore(Instant now, std::span<const Saved> saved);
 
 private:
     struct Known {

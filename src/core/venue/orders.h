@@ -68,6 +68,13 @@ public:
     }
     [[nodiscard]] bool restore_former(std::span<const FormerSerials::Saved> saved);
 
+    [[nodiscard]] std::vector<KnownPositions::Saved> save_positions(Instant now) const {
+        return positions_.save(now);
+    }
+    void restore_positions(Instant now, std::span<const KnownPositions::Saved> saved) {
+        positions_.restore(now, saved);
+    }
+
     // If not, the login takes no more orders, and its ledger will ask again.
     virtual bool may_close(const Login& /*login*/) { return true; }
     // What may still trade, though it is no longer in the book.
