@@ -3,6 +3,7 @@
 **Open.** **Found by** `bench chaos`.
 
 **How it shows.** [Performance](../docs/performance.md#failover) has the times for ten seeds with the layout that `init` writes. No answer is wrong.
+At `48f9187`, on another host and seeds 9801 to 9810, failovers took 496 to 1,005 ms and reclaims 1,711 to 2,969 ms.
 
 **Cause.** Each of the three nodes leads a shard on its one thread. A successor is therefore busy with a storm of its own, and its takeover is a dozen long turns.
 
