@@ -1,11 +1,25 @@
-# A holding is sold twice at a low print, first unmarked and then reduce-only
+# A holding was sold more than once at a low print
 
-**Open.** **Found by** an outside test.
+**Found by** a review, and an outside test.
 
-**How it shows.** A holder of 1,500 at 100 offers them at 50.01 during a print of 50, and then sells 1,500 reduce-only at 50. Both fill, and the limit ends at -64,985.
+**How it showed** A holder of 1,500 at 100 offered them at 50.01 during a print of 50, and then sold 1,500 reduce-only at 50. Both filled, and the limit ended
+at -64,985. Unmarked sales through two gateways did the same.
 
-**Cause.** Each is excused what the print has cost the holding. A reduce-only order doesn't look at what unmarked orders have used, as that count includes cancelled ones and a close must pass in a real crash.
+**Cause** Each order was [excused](bug-order-at-a-bad-print.md) what the print had cost the holding. Each gateway counted its own unmarked orders against that,
+and reduce-only orders didn't look at the count.
 
-**Tried.** Only the other order of the two is fixed. Nothing was built for this one.
+**Fix** The count is gone. An unmarked order is excused only for the lots of the right to close that it takes, which the ledger keeps within the position on all
+gateways. Without the right it is charged in full, and passes at once if it can pay. A refusal fetches the right, and a standalone gateway waits for it.
+The order gives it back as it fills or ends, or after `gain_wait`. Where hedges have gained by the jump, it takes more of the right than its own lots.
 
-**Test.** `KnownIssuesPrints.AReduceOnlySaleAfterAnUnmarkedOnePaysForWhatExceedsAHolding`.
+| Rejected | Why |
+| --- | --- |
+| Each gateway excuses an equal share | With three gateways, sound holders' plain orders could close only a part in a real crash. |
+| The ledger keeps the other gateways' excuses out of the room | After a real fall of 30%, it takes up to 70% of the room of every large holder, for all their orders. |
+| One charge for every sale, between the margin and the whole distance | It undercharges all of them once some have filled. |
+
+**Test** `ExcusedSales.*`.
+
+**Cost** All of it is for `gain_wait` after a lone jump. An embedded caller without patience has its first sale refused if it can't pay in full. An order in another
+instrument than the one held, such as a hedge, pays in full. A reduce-only order is refused while unmarked ones hold the right. The ring has two new kinds of entry.
+A standalone gateway reads an instrument's line once more for each order. Speed was not measured.

@@ -72,6 +72,7 @@ public:
         waiting_.push_back(order);
         return std::nullopt;
     }
+    [[nodiscard]] bool wants_right(const Order& /*order*/) const override { return is_in_doubt; }
     bool cancel(const Token& token, AccountId account) override {
         if (!takes_cancels) return false;
         cancelled_for.push_back(account);
@@ -120,6 +121,7 @@ public:
     Incarnation life;
     bool is_ready = true;
     bool is_strict = false;
+    bool is_in_doubt = false;
     bool has_room = true;
     bool takes_cancels = true;
     Listings listed;

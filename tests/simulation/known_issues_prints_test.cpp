@@ -6,26 +6,6 @@ namespace {
 
 using KnownIssuesPrints = BadPrint;
 
-// Each gateway's are within the holding, and so pass as a sale in a real crash must.
-TEST_F(KnownIssuesPrints, SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding) {
-    start();
-    print(alfa, 50, 50ms);
-    Order whole = sale(investor, 1000);
-    whole.price = price_near(50);
-    ASSERT_TRUE(insist(1, whole, 100ms));
-    const double charged = charge(sale(investor, 100), 50);
-    support::known_issue("sales-beyond-a-holding", [&] { EXPECT_GE(charged, 100 * 62); });
-}
-
-TEST_F(KnownIssuesPrints, AReduceOnlySaleAfterAnUnmarkedOnePaysForWhatExceedsAHolding) {
-    start();
-    print(alfa, 50, 50ms);
-    const double unmarked = charge(sale(investor, 1000), 50.01);
-    const double marked = charge(closing(investor, 1000), 50);
-    support::known_issue("close-after-a-sale-at-a-print",
-                         [&] { EXPECT_GE(unmarked + marked, 1000 * 62); });
-}
-
 // The fall takes all of its room.
 TEST_F(KnownIssuesPrints, AHighPrintUndoesNoFallOfOverTwoScanRanges) {
     const AccountId holder = add_account(blueprint.firm, 30'000, {{alfa, 0, 1000}});

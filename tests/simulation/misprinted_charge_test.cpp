@@ -111,18 +111,18 @@ TEST_F(BadPrint, AReduceOnlySaleOfAHedgeIsChargedForThePriceThatHadLasted) {
 TEST_F(BadPrint, SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess) {
     start();
     print(alfa, 50, 50ms);
-    EXPECT_NEAR(charge(filling(sale(investor, 600)), 50), 600 * 12, 1);
+    EXPECT_NEAR(charge_with_right(filling(sale(investor, 600)), 50), 600 * 12, 1);
     world().run_for(5s);
-    EXPECT_NEAR(charge(sale(investor, 300), 50), 300 * 12, 1);
-    EXPECT_NEAR(charge(sale(investor, 100), 50), 100 * 12, 1);
-    EXPECT_GE(charge(sale(investor, 100), 50), 100 * 62);
+    EXPECT_NEAR(charge_with_right(sale(investor, 300), 50), 300 * 12, 1);
+    EXPECT_NEAR(charge_with_right(sale(investor, 100), 50), 100 * 12, 1);
+    EXPECT_GE(charge_with_right(sale(investor, 100), 50), 100 * 62);
 }
 
 TEST_F(BadPrint, AReduceOnlySaleAtALowPrintUsesUpTheHolding) {
     start();
     print(alfa, 50, 50ms);
     EXPECT_NEAR(charge(closing(investor, 950), 50), 950 * 6, 1);
-    EXPECT_NEAR(charge(sale(investor, 100), 50), 50 * 12 + 50 * 62, 1);
+    EXPECT_NEAR(charge_with_right(sale(investor, 100), 50), 50 * 12 + 50 * 62, 1);
 }
 
 // Each has lost next to nothing by the print.
@@ -140,9 +140,9 @@ TEST_F(BadPrint, OnlyWhatALowPrintHasCostTheHoldingsExcusesASale) {
     cluster().apply(Fault::start, gateway_node(0));
     world().run_for(6s);
     print(alfa, 50, 50ms);
-    EXPECT_NEAR(charge(sale(with_calls, 100), 50), 100 * 62, 10);
-    EXPECT_NEAR(charge(sale(bidder, 100), 50), 100 * 62, 1);
-    EXPECT_NEAR(charge(sale(hedged, 80), 50), 80 * 62 - 640, 20);
+    EXPECT_NEAR(charge_with_right(sale(with_calls, 100), 50), 100 * 62, 10);
+    EXPECT_NEAR(charge_with_right(sale(bidder, 100), 50), 100 * 62, 1);
+    EXPECT_NEAR(charge_with_right(sale(hedged, 80), 50), 80 * 62 - 640, 20);
 }
 
 TEST_F(BadPrint, OnlyItsOwnWriterIsExcusedABidAtAHighVolatility) {
@@ -150,9 +150,9 @@ TEST_F(BadPrint, OnlyItsOwnWriterIsExcusedABidAtAHighVolatility) {
     start();
     print(alfa_put, 3, 50ms);
     const double in_full = charge(order(roomy, 10, alfa_put), 30);
-    EXPECT_EQ(charge(order(investor, 10, alfa_put), 30), in_full);
-    EXPECT_LT(charge(order(writer, 10, alfa_put), 30), in_full / 2);
-    EXPECT_EQ(charge(order(writer, 10, alfa_put), 30), in_full);
+    EXPECT_EQ(charge_with_right(order(investor, 10, alfa_put), 30), in_full);
+    EXPECT_LT(charge_with_right(order(writer, 10, alfa_put), 30), in_full / 2);
+    EXPECT_EQ(charge_with_right(order(writer, 10, alfa_put), 30), in_full);
 }
 
 // What the short leg has lost by the print, the long one has gained.
@@ -165,10 +165,39 @@ TEST_F(BadPrint, ASpreadsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays)
     print(lower, 3, 0s);
     print(alfa_put, 3, 50ms);
     const double in_full = charge(order(roomy, 5, alfa_put), 30);
-    EXPECT_GT(charge(order(spread, 5, alfa_put), 30), 0.95 * in_full);
+    EXPECT_GT(charge_with_right(order(spread, 5, alfa_put), 30), 0.95 * in_full);
     Order close = order(spread, 5, alfa_put);
     close.closes = true;
     EXPECT_GT(charge(close, 30), 0.95 * in_full);
+}
+
+// The puts have gained about 45 for each of 600 shares.
+TEST_F(BadPrint, AReduceOnlySaleOfPartlyHedgedStockPaysForWhatTheHedgeHasGained) {
+    const AccountId hedged = add_account(blueprint.firm, 1e5, {{alfa, 0, 1000}, {alfa_put, 0, 60}});
+    start();
+    print(alfa, 50, 50ms);
+    EXPECT_GE(charge(closing(hedged, 1000), 50), 1000 * 6 + 600 * 40);
+}
+
+// Both legs lose in the same move of the price, but not of the volatility.
+TEST_F(BadPrint, ARiskReversalsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays) {
+    const AccountId both =
+        add_account(blueprint.firm, 1e5, {{alfa_call, 0, -10}, {alfa_put, 0, 10}});
+    start();
+    print(alfa_put, 3, 0s);
+    print(alfa_call, 3, 50ms);
+    Order close = order(both, 10, alfa_call);
+    close.closes = true;
+    EXPECT_GT(charge(close, 30), 0.95 * charge(order(roomy, 10, alfa_call), 30));
+}
+
+TEST_F(BadPrint, ALightlyHedgedHolderInDeficitSellsAllInARealCrash) {
+    const AccountId covered =
+        add_account(blueprint.firm, 1'000, {{alfa, 0, 1000}, {alfa_call, 0, -30}});
+    start();
+    print(alfa, 70);
+    ASSERT_EQ(detail(covered).row.deficit, 1);
+    EXPECT_EQ(reason(0, closing(covered, 1000), 500ms), Reason::none);
 }
 
 TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders) {

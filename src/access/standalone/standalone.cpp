@@ -80,6 +80,9 @@ public:
                                  const Standing& replaced) override {
         return gateway_.submit(order, patience, replaced);
     }
+    [[nodiscard]] bool wants_right(const Order& order) const override {
+        return gateway_.wants_right(order);
+    }
     bool cancel(const Token& token, AccountId account) override {
         return gateway_.cancel(token, account);
     }

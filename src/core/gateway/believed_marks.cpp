@@ -5,6 +5,8 @@ namespace {
 
 // The check keeps an instrument's line in its cache, so a belief that wanders is not written there.
 constexpr float ranges_ignored = 0.1;
+// An order at the believed price seems to overpay by up to this part of it.
+constexpr double quote_rounding = 1e-5;
 
 // `mark`, with each figure that `believed` makes doubtful put back.
 model::Mark where_doubted(const model::Specification& specification, model::Mark mark,
@@ -77,6 +79,14 @@ double lost_by_volatility(const Board& board, std::uint32_t index, float underly
                                 model::value_of(specification, mark));
 }
 
+// The part of what a jump has cost some holdings that is left after what it has gained the others.
+// Each lot that an order closes is spared that part of what it would overpay.
+struct Excuses {
+    double price = 0;
+    double volatility = 0;
+    bool has_gains = false;  // It is known that some holdings have gained.
+};
+
 Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, const Order& order) {
     const InstrumentLine& line = board.instruments[index_of(order.instrument)];
     const std::uint32_t slot = line.slot.load();
@@ -116,34 +126,36 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
             std::min(against / (1 + line.specification().scan_range), against - with);
     }
     const double sign = sign_of(order.side);
-    const auto lots = static_cast<double>(order.quantity);
-    Excuses excuses{{order.account, slot, false, has_fallen},
-                    {order.account, index_of(order.instrument), true, sign < 0}};
-    if (has_jumped && is_read) {
-        excuses.price.held = static_cast<float>(lost);
-        if (lost > 0) excuses.part_for_closes = lost / lost_gross;
-        excuses.price.units =
-            static_cast<float>(-sign * lots * units_lost(line, mark, before.underlying));
-    }
+    const bool may_hold = sign * own_lots < 0 || (!is_listed && !line.is_option());
+    if (!order.closes && !(is_read && may_hold)) return {};
+    Excuses excuses{.has_gains =
+                        is_read && (lost < lost_gross || by_volatility < by_volatility_gross)};
+    if (has_jumped && is_read && lost > 0 && sign * units_lost(line, mark, before.underlying) < 0)
+        excuses.price = lost / lost_gross;
     if (line.is_option() && sign * (mark.volatility - before.volatility) > 0) {
-        const double held = is_read ? -sign * own_lots : 0;
-        excuses.volatility.held = static_cast<float>(order.closes ? std::max(held, lots) : held);
-        excuses.volatility.units = static_cast<float>(lots);
-        if (is_read && by_volatility_gross > 0)
-            excuses.part_for_volatility = std::max(by_volatility, 0.0) / by_volatility_gross;
+        excuses.volatility = is_read && by_volatility_gross > 0
+                                 ? std::max(by_volatility, 0.0) / by_volatility_gross
+                                 : 1;
     }
     return excuses;
 }
 
-}  // namespace
-
-Excuses excuse_of(const Board& board, const Order& order) {
-    const model::Mark mark = board.mark_of(board.instruments[index_of(order.instrument)]);
-    return excuses_at(board, mark, before_lone_jump(board, order.instrument, mark), order);
+// More of the right than its own lots spares an unmarked order more, and leaves others less.
+Excuses by_right(const Board& board, const Order& order, Quantity filled, Excuses excuses,
+                 Misprint& misprint) {
+    const auto lots = static_cast<double>(order.quantity - filled);
+    if (lots <= 0 || (excuses.price == 0 && excuses.volatility == 0)) return {};
+    const double wanted = excuses.price > 0 ? std::ceil(lots / excuses.price) : lots;
+    misprint.right_wanted = static_cast<Quantity>(std::min<double>(wanted, order_quantity_max));
+    misprint.right_used = std::min(misprint.right_wanted, board.closings.held(excuse_of(order)));
+    const double part = static_cast<double>(misprint.right_used) / lots;
+    return {std::min(part * excuses.price, 1.0), std::min(part, 1.0) * excuses.volatility};
 }
 
+}  // namespace
+
 Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& order,
-                             const ExcusedLots& excused) {
+                             Quantity filled) {
     const InstrumentLine& line = board.instruments[index_of(order.instrument)];
     const model::Specification specification = line.specification();
     model::RiskArray risks;
@@ -174,32 +186,27 @@ Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& 
     };
     const model::Mark before = before_lone_jump(board, order.instrument, mark);
     double loss = loss_from(before);
-    const bool overpays = loss > margin;
-    // A close must pass in a real crash too, unless it takes away a hedge.
-    if (order.closes && !may_be_a_hedge(board, line, order)) return {0, overpays};
-    bool is_excused = false;
-    if (overpays) {
-        const Excuses excuses = excuses_at(board, mark, before, order);
-        const bool closes_option = excuses.volatility.units > 0 &&
-                                   (order.closes || excused.part_allowed(excuses.volatility) == 1);
+    Misprint misprint{.overpays = loss > margin};
+    // A close must pass in a real crash too. Unless it takes away a hedge, it pays only for the
+    // part of the jump that other holdings have hidden from the account's room.
+    const bool only_closes = order.closes && !may_be_a_hedge(board, line, order);
+    if (only_closes && !misprint.overpays) return misprint;
+    if (misprint.overpays) {
+        Excuses excuses = excuses_at(board, mark, before, order);
+        if (only_closes && !excuses.has_gains) return misprint;
+        if (only_closes) margin = marked.loss;
+        if (!order.closes && loss - margin > quote_rounding * std::abs(price))
+            excuses = by_right(board, order, filled, excuses, misprint);
         const auto loss_from_price = [&](float from) {
-            const double in_full = loss_from({from, before.volatility});
-            if (!closes_option) return in_full;
-            return std::lerp(in_full, loss_from({from, mark.volatility}),
-                             excuses.part_for_volatility);
+            return std::lerp(loss_from({from, before.volatility}),
+                             loss_from({from, mark.volatility}), excuses.volatility);
         };
-        if (closes_option) {
-            loss = loss_from_price(before.underlying);
-            is_excused = true;
-        }
-        const double part =
-            order.closes ? excuses.part_for_closes : excused.part_allowed(excuses.price);
-        if (part > 0 && excuses.price.units > 0) {
-            loss = std::lerp(loss, loss_from_price(mark.underlying), part);
-            is_excused = true;
-        }
+        if (excuses.volatility > 0) loss = loss_from_price(before.underlying);
+        if (excuses.price > 0)
+            loss = std::lerp(loss, loss_from_price(mark.underlying), excuses.price);
     }
-    return {loss > marked.loss ? float_above(loss) : 0, is_excused};
+    if (loss > marked.loss) misprint.loss = float_above(loss);
+    return misprint;
 }
 
 // Of two figures that have not lasted, the larger stands for both unless they are far apart.

@@ -3,7 +3,6 @@
 #pragma once
 
 #include "gateway/board.h"
-#include "gateway/excused_lots.h"
 #include "model/lasting.h"
 
 namespace headroom::gateway {
@@ -24,22 +23,27 @@ struct Misprint {
     // What one unit must be charged on top of its distance through the mark, if a figure of that is
     // in doubt and the believed one is right. Zero unless that is more than its worst loss there.
     float loss = 0;
-    bool is_excused = false;  // It counts against the account's holding. See excuse_of().
+    bool overpays = false;
+    // What a jump has cost the account's room already, an order that closes need not pay for again.
+    // An unmarked one proves that by the right to close: so much would serve, and so much is here.
+    Quantity right_wanted = 0;
+    Quantity right_used = 0;
 
     friend bool operator==(const Misprint&, const Misprint&) = default;
 };
 
-// What the account's room has lost by a jump already, an order need not pay for again.
-Excuses excuse_of(const Board& board, const Order& order);
+inline ClosingKey excuse_of(const auto& order) { return right_of(order).with(Right::close); }
+
+// `filled` is of the order that an amend replaces.
 Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& order,
-                             const ExcusedLots& excused);
+                             Quantity filled);
 
 inline Misprint loss_if_misprinted(const Board& board, const InstrumentLine& line, model::Mark mark,
-                                   const Order& order, const ExcusedLots& excused) {
+                                   const Order& order, Quantity filled) {
     if (!may_be_misprinted(line.specification(), mark, line.believed()) && !line.has_rival_belief())
         [[likely]]
         return {};
-    return loss_where_believed(board, mark, order, excused);
+    return loss_where_believed(board, mark, order, filled);
 }
 
 // `ticks` are by index.

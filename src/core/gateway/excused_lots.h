@@ -1,100 +1,62 @@
-// Counts the orders that have passed at a doubted price because they were within a holding, so that
-// together they don't exceed it. Only the check thread uses it.
+// The right to close that unmarked orders hold, because it has spared them a doubted jump.
 //
-// It doesn't hear how they end, so a count stands until a doubt would have.
+// Only the ledger can keep the orders of all gateways within one holding, and it does that for this
+// right. It is not told that they rest, since they are no ground to block a reduce-only order.
 #pragma once
 
-#include <bit>
-#include <boost/container_hash/hash.hpp>
-#include <vector>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 
-#include "gateway/borrower.h"
+#include "base/serial_map.h"
+#include "gateway/closings.h"
 
 namespace headroom::gateway {
 
-// What a jump has cost an account's holdings, and what an order would overpay by it. Both are in
-// units of the underlying for a price, and in lots of the option for a volatility.
-struct Excuse {
-    AccountId account{};
-    std::uint32_t place = 0;  // The underlying's slot, or the option's index.
-    bool is_volatility = false;
-    bool has_fallen = false;
-    float held = 0;
-    float units = 0;
-};
-
-struct Excuses {
-    Excuse price;
-    Excuse volatility;
-    // Reduce-only orders are within the positions, however often they are sent. This part of what
-    // the price has cost those is left after what it has gained others.
-    double part_for_closes = 0;
-    // The same for volatilities and any order, as a spread's legs offset each other.
-    double part_for_volatility = 1;
-};
-
 class ExcusedLots {
 public:
-    ExcusedLots(std::size_t accounts, Duration kept_for, const Clock& clock)
-        : entries_(std::bit_ceil(2 * accounts + probes)), kept_for_(kept_for), clock_(clock) {}
+    using Place = SerialMap::Place;
 
-    // The part of its units that is within what is left of the holding.
-    [[nodiscard]] double part_allowed(const Excuse& excuse) const {
-        if (!(excuse.units > 0 && excuse.held > 0)) return 0;
-        const Instant now = clock_();
-        const std::size_t place = place_of(now, excuse);
-        if (place == no_place) return 0;
-        const Excuse sum = sum_with(now, place, excuse);
-        const double excess = std::max(sum.units - sum.held, excuse.units - excuse.held);
-        return excess <= rounding * sum.held ? 1 : std::max(0.0, 1 - excess / excuse.units);
+    explicit ExcusedLots(Closings& closings) : closings_(closings) {}
+
+    [[nodiscard]] bool empty() const { return entries_.empty(); }
+
+    // No doubt of today is left by `until`.
+    void add(Place place, const ClosingKey& key, Quantity lots, Quantity open, Instant until) {
+        Entry& entry = entries_[place];
+        entry = {key, entry.lots + lots, open, until};
+        ends_.emplace_back(until, place);
+        closings_.set_aside(key, lots);
     }
-    void count(const Excuses& excuses) {
-        const Instant now = clock_();
-        for (const Excuse& excuse : {excuses.price, excuses.volatility}) {
-            const std::size_t place =
-                excuse.units > 0 && excuse.held > 0 ? place_of(now, excuse) : no_place;
-            if (place != no_place)
-                entries_[place] = {sum_with(now, place, excuse), now + kept_for_};
+    // The order has so many lots open now. True if that frees some of the right.
+    bool follow(Place place, Quantity open) {
+        const auto found = entries_.find(place);
+        if (found == entries_.end()) return false;
+        Entry& entry = found->second;
+        const Quantity gone = std::exchange(entry.open, open) - open;
+        const Quantity freed = open == 0 ? entry.lots : std::clamp<Quantity>(gone, 0, entry.lots);
+        closings_.set_aside(entry.key, -freed);
+        entry.lots -= freed;
+        if (entry.lots == 0) entries_.erase(found);
+        return freed != 0;
+    }
+    void expire(Instant now) {
+        for (; !ends_.empty() && ends_.front().first <= now; ends_.pop_front()) {
+            const auto found = entries_.find(ends_.front().second);
+            if (found != entries_.end() && found->second.until <= now) follow(found->first, 0);
         }
     }
 
 private:
-    static constexpr std::size_t probes = 16;
-    static constexpr std::size_t no_place = SIZE_MAX;
-    static constexpr float rounding = 1e-4F;
-
     struct Entry {
-        Excuse sum;
-        Instant until = Instant::min();
+        ClosingKey key;
+        Quantity lots = 0;
+        Quantity open = 0;
+        Instant until;
     };
 
-    // The holding is taken at its largest, as their own fills shrink it.
-    [[nodiscard]] Excuse sum_with(Instant now, std::size_t place, Excuse excuse) const {
-        if (now >= entries_[place].until) return excuse;
-        excuse.held = std::max(excuse.held, entries_[place].sum.held);
-        excuse.units += entries_[place].sum.units;
-        return excuse;
-    }
-    [[nodiscard]] std::size_t place_of(Instant now, const Excuse& excuse) const {
-        const auto key_of = [](const Excuse& each) {
-            return std::tuple{raw(each.account), each.place, each.is_volatility, each.has_fallen};
-        };
-        const std::size_t first = boost::hash_value(key_of(excuse));
-        std::size_t vacant = no_place;
-        for (std::size_t probe = 0; probe < probes; ++probe) {
-            const std::size_t place = (first + probe) & (entries_.size() - 1);
-            if (now >= entries_[place].until) {
-                vacant = std::min(vacant, place);
-            } else if (key_of(entries_[place].sum) == key_of(excuse)) {
-                return place;
-            }
-        }
-        return vacant;
-    }
-
-    std::vector<Entry> entries_;
-    Duration kept_for_;
-    const Clock& clock_;
+    Closings& closings_;
+    boost::unordered_flat_map<Place, Entry> entries_;
+    std::deque<std::pair<Instant, Place>> ends_;
 };
 
 }  // namespace headroom::gateway

@@ -97,7 +97,8 @@ inline Judge::Basis Judge::basis_of(const Order& order) const {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const float guess = read_shared(board_.moves.guesses[instrument.slot.load(relaxed)]);
     const model::Mark mark = board_.mark_of(instrument);
-    return {mark, guess, loss_if_misprinted(board_, instrument, mark, order, excused_), version};
+    const Quantity filled = order.replaces.token.serial != 0 ? replaced_.filled : 0;
+    return {mark, guess, loss_if_misprinted(board_, instrument, mark, order, filled), version};
 }
 
 // A quiet name is charged for the worse of its last price and the guess.
@@ -283,6 +284,37 @@ void Judge::count_order(const Order& order) {
 
 Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
+    const Reason reason = spend_budget(line, order, answer);
+    if (basis_.misprint.right_wanted == 0) [[likely]]
+        return reason;
+    return spend_excuse(line, order, answer, reason);
+}
+
+// `reason` is how all else went. No block is proved while more of the right may come.
+Reason Judge::spend_excuse(AccountLine& line, const Order& order, const Answer& answer,
+                           Reason reason) {
+    const Misprint& misprint = basis_.misprint;
+    const ClosingKey key = excuse_of(order);
+    if (reason == Reason::deficit && misprint.right_used < misprint.right_wanted &&
+        !board_.closings.is_beyond(key, misprint.right_wanted)) {
+        return Reason::price_move;
+    }
+    if (reason != Reason::none || misprint.right_used == 0 ||
+        board_.closings.take(key, misprint.right_used) == Reason::none) {
+        return reason;
+    }
+    const Incarnation incarnation = order.id.connection.incarnation;
+    line.free_micros.fetch_add(answer.charge.micros);
+    if (const Quantity lots = take_traded())
+        board_.closings.drop({incarnation, {right_of(order), lots}});
+    if (answer.token.unit_charge == covered_charge) {
+        const Quantity lots = answer.charge.micros / covered_charge.micros;
+        board_.closings.drop({incarnation, {key.with(Right::cover), lots}});
+    }
+    return Reason::price_move;
+}
+
+inline Reason Judge::spend_budget(AccountLine& line, const Order& order, Answer& answer) {
     Reason reason = spend_money(line, order, answer);
     // A charge that rests on a guess proves nothing.
     if (reason == Reason::no_headroom && (basis_.guess != 0 || basis_.misprint.loss != 0)) {

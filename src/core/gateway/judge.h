@@ -28,7 +28,6 @@ public:
           borrower_(borrower),
           market_collar_(settings.market_collar),
           by_scenario_(board),
-          excused_(board.accounts.size(), settings.gain_wait, clock),
           rates_(board.accounts.size() + own_controls_max + 1, settings.ring_records) {}
 
     // Applies the rules that don't depend on budget, and sets the answer's charges and price.
@@ -39,8 +38,6 @@ public:
     void count_approval(const Order& order) {
         if (counting_) [[unlikely]]
             count_order(order);
-        if (basis_.misprint.is_excused) [[unlikely]]
-            excused_.count(excuse_of(board_, order));
     }
     void set_business_date(Date date) { publish(business_date_, date); }
     // Of the order that was priced last.
@@ -55,6 +52,8 @@ public:
 
     // How much of the right to trade the order took that was approved last. It tells only once.
     [[nodiscard]] Quantity take_traded() { return traded_ == 0 ? 0 : std::exchange(traded_, 0); }
+    // Of the order that was priced last, if it was approved or may pass soon.
+    [[nodiscard]] const Misprint& misprint() const { return basis_.misprint; }
 
 private:
     struct Counting {
@@ -91,6 +90,8 @@ private:
     Reason apply_counts(const AccountLine& line, const Order& order, std::uint32_t duplicates_max,
                         const Rates::Both& rates);
     void count_order(const Order& order);
+    Reason spend_budget(AccountLine& line, const Order& order, Answer& answer);
+    Reason spend_excuse(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
@@ -114,7 +115,6 @@ private:
     Price charged_at_;
     model::RiskArray risks_;
     ScenarioCheck by_scenario_;
-    ExcusedLots excused_;
     Rates rates_;  // Its counters are by account, and then by an instrument's ControlsPlace.
     std::optional<Counting> counting_;
     alignas(64) std::atomic<Date> business_date_{Date::unknown};  // The agent writes it.

@@ -1,6 +1,7 @@
 #include "gateway/life.h"
 
 #include "gateway/batches.h"
+#include "gateway/believed_marks.h"
 #include "gateway/cover.h"
 
 namespace headroom::gateway {
@@ -332,6 +333,14 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
             return on_mass_cancel(serial, record);
         case Entry::right:
             return closings_.on_taken(record.decided, right_of(record), record.quantity);
+        case Entry::excuse:
+            closings_.on_taken(record.decided, excuse_of(record), record.quantity);
+            purses_.make_due(record.account);
+            return orders_.excuse(record.related, record.quantity,
+                                  record.decided + around_.settings.gain_wait);
+        case Entry::excuse_wish:
+            purses_.make_due(record.account);
+            return closings_.want_any_of(record.decided, excuse_of(record), record.quantity);
         case Entry::handling:
         case Entry::labels:
         case Entry::cancel_labels:
@@ -616,6 +625,7 @@ void Life::settle() {
 void Life::flush(Instant now) {
     orders_.claims().on_turn();
     purses_.refresh_in_turn(now);
+    orders_.expire_excuses(now);
     closings_.expire(now);
     watch_.ping(now);
     for (ShardLink& link : links_)

@@ -39,7 +39,7 @@ void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
         closings_.on_taken(approval.decided, places_[place].key(Right::close), approval.quantity);
     }
     hold_to_trade(place, 0, traded_by(place));
-    hold_cover(place);
+    hold_backing(place);
 }
 
 void OpenOrders::unshield(std::uint64_t serial, Price worst_price) {
@@ -69,11 +69,27 @@ void OpenOrders::set_cover(Place place, bool has_ended) {
     if (lots < before) purses_.make_due(order.account);
 }
 
+void OpenOrders::excuse(std::uint64_t serial, Quantity lots, Instant until) {
+    const Place place = by_serial_.find(serial);
+    if (place == SerialMap::none) return;
+    excused_.add(place, places_[place].key(Right::close), lots, lots_that_may_fill(place), until);
+}
+
+// The ledger must hear of a fill no later than it gets the right back.
+void OpenOrders::follow_excuse(Place place, bool has_ended) {
+    if (excused_.follow(place, has_ended ? 0 : lots_that_may_fill(place)))
+        purses_.make_due(places_[place].account);
+}
+
 // Either the order or its pending amend may fill.
-Quantity OpenOrders::lots_beyond_closing(Place place) const {
+Quantity OpenOrders::lots_that_may_fill(Place place) const {
     const OpenOrder& order = places_[place];
-    const Quantity amended = order.amending ? amends_.at(place).quantity - order.filled : 0;
-    return std::max(order.open(), amended) - (order.closes ? order.open() : 0);
+    return std::max<Quantity>(order.open(),
+                              order.amending ? amends_.at(place).quantity - order.filled : 0);
+}
+
+Quantity OpenOrders::lots_beyond_closing(Place place) const {
+    return lots_that_may_fill(place) - (places_[place].closes ? places_[place].open() : 0);
 }
 
 void OpenOrders::set_position_max(AccountId account, Quantity position_max) {
@@ -117,7 +133,7 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
                                  .added = claim_added(order, approval)});
     reclaim(place);
     hold_to_trade(place, traded, traded_by(place));
-    hold_cover(place);
+    hold_backing(place);
     return true;
 }
 
@@ -177,7 +193,7 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
         report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
     if (order.amending && amends_.at(place).serial == serial) {
         settle_amend(place, !refused);
-        hold_cover(place);
+        hold_backing(place);
         if (refused) return;
     } else if (!unfitting_.empty() && unfitting_.contains(serial)) {
         const std::uint64_t replaced_serial = unfitting_.at(serial);
@@ -188,7 +204,7 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
     if (report.kind == ReportKind::fill && report.quantity > 0) on_fill(place, report.quantity);
     const bool ended = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
     if (ended || order.open() == 0) return end(place, serial);
-    hold_cover(place);
+    hold_backing(place);
 }
 
 // All that a fill says leaves the budget, so whatever was not open becomes a debt.
@@ -262,7 +278,7 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
     claims_.close(place);
     if (order.closes) closings_.hold(order.key(Right::close), -order.open());
     hold_to_trade(place, traded_by(place), 0);
-    hold_cover(place, /*has_ended=*/true);
+    hold_backing(place, /*has_ended=*/true);
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
     ended_.add(serial, order.unit_charge, order.account, order.instrument);

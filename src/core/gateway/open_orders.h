@@ -12,6 +12,7 @@
 #include "gateway/claims.h"
 #include "gateway/closings.h"
 #include "gateway/ended_orders.h"
+#include "gateway/excused_lots.h"
 #include "gateway/purses.h"
 #include "gateway/successors.h"
 #include "protocol/operator.h"
@@ -34,7 +35,8 @@ public:
           places_(expected),
           claims_(places_, purses, prices, expected),
           ended_(expected / 2),
-          successors_(expected / 2) {
+          successors_(expected / 2),
+          excused_(closings) {
         by_serial_.reserve(2 * expected);
     }
 
@@ -51,6 +53,10 @@ public:
 
     // The market has reached the stop of the order or amend with this serial, if that is open.
     void unshield(std::uint64_t serial, Price worst_price);
+
+    // The order or amend with this serial, if it is open, holds `lots` of the right to close.
+    void excuse(std::uint64_t serial, Quantity lots, Instant until);
+    void expire_excuses(Instant now) { excused_.expire(now); }
 
     // Zero is none. Orders that are open already count against it too.
     void set_position_max(AccountId account, Quantity position_max);
@@ -97,14 +103,19 @@ private:
     [[nodiscard]] Quantity traded_by(Place place) const {
         return is_limited(places_[place].account) ? lots_beyond_closing(place) : 0;
     }
+    [[nodiscard]] Quantity lots_that_may_fill(Place place) const;
     [[nodiscard]] Quantity lots_beyond_closing(Place place) const;
     void hold_to_trade(Place place, Quantity before, Quantity after) {
         if (after != before) closings_.hold(places_[place].key(Right::trade), after - before);
     }
-    void hold_cover(Place place, bool has_ended = false) {
+    // Its cover, and the right that has excused it.
+    void hold_backing(Place place, bool has_ended = false) {
+        if (!excused_.empty()) [[unlikely]]
+            follow_excuse(place, has_ended);
         if (!covers_.empty() || places_[place].unit_charge == covered_charge) [[unlikely]]
             set_cover(place, has_ended);
     }
+    void follow_excuse(Place place, bool has_ended);
     void set_cover(Place place, bool has_ended);
     [[nodiscard]] Money held_by(Place place);
     void on_open_report(Place place, const Report& report);
@@ -122,6 +133,7 @@ private:
     SerialMap by_serial_;
     EndedOrders ended_;
     Successors successors_;
+    ExcusedLots excused_;
     boost::unordered_flat_map<AccountId, Quantity> position_limits_;
     boost::unordered_flat_map<Place, Amend> amends_;
     boost::unordered_flat_map<Place, Quantity> covers_;

@@ -35,6 +35,8 @@ enum class Entry : std::uint8_t {
     // sequence of zero for all of the connection's.
     labels,
     cancel_labels,  // Those of a cancel. `sequence` is its serial, or zero for a mass cancel.
+    excuse,         // The unmarked approval `related` took `quantity` of the right to close.
+    excuse_wish,    // An unmarked order would be charged less with so much of that right.
 };
 
 struct RingRecord {

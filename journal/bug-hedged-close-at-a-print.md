@@ -1,0 +1,17 @@
+# A reduce-only order was spared a jump that its hedges had hidden
+
+**Found by** an outside test.
+
+**How it showed** A holder of 1,000 shares with puts on 800 sold them reduce-only at a print of 50 for 100. The print had cost its room 11,018, the sale lost
+50,000, and the room ended at -29,612. The short calls of a risk reversal were bought back at a bad volatility in the same way.
+
+**Cause** A reduce-only order was spared all of the jump unless the account's holdings could lose, net, in the same move of the price as the order. A partial
+hedge doesn't turn that sum, and a hedge of the volatility is not in it.
+
+**Fix** That test now spares only the larger margin. If any holding on the underlying has gained by the jump, the order pays for that part of it.
+
+**Test** `BadPrint.AReduceOnlySaleOfPartlyHedgedStockPaysForWhatTheHedgeHasGained` and `ARiskReversalsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays`.
+For a sound holder, `ALightlyHedgedHolderInDeficitSellsAllInARealCrash`.
+
+**Cost** For `gain_wait` after a real lone jump, a well hedged holder with little room must close the hedge first. An account with over 192 options is spared
+as before, since its sheet doesn't list them.

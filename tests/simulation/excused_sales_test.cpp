@@ -1,0 +1,92 @@
+// A holding spares orders a doubted jump once, on all gateways together.
+#include "bad_print.h"
+
+namespace headroom::sim {
+namespace {
+
+// At a print of 50 the holder has room for 2,000 lots that are spared it, and for 320 that are not.
+class ExcusedSales : public BadPrint {
+protected:
+    void SetUp() override {
+        start();
+        print(alfa, 50, 50ms);
+    }
+
+    static Order at(double price, Order order) {
+        order.price = price_near(price);
+        return order;
+    }
+    const Ticket* offer(std::uint32_t gateway, Quantity lots) {
+        return insist(gateway, at(50.01, sale(holder, lots)), 500ms);
+    }
+    const Ticket* close(std::uint32_t gateway, Quantity lots) {
+        return insist(gateway, at(50, closing(holder, lots)), 500ms);
+    }
+    static Token token_of(const Ticket* ticket) { return ticket->answer.value_or(Answer{}).token; }
+
+    const AccountId holder = add_account(blueprint.firm, 60'000, {{alfa, 0, 1000}});
+};
+
+TEST_F(ExcusedSales, SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding) {
+    ASSERT_TRUE(offer(1, 1000));
+    EXPECT_GE(charge(sale(holder, 100), 50), 100 * 62);
+    EXPECT_FALSE(offer(2, 900));
+}
+
+TEST_F(ExcusedSales, OfRivalsOnAllGatewaysOneIsSpared) {
+    EXPECT_EQ(approved_of_rivals(at(50, sale(holder, 1000)), 1s), 1000);
+}
+
+TEST_F(ExcusedSales, AHoldingIsSoldInPartsThroughAllGateways) {
+    EXPECT_TRUE(offer(0, 400));
+    EXPECT_TRUE(offer(1, 400));
+    EXPECT_TRUE(offer(2, 200));
+}
+
+TEST_F(ExcusedSales, AReduceOnlySaleWaitsUntilAnUnmarkedOneIsCancelled) {
+    const Ticket* first = offer(0, 1000);
+    ASSERT_TRUE(first);
+    EXPECT_EQ(reason(0, at(50, closing(holder, 1000)), 500ms), Reason::budget_elsewhere);
+    cluster().gateway(0).cancel(token_of(first));
+    EXPECT_TRUE(close(1, 1000));
+}
+
+TEST_F(ExcusedSales, AReduceOnlySaleLeavesNothingForAnotherGateway) {
+    ASSERT_TRUE(close(0, 1000));
+    EXPECT_FALSE(offer(1, 1000));
+}
+
+TEST_F(ExcusedSales, ASaleThatIsCancelledCanBeSentAgain) {
+    for (std::uint32_t round = 0; round < 4; ++round) {
+        const Ticket* ticket = offer(0, 1000);
+        ASSERT_TRUE(ticket);
+        cluster().gateway(0).cancel(token_of(ticket));
+    }
+}
+
+TEST_F(ExcusedSales, AFilledSaleSparesNoSecondOne) {
+    ASSERT_TRUE(insist(0, filling(at(50, sale(holder, 1000))), 500ms));
+    EXPECT_FALSE(offer(1, 1000));
+    EXPECT_EQ(position(holder), 0);
+}
+
+TEST_F(ExcusedSales, AnAmendIsSparedUntilItsOrderEnds) {
+    const Ticket* first = insist(0, at(100, sale(holder, 1000)), 500ms);
+    ASSERT_TRUE(first);
+    Order amend = at(50.01, sale(holder, 1000));
+    amend.replaces = {token_of(first), 1000};
+    const Ticket* second = insist(0, amend, 500ms);
+    ASSERT_TRUE(second);
+    EXPECT_FALSE(close(1, 100));
+    cluster().gateway(0).cancel(token_of(second));
+    EXPECT_TRUE(close(1, 100));
+}
+
+TEST_F(ExcusedSales, TheRightIsFreeOnceThePriceHasLasted) {
+    ASSERT_TRUE(offer(0, 1000));
+    world().run_for(gain_wait);
+    EXPECT_TRUE(close(1, 1000));
+}
+
+}  // namespace
+}  // namespace headroom::sim
