@@ -245,6 +245,24 @@ TEST_P(Rule, TheLedgerMayAlsoHoldWhatPricesHaveCostThePortfolio) {
     expect_if_planted("leaked_budget");
 }
 
+// The fill loses 273 in its worst scenario, and has gained 30, which buys no room under a cap.
+TEST_P(Rule, UnderACapTheLedgerHoldsWhatFillsHaveGainedToo) {
+    scene.saved(100, scene.start_capped_run(50, dollars(6600)));
+    scene.fill(220, scene.order(210, 30), 30);
+    scene.tick(1000, 101);
+    scene.held = dollars(pick(303, 273));
+    expect_if_planted("lost_approval");
+}
+
+// At 110 the fill loses 30 and has gained 300, and the portfolio's margin has risen by 100.
+TEST_P(Rule, UnderACapTheLedgerHoldsNoMoreThanThatAndARiseInTheMargin) {
+    scene.saved(100, scene.start_capped_run(50, dollars(6600)));
+    scene.fill(220, scene.order(210, 30), 30);
+    scene.tick(1000, 110);
+    scene.held = dollars(pick(430, 470));
+    expect_if_planted("leaked_budget");
+}
+
 TEST_P(Rule, NoBudgetIsHeldForAnOrderThatHasEnded) {
     scene.cancel(30, scene.order(10, 100));
     scene.held = Money{};

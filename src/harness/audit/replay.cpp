@@ -199,9 +199,8 @@ private:
                                   ? largest(use_.losses())
                                   : limit + excess_of(use_.losses(), room_.by_run());
         // Under a cap, what fills have gained buys no room.
-        const double unearned =
-            room_.is_capped() ? std::max(0.0, -use_.losses()[calm_scenario]) : 0;
-        result_.exposure.include(by_run - drift, by_run + unearned + drift);
+        const double gain = room_.is_capped() ? std::max(0.0, -use_.losses()[calm_scenario]) : 0;
+        result_.exposure.include(by_run + gain - drift, by_run + gain + drift);
         if (in_force_ == nullptr) return;
 
         const double truly = limit + excess_of(use_.losses(), room_.truly(time_ns, 0));
@@ -210,7 +209,8 @@ private:
         if (portfolio.may_pass_threshold(run_ns, to_ns, error) ||
             use_.may_pass_threshold(run_ns, to_ns, error)) {
             const double true_drift = room_.drift_for(portfolio.drift_over(from_ns, to_ns, error));
-            result_.exposure.include(by_run, truly + drift + true_drift);
+            result_.exposure.include(by_run + gain,
+                                     truly + room_.over_cap(gain) + drift + true_drift);
         }
     }
 

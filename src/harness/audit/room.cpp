@@ -99,6 +99,11 @@ double Room::true_room(double loss, double calm_loss) const {
     return cash - loss - std::max(0.0, cash - calm_loss - limit_.equity_cap);
 }
 
+double Room::over_cap(double gain) {
+    const double equity = to_double(limit_.cash) - portfolio_.losses()[calm_scenario];
+    return std::clamp(equity + gain - limit_.equity_cap, 0.0, gain);
+}
+
 const ByScenario& Room::truly(std::int64_t time_ns, std::int64_t age_ns) {
     if (time_ns - marked_ns_ < age_ns) return truly_;
     marked_ns_ = time_ns;

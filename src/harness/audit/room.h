@@ -91,6 +91,8 @@ public:
     [[nodiscard]] const ByScenario& truly(std::int64_t time_ns, std::int64_t age_ns);
     [[nodiscard]] const Use& portfolio() const { return portfolio_; }
     [[nodiscard]] bool is_capped() const { return !std::isinf(limit_.equity_cap); }
+    // The part of a gain that lies above the cap, at the prices of the last truly().
+    [[nodiscard]] double over_cap(double gain);
     // How far the true room can be off, if the portfolio's losses are off by so much.
     [[nodiscard]] double drift_for(double drift) const { return is_capped() ? 2 * drift : drift; }
 
