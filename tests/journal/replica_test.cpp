@@ -107,6 +107,27 @@ TEST_F(Replicas, ALeaderThatIsSlowToTakeOfficeIsLeftToServeInTheEnd) {
     EXPECT_TRUE(world.run_until(someone_takes_office, 300ms)) << "the grace has ended";
 }
 
+// Each candidate's first entries, which hold the unsaved tail, fill its links for a second.
+TEST_F(Replicas, ATakeoverWhoseTailFillsItsLinksWinsInTheEnd) {
+    site.crash(ledger(0));
+    std::set<std::pair<ClientId, NodeId>> filled;
+    const auto passed_on = world.on_send;
+    world.on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (frame.type == Append::type) {
+            const AppendHeader header = wire::decode<Append>(frame.body).value().header;
+            if (header.journal == journal && filled.emplace(header.client, to).second)
+                world.stall(from, to, 1s);
+        }
+        return !passed_on || passed_on(from, to, frame);
+    };
+    const auto leads = [&](std::uint32_t node) {
+        return site.ledger_node(node)->shard(0).leading();
+    };
+    EXPECT_TRUE(world.run_until([&] { return leads(1) || leads(2); }, 20s));
+    world.on_send = passed_on;
+    EXPECT_TRUE(site.advances(journal, 1s));
+}
+
 TEST_F(Replicas, LeadersThatEachServeForASecondAreReplacedAtTheUsualSpeed) {
     const auto leads = [&](std::uint32_t node) {
         return site.ledger_node(node)->shard(0).leading();

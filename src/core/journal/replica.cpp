@@ -139,6 +139,7 @@ private:
         succession_ = succession;
         takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now);
         unrest_.on_promise(now, takeover_->epoch(), applied_);
+        takeover_->allow(unrest_.grace(now));
         ballot_.reset();
     }
 

@@ -46,7 +46,7 @@ void Takeover::on_tick(Instant now) {
     if (lost_) return;
     if (appender_) return watch_appender(now);
     if (!tail_) wait_for_disks(now);
-    lost_ = ballot_.highest_promise() > start_.epoch || now > deadline_;
+    lost_ = ballot_.highest_promise() > start_.epoch || now > deadline_ + grace_;
     if (lost_) return;
     ballot_.on_tick(now);
     // If the chosen keeper has gone, the other two may do. Nothing has been written yet.
@@ -101,7 +101,8 @@ void Takeover::watch_appender(Instant now) {
         won_ = true;
         appender_->announce(now);
     }
-    const Duration silence_max = unanswered_max * settings_.leader_timeout;
+    const Duration silence_max =
+        unanswered_max * settings_.leader_timeout + (won_ ? Duration{} : grace_);
     const bool all_answer = appender_->unanswered_by_any_for() <= silence_max;
     lost_ = appender_->sealed() || appender_->unanswered_for() > silence_max ||
             appender_->stalled_for(now) > disk_patience(settings_, all_answer);

@@ -17,6 +17,10 @@ class Takeover {
 public:
     Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above, Instant now);
 
+    // It waits this much longer for the keepers until it has won. On a full link their answers
+    // queue behind the tail, which each new bid would have to fetch and send again.
+    void allow(Duration grace) { grace_ = grace; }
+
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
 
@@ -47,6 +51,7 @@ private:
     Instant began_at_;
     Instant deadline_;
     Instant tail_deadline_;
+    Duration grace_{};
     bool won_ = false;
     bool lost_ = false;
 };
