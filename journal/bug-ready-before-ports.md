@@ -9,8 +9,8 @@
 still shut after that wait 9 times in 30 starts. `headroom up` had been mended for the same mistake, but with a check of its own.
 
 **Fix.** Both now use `check_taking_clients`. The test also waits until the exchange has the order, restarts the gateway that holds it, and holds prices
-still, as it compares money. It no longer kills while the order may be on its way: an order that never arrives is rightly not listed, so the page would prove nothing.
-`BinaryLive.AGatewayIsKilledAndRestarted` kills with orders at every stage, and checks each against the ledger.
+still, as it compares money. An order that never arrives is rightly not listed, so a second account's approval is the one in flight at the kill, held back by a cut.
+The console must list and charge it only if an exchange has it.
 
 **Test.** `Local.GatewaysAreReadyOnlyOnceTheyTakeClients`, which failed in 23 runs of 30 without the fix.
 

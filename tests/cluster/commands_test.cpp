@@ -113,17 +113,21 @@ TEST_F(Commands, AClosingOrderPassesAtTheFirstTryAndOnlyOnce) {
                 testing::ContainsRegex("no_headroom.needed +[0-9.]+.room left +[1-9]"));
 }
 
+// With the default `blind_max`, the price guard must refuse after a stall of this machine. Nothing
+// else may. `StalePrices.WithNoStallAMoveIsChargedAtTheFirstTry` allows no refusal at all.
 TEST_F(Commands, MovedPricesReachTheGateways) {
-    allow_stalls();
     ASSERT_THAT(run("up"), succeeds());
+    std::string told;
     // Zero if the order is not approved.
     const auto charge = [&] {
-        const std::string told = run("order buy A001 ACME 1");
+        told = run("order buy A001 ACME 1");
         const std::size_t at = told.find("charge ");
         return at == std::string::npos ? 0 : std::stod(told.substr(at + 7));
     };
-    const double before = charge();
-    ASSERT_GT(before, 0);
+    double before = 0;
+    eventually(
+        [&] { return (before = charge()) > 0 || told.find(": price") == std::string::npos; });
+    ASSERT_GT(before, 0) << told;
     EXPECT_THAT(run("move-prices 0.9 NOPE"), HasSubstr("no stock or future \"NOPE\""));
     EXPECT_THAT(run("move-prices 0.9 ACME"), HasSubstr("moved by -10%"));
     EXPECT_TRUE(eventually([&] { return std::abs(charge() / before - 0.9) < 0.03; }));

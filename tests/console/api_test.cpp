@@ -301,14 +301,33 @@ TEST_F(Console, ListsTheOrdersOfAGatewayThatHasRestarted) {
     json listed;
     ASSERT_TRUE(
         eventually([&] { return !(listed = read("accounts/A001")["open_orders"]).empty(); }));
-    const std::string gateway = fmt::format("gateway:{}", int{listed[0]["gateway"]});
+    const int index = listed[0]["gateway"];
+    const std::string gateway = fmt::format("gateway:{}", index);
+    // It dies with another account's approval saved, and still on its way to the exchange.
+    ASSERT_TRUE(eventually([&] {
+        const NodeId exchanges{Role::exchange, runtime::Faults::every_index};
+        must(cluster_->inject(gateway, {.cut_out = true, .peer_count = 1, .peers = {exchanges}}));
+        if (run(fmt::format("order buy A002 ACME 50 --price 90 --gateway {}", index)) == 0)
+            return true;
+        must(cluster_->heal(gateway));
+        std::this_thread::sleep_for(200ms);
+        return false;
+    }));
     must(cluster_->kill(gateway));
+    must(cluster_->heal(gateway));
     must(cluster_->start(gateway));
     ASSERT_EQ(browse("see_an_ended_gateways_order"), 0);
     const json account = read("accounts/A001");
     const json now = read("what-if?account=A001&move=0")["now"];
     EXPECT_NEAR(double{now["equity"]} - double{now["margin"]} - double{now["room"]},
                 account["exposure"], 10);
+    json other;
+    EXPECT_TRUE(eventually([&] {
+        other = read("accounts/A002");
+        const bool has_arrived = orders_at_exchanges() == 2;
+        return other["open_orders"].size() == (has_arrived ? 1 : 0) &&
+               (double{other["exposure"]} > 1) == has_arrived;
+    })) << other;
 }
 
 TEST_F(Console, KeepsFiguresLiveUnderThePointerAndSetsControls) {

@@ -97,6 +97,20 @@ TEST_F(StalePrices, ANewShardsLeaderIsGivenTimeToReachTheRelays) {
     EXPECT_EQ(leaders_of_a_new_shard(blueprint, 60s), 2);
 }
 
+TEST_F(StalePrices, WithNoStallAMoveIsChargedAtTheFirstTry) {
+    ASSERT_EQ(blueprint.settings.blind_max, Settings{}.blind_max);
+    start();
+    for (const double price : {100, 90}) {
+        cluster().market().set(alfa, price_near(price));
+        world().run_for(5ms);
+        for (std::uint32_t gateway = 0; gateway < blueprint.settings.topology.gateways; ++gateway) {
+            const Answer answer = ask(gateway, order(roomy, 1)).answer.value_or(Answer{});
+            EXPECT_EQ(name_of(answer.reason), "none") << price;
+            EXPECT_NEAR(to_double(answer.charge), 0.12 * price, 0.01);
+        }
+    }
+}
+
 TEST_F(StalePrices, AnOutageOfTheFeedChangesNoLeaderAndTradingResumes) {
     start();
     move_to(99);
