@@ -217,3 +217,23 @@ The centre's cores were 55 to 85% busy, but its tunnels were full. The machine w
 The runs that failed kept no history. Three more of that `chaos` at `b81352c`, with several causes of stale approvals mended, had no violation, but they too approved under 5%.
 Two on a centre of 18 machines, after [the relays' traffic was cut](price-traffic.md), approved 69% and 90% of what an ideal checker would, and had none either.
 In the second of those, one approval in 20 million was over the true limit at its own instant, though within the audit's allowances. It is not traced.
+
+## Full links, on one machine
+
+Seven network namespaces on one bridge: five for the centre, each with its outgoing link limited by `tc tbf`, and two for four gateways. There was no added delay, and the machine was busy with other work.
+Each run is 10 s of `--rate 20000 --accounts 500 --tick-rate 50000 --shards 2 --exchanges 2`, in which the centre's busiest machines send about 20 Mbit/s if they may.
+
+| Workload, seed | Mbit/s | Queue, ms | Approved | Slowest fill, s | Over the true limit | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `chaos`, 9102 | no limit | | 79% | 0.6 | 0 | none |
+| `chaos`, 9103 | 24 | 1,000 | 60% | 0.5 | 0 | none |
+| `chaos`, 9104 | 20 | 50 | 31% | 0.5 | 0 | none |
+| `chaos`, 9102 | 16 | 200 | 27% | 3.4 | 0 | 17 `fill_late` |
+| `chaos`, 9102 | 12 | 200 | 14% | 6.2 | 0 | 29 `fill_late` |
+| `chaos`, 9102, limited from its start | 8 | 200 | 1% | 1.5 | 0 | none |
+| `day`, 9005 | 24 | 200 | 82% | 0.6 | 0 | none |
+| `day`, 9004 | 12 | 1,000 | 3% | 3.2 | 0 | 53 `fill_late` |
+| `shock`, 9101 | 16 | 1,000 | 76% | 0.4 | 0 | none |
+
+So full links cost orders and make fills late, and none of 630,000 approvals behind them was over the true limit. That is a hundredth of the earlier runs' rate, so it doesn't rule out one in 20 million.
+The first try at 8 Mbit/s never started: [no takeover could win](bug-takeover-never-wins-on-a-full-link.md). That would also look like links that stand still, but the earlier runs kept nothing that could show it was their cause.
