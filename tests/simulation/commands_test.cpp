@@ -38,6 +38,41 @@ TEST_F(Commanding, ARevivalEndsAStopgapOnlyIfItsSenderHadSeenIt) {
     EXPECT_TRUE(insist(0, order(roomy_too, 1), 1s));
 }
 
+TEST_F(Commanding, ADeskThatHasLostItsAccountsCanOnlyHaveItsRulesLifted) {
+    blueprint.settings.topology.shards = 1;
+    const Account account{.name = "MOVER", .desk = "london"};
+    const AccountId mover = blueprint.firm.add(account).value();
+    start();
+    const auto is_taken = [&](Command given) {
+        given.desk = "london";
+        given.scope = Scope::desk;
+        command(given);
+        return !cluster().tool().given().back().is_rejected;
+    };
+    const auto limit = [](Quantity most, std::uint32_t rate) {
+        return Command{.kind = CommandKind::set_own_controls,
+                       .controls = {.quantity_max = most, .orders_per_s_max = rate}};
+    };
+    const Command kill{.flag = 1};
+    const Command revive{.kind = CommandKind::revive};
+    ASSERT_TRUE(is_taken(kill));
+    ASSERT_TRUE(is_taken(limit(5, 100)));
+    command({.kind = CommandKind::close_day});
+    command({.kind = CommandKind::revise,
+             .revision = {{.extent = extent(),
+                           .restated = {{.id = mover, .desk = "London", .name = account.name}}}}});
+    ASSERT_FALSE(cluster().tool().given().back().is_rejected);
+
+    EXPECT_FALSE(is_taken(kill));
+    EXPECT_TRUE(is_taken(revive));
+    EXPECT_FALSE(is_taken(kill));
+    EXPECT_FALSE(is_taken(limit(4, 100)));
+    EXPECT_TRUE(is_taken(limit(0, 100)));
+    EXPECT_TRUE(is_taken(limit(0, 0)));
+    EXPECT_FALSE(is_taken(limit(5, 0)));
+    EXPECT_TRUE(halts_on(0).empty());
+}
+
 TEST_F(Commanding, ControlsThatAreTurnedOffGiveUpTheirPlace) {
     std::vector<AccountId> others;
     while (others.size() < own_controls_max) others.push_back(add_account(blueprint.firm, 1));

@@ -33,21 +33,41 @@ Result<> check_controls(const Command& command) {
     return {};
 }
 
-// One that a load has emptied still has its rules, until they are lifted.
-bool has_desk(const Books& books, const std::string& desk) {
+// It turns some of the owner's controls off, and leaves the others as they are.
+bool only_lifts(const Books& books, const Command& command) {
+    const std::vector<OwnControls>& all = books.standing().own_controls;
+    const std::size_t place = place_in(all, command);
+    if (place >= all.size()) return false;
+    const auto lifts = [&]<class Value>(Value Controls::*field) {
+        const Value value = command.controls.*field;
+        return value == Value{} || value == all[place].controls.*field;
+    };
+    return lifts(&Controls::quantity_max) && lifts(&Controls::value_max) &&
+           lifts(&Controls::price_collar) && lifts(&Controls::duplicates_max) &&
+           lifts(&Controls::orders_per_s_max);
+}
+
+// One that a load has emptied keeps its rules until they are lifted. A new rule would bind nobody,
+// so it is refused, unless shard 0 has taken it already.
+Result<> check_desk(const Books& books, const Command& command, bool is_copy) {
+    const std::string& desk = command.desk;
+    if (std::ranges::count(books.reference().accounts(), desk, &Account::desk) != 0) return {};
     const auto is_its = [&](const OwnControls& each) {
         return each.scope == Scope::desk && each.desk == desk;
     };
-    return std::ranges::count(books.reference().accounts(), desk, &Account::desk) != 0 ||
-           std::ranges::any_of(books.standing().own_controls, is_its) ||
-           std::ranges::any_of(books.standing().desks,
-                               [&](const auto& each) { return each.first == desk; });
+    if (std::ranges::none_of(books.standing().own_controls, is_its) &&
+        std::ranges::none_of(books.standing().desks,
+                             [&](const auto& each) { return each.first == desk; })) {
+        return failure("there is no desk '{}'", desk);
+    }
+    if (is_copy || command.kind == CommandKind::revive ||
+        (command.kind == CommandKind::set_own_controls && only_lifts(books, command))) {
+        return {};
+    }
+    return failure("there is no desk '{}' any more; its old rules can only be lifted", desk);
 }
 
 Result<> check_own_controls(const Books& books, const Command& command) {
-    if (command.scope == Scope::desk && !has_desk(books, command.desk)) {
-        return failure("there is no desk '{}'", command.desk);
-    }
     if (command.scope != Scope::desk &&
         !(command.scope == Scope::account &&
           books.reference().is_current(AccountId{command.target})) &&
@@ -216,12 +236,15 @@ Result<> Commands::check_one(const Command& command) const {
                                         books.reference().is_current(AccountId{command.target}))) {
         return failure("shard {} has no account {}", office_.shard, command.target);
     }
+    if (command.scope == Scope::desk &&
+        (command.kind == CommandKind::kill || command.kind == CommandKind::revive ||
+         command.kind == CommandKind::set_own_controls)) {
+        const bool is_copy = office_.shard != 0 && !is_stopgap(command);
+        if (auto valid = check_desk(books, command, is_copy); !valid) return valid;
+    }
     switch (command.kind) {
         case CommandKind::kill:
         case CommandKind::revive: {
-            if (command.scope == Scope::desk && !has_desk(books, command.desk)) {
-                return failure("there is no desk '{}'", command.desk);
-            }
             if (command.scope == Scope::gateway && command.target >= gateways_max) {
                 return failure("there is no gateway {}", command.target);
             }
