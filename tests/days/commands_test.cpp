@@ -112,8 +112,14 @@ TEST_F(Days, AnImportsDateCountsThoughTheClusterHasNone) {
                          "2027-03-19,MON,ACME,,call,100,,,500,2027-03-22,0.3\n");
     order("import --instruments new.csv");
     act("close-day");
+    write("new.csv", "business_date," + std::string(option_header) +
+                         "2027-03-22,NIGHT,ACME,,call,100,,,500,2027-03-23,0.3\n");
+    order("import --instruments new.csv");
+    const double founded = contract("ACME-C100").expiry_days;
     order("open-day --date 2027-03-22");
     EXPECT_EQ(contract("MON").expiry_days, 0);
+    EXPECT_EQ(contract("NIGHT").expiry_days, 1);
+    EXPECT_EQ(contract("ACME-C100").expiry_days, founded - 1);
 }
 
 TEST_F(Days, NewVolatilitiesAndRangesReachChargesAndLimits) {

@@ -1,6 +1,8 @@
 // Loads, from files to books, with no cluster.
 #include "operate/statement.h"
 
+#include <deque>
+
 #include "broker/securities.h"
 #include "csv/folder.h"
 #include "ledger/books/books.h"
@@ -57,8 +59,10 @@ protected:
         return text;
     }
 
-    void found(const Files& files) {
+    void found(const Files& files, Date date = friday) {
         founding_ = read(files, friday).firm;
+        founding_.set_date(date);
+        last_load_ = {};
         books_ = new_books();
         for (std::uint32_t id = 0; id < founding_.accounts().size(); ++id) {
             const Account& account = founding_.accounts()[id];
@@ -82,16 +86,22 @@ protected:
             const auto& nights = books_->standing().nights;
             if (nights.contains(AccountId{id})) details.back().night = nights.at(AccountId{id});
         }
+        const std::int32_t days = ours().date() == Date::unknown ? 1 : day - ours().date();
         Plan plan{.revision = {ours().extent(), ours().edition(), 1,
-                               static_cast<std::uint32_t>(day - ours().date()), day}};
+                               static_cast<std::uint32_t>(days), day},
+                  .own_days = std::exchange(own_days_, {})};
         const Market market(ours(), feed_);
         const bool is_dated = books_->standing().turnover.day_is_dated != 0;
         Firm firm{ours(), details, market, split_, killed_, true, is_dated, renamed_};
         firm.controlled_desks = controlled_;
         firm.traded_since = traded_since_;
+        if (is_dated)
+            firm.night_days =
+                recent_changes(std::array{&std::as_const(last_load_)}, ours()).night_days;
         firm.files = digest_of(files.instruments + files.accounts + files.positions);
         must(plan_load(plan, firm, read(files, day)));
         last_load_ = {.kind = CommandKind::revise,
+                      .flag = plan.night_days,
                       .target = plan.stated_positions,
                       .desk = "load the start of " + date_text(day),
                       .amount = firm.files};
@@ -116,6 +126,7 @@ protected:
     std::set<std::string> controlled_;
     std::map<std::string, std::string> renamed_;
     std::vector<LoadedFiles> traded_since_;
+    std::map<InstrumentId, std::uint32_t> own_days_;
     Command last_load_;
 };
 
@@ -715,6 +726,126 @@ TEST_F(Night, DaysThatAreCountedFromTheLastCloseRenewNoOption) {
     found(files(5, 30));
     load(files(2, 27));
     EXPECT_EQ(ours().contract(id_of("LATE")).expiry_days, 27);
+}
+
+// A holds calls that end on the day that the files are cut.
+Files cut_on_a_last_day(bool has_later) {
+    return {.instruments = acme + "SOON,ACME,,call,100,,,90,0,0.3\n" +
+                           (has_later ? "LATE,ACME,,call,100,,,90,30,0.3\n" : ""),
+            .positions = "A,SOON,10\n",
+            .expiry_column = "expiry_days"};
+}
+
+TEST_F(Night, TheSameFilesMeanTheSameAfterAHoliday) {
+    for (const bool has_later : {true, false}) {
+        for (const Date first : {monday, monday + 1}) {
+            const Files files = cut_on_a_last_day(has_later);
+            found(files);
+            load(files, first);
+            EXPECT_THAT(load(files, monday + 1).objections, IsEmpty());
+            books_->apply(books_->leftovers_of({}));
+            EXPECT_EQ(lots("ACME"), 1000);
+            EXPECT_NE(ours().contract(id_of("SOON")).retired, 0);
+            if (!has_later) continue;
+            EXPECT_EQ(ours().contract(id_of("LATE")).expiry_days, 26);
+        }
+    }
+}
+
+TEST_F(Night, FilesThatUndoTonightsExpiryNeedConfirming) {
+    found(cut_on_a_last_day(false));
+    load(cut_on_a_last_day(false));
+    const Files again{acme + "SOON,ACME,,call,100,,,90,2027-03-22,0.3\n", "A,d,client,100000\n",
+                      "A,SOON,10\n"};
+    EXPECT_THAT(load(again).objections, ElementsAre(HasSubstr("SOON: it has expired tonight")));
+}
+
+TEST_F(Night, AFirstLoadGuessesNoExpiryThatIsNear) {
+    found(cut_on_a_last_day(true), Date::unknown);
+    EXPECT_THAT(load(cut_on_a_last_day(true)).objections, ElementsAre(HasSubstr("business_date")));
+}
+
+TEST_F(Night, AWeekendShowsThatTheFirstLoadsDaysWereOfTheDayBefore) {
+    const auto files = [](int days) {
+        return Files{.instruments = fmt::format("{}C,ACME,,call,100,,,90,{},0.3\n", acme, days),
+                     .expiry_column = "expiry_days"};
+    };
+    found(files(8), Date::unknown);
+    EXPECT_THAT(load(files(8), friday).objections, IsEmpty());
+    books_->apply(Command{.kind = CommandKind::open_day});
+    books_->apply(Command{.kind = CommandKind::close_day});
+    load(files(7));
+    EXPECT_EQ(ours().contract(id_of("C")).expiry_days, 4);
+}
+
+TEST_F(Night, AnImportThatTheFirstLoadLeavesOutAgesByItsOwnDays) {
+    found(cut_on_a_last_day(true), Date::unknown);
+    own_days_ = {{id_of("SOON"), 0}, {id_of("LATE"), 3}};
+    load({"ACME,,tech,stock,1,100,0.2\n", "", ""});
+    EXPECT_EQ(lots("SOON"), 10);
+    EXPECT_EQ(ours().contract(id_of("LATE")).expiry_days, 27);
+    EXPECT_EQ(ours().contract(id_of("LATE")).scan_range, 0.2);
+}
+
+TEST_F(Night, TheFilesOfAnyEarlierNightNeedConfirming) {
+    for (const auto& [equity, objections] : {std::pair{100'000, 1U}, {100'001, 0U}}) {
+        found({});
+        traded_since_.clear();
+        const Command opening{.kind = CommandKind::open_day};
+        std::deque<Command> actions;
+        for (const int night : {0, 1}) {
+            load({.positions = night == 0 ? "A,ACME,1000\n" : "A,ACME,900\n"}, monday + night);
+            actions.insert(actions.end(), {last_load_, opening});
+            books_->apply(opening);
+            books_->apply(Command{.kind = CommandKind::close_day});
+        }
+        std::vector<const Command*> all;
+        for (const Command& each : actions) all.push_back(&each);
+        traded_since_ = recent_changes(all, ours()).traded_since;
+        const Plan plan = load({.accounts = fmt::format("A,d,client,{}\n", equity)}, monday + 2);
+        EXPECT_EQ(plan.objections.size(), objections) << equity;
+    }
+}
+
+TEST_F(Night, ALaterMonthKeepsItsSymbolsRulesAndLetsTheOldOptionsExpire) {
+    const auto files = [](int price, const char* expiry) {
+        return Files{
+            fmt::format("OIL,,oil,future,10,{},0.1,,{}\nOC,OIL,,call,10,,,70,2027-03-19,0.3\n",
+                        price, expiry),
+            "A,d,client,100000\n", "A,OC,1\n"};
+    };
+    found(files(80, "2027-03-19"));
+    const std::uint32_t old = raw(id_of("OIL"));
+    books_->apply(
+        Command{.kind = CommandKind::restrict, .flag = raw(Restriction::opening), .target = old});
+    books_->apply(Command{.kind = CommandKind::set_own_controls,
+                          .scope = Scope::instrument,
+                          .target = old,
+                          .controls = {.quantity_max = 5}});
+    EXPECT_THAT(load(files(85, "2027-04-16")).objections, IsEmpty());
+    EXPECT_THAT(books_->account({}).positions(), IsEmpty());
+    EXPECT_NEAR(cash(), 100'000, 0.01);
+    ASSERT_NE(raw(id_of("OIL")), old);
+    EXPECT_THAT(books_->standing().restricted, ElementsAre(id_of("OIL")));
+    EXPECT_THAT(books_->standing().closable, ElementsAre(id_of("OIL")));
+    EXPECT_EQ(books_->standing().own_controls.at(0).target, raw(id_of("OIL")));
+}
+
+TEST_F(Night, APriceThatIsStatedAgainReplacesTheFeedsClose) {
+    found({});
+    feed_.closes = {{id_of("ACME"), 0, price_near(110)}};
+    books_->apply(records::ClosesNoted{feed_.closes});
+    load({});
+    EXPECT_EQ(books_->close_of(id_of("ACME")), price_near(100));
+}
+
+TEST_F(Night, ALoadAfterASplitExercisesByACentOfTheOldShares) {
+    const Files files{"ACME,,tech,stock,1,50.005,0.12\nC,ACME,,call,100,,,50,2027-03-19,0.3\n",
+                      "A,d,client,100000\n", "A,C,20\n"};
+    found(files);
+    split_ = {"ACME"};
+    load(files);
+    EXPECT_EQ(lots("ACME"), 2000);
 }
 
 TEST_F(Night, AHeldOptionsStatedVolatilityDisplacesTheFeedsThoughItIsTheContracts) {

@@ -133,6 +133,23 @@ TEST_F(Trail, TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd) {
                                                       "approve|A003|10|", "fill|A001|10|",
                                                       "fill|A002|4|", "fill|A003|10|",
                                                       "approve|A001|7|", "cancelled|A001|7|"));
+
+    // A restored cluster has another entry under the number of the last that was copied, or none.
+    ASSERT_EQ(run("trim").exit_code, 0);
+    EXPECT_EQ(rows().size(), 8U);
+    std::set<std::string> late;
+    for (const auto& file : std::filesystem::directory_iterator(folder_ / "old")) {
+        if (file.path().stem().string().find("-of-") != std::string::npos)
+            late.insert(file.path().filename());
+    }
+    ASSERT_FALSE(late.empty());
+    const std::string& name = *late.begin();
+    std::filesystem::create_directory(folder_ / "other");
+    for (const std::string& other : {name.substr(0, name.find("-of-")) + "-of-0.csv.zst",
+                                     name.substr(0, name.find('-')) + "-999999999-of-0.csv.zst"}) {
+        write("other/" + other, "");
+        EXPECT_THAT(run("archive other").output, HasSubstr("archive into a new one"));
+    }
 }
 
 }  // namespace

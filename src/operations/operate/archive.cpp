@@ -179,12 +179,28 @@ Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
             });
             if (!rows) return rows;
             const bool follows = std::exchange(kept, read.last) + 1 == read.first;
-            if (auto done = folder.keep_draft(journal, read, follows); !done)
+            if (auto done = folder.keep_draft(journal, read, follows, late->last_digest); !done)
                 return tl::unexpected(done.error());
             total += *rows;
         }
     }
     return total;
+}
+
+// Else it would seem to have the entries that are now written under the same numbers.
+Result<> check_history(Session& session, const ArchiveFolder& folder) {
+    for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+        const journal::JournalId journal = journal::journal_of_shard(shard);
+        const auto last = folder.witness(journal);
+        if (!last) continue;
+        const auto is_ours = has_entry(session, journal, last->index, last->digest);
+        if (!is_ours) return tl::unexpected(is_ours.error());
+        if (*is_ours) continue;
+        return failure(
+            "the folder has records of another cluster, or from after the backup that this one was "
+            "restored from; archive into a new one");
+    }
+    return {};
 }
 
 // How many entries the archiver has yet to sync. It no longer lists a journal that is all gone.
@@ -241,6 +257,7 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
     const bool removes = originals == Originals::remove;
     const auto opened = ArchiveFolder::open(folder);
     if (!opened) return tl::unexpected(opened.error());
+    if (auto ours = check_history(session, *opened); !ours) return tl::unexpected(ours.error());
     if (removes && has_archivers) {
         if (auto trimmed = trim(session); !trimmed) return tl::unexpected(trimmed.error());
     }

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::string_view draft_ending = "-new.csv.zst";
 constexpr std::string_view first_mark = "-from-";
+constexpr std::string_view digest_mark = "-of-";
 
 // Each new folder's name is synced too, since the originals may be deleted next.
 Result<> create_durably(const config::Path& folder) {
@@ -72,7 +73,15 @@ void ArchiveFolder::note(const std::string& name) {
     std::string_view rest = name;
     const journal::JournalId journal{take_number(rest, 16)};
     const journal::Index last = take(rest, "-") ? take_number(rest, 10) : 0;
-    if (last != 0) files_[journal][last] = take(rest, first_mark) ? take_number(rest, 10) : 0;
+    if (last == 0) return;
+    files_[journal][last] = take(rest, first_mark) ? take_number(rest, 10) : 0;
+    if (take(rest, digest_mark) && last > witnesses_[journal].index)
+        witnesses_[journal] = {last, static_cast<std::uint32_t>(take_number(rest, 16))};
+}
+
+std::optional<Witness> ArchiveFolder::witness(journal::JournalId journal) const {
+    const auto found = witnesses_.find(journal);
+    return found != witnesses_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 std::vector<Stretch> ArchiveFolder::lacking(journal::JournalId journal) const {
@@ -92,11 +101,12 @@ config::Path ArchiveFolder::draft(journal::JournalId journal) const {
     return path_ / id_text(raw(journal)).append(draft_ending);
 }
 
-Result<> ArchiveFolder::keep_draft(journal::JournalId journal, Stretch entries,
-                                   bool follows) const {
+Result<> ArchiveFolder::keep_draft(journal::JournalId journal, Stretch entries, bool follows,
+                                   std::optional<std::uint32_t> digest) const {
     const std::string first = follows ? "" : fmt::format("{}{:012}", first_mark, entries.first);
-    const config::Path file =
-        path_ / fmt::format("{}-{:012}{}.csv.zst", id_text(raw(journal)), entries.last, first);
+    const std::string of = digest ? fmt::format("{}{:08x}", digest_mark, *digest) : "";
+    const config::Path file = path_ / fmt::format("{}-{:012}{}{}.csv.zst", id_text(raw(journal)),
+                                                  entries.last, first, of);
     if (std::rename(draft(journal).c_str(), file.c_str()) != 0) return system_failure(file);
     return config::sync_path(path_);
 }

@@ -3,7 +3,8 @@
 //   INCARNATION-LAST.csv.zst              the entries after those of the file before it
 //   INCARNATION-LAST-from-FIRST.csv.zst   those after a stretch that could not be read
 //
-// A shard's number stands in place of the incarnation for the files of late_reports.h.
+// A shard's number stands in place of the incarnation for the files of late_reports.h. A restored
+// or a new cluster numbers its entries again, so their names end in -of-DIGEST, of entry LAST.
 #pragma once
 
 #include <map>
@@ -22,6 +23,12 @@ struct Stretch {
     friend bool operator==(Stretch, Stretch) = default;
 };
 
+// The last entry that the folder has of a shard's journal.
+struct Witness {
+    journal::Index index = 0;
+    std::uint32_t digest = 0;
+};
+
 class ArchiveFolder {
 public:
     // Makes it if need be, locks it, and removes what an interrupted run has left.
@@ -29,9 +36,11 @@ public:
 
     // What it lacked when it was opened, in order. The last stretch ends at index_max.
     [[nodiscard]] std::vector<Stretch> lacking(journal::JournalId journal) const;
+    [[nodiscard]] std::optional<Witness> witness(journal::JournalId journal) const;
     [[nodiscard]] config::Path draft(journal::JournalId journal) const;
     // Gives the draft its name for good. `follows` is whether nothing is lacking just before it.
-    Result<> keep_draft(journal::JournalId journal, Stretch entries, bool follows) const;
+    Result<> keep_draft(journal::JournalId journal, Stretch entries, bool follows,
+                        std::optional<std::uint32_t> digest = {}) const;
 
 private:
     void note(const std::string& name);
@@ -40,6 +49,7 @@ private:
     Descriptor lock_;
     // Each file's first entry, or zero if it follows on, by its last.
     std::map<journal::JournalId, std::map<journal::Index, journal::Index>> files_;
+    std::map<journal::JournalId, Witness> witnesses_;
 };
 
 }  // namespace headroom::operate

@@ -208,7 +208,10 @@ public:
         if (!*is_repeat) {
             if (auto planned = plan(change); !planned) return tl::unexpected(planned.error());
         } else {
-            if (const Command* first = first_given()) command_.target = first->target;
+            if (const Command* first = first_given()) {
+                command_.target = first->target;
+                command_.flag = first->flag;
+            }
             if (!applies_) report_.stage = Stage::shown;
         }
         return finish({.command = std::move(command_)}, has_id);
@@ -276,6 +279,7 @@ private:
         if (report_.stage != Stage::sent) return {};
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
         command_.target = plan->stated_positions;
+        command_.flag = plan->night_days;
         command_.revision = {std::move(plan->revision)};
         return planner.end_outdated_orders(command_, plan->repriced);
     }

@@ -1,5 +1,7 @@
 #include "operate/journals.h"
 
+#include <boost/crc.hpp>
+
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -76,6 +78,23 @@ Result<> read_what_is_left(Session& session, journal::JournalId journal,
                            const std::function<Result<>(const journal::Entry&)>& visit,
                            journal::Sieve sieve) {
     return read_counting(session, journal, 1, visit, {}, std::move(sieve)).map([](std::size_t) {});
+}
+
+std::uint32_t digest_of(const journal::Entry& entry) {
+    boost::crc_32_type crc;
+    crc.process_bytes(entry.bytes.data(), entry.bytes.size());
+    return crc.checksum();
+}
+
+Result<bool> has_entry(Session& session, journal::JournalId journal, journal::Index index,
+                       std::uint32_t digest) {
+    std::optional<bool> is_same;
+    const auto visit = [&](const journal::Entry& entry) {
+        if (entry.index == index) is_same = digest_of(entry) == digest;
+        return Result<>{};
+    };
+    return read_counting(session, journal, index, visit, [] { return true; }, {})
+        .map([&](std::size_t losses) { return is_same.value_or(losses != 0); });
 }
 
 Result<> read_in_batches(Session& session, journal::JournalId journal, journal::Index first,

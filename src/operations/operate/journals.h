@@ -20,6 +20,10 @@ Result<> read_from(Session& session, journal::JournalId journal, journal::Index 
 Result<> read_what_is_left(Session& session, journal::JournalId journal,
                            const std::function<Result<>(const journal::Entry&)>& visit,
                            journal::Sieve sieve = {});
+std::uint32_t digest_of(const journal::Entry& entry);
+// False if it has none or another at that index. One that is out of reach is taken to be the same.
+Result<bool> has_entry(Session& session, journal::JournalId journal, journal::Index index,
+                       std::uint32_t digest);
 // As read_from(), but it stops reading to call `flush` whenever `is_full`, and at the end. So that
 // one may read other journals.
 Result<> read_in_batches(Session& session, journal::JournalId journal, journal::Index first,

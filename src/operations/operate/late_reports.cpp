@@ -96,6 +96,7 @@ private:
                 entry.index > wanted.last || (read.last != 0 && entry.index != read.last + 1);
             if (has_ended) return {};
             read = {read.last == 0 ? entry.index : read.first, entry.index};
+            late_.last_digest = digest_of(entry);
             return for_each_event(entry, [&](Index, const Dropped&, const DropEvent& event) {
                 lives_.insert(event.token.incarnation);
             });

@@ -13,6 +13,7 @@ namespace headroom::operate {
 
 struct LateReports {
     Stretch entries;                       // Its last is zero if none could be read.
+    std::uint32_t last_digest = 0;         // Of the last of them.
     bool is_cut_short = false;             // More entries follow them.
     std::vector<records::Record> reports;  // With the times at which they were booked.
 };

@@ -122,6 +122,30 @@ void expire(Plan& plan, const Reference& before, const Reference& after,
     }
 }
 
+void age_by_own_days(Plan& plan, const Reference& reference) {
+    std::map<InstrumentId, Contract> revised;
+    for (const Revised& each : plan.revision.contracts) {
+        if (plan.own_days.contains(each.instrument)) revised[each.instrument] = each.contract;
+    }
+    for (const auto& [id, days] : plan.own_days) {
+        const Contract today = aged(reference.contract(id), days);
+        Contract contract = revised.contains(id) ? revised.at(id) : today;
+        contract.expiry_days = today.expiry_days;
+        contract.retired = today.retired;
+        plan.revision.contracts.push_back({.instrument = id, .contract = contract});
+    }
+}
+
+void mark_split_settlements(Revision& revision, const Reference& reference,
+                            const std::set<std::string>& split_tonight) {
+    for (UnderlyingPrice& each : revision.settlements) {
+        if (reference.is_listed(each.underlying) &&
+            split_tonight.contains(reference.instrument(each.underlying).symbol)) {
+            each.padding = Revision::has_split;
+        }
+    }
+}
+
 void keep_superseded_prices(Revision& revision, const Reference& reference) {
     std::set<InstrumentId> revised;
     for (const Revised& each : revision.contracts) revised.insert(each.instrument);

@@ -17,6 +17,9 @@ struct Plan {
     std::vector<std::string> objections;
     std::set<InstrumentId> repriced;  // Underlyings that are stated far from their orders' prices.
     std::uint32_t stated_positions = 0;  // A load's digest of them, which its command keeps.
+    std::uint8_t night_days = 0;         // Likewise, from the last business day to its date.
+    // Contracts that age by other days than the revision's. See Recent::imports.
+    std::map<InstrumentId, std::uint32_t> own_days;
 };
 
 // Digests of what a load was given.
@@ -34,6 +37,10 @@ struct Market {
     [[nodiscard]] Market without_jumps() &&;
     // At the feed's volatility, which the books go by.
     [[nodiscard]] double value_of_lot(InstrumentId id, const Contract& contract) const;
+    // The best that is known of tonight's closes.
+    [[nodiscard]] const std::vector<Price>& at_close() const {
+        return has_closes ? closes : believed;
+    }
 
     std::vector<Price> heard;   // The feed's last, which may be stale or for other shares.
     std::vector<Price> closes;  // At the last close, or as a load or a split has stated them since.
@@ -58,7 +65,7 @@ struct Firm {
     bool has_own_feed = true;
     bool day_is_dated = false;                   // No day has been opened since the last load.
     std::map<std::string, std::string> renamed;  // See Recent for these two.
-    Date last_opened = Date::unknown;
+    std::int32_t night_days = 0;
     std::vector<LoadedFiles> traded_since;  // See Recent.
     Money files;                            // The digest of those that are now given.
     std::set<std::string> controlled_desks;
@@ -76,6 +83,13 @@ void displace_feeds_volatility(const Market& market, InstrumentId id, const Cont
 // Settles what is retired only `after`, and all that is retired on `underlyings`, at these prices.
 void expire(Plan& plan, const Reference& before, const Reference& after,
             std::span<const Price> prices, std::set<InstrumentId> underlyings = {});
+
+// Call it once the plan has its other changes of contracts.
+void age_by_own_days(Plan& plan, const Reference& reference);
+
+// On the night of a split, an option is exercised by a cent of the old shares.
+void mark_split_settlements(Revision& revision, const Reference& reference,
+                            const std::set<std::string>& split_tonight);
 
 // A dividend's price goes on replacing the feed's until a day has been traded, whatever its date.
 void keep_superseded_prices(Revision& revision, const Reference& reference);

@@ -32,6 +32,26 @@ Result<> check_price(const std::string& symbol, const Contract& contract, Price 
 
 Date date_at(std::int64_t wall_ns) { return Date{} + wall_ns * 1ns / std::chrono::days(1); }
 
+// For a cluster's first date. An import's that is far from it was a slip, or this one is.
+std::map<InstrumentId, std::uint32_t> days_of_imports(const Session& session,
+                                                      const Reference& reference, Date date) {
+    std::map<InstrumentId, std::uint32_t> all;
+    for (const DatedImport& each : recent_changes(session.shared_actions(), reference).imports) {
+        const std::int32_t days = date - each.counted_to;
+        if (std::abs(days) > days_between_max) continue;
+        const std::vector<InstrumentId> ids = reference.ids_beyond(each.after);
+        const std::set later(ids.begin(), ids.end());
+        for (const InstrumentId id : reference.ids_beyond(each.before)) {
+            const Contract& contract = reference.contract(id);
+            if (!later.contains(id) && contract.retired == 0 &&
+                (contract.is_option() || contract.has_last_day)) {
+                all[id] = static_cast<std::uint32_t>(std::max(days, 0));
+            }
+        }
+    }
+    return all;
+}
+
 }  // namespace
 
 Result<Plan> Planner::begin() {
@@ -102,10 +122,7 @@ Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
     if (today == Date::unknown) {
         revision.date = date.value_or(Date::unknown);
         revision.days = day_is_dated_ ? 0 : 1;
-        const Date counted = recent_changes(session_.shared_actions(), *reference_).imported_date;
-        if (date && counted != Date::unknown && *date - counted > 0 &&
-            *date - counted <= days_between_max)
-            revision.days = static_cast<std::uint32_t>(*date - counted);
+        if (date) plan.own_days = days_of_imports(session_, *reference_, *date);
         return {};
     }
     revision.date = date.value_or(next_weekday(today));
@@ -183,6 +200,7 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
     if (!plan) return plan;
     const auto after = begin_day(*plan, date).and_then([&] {
         if (day_is_dated_) keep_superseded_prices(plan->revision, *reference_);
+        age_by_own_days(*plan, *reference_);
         return revise(*reference_, plan->revision);
     });
     if (!after) return tl::unexpected(after.error());
@@ -198,10 +216,7 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
         .and_then([&](const Market& prices) {
             expire(*plan, *reference_, *after, prices.closes);
             const Recent recent = recent_changes(session_.shared_actions(), *reference_);
-            for (UnderlyingPrice& each : plan->revision.settlements) {
-                if (recent.split_tonight.contains(reference_->instrument(each.underlying).symbol))
-                    each.padding = Revision::has_split;
-            }
+            mark_split_settlements(plan->revision, *reference_, recent.split_tonight);
             return check_settlements(*plan, *reference_, prices).and_then([&] {
                 return check_holders_closes(*after, prices);
             });

@@ -70,7 +70,7 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     if (!ours) return tl::unexpected(ours.error());
     Recent recent = recent_changes(session_.shared_actions(), *reference_);
     Firm firm{*reference_, *ours, *prices, std::move(recent.split_tonight)};
-    firm.last_opened = recent.last_opened;
+    firm.night_days = recent.night_days;
     firm.traded_since = std::move(recent.traded_since);
     if (const auto digests = config::digest_reference(folder))
         firm.files = digest_of(digests->of_all);

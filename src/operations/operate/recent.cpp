@@ -10,6 +10,31 @@ constexpr std::string_view split_verb = "split ";
 constexpr std::string_view rename_verb = "rename ";
 constexpr std::string_view rename_link = " to ";
 
+// A date, and then two counts of instruments, of so many bits each.
+constexpr int count_bits = 21;
+static_assert(instruments_max < 1U << count_bits);
+
+DatedImport import_in(const Command& command) {
+    const auto part = [&](int number) {
+        return static_cast<std::uint32_t>(command.amount.micros >> number * count_bits) %
+               (1U << count_bits);
+    };
+    const auto listings = static_cast<std::uint32_t>(command.target + command.imported);
+    return {Date{} + static_cast<std::int32_t>(part(0)),
+            {.instruments = part(1), .turns = command.target - part(1)},
+            {.instruments = part(2), .turns = listings - part(2)}};
+}
+
+void note_opened(Recent& recent, std::vector<LoadedFiles> loads) {
+    for (DatedImport& each : recent.imports) each.counted_to = each.counted_to + 1;
+    recent.night_days = 0;
+    recent.split_tonight.clear();
+    if (loads.empty()) return;
+    std::vector<LoadedFiles>& all = recent.traded_since;
+    for (LoadedFiles& each : all) each.positions = 0;
+    all.insert(all.end(), loads.begin(), loads.end());
+}
+
 void note_rename(Recent& recent, const std::string& from, const std::string& to) {
     if (recent.split_tonight.erase(from) != 0) recent.split_tonight.insert(to);
     recent.renamed.try_emplace(from, from);
@@ -20,23 +45,22 @@ void note_rename(Recent& recent, const std::string& from, const std::string& to)
 
 }  // namespace
 
+Money dated_import(Date date, Extent before, Extent after) {
+    return {std::max<std::int64_t>(date - Date{}, 0) % (1 << count_bits) |
+            std::int64_t{before.instruments} << count_bits |
+            std::int64_t{after.instruments} << 2 * count_bits};
+}
+
 Recent recent_changes(std::span<const Command* const> actions, const Reference& reference) {
     Recent recent;
-    Date loaded = Date::unknown;
     std::vector<LoadedFiles> tonight;
     for (const Command* each : actions) {
         const std::string& words = each->desk;
         if (each->kind == CommandKind::add_instruments && each->amount != Money{})
-            recent.imported_date = Date{} + static_cast<std::int32_t>(each->amount.micros);
+            recent.imports.push_back(import_in(*each));
         if (each->kind == CommandKind::open_day) {
-            if (recent.imported_date != Date::unknown)
-                recent.imported_date = recent.imported_date + 1;
             recent.dated_wall_ns = each->wall_ns;
-            // It has an amount if it was given a date of its own.
-            recent.last_opened = each->amount == Money{} ? loaded : Date::unknown;
-            loaded = Date::unknown;
-            recent.split_tonight.clear();
-            if (!tonight.empty()) recent.traded_since = std::exchange(tonight, {});
+            note_opened(recent, std::exchange(tonight, {}));
             // By now, files that have such a symbol mean its new holder.
             std::erase_if(recent.renamed, [&](const auto& names) {
                 return reference.find_instrument(names.first).has_value();
@@ -44,7 +68,7 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
         }
         if (each->kind != CommandKind::revise) continue;
         if (words.starts_with(load_verb)) {
-            loaded = parse_date(words.substr(load_verb.size())).value_or(Date::unknown);
+            recent.night_days = each->flag;
             tonight.push_back({each->amount, each->target});
             recent.dated_wall_ns = each->wall_ns;
         }

@@ -10,13 +10,25 @@
 
 namespace headroom::operate {
 
+// The `amount` of an import of instruments whose files have a date, while the cluster has none.
+Money dated_import(Date date, Extent before, Extent after);
+
+// Until the cluster has a date, what such an import brought counts from a date of its own.
+struct DatedImport {
+    Date counted_to = Date::unknown;  // Each `open-day` since has added a day.
+    Extent before;
+    Extent after;
+};
+
 struct Recent {
     std::set<std::string> split_tonight;         // Their present symbols.
     std::map<std::string, std::string> renamed;  // Present symbols, by former ones.
-    Date last_opened = Date::unknown;            // If a load gave that day its date.
+    std::int32_t night_days = 0;                 // As in the Plan of tonight's last load, if any.
     std::optional<std::int64_t> dated_wall_ns;   // Of the last `open-day` or load.
-    Date imported_date = Date::unknown;  // The one that the books count from, by an import's files.
-    std::vector<LoadedFiles> traded_since;  // The last night's loads whose day has been opened.
+    std::vector<DatedImport> imports;
+    // The loads whose day has been opened. Only the last night's keep their positions' digest, as
+    // a firm may well come back to those of an earlier one.
+    std::vector<LoadedFiles> traded_since;
 };
 
 // `actions` are shard 0's, oldest first.

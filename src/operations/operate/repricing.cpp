@@ -225,9 +225,7 @@ private:
             const Contract& stock = firm_.reference.contract(option.underlying);
             const double gone = static_cast<double>(lots) - (next.contains(id) ? next.at(id) : 0);
             const int way = option.kind == InstrumentKind::call ? 1 : -1;
-            const Market& market = firm_.market;
-            const Price close =
-                (market.has_closes ? market.closes : market.believed)[index_of(option.underlying)];
+            const Price close = firm_.market.at_close()[index_of(option.underlying)];
             if (!option.is_option() || option.pays_cash || gone * static_cast<double>(lots) <= 0 ||
                 way * (to_double(close) - option.strike) <= 0 ||
                 (has_new && aged(option, plan_.revision.days).retired == 0)) {

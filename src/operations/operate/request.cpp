@@ -8,6 +8,7 @@
 #include "operate/exchanges.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
+#include "operate/recent.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
 
@@ -416,7 +417,7 @@ Result<CommandRequest> import_of(Session& session, const csv::ReferenceFiles& fi
     instruments.target = base->extent().listings();
     instruments.flag = session.file().feeds == 0 ? 1 : 0;
     if (base->date() == Date::unknown && all->date() != Date::unknown)
-        instruments.amount = Money{all->date() - Date{}};  // See Recent::imported_date.
+        instruments.amount = dated_import(all->date(), base->extent(), all->extent());
     std::vector<AwaitedPrice> awaited;
     for (const InstrumentId id : all->ids_beyond(base->extent())) {
         instruments.instruments.push_back(all->instrument(id));

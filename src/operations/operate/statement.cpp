@@ -15,31 +15,75 @@ namespace {
 constexpr Money cash_noise{2};
 // From a Thursday, over Easter.
 constexpr std::int32_t night_days_max = 5;
+constexpr double days_per_week = 7;
 
-// The night's first load has moved the date on, and the books don't keep the one before.
+std::int32_t days_since_a_weekday(Date day) { return next_weekday(day + -3) == day ? 3 : 1; }
+
+// The night's first load has moved the date on, and the books don't keep the one before. Neither
+// does an earlier release's load, or a cluster's first.
 std::int32_t days_since_last_day(const Plan& plan, const Firm& firm) {
     const Date day = plan.revision.date;
     if (firm.reference.date() == Date::unknown) return night_days_max;
-    if (plan.revision.days != 0) return day - firm.reference.date();
-    if (!firm.day_is_dated) return night_days_max;
-    if (firm.last_opened != Date::unknown && day - firm.last_opened > 0)
-        return day - firm.last_opened;
-    return next_weekday(day + -3) == day ? 3 : 1;
+    const std::int32_t step = day - firm.reference.date();
+    if (!firm.day_is_dated) return step != 0 ? step : night_days_max;
+    return step +
+           (firm.night_days != 0 ? firm.night_days : days_since_a_weekday(firm.reference.date()));
+}
+
+bool has_expired_tonight(const Firm& firm, const Contract& ours) {
+    return firm.day_is_dated && ours.is_option() && ours.retired == 1 && ours.expiry_days == 0;
 }
 
 // Whether most of the options that we know seem to have gained these days, as they do in files
 // that count `expiry_days` from the day that they were cut on.
-bool counts_from_earlier(const Plan& plan, const Reference& ours, const csv::Statement& statement,
+bool counts_from_earlier(const Plan& plan, const Firm& firm, const csv::Statement& statement,
                          std::int32_t days) {
+    const Reference& ours = firm.reference;
     std::ptrdiff_t votes = 0;
     for (const std::string& symbol : statement.with_bare_days) {
         const auto own = ours.find_instrument(symbol);
         const auto id = statement.firm.find_instrument(symbol);
-        if (!own || !id || ours.contract(*own).retired != 0) continue;
-        const double left = ours.contract(*own).expiry_days - plan.revision.days;
-        votes += statement.firm.contract(*id).expiry_days == left + days ? 1 : -1;
+        if (!own || !id) continue;
+        const Contract& known = ours.contract(*own);
+        const double stated = statement.firm.contract(*id).expiry_days;
+        if (known.retired == 0) {
+            votes += stated == known.expiry_days - plan.revision.days + days ? 1 : -1;
+        } else if (has_expired_tonight(firm, known) && stated < days) {
+            ++votes;
+        }
     }
     return votes > 0;
+}
+
+// How many days before the load's date its bare `expiry_days` count from.
+std::int32_t days_uncounted(const Plan& plan, const Firm& firm, const csv::Statement& statement) {
+    const auto fits = [&](std::int32_t days) {
+        return days > 0 && counts_from_earlier(plan, firm, statement, days);
+    };
+    const std::int32_t night = days_since_last_day(plan, firm);
+    // Books that took such files as of their date have a day too many, which a weekend shows.
+    if (fits(night) || (!firm.day_is_dated && fits(night - 1))) return night;
+    // The day of that night's earlier load may have been a business day, though never opened.
+    const auto step = static_cast<std::int32_t>(plan.revision.days);
+    return fits(step) ? step : 0;
+}
+
+// With no date, files that have our own days may be the last close's, or those of a first day that
+// the cluster was founded for. Nothing may expire on a guess before the next weekend.
+void check_first_days(Plan& plan, const Firm& firm, const csv::Statement& statement) {
+    const auto ends_soon = [&](const std::string& symbol) {
+        const auto id = statement.firm.find_instrument(symbol);
+        return id && statement.firm.contract(*id).expiry_days < days_per_week;
+    };
+    const auto step = static_cast<std::int32_t>(plan.revision.days);
+    if (std::ranges::none_of(statement.with_bare_days, ends_soon) ||
+        !counts_from_earlier(plan, firm, statement, step)) {
+        return;
+    }
+    plan.objections.push_back(fmt::format(
+        "expiry_days: they are as at the close, but would count from {}; if the files were cut on "
+        "an earlier day, give that in a business_date column",
+        date_text(plan.revision.date)));
 }
 
 Result<csv::Statement> with_days_passed(csv::Statement statement, std::uint32_t days) {
@@ -73,9 +117,14 @@ public:
 
     Result<> plan() && {
         check_dates();
+        check_expiries_stand();
         check_held_fills(plan_, ours_, firm_.books);
         auto after = rename().and_then([&] { return load_instruments(); }).and_then([&] {
             follow_scan_ranges();
+            for (const auto& own : ids_) {
+                if (own) plan_.own_days.erase(*own);
+            }
+            age_by_own_days(plan_, ours_);
             return revise(ours_, plan_.revision);
         });
         if (!after) return tl::unexpected(after.error());
@@ -93,7 +142,7 @@ public:
         std::vector<Price> prices = after->opening_prices();
         std::ranges::copy(firm_.market.believed, prices.begin());
         std::vector<Price> closes = prices;
-        if (firm_.market.has_closes) std::ranges::copy(firm_.market.closes, closes.begin());
+        std::ranges::copy(firm_.market.at_close(), closes.begin());
         Market unstated = firm_.market;
         for (const InstrumentId id : stated_.ids_beyond({})) {
             const auto own = ids_[index_of(id)];
@@ -127,6 +176,22 @@ private:
             plan_.objections.push_back(
                 fmt::format("the files are dated '{}', which is not the night before {}", text,
                             date_text(day)));
+        }
+    }
+
+    // The files' positions would take back what its exercise has delivered.
+    void check_expiries_stand() {
+        for (const InstrumentId id : held_) {
+            const std::string& symbol = stated_.instrument(id).symbol;
+            const auto own = ours_.find_instrument(symbol);
+            if (!own || stated_.contract(id).retired != 0 ||
+                !has_expired_tonight(firm_, ours_.contract(*own))) {
+                continue;
+            }
+            plan_.objections.push_back(
+                fmt::format("{}: it has expired tonight, but in the files it still trades; is "
+                            "their expiry right?",
+                            symbol));
         }
     }
 
@@ -306,6 +371,8 @@ private:
     Result<> restate(InstrumentId id, InstrumentId own, Contract contract) {
         const std::string& symbol = stated_.instrument(id).symbol;
         const Contract before = aged(ours_.contract(own), plan_.revision.days);
+        // The underlying's symbol may have passed to a later month.
+        if (contract.kind == before.kind && contract.retired != 0 && before.retired != 0) return {};
         if (contract.kind != before.kind || contract.underlying != before.underlying) {
             return failure("the kind and underlying of '{}' can't change", symbol);
         }
@@ -346,7 +413,15 @@ private:
                 contract.strike = ours_.contract(own).strike;
             }
         }
+        const std::size_t changes = plan_.revision.contracts.size();
         change_contract(plan_, symbol, own, before, contract);
+        // The books take a price for the close only from a contract in the revision.
+        const Market& market = firm_.market;
+        if (plan_.revision.contracts.size() == changes && !contract.is_option() &&
+            (market.closes[index_of(own)] != contract.opening_price ||
+             market.unseen_closes.contains(own))) {
+            plan_.revision.contracts.push_back({.instrument = own, .contract = before});
+        }
         return {};
     }
 
@@ -355,9 +430,14 @@ private:
         double beyond_model = 0;
         for (Position& each : account.positions) {
             const auto mark = mark_of(each.instrument);
-            const Price price = stated_.contract(each.instrument).opening_price;
+            const Contract& stated = stated_.contract(each.instrument);
             each.instrument = ids_[index_of(each.instrument)].value_or(InstrumentId{});
             const Contract& contract = after.contract(each.instrument);
+            // The files have no price for a month whose symbol has passed to a later one.
+            const Market& market = firm_.market;
+            const Price price = ids_[index_of(stated.underlying)] == contract.underlying
+                                    ? stated.opening_price
+                                    : market.at_close()[index_of(contract.underlying)];
             const double modelled =
                 contract.multiplier * model::value_of(contract, contract.opening_price);
             const double value =
@@ -464,6 +544,7 @@ private:
         // A new account is settled once it is open, at the price that the books note here.
         for (const Account& account : plan_.revision.accounts) note_ended(account.positions);
         expire(plan_, ours_, after, prices, std::move(ended));
+        mark_split_settlements(plan_.revision, ours_, firm_.split_tonight);
     }
 
     Plan& plan_;
@@ -486,11 +567,14 @@ std::string left_out_line(const std::string& account) {
 }
 
 Result<> plan_load(Plan& plan, const Firm& firm, const csv::Statement& statement) {
-    const std::int32_t days = days_since_last_day(plan, firm);
-    if (firm.reference.date() == Date::unknown ||
-        !counts_from_earlier(plan, firm.reference, statement, days)) {
+    if (firm.reference.date() == Date::unknown) {
+        check_first_days(plan, firm, statement);
         return Load(plan, firm, statement).plan();
     }
+    plan.night_days =
+        static_cast<std::uint8_t>(std::clamp(days_since_last_day(plan, firm), 0, UINT8_MAX));
+    const std::int32_t days = days_uncounted(plan, firm, statement);
+    if (days == 0) return Load(plan, firm, statement).plan();
     plan.differences.push_back("expiry_days: the files count them from " +
                                date_text(plan.revision.date + -days));
     return with_days_passed(statement, days).and_then([&](const csv::Statement& today) {

@@ -10,6 +10,25 @@ Halt halt_in(const Command& command) {
     return command.flag != 0 ? Halt::stop_and_cancel : Halt::stop;
 }
 
+// Operators set these for a symbol, so they stay with it when it passes to a later month.
+void hand_on_rules(Standing& standing, InstrumentId from, InstrumentId to) {
+    std::ranges::replace(standing.restricted, from, to);
+    std::ranges::replace(standing.closable, from, to);
+    for (OwnControls& each : standing.own_controls) {
+        if (each.scope == Scope::instrument && each.target == raw(from)) each.target = raw(to);
+    }
+}
+
+// Those of its new instruments whose symbols others have now, with those others.
+std::map<std::string, InstrumentId> symbols_taken_over(const Revision& revision,
+                                                       const Reference& reference) {
+    std::map<std::string, InstrumentId> holders;
+    for (const Instrument& each : revision.instruments) {
+        if (const auto id = reference.find_instrument(each.symbol)) holders[each.symbol] = *id;
+    }
+    return holders;
+}
+
 }  // namespace
 
 void Books::apply(const Command& command) {
@@ -30,7 +49,15 @@ void Books::apply(const Command& command) {
             drop_held(id, [&](const DropEvent& event) { return needs_operator(event); });
         }
     }
-    for (const Revision& revision : command.revision) apply_revision(revision);
+    for (const Revision& revision : command.revision) {
+        const auto holders = symbols_taken_over(revision, reference_);
+        apply_revision(revision);
+        for (const auto& [symbol, former] : holders) {
+            const auto next = reference_.find_instrument(symbol);
+            if (next && reference_.is_listed(former) && reference_.contract(former).retired != 0)
+                hand_on_rules(standing_, former, *next);
+        }
+    }
     apply_standing(command);
 }
 
