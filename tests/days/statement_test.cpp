@@ -800,6 +800,7 @@ TEST_F(Night, TheFilesOfAnyEarlierNightNeedConfirming) {
             books_->apply(Command{.kind = CommandKind::close_day});
         }
         std::vector<const Command*> all;
+        all.reserve(actions.size());
         for (const Command& each : actions) all.push_back(&each);
         traded_since_ = recent_changes(all, ours()).traded_since;
         const Plan plan = load({.accounts = fmt::format("A,d,client,{}\n", equity)}, monday + 2);
