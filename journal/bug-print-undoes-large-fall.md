@@ -1,11 +1,17 @@
-# A high print undoes a real fall of over two scan ranges
+# A high print undid a real fall of over two scan ranges
 
-**Open.** **Found by** an outside test.
+**Found by** an outside test.
 
-**How it shows.** A stock falls from 100 to 75, and prints 750 before its holder's next run. 35,000 is approved on a room of 2,500.
+**How it showed.** A stock fell from 100 to 75, and printed 750 before its holder's next run. 35,000 was approved on a room of 2,500. A fall to 40 and a print
+of 70 did the same, even with a run between them.
 
-**Cause.** `model/lasting.h` remembers only the latest figure that was in no doubt. So 75 is forgotten, and the print counts from 100.
+**Cause.** A node remembered only figures that were in no doubt. So 75 was forgotten, and the print counted from 100.
 
-**Tried.** Only smaller falls are fixed. Nothing was built for this one.
+**Fix.** When a figure in doubt jumps again, the one that it leaves is kept as its *interim* figure. Orders must fit the room there too, and are charged from
+whichever earlier figure is worse for them. It doesn't replace the one that had lasted, since both jumps may be bad. It ends when the figure comes back to
+either, or has lasted. The shard journals it, for its next leader and for gateways that start.
 
-**Test.** `KnownIssuesPrints.AHighPrintUndoesNoFallOfOverTwoScanRanges`.
+**Test.** `LargeFall`, `BadPrint.AfterTwoJumpsAnOrderPaysFromWhicheverPriceIsWorseForIt` and `APrintThatHasComeBackToAnEarlierJumpIsForgotten`.
+
+**Cost.** A bad print that is followed at once by a real jump holds accounts to their room at that print for `gain_wait`. Only one interim figure is kept, the first.
+A new shard record, `InterimsNoted`, and a new end to the checkpoint. Ledgers and gateways take about 40 bytes more for each instrument.

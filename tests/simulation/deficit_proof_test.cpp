@@ -227,6 +227,24 @@ TEST_F(DeficitProof, AShortPrintCancelsNothingThroughAFailover) {
     EXPECT_EQ(open_orders(), 0);
 }
 
+TEST_F(DeficitProof, OneThatARunHasFoundOutlivesItsLeader) {
+    const AccountId holder = add_account(blueprint.firm, 19'000, {{alfa, 0, 100}});
+    start();
+    rest(order(holder, 1500));
+    move_to(96, 2s);
+    ASSERT_TRUE(has_alerted(holder));
+    ASSERT_EQ(open_orders(), 1);
+    for (const NodeId node : world().nodes()) {
+        if (node.role == Role::risk) cluster().apply(Fault::pause, node);
+    }
+    restart(cluster().leader(cluster().settings().topology.shard_of(holder)));
+    world().run_for(7s);
+    EXPECT_EQ(open_orders(), 0);
+    for (const NodeId node : world().nodes()) {
+        if (node.role == Role::risk) cluster().apply(Fault::resume, node);
+    }
+}
+
 TEST_F(DeficitProof, OneIsFoundInTheOrdersOfASlowExchange) {
     start();
     const auto bids = ten_bids(tight);

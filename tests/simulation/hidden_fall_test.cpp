@@ -52,6 +52,58 @@ TEST_F(HiddenFall, NorIfTheLeaderChangesDuringThatPrint) {
     EXPECT_EQ(reason(0, order(holder, 100, delta), 100ms), Reason::none);
 }
 
+// The fall is in doubt itself, and takes all of its room.
+class LargeFall : public BadPrint {
+protected:
+    void fall_to(double price, double limit) {
+        holder = add_account(blueprint.firm, limit, {{alfa, 0, 1000}});
+        start();
+        print(alfa, price, 200ms);
+        EXPECT_FALSE(may_spend(holder));
+    }
+    bool ever_spends() { return insist(0, order(holder, 1000, delta), 3s) != nullptr; }
+
+    AccountId holder{};
+};
+
+TEST_F(LargeFall, IsNotUndoneByAHighPrint) {
+    blueprint.run_time = 60s;
+    fall_to(72, 30'000);
+    print(alfa, 720, 0s);
+    EXPECT_FALSE(ever_spends());
+}
+
+TEST_F(LargeFall, NorInPartByAPrintThatIsStillLowUntilThatHasLasted) {
+    blueprint.run_time = 1s;
+    fall_to(40, 55'000);
+    print(alfa, 70, 0s);
+    EXPECT_FALSE(ever_spends());
+    world().run_for(gain_wait);
+    EXPECT_TRUE(ever_spends());
+}
+
+TEST_F(LargeFall, NorIfTheLeaderChangesDuringThatPrint) {
+    blueprint.run_time = 60s;
+    fall_to(72, 30'000);
+    print(alfa, 720, 200ms);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    cluster().apply(Fault::start, leader);
+    EXPECT_FALSE(ever_spends());
+    print(alfa, 100, 0s);
+    EXPECT_TRUE(ever_spends());
+}
+
+TEST_F(BadPrint, APrintThatHasComeBackToAnEarlierJumpIsForgotten) {
+    const AccountId seller = add_account(blueprint.firm, 10'000, {{alfa, 0, -1000}});
+    blueprint.run_time = 60s;
+    start();
+    print(alfa, 72, 200ms);
+    print(alfa, 720, 200ms);
+    print(alfa, 72);
+    EXPECT_TRUE(insist(0, order(seller, 1000, delta), 500ms));
+}
+
 TEST_F(BadPrint, AHedgeOnTheSameUnderlyingNets) {
     const AccountId hedged =
         add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});
@@ -84,6 +136,47 @@ TEST_F(BadPrint, ACrashOfTheWholeMarketLendsABadVolatilityNoCredit) {
         world().run_for(500ms);
         EXPECT_FALSE(may_spend(holder)) << turn;
     }
+}
+
+// At the volatility that had lasted its calls are next to worthless, and lend no slack.
+class WildCrash : public BadPrint {
+protected:
+    void crash() {
+        start();
+        cluster().market().move({alfa, bravo, corn, delta}, 0.75, 100ms);
+        print(alfa_call, 1);
+    }
+};
+
+TEST_F(WildCrash, AHolderSellsItsCalls) {
+    const AccountId holder = add_account(blueprint.firm, 5'000, {{alfa_call, 0, 100}});
+    crash();
+    EXPECT_EQ(reason(0, closing(holder, 100, alfa_call), 500ms), Reason::none);
+}
+
+TEST_F(WildCrash, OrAPartAtATimeAndThenTradesOn) {
+    const AccountId holder = add_account(blueprint.firm, 5'000, {{alfa_call, 0, 100}});
+    crash();
+    EXPECT_EQ(reason(0, order(holder, 10, delta), 100ms), Reason::none);
+    for (std::uint32_t gateway = 0; gateway < 2; ++gateway) {
+        EXPECT_EQ(reason(gateway, filling(closing(holder, 50, alfa_call)), 500ms), Reason::none);
+        world().run_for(1s);
+    }
+    EXPECT_EQ(position(holder, alfa_call), 0);
+    EXPECT_EQ(reason(0, order(holder, 10, delta), 100ms), Reason::none);
+}
+
+TEST_F(WildCrash, TheSlackOfThatSaleServesNoOtherOrder) {
+    const AccountId holder = add_account(blueprint.firm, 1'000, {{alfa_call, 0, 100}});
+    crash();
+    const Order short_sale = sale(holder, 250, delta);
+    EXPECT_FALSE(insist(0, short_sale, 200ms));
+    Order fleeting = closing(holder, 100, alfa_call);
+    fleeting.price = price_near(1.5);
+    fleeting.handling.time_in_force = TimeInForce::immediate_or_cancel;
+    EXPECT_EQ(reason(0, fleeting, 500ms), Reason::none);
+    EXPECT_FALSE(insist(0, short_sale, 1s));
+    EXPECT_EQ(reason(0, sale(holder, 10, delta), 100ms), Reason::none);
 }
 
 TEST_F(BadPrint, PutsHedgeACrashInWhichVolatilityJumps) {

@@ -200,6 +200,32 @@ TEST_F(BadPrint, ALightlyHedgedHolderInDeficitSellsAllInARealCrash) {
     EXPECT_EQ(reason(0, closing(covered, 1000), 500ms), Reason::none);
 }
 
+// Each lot overpays by about 300.
+TEST_F(BadPrint, ASpreadsShortLegIsBoughtBackNoFurtherThanItsTrueEquityGoes) {
+    Contract put = blueprint.firm.contract(alfa_put);
+    put.strike -= 1;
+    const InstrumentId lower = blueprint.firm.add(Instrument{"LOWER", "metals", put}).value();
+    const AccountId spread =
+        add_account(blueprint.firm, 9000, {{alfa_put, 0, -50}, {lower, 0, 50}});
+    start();
+    print(lower, 3, 0s);
+    print(alfa_put, 3, 1s);
+    Contract printed = blueprint.firm.contract(alfa_put);
+    const double truth = model::value_of(printed, price_near(100));
+    printed.volatility = 3;
+    const double price = model::value_of(printed, price_near(100));
+    for (const Quantity lots : {25, 12, 6, 3, 3, 1}) {
+        Order close = filling(order(spread, lots, alfa_put));
+        close.closes = true;
+        close.price = price_near(price);
+        ask(0, close, 200ms);
+        world().run_for(100ms);
+    }
+    const auto bought = static_cast<double>(50 + position(spread, alfa_put));
+    EXPECT_GT(bought, 0);
+    EXPECT_LE(bought * printed.multiplier * (price - truth), 9000);
+}
+
 TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders) {
     const AccountId writer = add_account(blueprint.firm, 25'000, {{alfa_put, 0, -100}});
     const AccountId covered =
@@ -227,6 +253,22 @@ TEST_F(BadPrint, ABidAtAHighPrintPaysFromWhereARealFallHadTakenThePrice) {
     print(alfa, 80, 50ms);
     print(alfa, 130, 50ms);
     EXPECT_NEAR(charge(order(roomy, 1), 130), 50 + 9.6, 0.01);
+}
+
+TEST_F(BadPrint, AfterTwoJumpsAnOrderPaysFromWhicheverPriceIsWorseForIt) {
+    start();
+    print(alfa, 40, 50ms);
+    print(alfa, 70, 50ms);
+    for (int turn = 0; turn < 2; ++turn) {
+        EXPECT_NEAR(charge(order(roomy, 1), 70), 30 + 4.8, 0.01) << turn;
+        EXPECT_NEAR(charge(sale(roomy, 1), 70), 30 + 12, 0.01) << turn;
+        world().run_for(50ms);
+        cluster().apply(Fault::kill, gateway_node(0));
+        cluster().apply(Fault::start, gateway_node(0));
+        world().run_for(3s);
+    }
+    print(alfa, 40, 50ms);
+    EXPECT_NEAR(charge(order(roomy, 1), 40), 4.8, 0.01);
 }
 
 TEST_F(BadPrint, AHolderCanSellInARealCrash) {

@@ -32,31 +32,57 @@ model::Mark read(const model::Mark& shared) {
     return {read_shared(shared.underlying), read_shared(shared.volatility)};
 }
 
-// Until a figure has lasted, the first that was seen stands for it.
-model::Mark before_jump(const Board& board, InstrumentId id, model::Mark mark) {
-    const model::Mark lasted = read(board.before_jump[index_of(id)].lasted);
-    const model::Mark latest = read(board.before_jump[index_of(id)].latest);
-    const auto [price, volatility] =
-        where_doubted(board.instruments[index_of(id)].specification(), mark, lasted);
-    const auto before = [](float now, float old, float last) {
-        return old == now ? now : static_cast<float>(model::further_from(now, last, old));
+// Until a figure has lasted, the first that was seen stands for it. After two jumps it is the one
+// before either, whichever makes a trade on this side the worse.
+model::Mark before_jump(const Board& board, InstrumentId id, model::Mark mark, Side side) {
+    const model::Specification specification = board.instruments[index_of(id)].specification();
+    const Board::BeforeJump& shared = board.before_jump[index_of(id)];
+    const model::Mark lasted = where_doubted(specification, mark, read(shared.lasted));
+    const model::Mark interim = where_doubted(specification, mark, read(shared.interim));
+    const model::Mark latest = read(shared.latest);
+    const auto before = [&](float model::Mark::*figure, bool is_lower_worse) {
+        const float now = mark.*figure;
+        if (lasted.*figure == now) return now;
+        const auto first =
+            static_cast<float>(model::further_from(now, latest.*figure, lasted.*figure));
+        if (interim.*figure == now) return first;
+        return is_lower_worse ? std::min(first, interim.*figure) : std::max(first, interim.*figure);
     };
-    return {before(mark.underlying, price, latest.underlying),
-            before(mark.volatility, volatility, latest.volatility)};
+    const bool buys = side == Side::buy;
+    return {before(&model::Mark::underlying, buys != (specification.kind == InstrumentKind::put)),
+            before(&model::Mark::volatility, buys)};
 }
 
 // A stated price may be months old, and a whole market's move is no lone print.
-model::Mark before_lone_jump(const Board& board, InstrumentId id, model::Mark mark) {
-    const auto [price, volatility] = before_jump(board, id, mark);
+model::Mark before_lone_jump(const Board& board, const Order& order, model::Mark mark) {
+    const auto [price, volatility] = before_jump(board, order.instrument, mark, order.side);
     const bool is_market_wide = board.market_way.load() == (mark.underlying < price ? -1 : 1);
     return {is_market_wide ? mark.underlying : price, volatility};
 }
 
-// Whether the account's holdings on the underlying can lose in the same move as the order.
+// Whether the account's holdings on the underlying can lose in the same move as the order. A
+// sheet's row doesn't net options that were sold since the run, so its list of them decides.
 bool may_be_a_hedge(const Board& board, const InstrumentLine& line, const Order& order) {
-    const auto [slot, fall, rise] = board.sheets.sensitivity(order.account, line.slot.load());
-    const bool is_put = line.specification().kind == InstrumentKind::put;
-    return ((order.side == Side::sell) != is_put ? rise : fall) > 0;
+    const std::uint32_t slot = line.slot.load();
+    const auto is_put = [](const InstrumentLine& each) {
+        return each.specification().kind == InstrumentKind::put;
+    };
+    const bool loses_on_rise = (order.side == Side::sell) != is_put(line);
+    const Sensitivity row = board.sheets.sensitivity(order.account, slot);
+    if (!((loses_on_rise ? row.rise : row.fall) > 0)) return false;
+    bool is_held = false;
+    bool may_lose = false;
+    const bool is_read = board.sheets.visit_held(order.account, [&](Held each) {
+        if (each.index >= board.instrument_count.load()) {
+            may_lose = true;
+            return;
+        }
+        const InstrumentLine& other = board.instruments[each.index];
+        if (other.slot.load() != slot || each.lots == 0) return;
+        is_held = is_held || &other == &line;
+        may_lose = may_lose || ((each.lots < 0) != is_put(other)) == loses_on_rise;
+    });
+    return !is_read || !is_held || !line.is_option() || may_lose;
 }
 
 // In units of the underlying, what a lot has lost since that was at `before`.
@@ -68,11 +94,11 @@ double units_lost(const InstrumentLine& line, model::Mark mark, float before) {
 }
 
 // What a lot has lost by a doubted volatility.
-double lost_by_volatility(const Board& board, std::uint32_t index, float underlying) {
+double lost_by_volatility(const Board& board, std::uint32_t index, float underlying, Side side) {
     const InstrumentLine& line = board.instruments[index];
     if (!line.is_option()) return 0;
     const model::Mark mark{underlying, line.volatility.load()};
-    const float before = before_jump(board, InstrumentId{index}, mark).volatility;
+    const float before = before_jump(board, InstrumentId{index}, mark, side).volatility;
     if (before == mark.volatility) return 0;
     const model::Specification specification = line.specification();
     return line.multiplier() * (model::value_of(specification, {underlying, before}) -
@@ -107,7 +133,8 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
         is_listed = true;
         if (&other == &line) own_lots = each.lots;
         if (before.volatility != mark.volatility) {
-            const double loss = each.lots * lost_by_volatility(board, each.index, mark.underlying);
+            const double loss =
+                each.lots * lost_by_volatility(board, each.index, mark.underlying, order.side);
             by_volatility += loss;
             by_volatility_gross += std::max(loss, 0.0);
         }
@@ -171,7 +198,7 @@ Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& 
             margin = std::max(margin, quote.loss);
     };
     for_each_truth(mark, where_doubted(specification, mark, line.believed()), consider);
-    for_each_truth(mark, before_jump(board, order.instrument, mark), consider);
+    for_each_truth(mark, before_jump(board, order.instrument, mark, order.side), consider);
     // A thin book may fill it at its own price, however far that is from the true one.
     const double sign = sign_of(order.side);
     const double price = order.price == market_price ? marked.value : to_double(order.price);
@@ -184,7 +211,7 @@ Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& 
         });
         return loss;
     };
-    const model::Mark before = before_lone_jump(board, order.instrument, mark);
+    const model::Mark before = before_lone_jump(board, order, mark);
     double loss = loss_from(before);
     Misprint misprint{.overpays = loss > margin};
     // A close must pass in a real crash too. Unless it takes away a hedge, it pays only for the
@@ -226,11 +253,14 @@ void BelievedMarks::publish(std::uint32_t index, const Contract& contract) {
     };
     const model::Band price = band_of(index_of(contract.underlying));
     const model::Band volatility = contract.is_option() ? band_of(index) : model::Band{};
-    auto& [lasted, latest] = board_.before_jump[index];
+    auto& [lasted, latest, interim] = board_.before_jump[index];
     write_shared(lasted.underlying, figures_[index_of(contract.underlying)].seen.centre);
     write_shared(lasted.volatility, figures_[index].seen.centre);
     write_shared(latest.underlying, figures_.latest(index_of(contract.underlying)));
     write_shared(latest.volatility, figures_.latest(index));
+    write_shared(interim.underlying,
+                 figures_.next_interim(index_of(contract.underlying)).value_or(NAN));
+    write_shared(interim.volatility, figures_.next_interim(index).value_or(NAN));
     InstrumentLine& line = board_.instruments[index];
     const model::Mark shown = line.believed();
     if (is_off(price, shown.underlying) || is_off(volatility, shown.volatility) ||
@@ -257,9 +287,9 @@ void BelievedMarks::revise(const Reference& reference, std::span<const Instrumen
 }
 
 // An option is listed only once it has left its contract's volatility.
-void BelievedMarks::inherit(const Reference& reference, std::span<const Figure> beliefs) {
+void BelievedMarks::inherit(const Reference& reference, const Rules& rules) {
     std::vector<float> told(figures_.size(), NAN);
-    for (const auto [id, figure] : beliefs) {
+    for (const auto [id, figure] : rules.beliefs) {
         if (index_of(id) < told.size() && reference.is_listed(id)) told[index_of(id)] = figure;
     }
     for (std::uint32_t index = 0; index < told.size(); ++index) {
@@ -267,6 +297,11 @@ void BelievedMarks::inherit(const Reference& reference, std::span<const Figure> 
         if (figures_.has_lasted(index) || std::isnan(told[index_of(contract.underlying)])) continue;
         figures_.inherit(index, contract,
                          std::isnan(told[index]) ? contract.volatility : told[index]);
+    }
+    for (const auto [id, figure] : rules.interims) {
+        if (index_of(id) < told.size() && reference.is_listed(id) &&
+            !figures_.has_lasted(index_of(id)))
+            figures_.inherit_interim(index_of(id), figure);
     }
     for (std::uint32_t index = 0; index < told.size(); ++index) {
         publish(index, reference.contract(reference.id_at(index)));

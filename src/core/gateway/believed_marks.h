@@ -60,7 +60,7 @@ public:
     void revise(const Reference& reference, std::span<const InstrumentId> instruments,
                 std::span<const Price> ticks);
     // A leader's word, for the figures that this gateway has not seen last.
-    void inherit(const Reference& reference, std::span<const Figure> beliefs);
+    void inherit(const Reference& reference, const Rules& rules);
     void on_tick(Instant now, const Reference& reference, std::span<const Price> ticks,
                  bool are_fresh);
 

@@ -140,8 +140,9 @@ struct Board {
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;
     struct BeforeJump {
-        model::Mark lasted;  // Or else a leader's word, or the first that were seen.
-        model::Mark latest;  // The last that were in no doubt.
+        model::Mark lasted;   // Or else a leader's word, or the first that were seen.
+        model::Mark latest;   // The last that were in no doubt.
+        model::Mark interim;  // In doubt themselves, or NaN. See model::LastingFigures.
     };
     Table<BeforeJump> before_jump;  // By index.
     std::vector<ShardLine> shards;

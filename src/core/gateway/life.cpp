@@ -155,7 +155,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const Rules& rules : update.rules) {
         market.apply(update.shard, rules);
         market.follow(update.shard, rules.edition, orders_.claims());
-        market.inherit(update.shard, rules.beliefs);
+        market.inherit(update.shard, rules);
         for (ShardLink& link : links_) link.set_edition(market.edition());
         router_.set_edition(now, market.edition());
     }

@@ -22,8 +22,8 @@ public:
     // After apply(). New contracts end every lease, and `claims` are marked by them.
     void follow(std::uint32_t shard, const Edition& edition, Claims& claims);
     // After follow(). A gateway that starts during a bad print would take that for the truth.
-    void inherit(std::uint32_t shard, std::span<const Figure> beliefs) {
-        if (!beliefs.empty() && agrees_with(shard)) believed_.inherit(*reference_, beliefs);
+    void inherit(std::uint32_t shard, const Rules& rules) {
+        if (!rules.beliefs.empty() && agrees_with(shard)) believed_.inherit(*reference_, rules);
     }
     // A shard's limits rest on its own contracts, so its lease counts only while they are ours.
     [[nodiscard]] bool agrees_with(std::uint32_t shard) const {

@@ -28,13 +28,17 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
 void Budgets::age_prices(Instant now) {
     const Books& books = office_.books;
     believe_arrivals();
-    records::BeliefsNoted record =
+    Beliefs::Notes notes =
         marks_.beliefs.age(now, office_.settings.gain_wait, books.reference(), marks_.ticks(),
                            now < market_.fresh_until(), books.noted_figures());
     // The belief of a stock that waits is in the old shares.
-    std::erase_if(record.figures,
-                  [&](const Figure& each) { return books.is_awaited(each.instrument); });
-    if (!record.figures.empty()) office_.commit(record);
+    const auto note = [&](auto& record) {
+        std::erase_if(record.figures,
+                      [&](const Figure& each) { return books.is_awaited(each.instrument); });
+        if (!record.figures.empty()) office_.commit(record);
+    };
+    note(notes.beliefs);
+    note(notes.interims);
 }
 
 // The word is for its close too, and needs no feed.

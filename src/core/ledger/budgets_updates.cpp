@@ -23,13 +23,13 @@ static void update_draft(const Books& books, std::span<const AccountTerms> chang
 }
 
 // The belief of a stock that waits may be in the old shares.
-static std::vector<Figure> beliefs_of(const Books& books) {
-    std::vector<Figure> beliefs;
+static void add_beliefs(const Books& books, Rules& rules) {
     for (const InstrumentId id : books.reference().ids_beyond({})) {
         const std::optional<float> belief = books.noted_figures().belief_in(id);
-        if (belief && !books.is_awaited(id)) beliefs.push_back({id, *belief});
+        if (belief && !books.is_awaited(id)) rules.beliefs.push_back({id, *belief});
     }
-    return beliefs;
+    for (const auto& [id, figure] : books.noted_figures().interims)
+        rules.interims.push_back({id, figure});
 }
 
 Rules Budgets::take_rules(Session& session) const {
@@ -73,7 +73,7 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     update.confirm = 1;
     update.lends = allotments_.has_lender();
     update.rules = {take_rules(session)};
-    if (session.is_newcomer) update.rules.front().beliefs = beliefs_of(books);
+    if (session.is_newcomer) add_beliefs(books, update.rules.front());
     sessions_.send(now, session, update);
 }
 

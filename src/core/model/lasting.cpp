@@ -12,9 +12,13 @@ Band stated_band(const Contract& contract) {
 
 }  // namespace
 
-Band Band::around(const Contract& contract, double centre, double ranges) {
-    const double range =
-        contract.is_option() ? volatility_shock * centre : scan_size(contract, centre);
+Scale Scale::of(const Contract& contract) {
+    if (contract.is_option()) return {volatility_shock, 0};
+    return {contract.scan_range, price_floor(contract)};
+}
+
+Band Band::around(Scale scale, double centre, double ranges) {
+    const double range = scale.part * std::max(std::abs(centre), scale.floor);
     return {static_cast<float>(centre), float_above(ranges * range + 1e-6 * std::abs(centre))};
 }
 
@@ -23,10 +27,12 @@ void LastingFigures::add(InstrumentId id, const Contract& contract) {
     beliefs_.resize(std::max(beliefs_.size(), index + 1));
     stays_.resize(beliefs_.size());
     latest_.resize(beliefs_.size());
+    trails_.resize(beliefs_.size());
     const Band stated = stated_band(contract);
     beliefs_[index] = {stated, stated};
     latest_[index] = stated.centre;
     stays_[index] = {.stated = stated.centre};
+    trails_[index] = {Scale::of(contract)};
 }
 
 void LastingFigures::revise(InstrumentId id, const Contract& contract, Price tick) {
@@ -48,6 +54,7 @@ std::span<const std::uint32_t> LastingFigures::age(Instant now, Duration wait,
         const Contract& contract = reference.contract(reference.id_at(index));
         const double figure = figure_of(contract, ticks[index]);
         Stay& stay = stays_[index];
+        trails_[index].scale = Scale::of(contract);
         if (stay.stage == Stage::restated) {
             if (stay.band.has(figure)) continue;
             stay.stage = Stage::seen;
@@ -66,6 +73,29 @@ std::span<const std::uint32_t> LastingFigures::age(Instant now, Duration wait,
     return aged_;
 }
 
+void LastingFigures::see(std::uint32_t index, double figure) {
+    Trail& trail = trails_[index];
+    if (beliefs_[index].seen.has(figure)) {
+        latest_[index] = static_cast<float>(figure);
+        trail = {trail.scale};
+        return;
+    }
+    if (!has_seen(index)) return;
+    const auto is_near = [&](float other) {
+        return Band::around(trail.scale, other, doubted_beyond).has(figure);
+    };
+    if (trail.interim) {
+        if (is_near(*trail.interim)) trail.interim.reset();
+    } else if (trail.last && !is_near(*trail.last)) {
+        trail.interim = trail.last;
+    }
+    trail.last = static_cast<float>(figure);
+}
+
+void LastingFigures::inherit_interim(std::uint32_t index, double figure) {
+    trails_[index].interim = static_cast<float>(figure);
+}
+
 void LastingFigures::inherit(std::uint32_t index, const Contract& contract, double figure) {
     beliefs_[index].seen = Band::around(contract, figure, doubted_beyond);
     latest_[index] = static_cast<float>(figure);
@@ -76,6 +106,7 @@ void LastingFigures::confirm(std::uint32_t index, const Contract& contract, Pric
     const Band band = Band::around(contract, figure_of(contract, tick), doubted_beyond);
     beliefs_[index] = {band, band};
     latest_[index] = band.centre;
+    trails_[index] = {Scale::of(contract)};
     stays_[index].stage = Stage::lasted;
 }
 

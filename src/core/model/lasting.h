@@ -4,6 +4,7 @@
 // own, and the first that it saw. A shard's leader also has the word of the one before.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,12 +26,23 @@ inline double further_from(double jump, double one, double other) {
     return std::abs(one - jump) > std::abs(other - jump) ? one : other;
 }
 
+// How far the widest scenarios take a figure: this part of it, or of the floor if that is larger.
+struct Scale {
+    double part = 0;
+    double floor = 0;
+
+    [[nodiscard]] static Scale of(const Contract& contract);
+};
+
 struct Band {
     float centre = 0;
     float reach = 0;
 
     // So many times as far as the widest scenarios go.
-    [[nodiscard]] static Band around(const Contract& contract, double centre, double ranges);
+    [[nodiscard]] static Band around(Scale scale, double centre, double ranges);
+    [[nodiscard]] static Band around(const Contract& contract, double centre, double ranges) {
+        return around(Scale::of(contract), centre, ranges);
+    }
     [[nodiscard]] bool has(double value) const { return std::abs(value - centre) <= reach; }
     // For a band of `doubted_beyond`: the whole scan ranges from its centre, up to two either way.
     [[nodiscard]] int leaning(double value) const {
@@ -73,11 +85,11 @@ public:
     // Looks at the next few instruments, and gives their indexes. A stale figure doesn't last.
     std::span<const std::uint32_t> age(Instant now, Duration wait, const Reference& reference,
                                        std::span<const Price> ticks, bool are_fresh);
-    void see(std::uint32_t index, double figure) {
-        if (beliefs_[index].seen.has(figure)) latest_[index] = static_cast<float>(figure);
-    }
+    void see(std::uint32_t index, double figure);
     // In place of the first that this node sees.
     void inherit(std::uint32_t index, const Contract& contract, double figure);
+    // After inherit().
+    void inherit_interim(std::uint32_t index, double figure);
     void confirm(std::uint32_t index, const Contract& contract, Price tick);
 
     [[nodiscard]] std::size_t size() const { return beliefs_.size(); }
@@ -86,6 +98,15 @@ public:
     [[nodiscard]] float latest(std::uint32_t index) const { return latest_[index]; }
     [[nodiscard]] double before(std::uint32_t index, double jump) const {
         return further_from(jump, latest_[index], beliefs_[index].seen.centre);
+    }
+    // One that was in doubt itself when the figure jumped again, and that it has not come back to.
+    // The first jump may have been real, and only the second a bad print.
+    [[nodiscard]] std::optional<float> interim(std::uint32_t index) const {
+        return trails_[index].interim;
+    }
+    // What would be that if the figure jumped now.
+    [[nodiscard]] std::optional<float> next_interim(std::uint32_t index) const {
+        return trails_[index].interim ? trails_[index].interim : trails_[index].last;
     }
     [[nodiscard]] bool has_seen(std::uint32_t index) const {
         return stays_[index].stage != Stage::unseen;
@@ -104,7 +125,15 @@ private:
         Stage stage = Stage::unseen;
     };
 
-    std::vector<Belief> beliefs_;  // These three are by index.
+    // Where a figure has been since it came into doubt.
+    struct Trail {
+        Scale scale;
+        std::optional<float> last;
+        std::optional<float> interim;
+    };
+
+    std::vector<Belief> beliefs_;  // These four are by index.
+    std::vector<Trail> trails_;
     std::vector<float> latest_;
     std::vector<Stay> stays_;
     std::vector<std::uint32_t> aged_;

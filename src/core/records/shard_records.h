@@ -203,6 +203,19 @@ struct BeliefsNoted {
     std::vector<Figure> figures;
 };
 
+// Figures in doubt that have been left by another jump, where those have changed. NaN ends one. See
+// model::LastingFigures::interim().
+struct InterimsNoted {
+    std::vector<Figure> figures;
+};
+
+// A run has found the account beyond its room, so prices count against its orders until that is
+// disproved or over. A new leader would otherwise excuse them, and wait for another run.
+struct SuspicionNoted {
+    AccountId account{};
+    std::uint32_t stands = 0;
+};
+
 struct StocksFollowed {
     std::vector<UnderlyingPrice> prices;    // Where they have come to by no step like a split's.
     std::vector<UnderlyingPrice> outlived;  // Superseded prices that the market has left behind.
@@ -235,7 +248,7 @@ using ShardRecord =
                  FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
                  PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
-                 SlackEarmarked, ClosingFiguresNoted, GuessesNoted>;
+                 SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

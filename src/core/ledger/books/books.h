@@ -123,6 +123,8 @@ public:
     void apply(const records::MarksNoted& record);
     void apply(const records::VolatilitiesNoted& record);
     void apply(const records::BeliefsNoted& record);
+    void apply(const records::InterimsNoted& record);
+    void apply(const records::SuspicionNoted& record);
     void apply(const records::ClosingFiguresNoted& record);
     void apply(const records::GuessesNoted& record);
     void apply(const records::StocksFollowed& record);

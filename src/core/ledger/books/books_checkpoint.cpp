@@ -61,6 +61,12 @@ struct Afterword {
     Pairs<InstrumentId, records::Guess> guesses;
 };
 
+// Or this.
+struct Doubts {
+    Pairs<InstrumentId, float> interims;
+    std::vector<AccountId> suspects;
+};
+
 struct FillTotalsV2 {
     Seat seat = 0;
     std::uint32_t exchange = 0;
@@ -138,6 +144,8 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                               unconfirmed_growth_});
     wire::put(out, earmarks_.all());
     wire::put(out, Afterword{pairs_of(noted_figures_.at_close), pairs_of(noted_figures_.guesses)});
+    wire::put(out, Doubts{pairs_of(noted_figures_.interims),
+                          {noted_figures_.suspects.begin(), noted_figures_.suspects.end()}});
     return true;
 }
 
@@ -155,14 +163,18 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     std::vector<records::SlackEarmarked> earmarks;
     if (!bytes.empty() && !wire::take(bytes, earmarks)) return false;
     Afterword afterword;
-    if ((!bytes.empty() && !wire::take(bytes, afterword)) || !bytes.empty()) return false;
+    if (!bytes.empty() && !wire::take(bytes, afterword)) return false;
+    Doubts doubts;
+    if ((!bytes.empty() && !wire::take(bytes, doubts)) || !bytes.empty()) return false;
     for (const records::SlackEarmarked& each : earmarks) earmarks_.take(each);
     noted_figures_ = {last.beliefs,
                       {last.followed.begin(), last.followed.end()},
                       {last.outlived.begin(), last.outlived.end()},
                       last.doubted_closes,
                       {afterword.at_close.begin(), afterword.at_close.end()},
-                      {afterword.guesses.begin(), afterword.guesses.end()}};
+                      {afterword.guesses.begin(), afterword.guesses.end()},
+                      {doubts.interims.begin(), doubts.interims.end()},
+                      {doubts.suspects.begin(), doubts.suspects.end()}};
     unconfirmed_growth_ = last.unconfirmed_growth;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
     noted_marks_ = rest.noted_marks;

@@ -273,6 +273,7 @@ void Books::forget_old_figures(const Revision& revision) {
     const auto forget = [this](InstrumentId id) {
         std::vector<float>& beliefs = noted_figures_.beliefs;
         if (index_of(id) < beliefs.size()) beliefs[index_of(id)] = NAN;
+        noted_figures_.interims.erase(id);
         noted_figures_.followed.erase(id);
     };
     for (const Departed& each : revision.departures) forget(each.id);
@@ -391,6 +392,18 @@ void Books::apply(const records::BeliefsNoted& record) {
         if (index_of(id) >= beliefs.size()) beliefs.resize(index_of(id) + 1, NAN);
         beliefs[index_of(id)] = figure;
     }
+}
+
+void Books::apply(const records::InterimsNoted& record) {
+    for (const auto [id, figure] : record.figures) {
+        noted_figures_.interims[id] = figure;
+        if (std::isnan(figure)) noted_figures_.interims.erase(id);
+    }
+}
+
+void Books::apply(const records::SuspicionNoted& record) {
+    noted_figures_.suspects.insert(record.account);
+    if (record.stands == 0) noted_figures_.suspects.erase(record.account);
 }
 
 void Books::apply(const records::ClosingFiguresNoted& record) {

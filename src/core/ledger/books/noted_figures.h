@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "records/shard_records.h"
 
@@ -16,10 +17,16 @@ struct NotedFigures {
     std::vector<InstrumentId> doubted_closes;  // Ascending.
     std::map<InstrumentId, Price> at_close;    // See ShardView::at_close.
     std::map<InstrumentId, records::Guess> guesses;
+    std::map<InstrumentId, float> interims;  // See records::InterimsNoted.
+    std::set<AccountId> suspects;            // See records::SuspicionNoted.
 
     [[nodiscard]] std::optional<float> belief_in(InstrumentId id) const {
         if (index_of(id) >= beliefs.size() || std::isnan(beliefs[index_of(id)])) return {};
         return beliefs[index_of(id)];
+    }
+    [[nodiscard]] std::optional<float> interim_of(InstrumentId id) const {
+        const auto found = interims.find(id);
+        return found == interims.end() ? std::nullopt : std::optional(found->second);
     }
     // The stocks that have traded away from their superseded prices.
     [[nodiscard]] std::vector<InstrumentId> live_stocks() const {

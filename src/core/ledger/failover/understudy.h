@@ -21,7 +21,8 @@ public:
         using namespace records;
         if constexpr (is_one_of<Record, Joined, Granted, Allotted, Reported, FillsReported,
                                 FillsRisen, SlackLent, SlackEarmarked, GivenUp, Sealed, MarksNoted,
-                                VolatilitiesNoted, BeliefsNoted, GuessesNoted, StocksFollowed>) {
+                                VolatilitiesNoted, BeliefsNoted, InterimsNoted, SuspicionNoted,
+                                GuessesNoted, StocksFollowed>) {
             return true;
         } else if constexpr (is_one_of<Record, ClosingMoved>) {
             if (record.key.right >= Right::cover) forget(record.key.account);

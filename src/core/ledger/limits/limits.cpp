@@ -1,5 +1,7 @@
 #include "ledger/limits/limits.h"
 
+#include <numeric>
+
 #include "ledger/tuning.h"
 
 namespace headroom::ledger {
@@ -41,9 +43,8 @@ void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     inquests_.on_fill(event);
     safety.listing.on_fill(books.reference(), event, marks_);
     const Contract& contract = books.reference().contract(event.instrument);
-    safety.needs_valuing =
-        safety.needs_valuing || safety.room.is_cut() ||
-        marks_.beliefs.before_lone_jump(event.instrument, contract, marks_.ticks());
+    safety.needs_valuing = safety.needs_valuing || safety.room.is_cut() ||
+                           marks_.beliefs.has_lone_jump(event.instrument, contract, marks_.ticks());
     if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);
     safety.needs_summing = true;
     if (!books.seat_of(event.token.incarnation)) {
@@ -94,12 +95,26 @@ void Limits::look(Case& each) const {
     safety.slide_max = std::max(safety.slide, safety.slide_max > 1e-3 ? safety.slide_max : 0);
 }
 
+// In any scenario. Each order loses most in one of the probes.
+double Limits::open_at_most(const Case& each) const {
+    const Allocation& allocation = each.allocation;
+    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
+        if (office_.books.holders()[seat].stage != Stage::vacant && !allocation.weight_of(seat))
+            return HUGE_VAL;
+    }
+    return std::accumulate(allocation.open.begin(), allocation.open.end(),
+                           allocation.used_of(each.claimed));
+}
+
 void Limits::value(Case& each) {
     Safety& safety = each.safety;
+    // While only reduce-only orders pass, the others can't grow.
+    if (!safety.room.is_only_for_closes())
+        safety.ordinary_orders = safety.room.has_jumps() ? open_at_most(each) : HUGE_VAL;
     const auto& pending = safety.pending_run;
     safety.value(each.now,
                  {office_.books.reference(), each.book, pending ? &*pending : nullptr,
-                  office_.settings.price_threshold},
+                  office_.settings.price_threshold, safety.ordinary_orders},
                  marks_);
     holdings_left_ -= static_cast<std::ptrdiff_t>(safety.room.holdings()) + 8;
 }
@@ -149,7 +164,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     }
     if (safety.stop_version == 0) safety.reckoned_at = now;
     look(each);
-    if (safety.needs_valuing ||
+    if (safety.needs_valuing || safety.room.has_new_closes(book) ||
         (occasion == Occasion::levelling && safety.room.has_new_guesses(marks_))) {
         value(each);
     }
@@ -288,6 +303,7 @@ void Limits::set_fit(Case& each) const {
                                    ample_part_min * spare);
     const double burst = each.allocation.flow.burst(used, spare);
     fit.ceiling = used + std::min(spare - fit.cushion, std::max({ample, part, burst}));
+    if (safety.room.is_only_for_closes()) fit.ceiling = used;
     if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
     fit.leasable = fit.ceiling;
     fit.pledged = pledged(each);

@@ -58,9 +58,10 @@ void Limits::set_deficit(const Case& each, double excess) {
     } else if (safety.deficit_since == Instant{}) {
         safety.deficit_since = each.now;
         if (each.now - std::exchange(safety.alerted_at, each.now) <= 1s) return;
-        office_.host.log(Severity::alert,
-                         fmt::format("account {} is in deficit by {:.2f}",
-                                     office_.books.reference().account(each.id).name, excess));
+        office_.host.log(
+            Severity::alert,
+            fmt::format("account {} is in deficit by {:.2f}",
+                        office_.books.reference().account(each.id).name, std::max(excess, 0.01)));
     }
 }
 
@@ -70,6 +71,8 @@ void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
     const Instant now = each.now;
     if (safety.step == Step::frozen || !marks_.are_fresh(now)) return;
+    const bool is_noted = office_.books.noted_figures().suspects.contains(each.id);
+    if (is_noted && safety.moved_at == Instant{}) safety.run_at = now;
     if (std::max(safety.room.largest_move(), safety.room.take_move_of_fills()) > doubtful_move)
         safety.moved_at = now;
     const Room::ByRun& by_run = safety.room.by_run();
@@ -100,6 +103,8 @@ void Limits::watch_deficit(Case& each) {
                                (is_suspect && (was_in_deficit || safety.run_at != Instant{})));
     set_deficit(each,
                 std::max(safety.proved_excess, by_positions ? -by_run.least_without_adopted : 0));
+    const bool stands = safety.do_prices_count() && (is_suspect || is_noted);
+    if (stands != is_noted) office_.commit(records::SuspicionNoted{each.id, stands});
 }
 
 // A run may have been taken at the print, and then nothing has moved since the run.
@@ -123,7 +128,7 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     if (safety.inquest_at == Instant{} || safety.step == Step::frozen || !marks_.are_fresh(now))
         return;
     inquests_.drop(id);
-    const bool counts = safety.run_at != Instant{} || safety.deficit_since != Instant{};
+    const bool counts = safety.do_prices_count();
     const Basis basis{office_.books.reference(), book};
     Ruling ruling = judge(basis, marks_, evidence.orders, counts ? Prices::count : Prices::excused);
     // Orders that went over a caller's own connection are known only to its gateway.

@@ -95,6 +95,7 @@ struct Safety {
     Instant alerted_at;
     Instant moved_at;  // When its prices were last far from its run's.
 
+    double ordinary_orders = HUGE_VAL;  // As in Basis.
     Room room;
     Listing listing;
 
@@ -109,6 +110,10 @@ struct Safety {
     // The most slack that is lent or earmarked in any scenario.
     [[nodiscard]] double lent() const {
         return (loan ? loan->lent().step * Slack::steps_max : 0) + earmarked;
+    }
+    // In a ruling.
+    [[nodiscard]] bool do_prices_count() const {
+        return run_at != Instant{} || deficit_since != Instant{};
     }
     [[nodiscard]] bool is_shocked(double threshold) const {
         return room.largest_move() > threshold;

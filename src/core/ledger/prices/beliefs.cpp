@@ -66,6 +66,8 @@ void Beliefs::follow(std::uint32_t index, Price tick) {
         off_ += is_off ? 1 : -1;
         ++version_;
     }
+    const bool has_interim = figures_.interim(index).has_value();
+    if (std::exchange(watched.has_interim, has_interim) != has_interim) ++version_;
     if (watched.slot && watched.has_ticked)
         set_leaning(*watched.slot, figures_[index].seen.leaning(to_double(tick)));
 }
@@ -89,15 +91,16 @@ void Beliefs::inherit(const NotedFigures& noted, const Reference& reference,
         const std::optional<float> own = noted.belief_in(id);
         if (!own && !noted.belief_in(contract.underlying)) continue;
         figures_.inherit(index, contract, own.value_or(contract.volatility));
+        if (const auto interim = noted.interim_of(id)) figures_.inherit_interim(index, *interim);
         if (ticks[index] != opening_tick(contract)) on_tick(id, ticks[index]);
         follow(index, ticks[index]);
     }
 }
 
-records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& reference,
-                                   std::span<const Price> ticks, bool are_fresh,
-                                   const NotedFigures& noted) {
-    records::BeliefsNoted record;
+Beliefs::Notes Beliefs::age(Instant now, Duration wait, const Reference& reference,
+                            std::span<const Price> ticks, bool are_fresh,
+                            const NotedFigures& noted) {
+    Notes notes;
     for (const std::uint32_t index : figures_.age(now, wait, reference, ticks, are_fresh)) {
         const InstrumentId id = reference.id_at(index);
         const Contract& contract = reference.contract(id);
@@ -118,9 +121,11 @@ records::BeliefsNoted Beliefs::age(Instant now, Duration wait, const Reference& 
                                                   index, model::figure_of(contract, ticks[index])))
                                             : figures_[index].seen.centre;
         if (!before || !Band::around(contract, *before, ranges_unnoted).has(figure))
-            record.figures.push_back({id, figure});
+            notes.beliefs.figures.push_back({id, figure});
+        if (const auto interim = figures_.interim(index); interim != noted.interim_of(id))
+            notes.interims.figures.push_back({id, interim.value_or(NAN)});
     }
-    return record;
+    return notes;
 }
 
 void Beliefs::on_arrived(InstrumentId underlying, const Contract& contract, Price price) {
@@ -138,14 +143,24 @@ void Beliefs::confirm(InstrumentId id, const Reference& reference, std::span<con
 }
 
 std::optional<Beliefs::Quote> Beliefs::before_lone_jump(InstrumentId id, const Contract& listed,
-                                                        std::span<const Price> ticks) const {
+                                                        std::span<const Price> ticks,
+                                                        Origin origin) const {
     if (off_ == 0 ||
         (!watched_[index_of(id)].is_off && !watched_[index_of(listed.underlying)].is_off)) {
         return std::nullopt;
     }
     const Quote now = Quote::of(id, listed, ticks);
-    Quote then = before_jump(id, now);
-    if (!is_lone_jump(listed.underlying, now.price)) then.price = now.price;
+    Quote then = now;
+    if (origin == Origin::lasted) {
+        then = before_jump(id, now);
+        if (!is_lone_jump(listed.underlying, now.price)) then.price = now.price;
+    } else {
+        const std::optional<float> price = figures_.interim(index_of(listed.underlying));
+        if (price && !is_market_wide(to_double(now.price) - *price))
+            then.price = price_near(*price);
+        const std::optional<float> own = figures_.interim(index_of(id));
+        if (own && listed.is_option()) then.contract.volatility = *own;
+    }
     return then.is_at(now) ? std::nullopt : std::optional(then);
 }
 

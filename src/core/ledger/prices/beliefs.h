@@ -30,14 +30,23 @@ public:
         }
     };
 
+    // Where a figure may truly be: where it had lasted, or where it was between two jumps.
+    enum class Origin : std::uint8_t { lasted, interim };
+    static constexpr std::array origins{Origin::lasted, Origin::interim};
+
+    struct Notes {
+        records::BeliefsNoted beliefs;
+        records::InterimsNoted interims;
+    };
+
     void add(InstrumentId id, const Contract& contract, Slot slot);
     void on_tick(InstrumentId id, Price tick);
     void inherit(const NotedFigures& noted, const Reference& reference,
                  std::span<const Price> ticks);
     // Gives the beliefs that are now too far from those noted.
-    [[nodiscard]] records::BeliefsNoted age(Instant now, Duration wait, const Reference& reference,
-                                            std::span<const Price> ticks, bool are_fresh,
-                                            const NotedFigures& noted);
+    [[nodiscard]] Notes age(Instant now, Duration wait, const Reference& reference,
+                            std::span<const Price> ticks, bool are_fresh,
+                            const NotedFigures& noted);
     // It has come to the price that an operator stated, as at a split.
     void on_arrived(InstrumentId underlying, const Contract& contract, Price price);
     // An underlying's options are confirmed with it.
@@ -60,7 +69,14 @@ public:
     // Empty unless it or its underlying has jumped in a leader's sight. The market may vouch for a
     // price, but not for a volatility.
     [[nodiscard]] std::optional<Quote> before_lone_jump(InstrumentId id, const Contract& listed,
-                                                        std::span<const Price> ticks) const;
+                                                        std::span<const Price> ticks,
+                                                        Origin origin = Origin::lasted) const;
+    [[nodiscard]] bool has_lone_jump(InstrumentId id, const Contract& listed,
+                                     std::span<const Price> ticks) const {
+        return std::ranges::any_of(origins, [&](Origin origin) {
+            return before_lone_jump(id, listed, ticks, origin).has_value();
+        });
+    }
     [[nodiscard]] double believed_price(InstrumentId underlying) const {
         return figures_[index_of(underlying)].seen.centre;
     }
@@ -92,6 +108,7 @@ private:
         bool has_ticked = false;
         bool has_jumped = false;  // Ever, in this leader's sight.
         bool is_off = false;      // It is beyond what was seen now.
+        bool has_interim = false;
     };
 
     void follow(std::uint32_t index, Price tick);

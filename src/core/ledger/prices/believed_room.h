@@ -15,9 +15,9 @@ class BelievedRoom {
 public:
     void add_holdings(const Basis& basis, const Marks& marks);
     // How much more some open orders would lose.
-    void add_orders(Marks::Slot slot, const model::CellLosses& more);
-    void clear() { names_.clear(); }
-    [[nodiscard]] bool empty() const { return names_.empty(); }
+    void add_orders(Beliefs::Origin origin, Marks::Slot slot, const model::CellLosses& more);
+    void clear() { names_ = {}; }
+    [[nodiscard]] bool empty() const { return std::ranges::all_of(names_, &Names::empty); }
 
     // With every price believed.
     struct Present {
@@ -34,6 +34,13 @@ public:
     // Whether bound() took slack that orders would need to close the holdings that have jumped.
     [[nodiscard]] bool hinders_closing(const model::Losses& before, const model::Losses& after,
                                        double depth, const Marks& marks) const;
+    // The room for reduce-only orders alone, if bound() took slack from `before` that those need
+    // for which gateways have the right. It keeps that wherever closing all would fit in truth.
+    [[nodiscard]] std::optional<model::Losses> for_wanted_closes(const Basis& basis,
+                                                                 const Present& present,
+                                                                 const Marks& marks,
+                                                                 const model::Losses& before,
+                                                                 const model::Losses& after) const;
 
 private:
     struct Name {
@@ -41,12 +48,14 @@ private:
         model::CellLosses closing_before{};  // and could before the jump.
         model::CellLosses held{};            // These two are lost by going back from the jump.
         model::CellLosses orders{};
+        double overpaid = 0;  // By closes that trade at the jump, if that is false.
     };
+    using Names = std::map<Marks::Slot, Name>;
     struct World;
 
     double sum_over_worlds(const Marks& marks, auto fit) const;
 
-    std::map<Marks::Slot, Name> names_;
+    std::array<Names, Beliefs::origins.size()> names_;  // By origin.
 };
 
 }  // namespace headroom::ledger

@@ -71,6 +71,14 @@ double move_since(const Slopes& slopes, const model::Underlyings& underlyings) {
     return largest;
 }
 
+Quantity rights_to_close(const AccountBook& book) {
+    Quantity sum = 0;
+    for (const ClosingStake& stake : book.closings) {
+        if (stake.key.right == Right::close) sum += stake.held();
+    }
+    return sum;
+}
+
 }  // namespace
 
 // A stock or a future is linear at every price. An option never moves faster than its units do.
@@ -144,11 +152,14 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
     groups_.add(Part::open_orders, lot.instrument, contract, losses);
     const double lots = sign_of(lot.side) * static_cast<double>(lot.quantity);
     watch(rest_, lot.instrument, contract, lots, true, marks);
-    if (const auto then = marks.beliefs.before_lone_jump(lot.instrument, listed, marks.ticks())) {
+    for (const Beliefs::Origin origin : Beliefs::origins) {
+        const auto then =
+            marks.beliefs.before_lone_jump(lot.instrument, listed, marks.ticks(), origin);
+        if (!then) continue;
         model::CellLosses more{};
         value_adopted(lot, then->contract, then->price, more);
         for (std::size_t cell = 0; cell < model::cells_max; ++cell) more[cell] -= losses[cell];
-        believed_.add_orders(slot, more);
+        believed_.add_orders(origin, slot, more);
     }
 }
 
@@ -305,20 +316,35 @@ void Room::take_guesses(const Basis& basis, const Marks& marks) {
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= loss; });
 }
 
-// An account in deficit must be able to get out, if the jump is real.
-void Room::fit_believed(const BelievedRoom::Present& present, const Marks& marks) {
+// An account must be able to get out, if the jump is real. A sound one is held to reduce-only
+// orders for that only while it has some that need it.
+void Room::fit_believed(const Basis& basis, const BelievedRoom::Present& present,
+                        const Marks& marks) {
     beliefs_ = marks.beliefs.version();
     is_cut_ = is_cut_ || depth_max_ > 0;
     model::Losses bounded = room_;
-    const double taken = believed_.bound(present, marks, bounded);
-    is_only_for_closes_ =
-        depth_max_ > 0 && believed_.hinders_closing(room_, bounded, depth_max_, marks);
-    if (!is_only_for_closes_) {
-        room_ = bounded;
-        overstated_ += taken;
+    double taken = believed_.bound(present, marks, bounded);
+    if (depth_max_ > 0) {
+        is_only_for_closes_ = believed_.hinders_closing(room_, bounded, depth_max_, marks);
+        if (is_only_for_closes_) {
+            bounded = room_;
+            taken = 0;
+        }
+        taken += believed_.bound_closes(present, marks, bounded);
+    } else if (taken > 0) {
+        closes_ = rights_to_close(basis.book);
+        const auto for_closes = believed_.for_wanted_closes(basis, present, marks, room_, bounded);
+        is_only_for_closes_ = for_closes.has_value();
+        is_cut_ = is_cut_ || is_only_for_closes_;
+        bounded = for_closes.value_or(bounded);
     }
-    if (depth_max_ > 0) overstated_ += believed_.bound_closes(present, marks, room_);
+    room_ = bounded;
+    overstated_ += taken;
     believed_.clear();
+}
+
+bool Room::has_new_closes(const AccountBook& book) const {
+    return closes_ && *closes_ != rights_to_close(book);
 }
 
 bool Room::has_new_guesses(const Marks& marks) {
@@ -339,6 +365,7 @@ void Room::clear(const Marks& marks) {
     options_.clear();
     jumps_ = marks.jumps();
     beliefs_.reset();
+    closes_.reset();
     is_cut_ = is_only_for_closes_ = false;
     overstated_ = 0;
     drift_ = doubt_ = unseen_ = gross_ = vega_ = vega_risen_ = at_risk_ = largest_move_ = 0;
@@ -428,7 +455,7 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     unseen_ += withhold_doubted_gains(
         basis, marks, {costs, largest_move_, valued_ > 0, over_cap - moved.equity}, room_);
     if (!believed_.empty())
-        fit_believed({present, use, over_cap - moved.equity, depth_max_}, marks);
+        fit_believed(basis, {present, use, over_cap - moved.equity, depth_max_}, marks);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }

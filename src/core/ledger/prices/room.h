@@ -60,6 +60,8 @@ public:
     // Whether guesses at its prices, or doubts of them, are new since the valuation or the last
     // call.
     [[nodiscard]] bool has_new_guesses(const Marks& marks);
+    // Whether its doubts have cost it room, and rights to close have changed since the valuation.
+    [[nodiscard]] bool has_new_closes(const AccountBook& book) const;
 
     // As of the valuation and the fills since.
     [[nodiscard]] const model::Losses& by_scenario() const { return room_; }
@@ -78,6 +80,7 @@ public:
     [[nodiscard]] double room_missed() const { return doubt() - drift_ + overstated_; }
     // Its slack may be false, and is needed all the same to close what has jumped.
     [[nodiscard]] bool is_only_for_closes() const { return is_only_for_closes_; }
+    [[nodiscard]] bool has_jumps() const { return beliefs_.has_value(); }
     // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
     [[nodiscard]] bool is_cut() const { return is_cut_; }
     // New fills have made a look much dearer than it would be with them netted.
@@ -114,7 +117,7 @@ private:
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     double withhold(double gain);
     void take_guesses(const Basis& basis, const Marks& marks);
-    void fit_believed(const BelievedRoom::Present& present, const Marks& marks);
+    void fit_believed(const Basis& basis, const BelievedRoom::Present& present, const Marks& marks);
     void clear(const Marks& marks);
     void leave_none();
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
@@ -132,6 +135,7 @@ private:
     std::uint64_t jumps_ = 0;  // As of the valuation.
     std::uint64_t guesses_ = 0;
     std::optional<std::uint64_t> beliefs_;  // If it has anything that has jumped.
+    std::optional<Quantity> closes_;        // The rights that were out, if that jump took any room.
     bool has_guessed_ = false;
     double drift_ = 0;
     double doubt_ = 0;
