@@ -1,5 +1,6 @@
 // One absent exchange stops only what it touches. ALFA trades at exchange 0, and DELTA at
 // exchange 1.
+#include "protocol/deficit.h"
 #include "scenario.h"
 
 namespace headroom::sim {
@@ -38,6 +39,28 @@ protected:
         world().run_for(then);
     }
 };
+
+TEST_F(AbsentExchange, ADeficitOutlastsAFewLostQuestionsButNotAnOutage) {
+    blueprint.run_time = 60s;
+    start();
+    ASSERT_TRUE(ask(0, order(tight, 100), 200ms).approved());
+    bool loses_questions = false;
+    world().on_send = [&](NodeId, NodeId, Frame frame) {
+        return frame.type != CancelForDeficit::type &&
+               !(loses_questions && frame.type == OrdersQuery::type);
+    };
+    command({.kind = CommandKind::transfer, .target = raw(tight), .amount = money_below(-700)});
+    world().run_for(1s);
+    loses_questions = true;
+    for (int turn = 0; turn < 10; ++turn) {
+        EXPECT_EQ(detail(tight).row.deficit, 1) << turn;
+        world().run_for(50ms);
+    }
+    world().run_for(1s);
+    EXPECT_EQ(detail(tight).row.deficit, 0);
+    EXPECT_FALSE(insist(0, order(tight, 1), 100ms));
+    world().on_send = nullptr;
+}
 
 TEST_F(AbsentExchange, ADeadGatewaysFreeBudgetStarvesNoLiveOne) {
     start();

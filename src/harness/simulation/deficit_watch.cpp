@@ -78,31 +78,6 @@ Result<> check_account(Cluster& cluster, const AccountDetail& detail, Duration s
     return {};
 }
 
-Result<> check_accounts(Cluster& cluster) {
-    World& world = cluster.world();
-    const Duration since = world.now();
-    const auto count = static_cast<std::uint32_t>(cluster.firm().accounts().size());
-    std::set<AccountId> run;
-    while (run.size() < count && world.now() < since + run_wait_max) {
-        world.run_for(500ms);
-        for (std::uint32_t id = 0; id < count; ++id) {
-            if (has_new_run(cluster, AccountId{id}, since)) run.insert(AccountId{id});
-        }
-    }
-    for (const bool are_cancels_due : {false, true}) {
-        world.run_for(are_cancels_due ? print_wait : ruling_wait);
-        const auto details = cluster.tool().accounts(count);
-        if (!details) return failure("no progress: a shard does not show its accounts");
-        for (const AccountId id : run) {
-            auto found = check_account(cluster, details->at(raw(id)), since, are_cancels_due);
-            if (!found) return found;
-        }
-        const auto has_deficit = [](const AccountDetail& each) { return each.row.deficit != 0; };
-        if (std::ranges::none_of(*details, has_deficit)) break;
-    }
-    return {};
-}
-
 }  // namespace
 
 DeficitWatch::DeficitWatch(Cluster& cluster)
@@ -179,13 +154,27 @@ Result<> DeficitWatch::check_cancels() const {
 
 Result<> require_deficits_to_be_found(Cluster& cluster) {
     World& world = cluster.world();
-    const Network usual = world.network();
-    Network lossless = usual;
-    lossless.loss_chance = 0;
-    world.set_network(lossless);
-    auto found = check_accounts(cluster);
-    world.set_network(usual);
-    return found;
+    const Duration since = world.now();
+    const auto count = static_cast<std::uint32_t>(cluster.firm().accounts().size());
+    std::set<AccountId> run;
+    while (run.size() < count && world.now() < since + run_wait_max) {
+        world.run_for(500ms);
+        for (std::uint32_t id = 0; id < count; ++id) {
+            if (has_new_run(cluster, AccountId{id}, since)) run.insert(AccountId{id});
+        }
+    }
+    for (const bool are_cancels_due : {false, true}) {
+        world.run_for(are_cancels_due ? print_wait : ruling_wait);
+        const auto details = cluster.tool().accounts(count);
+        if (!details) return failure("no progress: a shard does not show its accounts");
+        for (const AccountId id : run) {
+            auto found = check_account(cluster, details->at(raw(id)), since, are_cancels_due);
+            if (!found) return found;
+        }
+        const auto has_deficit = [](const AccountDetail& each) { return each.row.deficit != 0; };
+        if (std::ranges::none_of(*details, has_deficit)) break;
+    }
+    return {};
 }
 
 }  // namespace headroom::sim

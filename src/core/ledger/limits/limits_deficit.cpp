@@ -144,8 +144,11 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     if (evidence.is_whole) safety.judged_at = evidence.asked_at;
     if (ruling.excess > 0) set_deficit(each, ruling.excess);
     const bool is_by_positions = safety.room.by_run().least_without_adopted < 0;
-    safety.proved_excess = is_by_positions && ruling.cancels.empty() ? 0 : ruling.excess;
-    safety.proved_in = ruling.scenario;
+    // A lost question disproves nothing, but an exchange that stays away must not keep a block.
+    if (evidence.is_whole || ruling.excess > 0 || now - safety.judged_at > idle_inquest_interval) {
+        safety.proved_excess = is_by_positions && ruling.cancels.empty() ? 0 : ruling.excess;
+        safety.proved_in = ruling.scenario;
+    }
     const bool is_doubtful = now - safety.deficit_since < doubtful_deficit_wait &&
                              may_be_by_print(each, evidence.orders);
     if (!office_.books.reference().account(id).cancel_on_deficit || is_doubtful ||
