@@ -8,7 +8,7 @@ The client stayed at Pending Replace. After its gateway's next restart the login
 **Cause.** Only an answer under the amend's own ClOrdID could give the amend up.
 
 **Fix.** The third answer rejects the amend under an earlier name too, if it has the former terms. Under the name in force, so does one that fits both terms.
-Pending Replace still decides nothing. Nor does an answer under an earlier name with other terms than the former: that order waits for its end, or for `venue end`.
+Pending Replace still decides nothing. Other terms than the former have [their own rule](bug-amend-shown-without-its-name.md).
 
 **Test.** `Matrices.AnswersUnderTheNameInForceRejectAnAmendInTheEnd`.
 

@@ -2,13 +2,14 @@
 
 **Found by** a review.
 
-**How it showed.** An outside trade in VX with MaturityMonthYear `202703w2` was added to the position in VXH27.
+**How it showed.** An outside trade in VX with MaturityMonthYear `202703w2` or `20270310` was added to the position in VXH27.
 
 **Cause.** Only the first six characters of a future's maturity were read.
 
-**Fix.** The week is part of the maturity, so the trade fits no instrument and is held. A maturity with a day still means its month's contract: venues write monthly ones
-so too, and the instruments file has no day to compare it with.
+**Fix.** With a week, the trade fits no instrument and is held. With a day, it is booked only if that is the future's listed `expiry`. A MaturityDate beside a plain month is
+compared with the `expiry` if there is one, and may be three days later. With none it is not read: venues add it to monthly contracts as a matter of course.
+A fill of one of our orders is known by its order, whatever day it names.
 
-**Test.** `Matrices.AWeeklyFutureIsNotBookedAsItsMonths`.
+**Test.** `Matrices.AWeeklyFutureIsNotBookedAsItsMonths`, `Matrices.AFuturesDayMustBeThatOfItsMonthsContract`, `Matrices.ButAFillOfOurOwnOrderMayNameAnyDay`.
 
-**Cost.** An operator has to settle such a trade.
+**Cost.** An operator has to settle such a trade. If a venue puts a day in a monthly future's MaturityMonthYear, its outside trades are held unless the future has an `expiry`.

@@ -21,7 +21,8 @@ struct Security {
     std::string underlying;  // An option's. For a future with an expiry, its root.
     Price strike;
     // An option's is like 2027-03-19, once the cluster has a business date. A future's is like
-    // 2027-03, if its symbol is like ESH27.
+    // 2027-03, if its symbol is like ESH27. An event may name a future by its day, or add the day
+    // on which its month matures, as in "2027-04 2027-03-22".
     std::string expiry;
 };
 
@@ -72,6 +73,9 @@ enum class News : std::uint8_t {
     // order.
     listed,
     kept,  // A cancel was refused, and the order may still trade.
+    // Goes ahead of a fill that completes the order, with its total and limit. It accepts an amend
+    // that has those, whatever `id` is.
+    completed,
 };
 
 constexpr bool is_open(News news) { return news == News::accepted || news == News::described; }
@@ -110,6 +114,7 @@ struct Event {
     bool may_be_repeat = false;  // The venue says so of this trade, and gives no time.
     // For `accepted`: it answers an amend or a status request, or restates the order. Any other may
     // be older than a bust that has come by another way. For `rumour`: it has the new terms.
+    // For a bust or correction: it has come the way that answers do, and not on a drop copy.
     bool is_latest = false;
 };
 

@@ -25,5 +25,15 @@ TEST_F(KnownGaps, ATradeThatAResetWipesWhileTheAdapterIsOffStopsTrading) {
     support::known_issue("false-drop-copy-gaps", [&] { EXPECT_NE(losses_, ""); });
 }
 
+TEST_F(KnownGaps, ATradeBetweenTheDailyLogoutAndItsResetStopsTrading) {
+    wall_s_ = reset_s + 10;
+    next("5");
+    say(next_++, {'5'});
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next("1");
+    support::known_issue("losses-that-fix-hides", [&] { EXPECT_NE(losses_, ""); });
+}
+
 }  // namespace
 }  // namespace headroom::fix_venue

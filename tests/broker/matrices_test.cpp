@@ -926,6 +926,202 @@ TEST_F(Matrices, AWeeklyFutureIsNotBookedAsItsMonths) {
     expect_held("not imported");
 }
 
+// The venue gives each correction and bust the ExecID of its trade, a purchase of 10.
+class OwnExecId : public Matrices {
+protected:
+    OwnExecId() { says("17=a|150=F|39=2|32=10|31=100|14=10"); }
+
+    // Zero lots are a bust.
+    void correct(std::initializer_list<int> lots, bool is_copy, const std::string& more = {}) {
+        is_copy_ = is_copy;
+        for (const int each : lots) {
+            says(fmt::format("{0}17=a|19=a|150={1}|39=4|32={2}|31=100|14={2}", more,
+                             each == 0 ? 'H' : 'G', each));
+        }
+    }
+};
+
+TEST_F(OwnExecId, ACorrectionBackToEarlierTermsIsHeldWithNoTime) {
+    correct({8, 9, 8}, false);
+    EXPECT_TRUE(is_stopped());
+    correct({8, 9}, true);
+    EXPECT_TRUE(is_stopped());
+    correct({8}, true);
+    EXPECT_EQ(position(), 9);
+    EXPECT_THAT(command(VenueAction::list).held, Contains(HasSubstr("earlier correction")));
+    EXPECT_EQ(command(VenueAction::dismiss, "1").count, 1);
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(OwnExecId, OrWithinASecond) {
+    correct({8, 9, 8}, true, "60=20270120-10:00:00|");
+    expect_held("earlier correction");
+}
+
+TEST_F(OwnExecId, SoIsOneThatUndoesABustAgainAndTheBustOfThat) {
+    correct({8, 0, 8}, false);
+    EXPECT_TRUE(is_stopped());
+    correct({7}, false);
+    EXPECT_FALSE(is_stopped());
+    correct({0}, false);
+    EXPECT_EQ(position(), 7);
+    expect_held("earlier correction or bust");
+}
+
+TEST_F(OwnExecId, ASessionThatLagsStopsNothingOnceItHasCaughtUp) {
+    correct({8, 9, 7, 0}, false);
+    correct({8, 9, 7, 0}, true);
+    EXPECT_FALSE(is_stopped());
+    correct({8, 9, 7, 0}, true, "97=Y|");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(position(), 0);
+}
+
+TEST_F(OwnExecId, AResentCorrectionSettlesNoneThatIsLater) {
+    correct({8}, true, "60=20270120-10:00:00|");
+    correct({9}, true, "60=20270120-10:01:00|");
+    correct({8}, true, "60=20270120-10:02:00|");
+    correct({8}, true, "60=20270120-10:00:00|");
+    correct({9}, true, "60=20270120-10:01:00|");
+    expect_held("earlier correction");
+}
+
+TEST_F(OwnExecId, WhatFollowsADismissedCorrectionIsHeld) {
+    correct({8, 9, 8}, false);
+    expect_held("earlier correction");
+    correct({9}, false);
+    expect_held("earlier correction");
+    correct({7}, false);
+    expect_held("was dismissed");
+    EXPECT_EQ(position(), 9);
+}
+
+TEST_F(Matrices, ASecondCorrectionUnderOneIdThatChangesNoLotsIsNoRepeat) {
+    outside("17=a|32=10");
+    for (int copy = 0; copy < 2; ++copy) outside("17=a|19=a|150=G|32=10|54=2");
+    EXPECT_FALSE(is_stopped());
+    outside("17=a|19=a|150=G|32=10|54=1");
+    EXPECT_EQ(position(), -10);
+    expect_held("earlier correction");
+}
+
+TEST_F(Matrices, AFuturesDayMustBeThatOfItsMonthsContract) {
+    open_day("2027-03-01");
+    Contract terms{.kind = InstrumentKind::future, .scan_range = 0.1};
+    list({"VXJ27", "all", terms});
+    terms.has_last_day = true;
+    terms.expiry_days = 16;
+    list({"VXH27", "all", terms});
+    for (const char* maturity : {"200=20270310", "200=20270318", "200=202703|541=20270324",
+                                 "200=202703|541=20270316", "200=20270407"}) {
+        SCOPED_TRACE(maturity);
+        outside(std::string(maturity) + "|55=VX|167=FUT|32=100");
+        expect_held("expiry");
+    }
+    for (const char* maturity : {"200=20270317", "200=202703|541=20270317", "200=20270300",
+                                 "200=202703|541=20270318", "200=202704|541=20270421"}) {
+        outside(std::string(maturity) + "|55=VX|167=FUT|32=1");
+    }
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(position(raw(listed_.find_instrument("VXH27").value())), 4);
+    EXPECT_EQ(position(raw(listed_.find_instrument("VXJ27").value())), 1);
+}
+
+TEST_F(Matrices, ButAFillOfOurOwnOrderMayNameAnyDay) {
+    list({"VXH27", "all", {.kind = InstrumentKind::future, .scan_range = 0.1}});
+    OrderRequest future = order(2, 10);
+    future.instrument = listed_.find_instrument("VXH27").value();
+    ask(future);
+    says("11=@2|37=W|55=VX|167=FUT|200=20270317|150=0|39=0|151=10");
+    outside("55=VX|167=FUT|200=20270317|32=10|14=10");
+    EXPECT_EQ(new_reports(), Lines{"fill 2 x10"});
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AnswersWithNewTermsUnderTheFirstNameAcceptAnAmendInTheEnd) {
+    for (const auto& [serial, quantity, price] :
+         {std::tuple{2, 20, 100}, {3, 5, 100}, {4, 5, 90}}) {
+        OrderRequest change = amend(serial, serial - 1, quantity);
+        change.price = price_near(price);
+        ask(change);
+        const std::string answer = fmt::format("150=I|39=0|151={}|44={}", quantity, price);
+        run_for(4s);
+        says(answer);
+        EXPECT_EQ(new_reports(), Lines{});
+        run_for(8s);
+        says(answer);
+        EXPECT_EQ(new_reports(), Lines{fmt::format("amended {} x{}", serial, quantity)});
+    }
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AnswersWithNeitherTermsKeepThoseThatCoverThem) {
+    ask(amend(2, 1, 5));
+    run_for(8s);
+    says("150=I|39=0|151=7|44=100");
+    ask(amend(3, 1, 20));
+    run_for(8s);
+    says("150=I|39=0|151=15|44=100");
+    EXPECT_EQ(new_reports(), (Lines{"amend_rejected 2 x5", "amended 3 x20"}));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, ACancelThatFailsIsAlsoSentUnderTheNameThatAStatusGives) {
+    ask(amend(2, 1, 5));
+    run_for(8s);
+    says("150=I|39=0|151=5|44=100");
+    new_requests();
+    ask(cancel(2));
+    says("35=9|11=@1-2|41=@1-1|434=1|102=1|39=8");
+    says("150=I|39=0|151=5|44=100");
+    EXPECT_EQ(new_requests(), (Lines{"cancel 1-2 1-1", "status 1-1", "cancel 1-3 1"}));
+    run_for(1100ms);
+    says("35=9|11=@1-4|41=@1-1|434=1|102=1|39=8");
+    EXPECT_EQ(control().open_orders, 1);
+    says("11=@1-3|150=4|39=4|14=0");
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(Matrices, ANamelessLastFillAcceptsAnAmendThatItShows) {
+    struct Case {
+        int quantity;
+        double price;
+        const char* fill;
+        bool accepts;
+    };
+    std::uint64_t number = 1;
+    for (const Case& each : {Case{10, 101, "44=101|31=100", true},
+                             {10, 99, "44=99|31=99", true},
+                             {10, 101, "31=101", true},
+                             {5, 100, "32=5|14=5|31=100", true},
+                             {10, 101, "44=100|31=100", false},
+                             {10, 99, "44=100|31=99", false},
+                             {5, 100, "44=100|31=100", false}}) {
+        SCOPED_TRACE(each.fill);
+        const std::uint64_t serial = 2 * ++number;
+        ask(order(serial, 10));
+        is_copy_ = false;
+        says(fmt::format("11=@{0}|37=V{0}|150=0|39=0|151=10", number));
+        OrderRequest change = amend(serial + 1, serial, each.quantity);
+        change.price = price_near(each.price);
+        ask(change);
+        is_copy_ = true;
+        says(fmt::format("{}|11=|37=V{}|150=F|39=2|32=10|14=10|151=0", each.fill, number));
+        is_copy_ = false;
+        says(fmt::format("{}|11=@{}-1|37=V{}|151={}|44={}",
+                         each.accepts ? "150=5|39=0" : "35=9|434=2", number, number, each.quantity,
+                         each.price));
+        const auto line = [&](const char* kind) {
+            return fmt::format("{} {} x{}", kind, serial + 1, each.quantity);
+        };
+        EXPECT_EQ(new_reports(), (each.accepts ? Lines{line("amended"), line("fill")}
+                                               : Lines{fmt::format("fill {} x10", serial),
+                                                       line("amend_rejected")}));
+    }
+    EXPECT_EQ(control().open_orders, 1);
+    EXPECT_EQ(alerts_, 0);
+}
+
 TEST_F(Matrices, AListedOrderThatTheBooksLackIsCancelledThoughPendingOrParked) {
     for (const char* fields :
          {"11=@2|39=3|59=1", "11=@3|39=A", "11=@4-1|41=@4|39=E", "11=@5|39=3|59=0", "39=A"}) {

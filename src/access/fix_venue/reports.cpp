@@ -77,6 +77,17 @@ adapter::Security stock_in(const fix::Incoming& message) {
     return {is_stock ? symbol : fmt::format("{} ({}{})", symbol, type, code)};
 }
 
+std::string dashed(const std::string& date) {
+    return date.substr(0, 4) + "-" + date.substr(4, 2) + "-" + date.substr(6);
+}
+
+// A week or a day in MaturityMonthYear names a contract, and MaturityDate only describes one.
+std::string futures_expiry(const std::string& month, const std::string& day) {
+    if (month.size() > 6 && month.substr(6) != "00") return dashed(month);
+    return month.substr(0, 4) + "-" + month.substr(4, 2) +
+           (day.size() == 8 ? " " + dashed(day) : "");
+}
+
 adapter::Security security_in(const fix::Incoming& message) {
     const std::string& symbol = message.field(tag::symbol);
     const std::string& type = message.field(tag::security_type);
@@ -98,10 +109,7 @@ adapter::Security security_in(const fix::Incoming& message) {
         const bool has_own = !own.empty() && message.field(tag::security_id_source) == "8";
         return {has_own ? own : symbol, kind};
     }
-    // A week, as in 202703w2, is another contract than its month's.
-    const bool is_weekly = date.find_first_of("wW") != std::string::npos;
-    const std::string of_month = is_option || is_weekly ? "-" + date.substr(6) : "";
-    return {"", kind, symbol, strike, date.substr(0, 4) + "-" + date.substr(4, 2) + of_month};
+    return {"", kind, symbol, strike, is_option ? dashed(date) : futures_expiry(month, day)};
 }
 
 Part part_in(const fix::Incoming& message) {
@@ -147,6 +155,7 @@ Event trade_in(const fix::Incoming& message, News news) {
         trade.venue_id + "/" + (own.empty() ? "#" + message.field(tag::msg_seq_num) : own);
     if (news == News::bust || news == News::correction) {
         trade.undoes = trade.venue_id + "/" + message.field(tag::exec_ref_id);
+        trade.is_latest = true;
     }
     // Under Pending Replace an amend's ClOrdID proves nothing, so the trade gets the order's first.
     if (const auto name = broker::RequestName::parse(trade.id);
@@ -246,6 +255,9 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
         state.open = std::max<Quantity>(
             0, quantity_in(message, tag::order_qty).value_or(0) - state.quantity);
     }
+    if (traded == News::fill && message.field(tag::ord_status) == "2" && state.quantity > 0) {
+        events.insert(events.begin(), state)->news = News::completed;
+    }
     if (type == '5' && news != News::accepted) {
         events.push_back(state);
         events.back().news = News::accepted;
@@ -309,11 +321,12 @@ std::vector<Event> events_in_copy(const fix::Incoming& message) {
     for (Event& event : events_in(message)) {
         const bool has_changed =
             is_among(letter_in(message, tag::exec_type), "5D") && adapter::is_open(event.news);
-        if (!is_trade(event.news)) {
+        const bool is_state = !is_trade(event.news) && event.news != News::completed;
+        if (is_state) {
             if (!has_changed && event.news != News::ended) continue;
             event.news = News::rumour;
-            event.is_latest = has_changed;
         }
+        event.is_latest = is_state && has_changed;
         events.push_back(std::move(event));
     }
     return events;

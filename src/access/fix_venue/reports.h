@@ -14,7 +14,7 @@ struct Sent {
     std::string replaces;
 };
 
-// With its trade first. A message that is about no order or trade gives none.
+// With its trade before its state. A message that is about no order or trade gives none.
 std::vector<adapter::Event> events_in(const fix::Incoming& message, const Sent& refused = {});
 // For the drop copy. An order's state is taken from one session only, so that an old one can't
 // follow a newer, and here it is only a reason to ask.

@@ -63,6 +63,11 @@ bool has_outlived_its_shares(const Ticket& ticket, const Reference& reference) {
 
 }  // namespace
 
+bool has_its_trades_name(const Event& event) {
+    return event.is_verbatim && (event.news == News::bust || event.news == News::correction) &&
+           event.trade.starts_with(event.undoes + "/");
+}
+
 std::uint32_t hash_terms(Quantity quantity, Price price) { return hash_of(quantity, price); }
 
 // A split or a load gives a stock another opening price.
@@ -93,8 +98,8 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     for (const Trades::Number number :
          trades_.named(Trades::key_of(event.trade), key_within(order.ticket, event, event.trade))) {
         const Likeness likeness = compare(trades_[number], arrival, order.ticket);
-        if (likeness == Likeness::same && may_correct_again(number, event)) {
-            return failure("it is like an earlier correction, but later, and may be a new one");
+        if (likeness == Likeness::same && may_undo_again(number, event)) {
+            return failure("{}", may_have_come_round);
         }
         if (likeness == Likeness::same) return adopt(now, trades_[number], event, order);
         is_unclear = is_unclear || likeness == Likeness::unclear;
@@ -141,16 +146,25 @@ Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
     return agrees ? Likeness::unclear : Likeness::other;
 }
 
-// Corrections under their trade's own name differ only in their terms, which may come round again.
-bool Bookings::may_correct_again(Trades::Number earlier, const Event& event) {
-    if (follows_v2_ || event.news != News::correction ||
-        !event.trade.starts_with(event.undoes + "/") ||
-        seconds_apart(trades_[earlier], event).value_or(0) <= copies_apart_s_max) {
-        return false;
-    }
+// It is surely a copy only if it has its namesake's time, and the latest undoing is clearly later.
+bool Bookings::may_undo_again(Trades::Number earlier, const Event& event) {
+    if (follows_v2_ || !has_its_trades_name(event)) return false;
     const Trades::Number fill = trades_.fill_of(earlier);
-    return fill != 0 && fill != earlier && trades_[fill].quantity != 0 &&
-           (trades_[fill].quantity != event.quantity || trades_[fill].price != event.price);
+    if (fill == 0 || fill == earlier || !would_change(trades_[fill], event)) return false;
+    if (seconds_apart(trades_[earlier], event).value_or(INT64_MAX) > copies_apart_s_max)
+        return true;
+    Trades::Number latest = trades_.next() - 1;
+    while (trades_.fill_of(latest) != fill) --latest;
+    return trades_[latest].time_s <= event.time_s + copies_apart_s_max;
+}
+
+bool Bookings::would_change(const Trade& fill, const Event& event) {
+    if (fill.is_dismissed != 0) return false;
+    if (fill.is_corrected == corrected_by_hand) return true;
+    if (event.news == News::bust) return fill.quantity != 0;
+    return fill.quantity != event.quantity || fill.price != event.price ||
+           (fill.origin == Origin::outside &&
+            !orders_.check_terms(event, fill.account, fill.instrument, fill.side));
 }
 
 // A broker's drop copy often has all of the firm's trades, whichever session made them.
@@ -351,6 +365,9 @@ Result<Trade> Bookings::after_undoing(const Trade& fill, const Event& event) {
     after.quantity = event.news == News::bust ? 0 : static_cast<std::int32_t>(event.quantity);
     if (fill.is_dismissed != 0)
         return failure("the trade that it undoes was dismissed, or its account is gone");
+    if (fill.is_corrected == corrected_by_hand) {
+        return failure("an earlier correction or bust of its trade was dismissed");
+    }
     if (!follows_v1_ && fill.contract != 0 &&
         fill.contract != hash_contract(reference_, fill.instrument)) {
         return failure("its instrument has been split, loaded or expired since the trade");
@@ -383,6 +400,9 @@ Result<> Bookings::read_terms(const Event& event, Trade& trade) {
     }
     const auto instrument = securities_.find(event.security);
     if (!instrument) return failure("its instrument is not imported, or not named in full");
+    if (auto checked = check_last_day(reference_, *instrument, event.security); !checked) {
+        return checked;
+    }
     trade.account = *account;
     trade.instrument = *instrument;
     trade.side = event.side;
@@ -419,7 +439,12 @@ bool Bookings::is_overdue(const Event& event) {
 
 void Bookings::dismiss(const Arrival& arrival) {
     if (arrival.event.news == News::missed) return;
-    Trade trade = record_of(arrival, orders_.find(arrival.event).ticket);
+    const Ticket* ticket = orders_.find(arrival.event).ticket;
+    if (!follows_v2_ && !arrival.event.undoes.empty()) {
+        const auto undone = find_undone(arrival.event, ticket);
+        if (undone) trades_[*undone].is_corrected = corrected_by_hand;
+    }
+    Trade trade = record_of(arrival, ticket);
     trade.is_dismissed = 1;
     trades_.add(trade);
 }

@@ -17,8 +17,15 @@ struct Arrival {
     std::uint32_t edition = 0;
 };
 
+// Such busts and corrections are named by their terms, which may come round again.
+bool has_its_trades_name(const adapter::Event& event);
+
 class Bookings {
 public:
+    // Why one of those is held. It may as well be from a session that lags.
+    static constexpr std::string_view may_have_come_round =
+        "it is like an earlier correction or bust of its trade, and may be a new one";
+
     Bookings(const Reference& reference, SecurityIndex& securities, PlacedOrders& orders,
              venue::Clearing& clearing, const Circumstances& circumstances)
         : reference_(reference),
@@ -48,7 +55,8 @@ private:
     enum class Likeness : std::uint8_t { same, other, unclear };
 
     Likeness compare(const Trade& trade, const Arrival& arrival, const Ticket* ticket);
-    bool may_correct_again(Trades::Number earlier, const adapter::Event& event);
+    bool may_undo_again(Trades::Number earlier, const adapter::Event& event);
+    bool would_change(const Trade& fill, const adapter::Event& event);
     bool has_leg(const Arrival& summary);
     Result<bool> is_for_sibling(const adapter::Event& event);
     bool is_dismissed(const Arrival& arrival);

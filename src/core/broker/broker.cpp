@@ -121,7 +121,7 @@ public:
         night_ = latest.night;
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
-        if (follows_v2_) bookings_.follow_v2();
+        if (follows_v2_) bookings_.follow_v2(), held_.follow_v2();
         held_.restore(std::move(saved->held));
         if (follows_v1_) bookings_.follow_v1(), held_.follow_v1();
         bookmark_ = std::move(saved->bookmark);

@@ -47,9 +47,10 @@ void HeldReports::on_report(Instant now, const Arrival& arrival) {
     const Result<> booked = bookings_.book(now, arrival);
     if (booked) {
         if (was_overdue && bookings_.trades().next() != next) count_as_found(arrival.event);
+        drop_overruled(arrival.event, UINT64_MAX);
         wake_related(arrival.event);
         if (follows_v1_ && !due_.empty()) retry_all(now);
-    } else if (!has_copy(arrival.event)) {
+    } else if (!has_copy(arrival.event, booked.error())) {
         Held held{++last_number_, arrival, booked.error(), bookings_.accounts_of(arrival.event)};
         host_.log(Severity::alert, text_of(held));
         add(std::move(held));
@@ -57,16 +58,56 @@ void HeldReports::on_report(Instant now, const Arrival& arrival) {
 }
 
 // A copy that says more is held as well: it may be the one that can be booked later.
-bool HeldReports::has_copy(const Event& event) const {
+bool HeldReports::has_copy(const Event& event, std::string_view cause) const {
     const auto gist = [](const Event& each) {
         return std::tuple(each.news, each.day, each.quantity, each.price, each.side, each.account,
                           each.id, wire::encode(each.security),
                           each.news == adapter::News::missed ? each.cause : "");
     };
     return std::ranges::any_of(under(by_key_, Trades::key_of(event.trade)), [&](const auto& entry) {
-        const Event& other = held_.at(entry.second).arrival.event;
-        return other.trade == event.trade && (follows_v1_ || gist(other) == gist(event));
+        const Held& held = held_.at(entry.second);
+        const Event& other = held.arrival.event;
+        if (other.trade != event.trade) return false;
+        // Each session's is settled by itself.
+        if (cause == Bookings::may_have_come_round && other.is_latest != event.is_latest) {
+            return false;
+        }
+        return follows_v1_ || (gist(other) == gist(event) && (follows_v2_ || !is_followed(held)));
     });
+}
+
+// What is like it may then be a return to its terms.
+bool HeldReports::is_followed(const Held& held) const {
+    const Event& event = held.arrival.event;
+    return has_its_trades_name(event) &&
+           std::ranges::any_of(
+               under(by_key_, Trades::key_of(event.undoes)), [&](const auto& entry) {
+                   const Event& other = held_.at(entry.second).arrival.event;
+                   return entry.second > held.number && other.undoes == event.undoes &&
+                          other.trade != event.trade;
+               });
+}
+
+// A session tells of a trade's undoings in their order. So once it has gone on to one that is
+// booked, it no longer matters whether an earlier one was new.
+void HeldReports::drop_overruled(const Event& event, std::uint64_t before) {
+    if (held_.empty() || event.undoes.empty()) return;
+    std::vector<std::uint64_t> overruled;
+    for (const auto& [key, number] : under(by_key_, Trades::key_of(event.undoes))) {
+        const Held& held = held_.at(number);
+        const Event& other = held.arrival.event;
+        const bool may_be_older =
+            event.may_be_repeat ? !other.may_be_repeat : event.time_s < other.time_s;
+        if (number < before && held.cause == Bookings::may_have_come_round &&
+            other.undoes == event.undoes && other.is_latest == event.is_latest && !may_be_older) {
+            overruled.push_back(number);
+        }
+    }
+    for (const std::uint64_t number : overruled) {
+        host_.log(Severity::info,
+                  fmt::format("report {} is settled by a later correction or bust", number));
+        remove(held_.find(number));
+    }
 }
 
 // The drop copy has every fill of our orders, so one that it left out was in its gap. One with no
@@ -118,6 +159,7 @@ void HeldReports::retry(Instant now, Place place) {
         held.cause = booked.error();
         return stop(held, bookings_.accounts_of(held.arrival.event));
     }
+    drop_overruled(held.arrival.event, held.number);
     wake_related(held.arrival.event);
     remove(place);
 }

@@ -40,11 +40,14 @@ public:
     void restore(Saved saved);
     // See v1.h.
     void follow_v1() { follows_v1_ = true; }
+    void follow_v2() { follows_v2_ = true; }
 
 private:
     using Place = std::map<std::uint64_t, Held>::iterator;
 
-    [[nodiscard]] bool has_copy(const adapter::Event& event) const;
+    [[nodiscard]] bool has_copy(const adapter::Event& event, std::string_view cause = {}) const;
+    [[nodiscard]] bool is_followed(const Held& held) const;
+    void drop_overruled(const adapter::Event& event, std::uint64_t before);
     void add(Held held);
     void remove(Place place);
     void stop(Held& held, const std::vector<AccountId>& accounts);
@@ -63,6 +66,7 @@ private:
     std::size_t untried_ = 0;       // So many are yet to be tried in turn,
     std::uint64_t last_tried_ = 0;  // beginning after this one.
     bool follows_v1_ = false;
+    bool follows_v2_ = false;
 };
 
 }  // namespace headroom::broker

@@ -33,6 +33,12 @@ std::int64_t slack_of(const Terms& terms, Price limit) {
     return inside > 0 && (order.flags & OrderRequest::market) != 0 ? inside : INT64_MAX;
 }
 
+// Zero if either has no stop price.
+std::int64_t off_stop(const Terms& terms, Price stop) {
+    if (stop == no_stop || !terms.handling.is_stop()) return 0;
+    return std::abs(stop.micros - terms.handling.stop_price.micros);
+}
+
 // A venue may put an amend's name on a report while it holds that amend, or has refused it. `limit`
 // is zero if the report has none.
 Shown terms_shown(const Ticket& ticket, Quantity filled, Quantity open, Price limit = {},
@@ -40,37 +46,42 @@ Shown terms_shown(const Ticket& ticket, Quantity filled, Quantity open, Price li
     const Terms& former = ticket.terms;
     const Terms& amend = ticket.amend;
     if (open == 0 || filled + open != former.request.quantity - ticket.undone) return Shown::amend;
-    const auto off_stop = [&](const Terms& terms) -> std::int64_t {
-        if (stop == no_stop || !terms.handling.is_stop()) return 0;
-        return std::abs(stop.micros - terms.handling.stop_price.micros);
-    };
     const std::int64_t slack = limit == Price{} ? 0 : slack_of(former, limit);
     if (!ticket.is_amending()) {
-        return slack != INT64_MAX && off_stop(former) <= 1 ? Shown::former : Shown::amend;
+        return slack != INT64_MAX && off_stop(former, stop) <= 1 ? Shown::former : Shown::amend;
     }
     if (amend.request.quantity != former.request.quantity) return Shown::former;
-    if (off_stop(former) != off_stop(amend)) {
-        return off_stop(former) < off_stop(amend) ? Shown::former : Shown::amend;
+    if (off_stop(former, stop) != off_stop(amend, stop)) {
+        return off_stop(former, stop) < off_stop(amend, stop) ? Shown::former : Shown::amend;
     }
     if (limit == Price{}) return Shown::either;
     if (slack == INT64_MAX || slack > slack_of(amend, limit)) return Shown::amend;
     return slack < slack_of(amend, limit) ? Shown::former : Shown::either;
 }
 
-// With no name, only a larger total is believed: that can free no charge.
+// It has the terms of the unanswered amend, and not the former.
+bool has_amends_terms(const Ticket& ticket, Quantity total, Price limit, Price stop) {
+    const Terms& amend = ticket.amend;
+    return ticket.is_amending() && total == amend.request.quantity - ticket.undone &&
+           (limit == Price{} || slack_of(amend, limit) != INT64_MAX) &&
+           off_stop(amend, stop) <= 1 && terms_shown(ticket, 0, total, limit, stop) == Shown::amend;
+}
+
+// With no name, only what can free no charge is believed: a larger total, or a last fill beyond the
+// former limit.
 bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill) {
     const OrderRequest& terms = ticket.terms.request;
+    const Quantity wanted = ticket.amend.request.quantity;
+    const bool is_last = ticket.filled + fill.quantity >= terms.quantity;
+    const bool is_beyond = signed_quantity(terms.side, fill.price.micros - terms.price.micros) > 1;
     if (version == ticket.amend.version) {
         // A trade has no limit. Unless it can't wait, a new price is left to the order session.
-        if (fill.is_verbatim && ticket.amend.request.quantity == terms.quantity) {
-            return ticket.filled + fill.quantity >= terms.quantity ||
-                   signed_quantity(terms.side, fill.price.micros - terms.price.micros) > 1;
-        }
+        if (fill.is_verbatim && wanted == terms.quantity) return is_last || is_beyond;
         return terms_shown(ticket, fill.filled, fill.open) != Shown::former;
     }
-    const Quantity wanted = ticket.amend.request.quantity;
-    return !RequestName::parse(fill.id) && wanted > ticket.terms.request.quantity &&
-           fill.filled + fill.open == wanted - ticket.undone;
+    if (RequestName::parse(fill.id)) return false;
+    if (wanted == terms.quantity) return is_last && is_beyond;
+    return wanted > terms.quantity && fill.filled + fill.open == wanted - ticket.undone;
 }
 
 std::string_view doubt_about(const Ticket& ticket) {
@@ -353,18 +364,18 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event, Price stop
         kept_.insert(ticket.number);
         return look_again_at(slot_of(ticket));
     }
+    if (event.news == News::completed) {
+        const bool accepts = has_amends_terms(ticket, event.quantity, event.price, stop_price);
+        if (accepts) settle_amend(now, ticket, true);
+        return;
+    }
     const std::uint64_t shown = version_shown(now, ticket, version, event, stop_price);
     ticket.last_version = std::max(ticket.last_version, version);
     const bool lasts = ticket.terms.handling.outlives_the_day();
     if (event.news == News::rumour) {
         on_rumour(now, ticket, event);
     } else if (event.news == News::unknown) {
-        // The first may have overtaken the order, or the fill that ended it. And under an amend
-        // the venue may know the order by its other name.
-        if (version == ticket.terms.version && !ticket.is_amending() &&
-            std::exchange(ticket.was_unknown, true)) {
-            on_rejected(now, ticket, version);
-        }
+        on_unknown(now, ticket, version);
     } else if (event.news == News::rejected) {
         on_rejected(now, ticket, version);
     } else if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
@@ -376,6 +387,7 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event, Price stop
         }
     } else {
         on_open(now, ticket, shown, event);
+        if (event.is_latest && event.news == News::described) cancel_as_named(ticket, version);
     }
     review(now, ticket);
 }
@@ -386,13 +398,43 @@ std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint
         return named;
     }
     const Shown shown = terms_shown(ticket, event.quantity, event.open, event.price, stop_price);
-    if (shown == Shown::amend) return named;
     // After so long, the venue's answer to the amend was lost.
-    if (event.is_latest && ticket.is_amending() && tickets_.wait_of(ticket) >= amend_patience) {
-        if (shown == Shown::either && named != ticket.terms.version) return named;
+    const bool is_lost =
+        event.is_latest && ticket.is_amending() && tickets_.wait_of(ticket) >= amend_patience;
+    if (shown == Shown::amend) {
+        if (!is_lost || named == ticket.amend.version || event.open == 0) return named;
+        // The name says nothing. Terms that the venue has restated go with those that cover them.
+        if (has_amends_terms(ticket, event.quantity + event.open, event.price, stop_price)) {
+            return ticket.amend.version;
+        }
+        if (!is_within(event, ticket.terms.request, ticket.undone)) {
+            const bool is_covered = is_within(event, ticket.amend.request, ticket.undone);
+            return is_covered ? ticket.amend.version : ticket.terms.version;
+        }
+    }
+    if (is_lost) {
+        if (shown == Shown::either && named > ticket.terms.version) return named;
         settle_amend(now, ticket, false);
     }
     return std::min(named, ticket.terms.version);
+}
+
+// A venue that answers under an earlier name may know the order by no other.
+void PlacedOrders::cancel_as_named(Ticket& ticket, std::uint64_t named) {
+    if (follows_v2_ || named >= ticket.terms.version || !ticket.wants_cancel) return;
+    if (state_ == State::down) return;
+    const Terms terms{ticket.terms.request, ticket.terms.handling, named};
+    send(Ask::cancel, ticket, terms, ++ticket.last_version);
+}
+
+// The first may have overtaken the order, or the fill that ended it. And under an amend, or after
+// one, the venue may know the order by another name.
+void PlacedOrders::on_unknown(Instant now, Ticket& ticket, std::uint64_t version) {
+    if (version != ticket.terms.version || ticket.is_amending()) return;
+    if (std::exchange(ticket.was_unknown, true)) return on_rejected(now, ticket, version);
+    if (version != 0 && ticket.is_open() && state_ != State::down) {
+        send(Ask::status, ticket, ticket.terms, version);
+    }
 }
 
 void PlacedOrders::on_rumour(Instant now, Ticket& ticket, const adapter::Event& event) {

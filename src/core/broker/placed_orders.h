@@ -119,6 +119,7 @@ private:
                             std::span<const Slot> slots) override;
     Pending pending_for(Slot slot) override;
 
+    void on_unknown(Instant now, Ticket& ticket, std::uint64_t version);
     void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
     // The version that a report of an open order speaks of, given the one that it names.
     std::uint64_t version_shown(Instant now, Ticket& ticket, std::uint64_t named,
@@ -139,6 +140,7 @@ private:
     void want_cancel(Instant now, Ticket& ticket);
     void send_cancel(Instant now, Ticket& ticket);
     void cancel_by_each_name(Ticket& ticket);
+    void cancel_as_named(Ticket& ticket, std::uint64_t named);
     void send(adapter::Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version);
     void alert(const Ticket& ticket, std::string_view what);
     Ticket& ticket_in(Slot slot) { return tickets_.at(numbers_.at(slot)); }

@@ -6,6 +6,9 @@ namespace {
 
 constexpr int years_max = 10;
 constexpr int undated_year = 2027;
+constexpr std::size_t month_size = std::string_view("2027-03").size();
+// A future may mature a weekend after its last day. The next week's is further off.
+constexpr int days_to_maturity_max = 3;
 
 int year_of(Date date) { return int{std::chrono::year_month_day{day_of(date)}.year()}; }
 
@@ -54,6 +57,31 @@ adapter::Security security_of(const Reference& reference, InstrumentId id) {
             date_text(reference.date() + static_cast<std::int32_t>(contract.expiry_days));
     }
     return security;
+}
+
+std::string_view series_of(const adapter::Security& terms) {
+    const std::string_view expiry = terms.expiry;
+    const bool has_day = terms.kind == adapter::SecurityKind::future &&
+                         expiry.find_first_of("wW") == std::string_view::npos;
+    return has_day ? expiry.substr(0, month_size) : expiry;
+}
+
+Result<> check_last_day(const Reference& reference, InstrumentId id,
+                        const adapter::Security& terms) {
+    if (!terms.symbol.empty() || series_of(terms) == terms.expiry) return {};
+    const Contract& contract = reference.contract(id);
+    const std::string& symbol = reference.instrument(id).symbol;
+    const bool is_added = terms.expiry[month_size] == ' ';
+    if (!contract.has_last_day) {
+        if (is_added) return {};
+        return failure("it names a day, and {:?} has no expiry to compare that with", symbol);
+    }
+    const Date last_day = reference.date() + static_cast<std::int32_t>(contract.expiry_days);
+    const auto day = parse_date(terms.expiry.substr(is_added ? month_size + 1 : 0));
+    if (day && *day >= last_day && *day - last_day <= (is_added ? days_to_maturity_max : 0)) {
+        return {};
+    }
+    return failure("the expiry of {:?} is {}", symbol, date_text(last_day));
 }
 
 }  // namespace headroom::broker

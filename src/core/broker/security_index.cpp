@@ -4,7 +4,7 @@ namespace headroom::broker {
 namespace {
 
 std::string text_of(const adapter::Security& terms) {
-    return fmt::format("{} {} {} {}", raw(terms.kind), terms.strike.micros, terms.expiry,
+    return fmt::format("{} {} {} {}", raw(terms.kind), terms.strike.micros, series_of(terms),
                        terms.underlying);
 }
 

@@ -22,6 +22,10 @@ inline constexpr std::uint32_t superseded_contract = 2;
 
 enum class Origin : std::uint8_t { outside, ours, unrecorded };
 
+// In `is_corrected`: an operator has dismissed a bust or correction of it, and may have booked
+// that.
+inline constexpr std::uint8_t corrected_by_hand = 2;
+
 // A fill has the terms that stand now. A bust or correction only leads back to its fill.
 struct Trade {
     // Of its name, and of a second name that is zero if it has none.
