@@ -7,11 +7,11 @@ brought the last fill ahead of the Replaced: the client heard that its amend was
 
 **Cause.** Only a report under the amend's own name could accept it. A fill's event has no limit, and the order had ended before its state was read.
 
-**Fix.** The third answer accepts the amend if it has its terms. With terms that are neither, it keeps whichever cover them, the former first. Such a venue may not know the order by the amend's name, so
-a cancel that finds no order is followed by a question at once, and is sent again under the name in the answer.
+**Fix.** The third answer accepts the amend if it has its terms. With terms that are neither, it keeps whichever cover them, the former first. It is then not known by which name the venue has the order, so
+its cancels go under both.
 A last fill is preceded by an event with the order's total and limit, which accepts an amend that has those. So does a nameless last fill beyond the former limit.
 
 **Test.** `Matrices.AnswersWithNewTermsUnderTheFirstNameAcceptAnAmendInTheEnd`, `Matrices.AnswersWithNeitherTermsKeepThoseThatCoverThem`,
-`Matrices.ACancelThatFailsIsAlsoSentUnderTheNameThatAStatusGives`, `Matrices.ANamelessLastFillAcceptsAnAmendThatItShows`.
+`Matrices.AnOrderWhoseNameIsInDoubtIsCancelledUnderBoth`, `Matrices.ANamelessLastFillAcceptsAnAmendThatItShows`.
 
 **Cost.** One more stored event for each order that fills. A last fill with neither ClOrdID nor Price, which both terms allow, still rejects the amend as too late.

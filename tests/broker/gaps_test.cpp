@@ -117,6 +117,18 @@ TEST_F(DropCopyGaps, AResetAfterItsOwnStopIsALossOnlyIfTheVenueHasNumberedMore) 
     }
 }
 
+TEST_F(DropCopyGaps, AVenueThatBeginsItsDayAheadOfTheResetTimeIsFollowedAtOnce) {
+    say(next_, {'5'});
+    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    ASSERT_FALSE(resets(next_logon()));
+    log_on(1);
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next_ = 2;
+    settle();
+    EXPECT_EQ(losses_, "");
+}
+
 TEST_F(DropCopyGaps, AResetAfterABreakIsALoss) {
     link_ = {};
     next_logon();

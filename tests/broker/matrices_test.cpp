@@ -88,6 +88,23 @@ protected:
         link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
     }
 
+    // The same, for a venue that is in step.
+    void load_in_step() {
+        link(ReferenceHeard{.day_closed = true});
+        tell({Role::tool, 1}, RestQuery{1});
+        open_day("2027-01-22");
+        link(StatementLoaded{});
+        link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
+    }
+    // In its place, order 2 to buy 10 is good till cancelled.
+    void rest_overnight() {
+        says("150=4|39=4");
+        place(order(2, 10), {.time_in_force = TimeInForce::good_till_cancelled});
+        says("11=@2|150=0|39=0|151=10");
+        new_reports();
+        new_requests();
+    }
+
     int reports_given_ = 0;
     bool is_copy_ = false;  // The reports come on the drop copy.
 };
@@ -635,6 +652,93 @@ TEST_F(Matrices, ButNotOneFromBeforeAPlainNewDay) {
     EXPECT_EQ(position(), 8);
 }
 
+TEST_F(Matrices, ATradeFromBeforeALoadIsHeldThoughTheVenueIsInStep) {
+    says("150=4|39=4");
+    load_in_step();
+    for (const char* old : {"60=20270121-09:59:59", "75=20270121", "97=Y"}) {
+        outside(std::string(old) + "|32=100");
+        expect_held("may have it already");
+    }
+    outside("32=1|60=20270121-10:00:00|75=20270121");
+    outside("32=1|75=20270122|97=Y");
+    outside("32=1");
+    link(ReferenceHeard{});
+    ask(order(2, 10));
+    says("11=@2|150=F|39=1|32=1|31=100|14=1|151=9|60=20270121-09:00:00");
+    EXPECT_EQ(position(), 4);
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, ADismissedFillOfARestingOrderCountsForIt) {
+    rest_overnight();
+    load_in_step();
+    const std::string night = "11=@2|17=a|150=F|39=1|32=2|31=100|14=2|151=8|60=20270121-09:00:00";
+    says(night);
+    step(2s);
+    expect_held("may have it already");
+    says(night);
+    EXPECT_EQ(position(), 0);
+    says("11=@2|150=F|39=2|32=8|31=100|14=10|151=0");
+    EXPECT_EQ(new_reports(), (Lines{"fill 2 x2", "fill 2 x8"}));
+    EXPECT_EQ(position(), 8);
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(Matrices, ADismissedFillWithNoPriceCountsOnceAndIsNotTold) {
+    says("17=a|150=F|39=1|32=2|14=2|151=8");
+    says("17=a|150=F|39=1|32=2|31=0|14=2|151=8");
+    says("150=I|39=1|14=4|151=6");
+    step(2s);
+    EXPECT_EQ(command(VenueAction::dismiss_account, "A").count, 2);
+    EXPECT_TRUE(is_stopped());
+    says("150=F|39=1|32=2|31=100|14=4|151=6");
+    EXPECT_FALSE(is_stopped());
+    says("150=4|39=4|14=4");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x2", "cancelled 1 x8"}));
+    EXPECT_EQ(position(), 2);
+}
+
+TEST_F(Matrices, TheFillsThatFollowADismissedBustAreBooked) {
+    rest_overnight();
+    says("11=@2|17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    load_in_step();
+    says("11=@2|19=a|150=H|39=0|14=0|151=6");
+    says("11=@2|150=F|39=1|32=1|31=100|14=1|151=5");
+    EXPECT_EQ(command(VenueAction::dismiss, "1").count, 1);
+    says("11=@2|150=F|39=1|32=2|31=100|14=3|151=3");
+    step(2s);
+    EXPECT_EQ(new_reports(), (Lines{"fill 2 x4", "busted 2 x4", "fill 2 x1", "fill 2 x2"}));
+    EXPECT_EQ(position(), 7);
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, AnOrderSessionMayKeepCountingWhatOnlyTheDropCopyHasBusted) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    is_copy_ = true;
+    says("19=a|150=H|39=0|14=0|151=6");
+    is_copy_ = false;
+    for (const char* report :
+         {"150=I|39=1|14=4|151=6", "150=F|39=2|32=6|31=100|14=10|151=0", "150=I|39=2|14=10"}) {
+        run_for(1100ms);
+        says(report);
+    }
+    step(2s);
+    EXPECT_THAT(new_requests(), testing::Each(HasSubstr("status")));
+    EXPECT_EQ(position(), 6);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, ButOnceItHasToldOfTheBustThatCountIsOfAMissingFill) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    for (const bool is_copy : {true, false}) {
+        is_copy_ = is_copy;
+        says("17=b|19=a|150=H|39=0|14=0|151=6");
+    }
+    says("150=4|39=4|14=4");
+    run_for(2s);
+    EXPECT_TRUE(is_stopped());
+}
+
 TEST_F(Matrices, AReplacedThatABustHasOvertakenCancelsNothing) {
     ask(amend(2, 1, 10));
     link(StateChanged{State::down});
@@ -1066,20 +1170,50 @@ TEST_F(Matrices, AnswersWithNeitherTermsKeepThoseThatCoverThem) {
     EXPECT_EQ(alerts_, 0);
 }
 
-TEST_F(Matrices, ACancelThatFailsIsAlsoSentUnderTheNameThatAStatusGives) {
+TEST_F(Matrices, AnOrderWhoseNameIsInDoubtIsCancelledUnderBoth) {
     ask(amend(2, 1, 5));
     run_for(8s);
     says("150=I|39=0|151=5|44=100");
     new_requests();
     ask(cancel(2));
+    EXPECT_EQ(new_requests(), (Lines{"cancel 1-2 1-1", "cancel 1-3 1"}));
     says("35=9|11=@1-2|41=@1-1|434=1|102=1|39=8");
-    says("150=I|39=0|151=5|44=100");
-    EXPECT_EQ(new_requests(), (Lines{"cancel 1-2 1-1", "status 1-1", "cancel 1-3 1"}));
-    run_for(1100ms);
-    says("35=9|11=@1-4|41=@1-1|434=1|102=1|39=8");
-    EXPECT_EQ(control().open_orders, 1);
     says("11=@1-3|150=4|39=4|14=0");
     EXPECT_TRUE(is_at_rest());
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, ARestatedOrderIsNotTakenForItsAmend) {
+    says("150=D|39=0|151=6|44=100");
+    const auto amend_to = [&](std::uint64_t serial, int quantity, double price) {
+        OrderRequest change = amend(serial, 1, quantity);
+        change.price = price_near(price);
+        ask(change);
+    };
+    amend_to(2, 5, 100);
+    says("11=@1-1|150=F|39=1|32=1|31=100|14=1|151=5|44=100");
+    says("35=9|11=@1-1|41=@1|434=2|39=1");
+    says("11=@1-1|150=I|39=1|14=1|151=5|44=100");
+    amend_to(3, 10, 98);
+    for (const Duration wait : {4s, 8s}) {
+        run_for(wait);
+        says("11=@1-2|150=I|39=1|14=1|151=5|44=100");
+    }
+    amend_to(4, 10, 98);
+    run_for(8s);
+    says("11=@1-3|150=I|39=1|14=1|151=5|44=98");
+    EXPECT_EQ(new_reports(),
+              (Lines{"fill 1 x1", "amend_rejected 2 x5", "amend_rejected 3 x10", "amended 4 x10"}));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Matrices, AnAdoptedFillIsFoundUnderItsOrdersNextOrderId) {
+    ask(order(2, 10));
+    outside("17=a|32=3|14=3");
+    says("11=@2|37=W|17=a|150=F|39=1|32=3|31=100|14=3|151=7");
+    says("11=@2|37=X|19=a|150=H|39=0|14=0|151=7");
+    EXPECT_EQ(new_reports(), (Lines{"fill 2 x3", "busted 2 x3"}));
+    EXPECT_EQ(position(), 0);
 }
 
 TEST_F(Matrices, ANamelessLastFillAcceptsAnAmendThatItShows) {

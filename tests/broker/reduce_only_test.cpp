@@ -41,6 +41,17 @@ protected:
         change.replaces = 1;
         return sent_for(change);
     }
+    void sell_nameless(const std::string& venue_id) {
+        tell(self, Reported{{.venue_id = venue_id,
+                             .quantity = 30,
+                             .price = price_near(100),
+                             .trade = venue_id + "/T",
+                             .account = "A",
+                             .security = {"S"},
+                             .side = Side::sell,
+                             .is_verbatim = true}});
+        run_for(5ms);
+    }
     void sell_all() {
         sent_for(sale(1, 100));
         venue_says({.news = News::fill, .id = "1", .quantity = 100, .trade = "T"});
@@ -73,6 +84,35 @@ TEST_F(ReduceOnlyAtAVenue, APositionFromBeforeTheLastBootGivesWayToANewOne) {
     ASSERT_TRUE(exchange_->restore(now_, books));
     hold(100);
     EXPECT_EQ(sent_for(close(1, 99)), Lines{"order 1"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, ItsOwnNamelessFillThatOvertakesItsAnswerCancelsNothing) {
+    hold(100);
+    sent_for(close(1, 100));
+    sell_nameless("V");
+    venue_says({News::accepted, "1", "V"});
+    run_for(5ms);
+    EXPECT_EQ(new_requests(), Lines{});
+    EXPECT_EQ(new_drops(), Lines{"fill 1 x30"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, AnOutsideTradeWaitsForThatAnswerOnly) {
+    hold(100);
+    sent_for(close(1, 100));
+    sell_nameless("W");
+    venue_says({News::accepted, "1", "V"});
+    run_for(5ms);
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+    EXPECT_EQ(new_drops(), Lines{"fill 0 x30"});
+}
+
+TEST_F(ReduceOnlyAtAVenue, AndForASecondAtMostEvenAcrossACheckpoint) {
+    hold(100);
+    sent_for(close(1, 100));
+    sell_nameless("W");
+    step();
+    run_for(1100ms);
+    EXPECT_EQ(new_drops(), Lines{"fill 0 x30"});
 }
 
 TEST_F(ReduceOnlyAtAVenue, AFillThatIsBookedCountsOnce) {

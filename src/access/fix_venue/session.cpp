@@ -104,8 +104,9 @@ void Session::dial(Instant now) {
     called_while_open_ = is_venue_open_;
     const bool may_reset = std::exchange(may_reset_, false) || place_.logon_s == 0;
     // A drop copy's old numbers may still bring the trades that were missed.
+    const bool is_wanted = std::exchange(follows_venues_reset_, false) || wants_reset();
     const bool resets =
-        (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && wants_reset());
+        (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && is_wanted);
     if (resets) {
         before_reset_ = {numbers_.next_incoming, numbers_.next_outgoing, place_.logon_s};
         place_ = {.logon_s = place_.logon_s};
@@ -179,7 +180,9 @@ void Session::note_answer_to_logon(const fix::Incoming& message) {
     const bool is_behind = fix::number_in(message, tag::msg_seq_num) < numbers_.next_incoming;
     if (!is_logon || (is_behind && !is_reset)) {
         // The venue may have started the day's numbers by itself.
-        may_reset_ = !before_reset_ && wants_reset();
+        follows_venues_reset_ = is_logon && was_logged_out_ && !settings_.resets_s.empty() &&
+                                fix::number_in(message, tag::msg_seq_num) == 1;
+        may_reset_ = !before_reset_ && (follows_venues_reset_ || wants_reset());
         return;
     }
     if (is_reset) note_reset();

@@ -126,6 +126,7 @@ private:
     Instant stuck_since_;  // and since when.
     bool has_told_of_gap_ = false;
     bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
+    bool follows_venues_reset_ = false;  // It has logged out and begun from 1, ahead of our time.
     bool called_after_reset_time_ = false;
     bool is_venue_open_ = true;
     bool called_while_open_ = false;

@@ -95,13 +95,16 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     const bool is_summary = event.part == Part::summary && order.ticket == nullptr;
     if (is_summary && has_leg(arrival)) return {};
     bool is_unclear = false;
-    for (const Trades::Number number :
-         trades_.named(Trades::key_of(event.trade), key_within(order.ticket, event, event.trade))) {
+    const std::uint64_t second_key = key_within(order.ticket, event, event.trade);
+    for (const Trades::Number number : trades_.named(Trades::key_of(event.trade), second_key)) {
         const Likeness likeness = compare(trades_[number], arrival, order.ticket);
         if (likeness == Likeness::same && may_undo_again(number, event)) {
             return failure("{}", may_have_come_round);
         }
-        if (likeness == Likeness::same) return adopt(now, trades_[number], event, order);
+        if (likeness == Likeness::same) {
+            if (!follows_v2_) trades_.give_second_key(number, second_key);
+            return adopt(now, trades_[number], event, order);
+        }
         is_unclear = is_unclear || likeness == Likeness::unclear;
     }
     if (is_unclear)
@@ -227,7 +230,10 @@ bool Bookings::has_leg(const Arrival& summary) {
 
 Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named order) {
     const Event& event = arrival.event;
-    if (arrival.edition == Arrival::before_the_night) {
+    // No day order is open during the night's work, whatever the venue's clock says.
+    const bool is_of_today = order.ticket != nullptr && order.ticket->is_open() &&
+                             !order.ticket->terms.handling.outlives_the_day();
+    if (arrival.edition == Arrival::before_the_night && !is_of_today) {
         return failure("it may be from before a load, split or expiry, which may have it already");
     }
     Trade trade = record_of(arrival, order.ticket);
@@ -253,8 +259,7 @@ Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named
         if (event.filled >= event.quantity) {
             orders_.take_first_count(*order.ticket, event.filled - event.quantity);
         }
-        if (event.filled != 0 &&
-            ticket.booked() + event.quantity > std::max(event.filled, ticket.reported)) {
+        if (event.filled != 0 && !ticket.has_room_for(event.quantity, event.filled)) {
             return failure("its order has filled only {} with it, so it may be a repeat",
                            event.filled);
         }
@@ -435,6 +440,56 @@ void Bookings::post(Instant now, const Trade& trade, bool reversed) {
 bool Bookings::is_overdue(const Event& event) {
     const Ticket* ticket = event.news == News::fill ? orders_.find(event).ticket : nullptr;
     return ticket != nullptr && ticket->is_overdue;
+}
+
+void Bookings::count_for_order(Instant now, const Arrival& arrival) {
+    const Event& event = arrival.event;
+    if (follows_v2_ || event.news == News::missed || event.quantity < 0 ||
+        event.quantity > order_quantity_max || is_dismissed(arrival)) {
+        return;
+    }
+    const Tickets::Named order = orders_.find(event);
+    if (!event.undoes.empty()) return count_undoing(now, event, order.ticket);
+    if (order.ticket == nullptr || event.quantity == 0) return;
+    Ticket& ticket = *order.ticket;
+    const OrderRequest& terms = ticket.terms.request;
+    if (!ticket.has_room_for(event.quantity, event.filled)) return;
+    if (event.news != News::fill || !ticket.is_open() || !orders_.check_terms(event, ticket) ||
+        !check_price(event, terms.instrument, &ticket)) {
+        return orders_.count_by_hand(now, ticket, event.quantity);
+    }
+    // Only a fill that reaches the ledger settles its charge, so it is booked and taken back.
+    const Trade trade{.price = event.price,
+                      .account = terms.account,
+                      .instrument = terms.instrument,
+                      .quantity = static_cast<std::int32_t>(event.quantity),
+                      .side = terms.side};
+    orders_.on_fill(now, order, event);
+    post(now, trade, true);
+}
+
+void Bookings::count_undoing(Instant now, const Event& event, const Ticket* named) {
+    const auto found = find_undone(event, named);
+    if (!found || event.news == News::unreadable || !event.is_verbatim) return;
+    Trade& fill = trades_[*found];
+    Ticket* ticket = fill.origin == Origin::ours ? orders_.ticket(fill.ticket) : nullptr;
+    if (ticket == nullptr || fill.is_dismissed != 0) return;
+    Trade after = fill;
+    after.quantity = static_cast<std::int32_t>(event.quantity);
+    if (event.news == News::bust) {
+        after.quantity = event.quantity == 0 ? 0 : std::max(0, fill.quantity - after.quantity);
+    } else if (check_price(event, fill.instrument, ticket)) {
+        after.price = event.price;
+    }
+    const Quantity added = after.quantity - fill.quantity;
+    if (added > 0 && ticket->has_room_for(added, event.filled)) {
+        orders_.count_by_hand(now, *ticket, added);
+    } else if (added < 0 && event.filled <= ticket->booked() + added) {
+        orders_.on_undone(now, ticket->number, fill, after, event);
+    } else {
+        return;
+    }
+    fill = after;
 }
 
 void Bookings::dismiss(const Arrival& arrival) {

@@ -38,6 +38,9 @@ public:
     Result<> book(Instant now, const Arrival& arrival);
     // It is a fill of an order whose fills the venue has counted, but has long failed to send.
     bool is_overdue(const adapter::Event& event);
+    // For a report that an operator settles. Its lots are not booked, but its order's count of
+    // fills follows the venue's, and its client is told if the terms are sound.
+    void count_for_order(Instant now, const Arrival& arrival);
     // It then counts as booked, with nothing traded.
     void dismiss(const Arrival& arrival);
     // Those whose positions it may bear on.
@@ -64,6 +67,7 @@ private:
     [[nodiscard]] Result<> check_price(const adapter::Event& event, InstrumentId instrument,
                                        const Ticket* ticket) const;
     Result<> book_fill(Instant now, const Arrival& arrival, Tickets::Named order);
+    void count_undoing(Instant now, const adapter::Event& event, const Ticket* named);
     Result<> adopt(Instant now, Trade& trade, const adapter::Event& event, Tickets::Named order);
     Result<> undo(Instant now, const Arrival& arrival, const Ticket* named);
     Result<Trades::Number> find_undone(const adapter::Event& event, const Ticket* named);

@@ -6,11 +6,12 @@ namespace headroom::broker {
 namespace {
 
 std::optional<Saved> decode_saved(std::uint32_t version, Bytes bytes, SavedSince3& added,
-                                  SavedSince4& latest) {
+                                  SavedSince4& later, SavedSince5& latest) {
     if (version == 1) return v1::decode_saved(bytes);
     Saved saved;
     const bool is_whole = wire::take(bytes, saved) && (version < 3 || wire::take(bytes, added)) &&
-                          (version < 4 || wire::take(bytes, latest)) && bytes.empty();
+                          (version < 4 || wire::take(bytes, later)) &&
+                          (version < 5 || wire::take(bytes, latest)) && bytes.empty();
     return is_whole ? std::optional(std::move(saved)) : std::nullopt;
 }
 
@@ -49,7 +50,9 @@ public:
         // Only a closed day is asked about, and shard 0's word of that may never come.
         host_.dispatch<RestQuery>(frame, [&](const RestQuery& query) {
             circumstances_.heard.day_closed = true;
-            if (query.id != 0 && !orders_.is_up() && doubt().empty()) night_.has_answered = true;
+            if (query.id == 0 || !doubt().empty()) return;
+            load_.was_asked = true;
+            if (!orders_.is_up()) night_.has_answered = true;
         });
         host_.dispatch<venue::ExchangeControl>(frame, [&](const venue::ExchangeControl& control) {
             if (control.action > venue::ExchangeAction::cancel_all) return host_.reject_frame();
@@ -68,6 +71,7 @@ public:
             circumstances_.heard.day_closed && (circumstances_.closed_in_step || orders_.is_up());
         if (orders_.is_up()) circumstances_.is_logged_out = false, night_ = {};
         orders_.on_tick(now);
+        book_early_fills(now);
         held_.on_tick(now);
         if (!follows_v1_) stops_.tell_ledgers();
         flush(now);
@@ -88,6 +92,7 @@ public:
                                {unchecked_ends_.begin(), unchecked_ends_.end()}});
         wire::put(bytes, SavedSince3{orders_.uncounted(), bookings_.trades().forgotten().save()});
         wire::put(bytes, SavedSince4{orders_.unasked(), night_});
+        wire::put(bytes, SavedSince5{load_, orders_.habits(), early_fills_});
         return bytes;
     }
 
@@ -105,8 +110,9 @@ public:
         follows_v1_ = format.second == 1;
         follows_v2_ = format.second <= 2;
         SavedSince3 added;
-        SavedSince4 latest;
-        auto saved = decode_saved(format.second, bytes, added, latest);
+        SavedSince4 later;
+        SavedSince5 latest;
+        auto saved = decode_saved(format.second, bytes, added, later, latest);
         if (saved) {
             if (auto restored = Counter::restore(now, saved->counter); !restored) return restored;
             stops_.restore(saved->stopped);
@@ -117,8 +123,11 @@ public:
         }
         unchecked_ends_ = {saved->unchecked_ends.begin(), saved->unchecked_ends.end()};
         circumstances_ = saved->circumstances;
-        orders_.restore_unasked(latest.unasked);
-        night_ = latest.night;
+        orders_.restore_unasked(later.unasked);
+        orders_.restore_habits(latest.habits);
+        night_ = later.night;
+        load_ = latest.load;
+        early_fills_ = std::move(latest.early_fills);
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
         if (follows_v2_) bookings_.follow_v2(), held_.follow_v2();
@@ -201,9 +210,14 @@ private:
             clearing_.drop_copy(0).push({.account = any_account, .kind = DropKind::cleared});
         });
         host_.dispatch<LoggedOut>(frame, [&](auto) { circumstances_.is_logged_out = true; });
-        host_.dispatch<StatementLoaded>(frame,
-                                        [&](auto) { supersede_if([](auto) { return true; }); });
-        host_.dispatch<RevisedAt>(frame, [&](RevisedAt at) { night_.on_revised(at.time_s); });
+        host_.dispatch<StatementLoaded>(frame, [&](auto) {
+            supersede_if([](auto) { return true; });
+            load_.is_load = true;
+        });
+        host_.dispatch<RevisedAt>(frame, [&](RevisedAt at) {
+            night_.on_revised(at.time_s);
+            load_.on_revised(at.time_s, reference_.date());
+        });
         host_.dispatch<Siblings>(frame,
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
@@ -230,13 +244,33 @@ private:
     void on(Instant now, const Reported& reported, Price stop_price = no_stop) {
         const adapter::Event& event = reported.event;
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
-            const std::uint32_t edition =
-                night_.may_cover(event) ? Arrival::before_the_night : reference_.edition();
-            return held_.on_report(now, {event, reference_.date(), edition});
+            return on_trade(now, event);
         }
         orders_.on_event(now, event, stop_price);
+        book_early_fills(now);
         // A fill that was held as a repeat may be among them.
         if (!follows_v2_ && orders_.lacks_fills(event)) held_.try_again(now);
+    }
+
+    void on_trade(Instant now, const adapter::Event& event) {
+        const bool is_old = night_.may_cover(event) || load_.may_cover(event, reference_.date());
+        const Arrival arrival{event, reference_.date(),
+                              is_old ? Arrival::before_the_night : reference_.edition()};
+        if (orders_.may_yet_claim(event, orders_.last_ticket())) {
+            early_fills_.push_back({arrival, orders_.last_ticket()});
+        } else {
+            held_.on_report(now, arrival);
+        }
+    }
+
+    void book_early_fills(Instant now) {
+        for (EarlyFill& fill : std::exchange(early_fills_, {})) {
+            if (orders_.may_yet_claim(fill.arrival.event, fill.last_ticket)) {
+                early_fills_.push_back(std::move(fill));
+            } else {
+                held_.on_report(now, fill.arrival);
+            }
+        }
     }
 
     void on(Instant now, const Learned& news) {
@@ -248,6 +282,9 @@ private:
         const std::set<InstrumentId> repriced = repriced_by(news.edition);
         if (!learn(news)) return host_.reject_frame();
         if (!repriced.empty()) {
+            load_.is_load = std::ranges::any_of(repriced, [&](InstrumentId id) {
+                return reference_.is_listed(id) && reference_.contract(id).retired == 0;
+            });
             supersede_if([&](InstrumentId id) {
                 return reference_.is_listed(id) &&
                        repriced.contains(reference_.contract(id).underlying);
@@ -265,7 +302,8 @@ private:
             return answer;
         }
         const bool ends = command.action == VenueAction::end_order;
-        answer.count = ends ? (orders_.end(now, command.target) ? 1 : 0) : held_.dismiss(command);
+        answer.count =
+            ends ? (orders_.end(now, command.target) ? 1 : 0) : held_.dismiss(now, command);
         if (answer.count == 0) {
             answer.error = ends ? "no such order waits for the venue; cancel an open one first"
                                 : "no such report is held";
@@ -285,6 +323,8 @@ private:
     Outlet& outlet_;
     Circumstances circumstances_;
     UnheardNight night_;
+    LastLoad load_;
+    std::vector<EarlyFill> early_fills_;
     SecurityIndex securities_;
     Stops stops_;
     PlacedOrders orders_;

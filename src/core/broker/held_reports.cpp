@@ -207,7 +207,7 @@ std::string HeldReports::doubt() const {
                        text_of(held_.begin()->second));
 }
 
-std::size_t HeldReports::dismiss(const VenueCommand& command) {
+std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
     const std::size_t before = held_.size();
     for (auto next = held_.begin(); next != held_.end();) {
         const auto place = next++;
@@ -216,10 +216,15 @@ std::size_t HeldReports::dismiss(const VenueCommand& command) {
         if (command.target != (by_number ? std::to_string(place->first) : arrival.event.account)) {
             continue;
         }
+        if (place->second.cause != Bookings::may_have_come_round) {
+            bookings_.count_for_order(now, arrival);
+        }
         bookings_.dismiss(arrival);
         wake_related(arrival.event);
         remove(place);
     }
+    // An order's count may have changed.
+    if (!follows_v2_ && held_.size() < before) try_again(now);
     return before - held_.size();
 }
 

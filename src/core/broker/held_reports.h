@@ -33,7 +33,7 @@ public:
     // See Counter::doubt().
     [[nodiscard]] std::string doubt() const;
     // Gives how many.
-    std::size_t dismiss(const VenueCommand& command);
+    std::size_t dismiss(Instant now, const VenueCommand& command);
     void list(VenueAnswer& answer) const;
 
     [[nodiscard]] Saved save() const;

@@ -13,7 +13,8 @@ using venue::EventKind;
 using venue::Login;
 using venue::OpenOrder;
 
-constexpr Duration amend_patience = 8s;  // The wait after the third question.
+constexpr Duration amend_patience = 8s;   // The wait after the third question.
+constexpr Duration answer_patience = 1s;  // And before the first.
 
 // A price that is no whole number of millionths may come back rounded the other way.
 bool is_within(const adapter::Event& event, const OrderRequest& terms, Quantity undone) {
@@ -67,6 +68,14 @@ bool has_amends_terms(const Ticket& ticket, Quantity total, Price limit, Price s
            off_stop(amend, stop) <= 1 && terms_shown(ticket, 0, total, limit, stop) == Shown::amend;
 }
 
+// For terms that the venue has restated, before or after the amend.
+bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event) {
+    if (!is_within(event, ticket.amend.request, ticket.undone)) return false;
+    if (!is_within(event, ticket.terms.request, ticket.undone)) return true;
+    return event.price != Price{} &&
+           slack_of(ticket.amend, event.price) < slack_of(ticket.terms, event.price);
+}
+
 // With no name, only what can free no charge is believed: a larger total, or a last fill beyond the
 // former limit.
 bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill) {
@@ -77,6 +86,9 @@ bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Eve
     if (version == ticket.amend.version) {
         // A trade has no limit. Unless it can't wait, a new price is left to the order session.
         if (fill.is_verbatim && wanted == terms.quantity) return is_last || is_beyond;
+        // A smaller total that is not the amend's may be from a restatement.
+        const Quantity total = fill.filled + fill.open + ticket.undone;
+        if (fill.is_verbatim && fill.open != 0) return total == wanted || total > terms.quantity;
         return terms_shown(ticket, fill.filled, fill.open) != Shown::former;
     }
     if (RequestName::parse(fill.id)) return false;
@@ -220,6 +232,10 @@ void PlacedOrders::send_cancel(Instant now, Ticket& ticket) {
 void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
     send(Ask::cancel, ticket, ticket.terms, ++ticket.last_version);
     if (ticket.is_amending()) send(Ask::cancel, ticket, ticket.amend, ++ticket.last_version);
+    const auto alias = aliases_.find(ticket.number);
+    if (alias == aliases_.end() || alias->second == ticket.terms.version) return;
+    const Terms terms{ticket.terms.request, ticket.terms.handling, alias->second};
+    send(Ask::cancel, ticket, terms, ++ticket.last_version);
 }
 
 void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version) {
@@ -319,6 +335,27 @@ Tickets::Named PlacedOrders::find(const adapter::Event& event) {
     return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};
 }
 
+bool PlacedOrders::may_yet_claim(const adapter::Event& fill, std::uint64_t last_ticket) {
+    if (follows_v2_ || !is_up() || fill.news != News::fill || !fill.is_verbatim ||
+        !fill.id.empty() || find(fill).ticket != nullptr) {
+        return false;
+    }
+    const auto account = reference_.find_account(fill.account);
+    const auto instrument = securities_.find(fill.security);
+    if (!account || !instrument) return false;
+    bool is_awaited = false;
+    bool is_any_reduce_only = false;
+    for (const Slot slot : book_.slots_in(*account, *instrument)) {
+        if (book_[slot].side != fill.side) continue;
+        const Ticket& ticket = ticket_in(slot);
+        is_awaited = is_awaited ||
+                     (ticket.venue_id.empty() && ticket.stage == Stage::sent &&
+                      ticket.number <= last_ticket && tickets_.wait_of(ticket) <= answer_patience);
+        is_any_reduce_only = is_any_reduce_only || book_[slot].reduce_only != 0;
+    }
+    return is_awaited && is_any_reduce_only;
+}
+
 std::optional<std::uint32_t> PlacedOrders::sibling_of(const adapter::Event& event) {
     const std::uint32_t siblings = circumstances_.siblings.adapters;
     const auto id = siblings != 0 ? securities_.find(event.security) : std::nullopt;
@@ -349,15 +386,15 @@ Result<> PlacedOrders::check_terms(const adapter::Event& event, const Ticket& ti
     return check_terms(event, terms.account, terms.instrument, terms.side);
 }
 
-void PlacedOrders::on_event(Instant now, const adapter::Event& event, Price stop_price) {
-    const auto [found, version] = find(event);
+void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_price) {
+    const auto [found, version] = find(said);
     if (found == nullptr) {
-        if ((adapter::is_open(event.news) || event.news == News::listed) && sibling_of(event))
-            return;
-        return orphans_.on_event(event, tickets_.is_an_adapters(event.id));
+        if ((adapter::is_open(said.news) || said.news == News::listed) && sibling_of(said)) return;
+        return orphans_.on_event(said, tickets_.is_an_adapters(said.id));
     }
-    if (event.news == News::listed) return;
+    if (said.news == News::listed) return;
     Ticket& ticket = *found;
+    const adapter::Event event = with_net_count(ticket, said);
     if (event.news == News::kept) {
         // Under an amend, one of a cancel's two names is always refused.
         if (!ticket.is_open() || ticket.is_amending()) return;
@@ -375,7 +412,12 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event, Price stop
     if (event.news == News::rumour) {
         on_rumour(now, ticket, event);
     } else if (event.news == News::unknown) {
-        on_unknown(now, ticket, version);
+        // The first may have overtaken the order, or the fill that ended it. And under an amend
+        // the venue may know the order by its other name.
+        if (version == ticket.terms.version && !ticket.is_amending() &&
+            std::exchange(ticket.was_unknown, true)) {
+            on_rejected(now, ticket, version);
+        }
     } else if (event.news == News::rejected) {
         on_rejected(now, ticket, version);
     } else if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
@@ -387,9 +429,28 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& event, Price stop
         }
     } else {
         on_open(now, ticket, shown, event);
-        if (event.is_latest && event.news == News::described) cancel_as_named(ticket, version);
     }
     review(now, ticket);
+}
+
+Quantity PlacedOrders::net_count(const Ticket& ticket, Quantity count, Quantity booked) const {
+    const auto lots = unshown_.find(ticket.number);
+    return lots != unshown_.end() && count == booked + lots->second ? booked : count;
+}
+
+adapter::Event PlacedOrders::with_net_count(const Ticket& ticket, adapter::Event event) {
+    if (!unshown_.contains(ticket.number) || event.news == News::rumour) return event;
+    const bool is_overtaken = overtaken_.contains(ticket.number);
+    const bool is_answer = event.is_latest && !is_overtaken;
+    // Any other end of a stray may be from before the bust that reopened it.
+    const bool counts =
+        adapter::is_open(event.news) ? !is_overtaken : is_answer || ticket.stage != Stage::stray;
+    if ((is_answer || !event.undoes.empty()) && event.quantity <= ticket.booked()) {
+        unshown_.erase(ticket.number);
+    } else if (counts) {
+        event.quantity = net_count(ticket, event.quantity, ticket.booked());
+    }
+    return event;
 }
 
 std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint64_t named,
@@ -398,43 +459,24 @@ std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint
         return named;
     }
     const Shown shown = terms_shown(ticket, event.quantity, event.open, event.price, stop_price);
+    if (shown == Shown::amend && event.open == 0) return named;
+    const Quantity total = event.quantity + event.open;
+    const bool is_amends = has_amends_terms(ticket, total, event.price, stop_price);
+    if (is_amends && named == ticket.amend.version) return named;
+    const std::uint64_t former = std::min(named, ticket.terms.version);
+    if (!ticket.is_amending()) {
+        if (shown == Shown::former || named == former) return former;
+        if (!is_within(event, ticket.terms.request, ticket.undone)) return named;
+        aliases_[ticket.number] = named;
+        return former;
+    }
     // After so long, the venue's answer to the amend was lost.
-    const bool is_lost =
-        event.is_latest && ticket.is_amending() && tickets_.wait_of(ticket) >= amend_patience;
-    if (shown == Shown::amend) {
-        if (!is_lost || named == ticket.amend.version || event.open == 0) return named;
-        // The name says nothing. Terms that the venue has restated go with those that cover them.
-        if (has_amends_terms(ticket, event.quantity + event.open, event.price, stop_price)) {
-            return ticket.amend.version;
-        }
-        if (!is_within(event, ticket.terms.request, ticket.undone)) {
-            const bool is_covered = is_within(event, ticket.amend.request, ticket.undone);
-            return is_covered ? ticket.amend.version : ticket.terms.version;
-        }
-    }
-    if (is_lost) {
-        if (shown == Shown::either && named > ticket.terms.version) return named;
-        settle_amend(now, ticket, false);
-    }
-    return std::min(named, ticket.terms.version);
-}
-
-// A venue that answers under an earlier name may know the order by no other.
-void PlacedOrders::cancel_as_named(Ticket& ticket, std::uint64_t named) {
-    if (follows_v2_ || named >= ticket.terms.version || !ticket.wants_cancel) return;
-    if (state_ == State::down) return;
-    const Terms terms{ticket.terms.request, ticket.terms.handling, named};
-    send(Ask::cancel, ticket, terms, ++ticket.last_version);
-}
-
-// The first may have overtaken the order, or the fill that ended it. And under an amend, or after
-// one, the venue may know the order by another name.
-void PlacedOrders::on_unknown(Instant now, Ticket& ticket, std::uint64_t version) {
-    if (version != ticket.terms.version || ticket.is_amending()) return;
-    if (std::exchange(ticket.was_unknown, true)) return on_rejected(now, ticket, version);
-    if (version != 0 && ticket.is_open() && state_ != State::down) {
-        send(Ask::status, ticket, ticket.terms, version);
-    }
+    if (!event.is_latest || tickets_.wait_of(ticket) < amend_patience) return former;
+    bool accepts = shown == Shown::either && named > ticket.terms.version;
+    if (shown == Shown::amend) accepts = is_amends || is_nearer_amend(ticket, event);
+    if (shown != Shown::former) aliases_[ticket.number] = accepts ? former : ticket.amend.version;
+    settle_amend(now, ticket, accepts);
+    return ticket.terms.version;
 }
 
 void PlacedOrders::on_rumour(Instant now, Ticket& ticket, const adapter::Event& event) {
@@ -605,7 +647,8 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     const bool accepts = follows_v2_ ? order.version == ticket.amend.version
                                      : shows_amend(ticket, order.version, fill);
     if (ticket.is_amending() && accepts) settle_amend(now, ticket, true);
-    ticket.reported = std::max(ticket.reported, fill.filled);
+    ticket.reported =
+        std::max(ticket.reported, net_count(ticket, fill.filled, ticket.booked() + fill.quantity));
     count_fill(now, ticket,
                {token_of(ticket), fill.price, static_cast<std::int32_t>(fill.quantity)});
     review(now, ticket);
@@ -671,6 +714,9 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     const Quantity undone = before.quantity - (after.quantity - added);
     ticket->undone += undone;
     if (undone > 0 && event.is_verbatim) overtaken_.insert(number);
+    if (undone > 0 && event.is_verbatim && !event.is_latest && !follows_v2_) {
+        unshown_[number] += undone;
+    }
     const Quantity least = follows_v2_ ? 0 : ticket->reported - undone;
     ticket->reported = event.is_verbatim ? std::max(event.filled, least)
                                          : std::min(ticket->reported, ticket->booked());
@@ -711,6 +757,11 @@ void PlacedOrders::supersede_if(const std::function<bool(InstrumentId)>& is_load
             ticket.last_contract = superseded_contract;
         }
     }
+}
+
+void PlacedOrders::count_by_hand(Instant now, Ticket& ticket, Quantity lots) {
+    ticket.undone -= lots;
+    review(now, ticket);
 }
 
 bool PlacedOrders::lacks_fills(const adapter::Event& event) {
@@ -797,6 +848,21 @@ PlacedOrders::Unasked PlacedOrders::unasked() const {
 void PlacedOrders::restore_unasked(const Unasked& unasked) {
     overtaken_ = {unasked.overtaken.begin(), unasked.overtaken.end()};
     abandoned_ = {unasked.abandoned.begin(), unasked.abandoned.end()};
+}
+
+PlacedOrders::Habits PlacedOrders::habits() const {
+    const auto is_remembered = [&](const auto& each) {
+        return tickets_.all().contains(each.first);
+    };
+    Habits habits;
+    std::ranges::copy_if(unshown_, std::back_inserter(habits.unshown), is_remembered);
+    std::ranges::copy_if(aliases_, std::back_inserter(habits.aliases), is_remembered);
+    return habits;
+}
+
+void PlacedOrders::restore_habits(const Habits& habits) {
+    unshown_ = {habits.unshown.begin(), habits.unshown.end()};
+    aliases_ = {habits.aliases.begin(), habits.aliases.end()};
 }
 
 bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,

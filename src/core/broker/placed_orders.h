@@ -33,6 +33,11 @@ public:
         std::vector<std::uint64_t> overtaken;
         std::vector<std::uint64_t> abandoned;
     };
+    // How the venue may count and name some tickets, by their numbers.
+    struct Habits {
+        std::vector<std::pair<std::uint64_t, Quantity>> unshown;
+        std::vector<std::pair<std::uint64_t, std::uint64_t>> aliases;
+    };
     struct Surroundings {
         Host& host;
         std::uint32_t index;  // Of this exchange node.
@@ -52,7 +57,7 @@ public:
     void on_restart(Instant now);
     void on_tick(Instant now);
     // For any news but a trade.
-    void on_event(Instant now, const adapter::Event& event, Price stop_price);
+    void on_event(Instant now, const adapter::Event& said, Price stop_price);
 
     // The order that the event is about, if it has one.
     Tickets::Named find(const adapter::Event& event);
@@ -60,6 +65,10 @@ public:
     // of simulated exchanges.
     std::optional<std::uint32_t> sibling_of(const adapter::Event& event);
     [[nodiscard]] std::uint64_t last_ticket() const { return tickets_.last_number(); }
+    Ticket* ticket(std::uint64_t number) { return tickets_.find(number); }
+    // Whether a fill with no name should wait for the answer to an order up to `last_ticket`. As an
+    // outside trade it would count twice, and could cancel a reduce-only order.
+    bool may_yet_claim(const adapter::Event& fill, std::uint64_t last_ticket);
     // Fails if the event names another side, or another account or instrument that is known.
     Result<> check_terms(const adapter::Event& event, AccountId account, InstrumentId instrument,
                          Side side);
@@ -72,6 +81,8 @@ public:
     // For what a bust or correction says is open of the order.
     void on_put_back(Instant now, std::uint64_t number, const adapter::Event& event,
                      bool undid_lots);
+    // The venue counts these lots, and an operator has settled them.
+    void count_by_hand(Instant now, Ticket& ticket, Quantity lots);
     // Whether the event's order has filled more, by the venue's word, than is booked.
     bool lacks_fills(const adapter::Event& event);
 
@@ -100,6 +111,8 @@ public:
     [[nodiscard]] Kept keep() const;
     [[nodiscard]] Unasked unasked() const;
     void restore_unasked(const Unasked& unasked);
+    [[nodiscard]] Habits habits() const;
+    void restore_habits(const Habits& habits);
     // After the orders themselves. False if they don't fit.
     [[nodiscard]] bool take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,
                                  std::uint32_t version);
@@ -119,7 +132,9 @@ private:
                             std::span<const Slot> slots) override;
     Pending pending_for(Slot slot) override;
 
-    void on_unknown(Instant now, Ticket& ticket, std::uint64_t version);
+    // A count of the venue's, less any busted lots that it is seen to have still.
+    [[nodiscard]] Quantity net_count(const Ticket& ticket, Quantity count, Quantity booked) const;
+    adapter::Event with_net_count(const Ticket& ticket, adapter::Event event);
     void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
     // The version that a report of an open order speaks of, given the one that it names.
     std::uint64_t version_shown(Instant now, Ticket& ticket, std::uint64_t named,
@@ -140,7 +155,6 @@ private:
     void want_cancel(Instant now, Ticket& ticket);
     void send_cancel(Instant now, Ticket& ticket);
     void cancel_by_each_name(Ticket& ticket);
-    void cancel_as_named(Ticket& ticket, std::uint64_t named);
     void send(adapter::Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version);
     void alert(const Ticket& ticket, std::string_view what);
     Ticket& ticket_in(Slot slot) { return tickets_.at(numbers_.at(slot)); }
@@ -164,6 +178,10 @@ private:
     // These have a bust or correction that the order session may not have reached. Its figures then
     // still have the undone lots, so only the answer to a question a second later is believed.
     std::set<std::uint64_t> overtaken_;
+    // Lots that only the drop copy has undone. The order session's count may keep them for good.
+    std::map<std::uint64_t, Quantity> unshown_;
+    // The other version by which the venue may know an order, as only a status settled its amend.
+    std::map<std::uint64_t, std::uint64_t> aliases_;
     std::set<std::uint64_t> abandoned_;  // An operator ended these while no cancel could be sent.
     std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
     bool follows_v1_ = false;

@@ -4,12 +4,13 @@
 #pragma once
 
 #include "broker/held_reports.h"
+#include "broker/last_load.h"
 #include "broker/unheard_night.h"
 
 namespace headroom::broker {
 
 inline constexpr std::uint64_t saved_magic = 0x5245'4b4f'5242'5248;  // "HRBROKER"
-inline constexpr std::uint32_t saved_version = 4;
+inline constexpr std::uint32_t saved_version = 5;
 
 struct Saved {
     Buffer counter;
@@ -32,6 +33,18 @@ struct SavedSince3 {
 struct SavedSince4 {
     PlacedOrders::Unasked unasked;
     UnheardNight night;
+};
+
+// A fill with no order's name, which may be of an order that the venue has yet to answer.
+struct EarlyFill {
+    Arrival arrival;
+    std::uint64_t last_ticket = 0;  // When it came.
+};
+
+struct SavedSince5 {
+    LastLoad load;
+    PlacedOrders::Habits habits;
+    std::vector<EarlyFill> early_fills;
 };
 
 }  // namespace headroom::broker

@@ -65,6 +65,10 @@ struct Ticket {
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
     [[nodiscard]] Quantity booked() const { return filled - undone; }
     [[nodiscard]] bool lacks_fills() const { return reported > booked(); }
+    // Whether the venue counts so many lots beyond those booked, by `count` or an earlier word.
+    [[nodiscard]] bool has_room_for(Quantity lots, Quantity count) const {
+        return booked() + lots <= std::max(count, reported);
+    }
     [[nodiscard]] bool is_in_doubt() const {
         return !has_ended && (stage == Stage::sent || is_amending() || wants_cancel);
     }

@@ -48,6 +48,13 @@ void Trades::add(const Trade& trade) {
     ++first_;
 }
 
+void Trades::give_second_key(Number number, std::uint64_t key) {
+    Entry& entry = entries_[number - first_];
+    if (key == 0 || entry.trade.keys[1] != 0 || latest_[1][key] > number) return;
+    entry.trade.keys[1] = key;
+    entry.namesakes[1] = std::exchange(latest_[1][key], number);
+}
+
 void Trades::supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {
     for (Entry& entry : entries_) {
         if (is_loaded(entry.trade.instrument)) entry.trade.contract = superseded_contract;

@@ -68,6 +68,8 @@ public:
         return entries_.size() < remembered ? nullptr : &entries_.front().trade;
     }
     void add(const Trade& trade);
+    // Unless it has one, or a later trade has that key.
+    void give_second_key(Number number, std::uint64_t key);
     void supersede_if(const std::function<bool(InstrumentId)>& is_loaded);
     void dismiss_all_of(const std::set<AccountId>& accounts);
     [[nodiscard]] std::vector<Trade> save() const;
