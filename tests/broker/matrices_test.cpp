@@ -1183,6 +1183,36 @@ TEST_F(Matrices, AnOrderWhoseNameIsInDoubtIsCancelledUnderBoth) {
     EXPECT_EQ(alerts_, 0);
 }
 
+TEST_F(Matrices, TheNamesOfARepeatedCancelTakeTurnsToBeFirst) {
+    ask(amend(2, 1, 5));
+    ask(cancel(1));
+    run_for(1100ms);
+    new_requests();
+    run_for(6s);
+    EXPECT_EQ(new_requests(), (Lines{"cancel 1-4 1-1", "cancel 1-5 1", "status 1-1", "cancel 1-6 1",
+                                     "cancel 1-7 1-1", "status 1-1"}));
+}
+
+TEST_F(Matrices, AnAmendThatTheVenueHoldsDelaysItsLoginsCloseOnlySoLong) {
+    ask(order(2, 10));
+    says("11=@2|37=W|150=0|39=0|151=10");
+    ask(amend(3, 1, 5));
+    ask(amend(4, 2, 20));
+    close_login();
+    run_for(14s);
+    EXPECT_EQ(new_drops(), Lines{});
+    new_requests();
+    run_for(2s);
+    EXPECT_TRUE(is_stopped());
+    EXPECT_THAT(new_requests(), testing::IsSupersetOf({"cancel 2-2 2", "cancel 2-3 2-1"}));
+    close_login();
+    EXPECT_THAT(new_drops(), testing::IsSupersetOf({"resting 1 x10", "resting 2 x10"}));
+    says("11=@2-2|37=W|150=4|39=4|14=0");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(control().open_orders, 1);
+    EXPECT_EQ(alerts_, 1);
+}
+
 TEST_F(Matrices, ARestatedOrderIsNotTakenForItsAmend) {
     says("150=D|39=0|151=6|44=100");
     const auto amend_to = [&](std::uint64_t serial, int quantity, double price) {

@@ -228,14 +228,20 @@ void PlacedOrders::send_cancel(Instant now, Ticket& ticket) {
     if (state_ != State::down && !ticket.is_amending()) cancel_by_each_name(ticket);
 }
 
-// Venues differ in which name they take while they hold an amend.
+// Venues differ in which name they take while they hold an amend. Some look at one cancel at a
+// time, so from the second repeat on the names take turns to be first.
 void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
-    send(Ask::cancel, ticket, ticket.terms, ++ticket.last_version);
-    if (ticket.is_amending()) send(Ask::cancel, ticket, ticket.amend, ++ticket.last_version);
+    std::vector<Terms> names{ticket.terms};
+    if (ticket.is_amending()) names.push_back(ticket.amend);
     const auto alias = aliases_.find(ticket.number);
-    if (alias == aliases_.end() || alias->second == ticket.terms.version) return;
-    const Terms terms{ticket.terms.request, ticket.terms.handling, alias->second};
-    send(Ask::cancel, ticket, terms, ++ticket.last_version);
+    if (alias != aliases_.end() && alias->second != ticket.terms.version) {
+        names.push_back({ticket.terms.request, ticket.terms.handling, alias->second});
+    }
+    const bool take_turns = tickets_.wait_of(ticket) > 2 * answer_patience;
+    const std::size_t first = take_turns ? ticket.last_version / names.size() : 0;
+    for (std::size_t count = 0; count < names.size(); ++count) {
+        send(Ask::cancel, ticket, names[(first + count) % names.size()], ++ticket.last_version);
+    }
 }
 
 void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version) {
@@ -265,6 +271,23 @@ bool PlacedOrders::may_close(const Login& login) {
     if (!amends_.contains(login.place)) return closing_.erase(login.place), true;
     closing_.insert(login.place);
     return false;
+}
+
+bool PlacedOrders::holds_up_a_close(const Ticket& ticket) const {
+    return !follows_v2_ && ticket.is_amending() && closing_.contains(ticket.login) &&
+           tickets_.wait_of(ticket) > amend_patience;
+}
+
+// A venue may hold an amend through a whole halt, and all of the login's clients would wait.
+void PlacedOrders::abandon_amend(Instant now, Ticket& ticket) {
+    const OrderRequest& amend = ticket.amend.request;
+    const bool is_covered =
+        is_within({.price = amend.price, .open = amend.quantity}, ticket.terms.request, 0);
+    aliases_[ticket.number] = ticket.amend.version;
+    settle_amend(now, ticket, false);
+    if (is_covered) return;
+    give_up(now, ticket, "has an unanswered amend, whose gateway has ended");
+    review(now, ticket);
 }
 
 void PlacedOrders::set_state(State state) {
@@ -308,6 +331,10 @@ void PlacedOrders::on_tick(Instant now) {
             review(now, *ticket);
         } else if (!ticket->is_open() && ticket->stage != Stage::stray && !was_overtaken) {
             tickets_.settle(*ticket);
+            continue;
+        }
+        if (holds_up_a_close(*ticket)) {
+            abandon_amend(now, *ticket);
             continue;
         }
         const Terms& latest = ticket->is_amending() ? ticket->amend : ticket->terms;

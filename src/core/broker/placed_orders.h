@@ -149,6 +149,8 @@ private:
     // After any change of a ticket.
     void review(Instant now, Ticket& ticket);
     Token token_of(const Ticket& ticket);
+    [[nodiscard]] bool holds_up_a_close(const Ticket& ticket) const;
+    void abandon_amend(Instant now, Ticket& ticket);
     void settle_amend(Instant now, Ticket& ticket, bool accepted);
     void finish(Instant now, Ticket& ticket, Stage stage);
     void count_for_mass_cancel(const Asker& asker, bool is_cancelled);
