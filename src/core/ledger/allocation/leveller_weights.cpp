@@ -180,16 +180,12 @@ void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
 // room.
 bool Leveller::needs_earmarks(Instant now, const Want& want, const Safety& safety,
                               const Allocation& allocation) const {
-    if (!want.served || want.vain != Duration{} || !safety.fit.is_sure ||
+    if (!want.is_pressing() || !safety.fit.is_sure ||
         now - allocation.earmarked_at < weigh_interval ||
         want.weight < part_of(allocation.scenario_seats[want.seat].weight) / wanted_margin) {
         return false;
     }
-    for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double room =
-            safety.room.by_scenario()[model_.probes[probe]] - std::min(safety.least, 0.0);
-        if (allocation.open[probe] + want.losses[probe] > room) return false;
-    }
+    if (!safety.may_have_room(allocation, want, model_)) return false;
     return std::ranges::any_of(seats_, [&](Seat seat) {
         return seat != want.seat && allocation.scenario_seats[seat].leans;
     });
@@ -220,7 +216,7 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
     };
     const auto& wants = allocation.wants.all();
     const auto unmet = std::ranges::find_if(wants, is_unmet);
-    if (allocation.is_earmarking ||
+    if (allocation.is_earmarking || safety.earmarks_asked_at > allocation.earmarked_at ||
         (unmet != wants.end() && needs_earmarks(now, *unmet, safety, allocation))) {
         allocation.earmarked_at = now;
         allocation.is_earmarking = ask_for_earmarks(id, allocation);

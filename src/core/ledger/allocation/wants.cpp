@@ -19,6 +19,14 @@ bool repeats(const Want& earlier, const Want& refusal) {
            std::abs(refusal.charge - earlier.charge) < 0.005 * refusal.charge;
 }
 
+// Its cost in money changes with each move of weight, and its losses don't.
+int repeats_after(const Want& earlier, const Want& refusal) {
+    const float worst = std::ranges::max(refusal.losses);
+    const bool is_same = earlier.seat == refusal.seat &&
+                         std::abs(worst - std::ranges::max(earlier.losses)) < 0.02 * worst;
+    return is_same ? std::min(earlier.repeats + 1, 2) : 0;
+}
+
 }  // namespace
 
 void Wants::on_refusal(Instant now, const Want& refusal, bool waiting, const Flow& flow,
@@ -35,7 +43,10 @@ void Wants::on_refusal(Instant now, const Want& refusal, bool waiting, const Flo
         return;
     }
 
+    const int count =
+        std::max(repeats_after(*want, refusal), repeats_after(last_expired_, refusal));
     *want = refusal;
+    want->repeats = count;
     want->until = want->promised_until = now + hold;
     if (!fits && !waiting) return;
     for (Want& other : wants_) {
@@ -65,6 +76,12 @@ void Wants::on_spent(records::Seat seat, double amount) {
 }
 
 void Wants::on_opened(records::Seat seat, const Probes& before, const Probes& after) {
+    const double grown = std::ranges::max(after) - std::ranges::max(before);
+    const auto reset = [&](Want& want) {
+        if (grown > 0.5 * std::ranges::max(want.losses)) want.repeats = 0;
+    };
+    std::ranges::for_each(wants_, reset);
+    reset(last_expired_);
     std::erase_if(wants_, [&](const Want& want) {
         const std::size_t worst = std::ranges::max_element(want.losses) - want.losses.begin();
         return want.seat == seat && want.weight_wanted > 0 &&

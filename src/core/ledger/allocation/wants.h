@@ -24,7 +24,11 @@ struct Want {
     double weight_wanted = 0;
     Duration vain{};  // Of the allowance for vain gathering. It comes back if the retry does.
     Instant promised_until;
-    Instant until;  // It may stay longer than promised, while no other gateway is short.
+    Instant until;    // It may stay longer than promised, while no other gateway is short.
+    int repeats = 0;  // Of the same order, while the account's others have hardly grown.
+
+    // Somebody is after just this order, and trading slack for earmarks holds up no others.
+    [[nodiscard]] bool is_pressing() const { return (served && vain == Duration{}) || repeats > 1; }
 };
 
 class Wants {

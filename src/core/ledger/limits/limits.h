@@ -118,7 +118,8 @@ private:
     [[nodiscard]] model::Losses lendable(const Case& each) const;  // The room beside the earmarks.
     void follow_loan(Case& each);
     void lend(Case& each);
-    static bool bound_loan(const Case& each);
+    [[nodiscard]] bool is_hidden(const Case& each, const Want& want, double slack) const;
+    bool bound_loan(const Case& each) const;
     [[nodiscard]] bool needs_slack(const Case& each, double within_orders) const;
     [[nodiscard]] bool is_worth_lending(const Case& each) const;
     [[nodiscard]] double lagging_weight(const Case& each) const;

@@ -86,31 +86,61 @@ bool Limits::is_worth_lending(const Case& each) const {
            (was_refused(each.now, each.allocation) || slack > slack_part_min * each.spare());
 }
 
+// It has all the weight and is not known to lack room, but lacks less than a loan of `slack` hides.
+bool Limits::is_hidden(const Case& each, const Want& want, double slack) const {
+    const double kept = std::max(each.safety.slack_kept, slack_kept_min);
+    return want.is_pressing() && want.weight >= small_order_weight_min &&
+           want.cost <= slack * (kept + 2 / Slack::steps_max) &&
+           each.safety.may_have_room(each.allocation, want, marks_.model);
+}
+
 // A loan's steps, and what is kept back, are parts of its largest amount. Beside a large holding
 // they hide all the slack of a small one, so a small order that no weight helps gets a small loan.
+// Open orders that rest on a loan of another size would become debts, and so are earmarked first.
 // True if the bound has changed.
-bool Limits::bound_loan(const Case& each) {
+bool Limits::bound_loan(const Case& each) const {
     Safety& safety = each.safety;
     const Allocation& allocation = each.allocation;
-    const double open = std::ranges::max(allocation.open);
+    if (allocation.is_earmarking) return false;
+    const model::Losses earmarked = earmarked_in(each.id);
+    double open = 0;
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        open = std::max(open, allocation.open[probe] - earmarked[marks_.model.probes[probe]]);
+    }
+    const double slack = std::ranges::max(safety.room.by_scenario()) - safety.least;
+    const double size = std::min(slack, safety.slack_max);
     double largest = 0;
     bool has_all_weight = false;
+    bool has_hidden = false;
     for (const Want& want : allocation.wants.all()) {
         largest = std::max<double>({largest, want.cost, std::ranges::max(want.losses)});
         has_all_weight = has_all_weight || want.weight >= small_order_weight_min;
+        has_hidden = has_hidden || is_hidden(each, want, size);
     }
     const double needed = small_loan_orders * largest + 2 * open;
-    const bool is_bounded = safety.slack_max != HUGE_VAL;
+    // An order that rests on slack may be reported a second late.
+    const bool is_idle =
+        std::ranges::max(allocation.open) <= 1e-3 && !was_refused(each.now, allocation);
+    const bool shrinks = has_hidden && small_loan_orders * largest < small_loan_part_max * size;
     double bound = safety.slack_max;
-    if (is_bounded ? needed > 2 * bound : has_all_weight) {
-        const bool is_small =
-            needed <
-            small_loan_part_max * (std::ranges::max(safety.room.by_scenario()) - safety.least);
-        bound = is_small ? needed : HUGE_VAL;
-    } else if (open <= 1e-3 && !was_refused(each.now, allocation)) {
+    if (bound != HUGE_VAL ? needed > 2 * bound : has_all_weight) {
+        bound = needed < small_loan_part_max * slack ? needed : HUGE_VAL;
+    } else if (shrinks) {
+        bound = std::min(bound, needed);
+    } else if (is_idle) {
         bound = HUGE_VAL;
     }
-    return std::exchange(safety.slack_max, bound) != bound;
+    if ((shrinks || bound != safety.slack_max) && !is_idle && safety.fit.is_sure &&
+        !safety.loan->lent().empty()) {
+        if (safety.earmarks_asked_at > allocation.earmarked_at) return false;
+        if (each.now - safety.earmarks_asked_at > slack_rest) {
+            safety.earmarks_asked_at = each.now;
+            return false;
+        }
+    }
+    if (std::exchange(safety.slack_max, bound) == bound) return false;
+    safety.earmarks_asked_at = {};
+    return true;
 }
 
 model::Losses Limits::lendable(const Case& each) const {

@@ -82,6 +82,7 @@ struct Safety {
     Instant terms_set_at;
     double slack_kept = 0;
     double slack_max = HUGE_VAL;  // In any scenario.
+    Instant earmarks_asked_at;    // For the sake of another bound.
     Instant lent_at;
     Instant considered_at;  // For a larger loan.
 
@@ -110,6 +111,15 @@ struct Safety {
     // The most slack that is lent or earmarked in any scenario.
     [[nodiscard]] double lent() const {
         return (loan ? loan->lent().step * Slack::steps_max : 0) + earmarked;
+    }
+    // With the open orders, in every probe.
+    [[nodiscard]] bool may_have_room(const Allocation& allocation, const Want& want,
+                                     const model::Model& model) const {
+        for (std::size_t probe = 0; probe < probe_count; ++probe) {
+            const double there = room.by_scenario()[model.probes[probe]] - std::min(least, 0.0);
+            if (allocation.open[probe] + want.losses[probe] > there) return false;
+        }
+        return true;
     }
     // In a ruling.
     [[nodiscard]] bool do_prices_count() const {
