@@ -11,4 +11,4 @@ days count, and the check says so.
 
 **Test.** `Decisions.ALoadAfterIdleWeeksAgesWhatItLeavesOutByAllOfThem`.
 
-**Cost.** A date in the founding files is taken to be right. If it was too early, the differences list what would expire.
+**Cost.** None. The founding files have [a rule of their own](bug-mistyped-founding-date.md).

@@ -832,6 +832,66 @@ TEST_F(Night, ALaterMonthKeepsItsSymbolsRulesAndLetsTheOldOptionsExpire) {
     EXPECT_EQ(books_->standing().own_controls.at(0).target, raw(id_of("OIL")));
 }
 
+TEST_F(Night, ALaterMonthDoesNotTakeTheCloseThatTheSourceRepeats) {
+    const auto files = [](double price, const char* expiry) {
+        return Files{fmt::format("OIL,,oil,future,10,{},0.1,,{}\n", price, expiry),
+                     "A,d,client,100000\n", "A,OIL,-10\n"};
+    };
+    for (const char* last_day : {"2027-03-19", "2027-03-22"}) {
+        found(files(70, last_day));
+        publish::Inbox inbox(std::make_shared<Reference>(ours()));
+        const auto published = [&](double price) {
+            inbox.follow(std::make_shared<Reference>(ours()));
+            inbox.put_price({}, "OIL", price_near(price));
+            std::vector<prices::Tick> ticks;
+            inbox.take_ticks(ticks);
+            return to_double(ticks.back().price);
+        };
+        for (const double stated : {76.0, 76.5}) {
+            load(files(stated, "2027-04-16"));
+            EXPECT_EQ(published(70), stated) << last_day;
+        }
+        EXPECT_EQ(published(75), 75);
+        EXPECT_EQ(published(70), 70);
+    }
+}
+
+TEST_F(Night, ADividendThatIsTakenBackGivesASilentSourceItsPriceAgain) {
+    for (const bool is_taken_back : {true, false}) {
+        found({});
+        publish::Inbox inbox(std::make_shared<Reference>(ours()));
+        inbox.put_price({}, "ACME", price_near(100));
+        load({"ACME,,tech,stock,1,99,0.12\n"});
+        inbox.follow(std::make_shared<Reference>(ours()));
+        const Revision next_day{ours().extent(), ours().edition(), 1, 1, monday + 1};
+        if (is_taken_back) load({});
+        inbox.follow(
+            std::make_shared<Reference>(is_taken_back ? ours() : must(revise(ours(), next_day))));
+        std::vector<prices::Tick> ticks;
+        inbox.take_ticks(ticks);
+        EXPECT_EQ(ticks.at(0).price, price_near(is_taken_back ? 100 : 99));
+    }
+}
+
+TEST_F(Night, NoImportIsValuedAtTheNextDaysVolatility) {
+    found(cut_on_a_last_day(true));
+    const InstrumentId call = id_of("LATE");
+    feed_.at_close = {{call, 0, Price{}}};  // It was in doubt.
+    feed_.prices[index_of(call)] = price_near(0.7);
+    const auto figure = [&] { return closing_figure(call, ours(), feed_, Market(ours(), feed_)); };
+    feed_.day_closed = 1;
+    EXPECT_EQ(figure(), price_near(0.7));
+    feed_.day_closed = 0;
+    EXPECT_THAT(support::error_of(figure()), HasSubstr("in doubt at the last close"));
+}
+
+// A date that is far from that time was a slip, and ages nothing.
+TEST(Recent, TheFoundingsDateIsAsOldAsTheFirstCommand) {
+    const Command first{.kind = CommandKind::kill, .wall_ns = 5};
+    const Command closing{.kind = CommandKind::close_day, .wall_ns = 9};
+    EXPECT_EQ(recent_changes(std::array{&first, &closing}, {}).dated_wall_ns, 5);
+}
+
 TEST_F(Night, APriceThatIsStatedAgainReplacesTheFeedsClose) {
     found({});
     feed_.closes = {{id_of("ACME"), 0, price_near(110)}};

@@ -2,6 +2,7 @@
 #include "client/names.h"
 #include "csv/reader.h"
 #include "operate/floor.h"
+#include "support/known_issue.h"
 #include "venue/script.h"
 
 namespace headroom::operate {
@@ -150,6 +151,17 @@ TEST_F(Trail, TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd) {
         write("other/" + other, "");
         EXPECT_THAT(run("archive other").output, HasSubstr("archive into a new one"));
     }
+}
+
+TEST_F(Trail, TheArchiveFolderHasACancelFromBeforeTheReclaim) {
+    rest({.quantity = 7, .handling = {.cancel_on_disconnect = true}});
+    rest({});
+    ASSERT_TRUE(open_orders_become(2));
+    entrances_[0] = {};
+    ASSERT_TRUE(eventually([&] { return account("A001").adopted.size() == 1; }));
+    const auto rows = archived({{"event"}, {"quantity"}});
+    support::known_issue("archive-lacks-cancels-before-a-reclaim",
+                         [&] { EXPECT_THAT(rows, testing::Contains("cancelled|7|")); });
 }
 
 }  // namespace

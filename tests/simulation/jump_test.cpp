@@ -203,6 +203,24 @@ TEST_F(RevisedJump, AHolderThatHasItsDividendWaitsUntilTheFeedHasDroppedTheOldCl
     EXPECT_EQ(reason(0, order(holder, 1, delta), 100ms), Reason::none);
 }
 
+// It has passed a trade on that no ledger saw, and is back at the old close.
+TEST_F(RevisedJump, NoHolderWaitsForAFeedThatHasHeardOfTheDividend) {
+    const AccountId holder = add_account(blueprint.firm, 5000, {{alfa, 0, 100}});
+    start();
+    command({.kind = CommandKind::close_day});
+    Command load = revising_alfa(price_near(99));
+    load.revision[0].contracts[0].contract.strike = 100;
+    command(load);
+    command({.kind = CommandKind::open_day});
+    for (const double price : {99.0, 100.0}) print(price, 200ms);
+    command({.kind = CommandKind::revise,
+             .revision = {{.extent = blueprint.firm.extent(),
+                           .edition = 1,
+                           .adjustments = {{holder, money_below(-100), {{alfa, 0, 1}}}}}}});
+    world().run_for(3s);
+    EXPECT_EQ(reason(0, order(holder, 1, delta), 100ms), Reason::none);
+}
+
 TEST_F(RevisedJump, ThePriceOfFilesThatAreThenCorrectedIsNoTrade) {
     start();
     command({.kind = CommandKind::close_day});

@@ -82,6 +82,11 @@ void NightWatch::follow_superseded(records::StocksFollowed& record) {
         const Price price = market_.prices()[index_of(id)];
         if (std::exchange(last, price) != price && leaves_superseded(stock, price))
             record.outlived.push_back({id, 0, stock.superseded_price()});
+        if (price == stock.opening_price && market_.has_ticked(id) &&
+            !office_.books.noted_figures().has_come_to(id, price) &&
+            record.prices.size() < followed_at_once) {
+            record.prices.push_back({id, 0, price});
+        }
     }
     std::erase_if(superseded_, [&](const UnderlyingPrice& each) {
         return price_among(record.outlived, each.underlying).has_value();

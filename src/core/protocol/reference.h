@@ -40,7 +40,7 @@ struct Contract {
     double multiplier = 1;
     double scan_range = 0;
     Price opening_price;     // Of the underlying.
-    double strike = 0;       // A stock has superseded_price() here.
+    double strike = 0;       // Any other has superseded_price() here.
     double expiry_days = 0;  // From the business date.
     double volatility = 0;
 
@@ -50,7 +50,7 @@ struct Contract {
     }
     // The feed's last price, on the day on which a load has put the opening price in its place.
     [[nodiscard]] Price superseded_price() const {
-        return kind == InstrumentKind::stock ? price_near(strike) : Price{};
+        return is_option() ? Price{} : price_near(strike);
     }
     friend bool operator==(const Contract&, const Contract&) = default;
 };

@@ -119,7 +119,7 @@ Result<> depart(Reference& reference, const Revision& revision) {
 Contract aged(Contract contract, std::uint32_t days) {
     if (contract.retired != 0 && days != 0) contract.retired = long_retired;
     if (contract.retired != 0) return contract;
-    if (contract.kind == InstrumentKind::stock && days != 0) contract.strike = 0;
+    if (!contract.is_option() && days != 0) contract.strike = 0;
     if (!contract.is_option() && !contract.has_last_day) return contract;
     if (contract.expiry_days < days) contract.retired = 1;
     contract.expiry_days = std::max(0.0, contract.expiry_days - days);

@@ -13,6 +13,9 @@ constexpr double part_of_equity = 0.05;
 constexpr double part_of_gross = 0.001;
 constexpr double small_amount = 100;
 
+constexpr std::string_view other_ways =
+    "bring the account with a load, or import it with no positions and book those with `correct`";
+
 }  // namespace
 
 Market::Market(const Reference& reference, const ShardView& view)
@@ -156,6 +159,27 @@ void keep_superseded_prices(Revision& revision, const Reference& reference) {
             revision.contracts.push_back({.instrument = id, .contract = contract});
         }
     }
+}
+
+Result<Price> closing_figure(InstrumentId id, const Reference& all, const ShardView& view,
+                             const Market& market) {
+    const std::string& symbol = all.instrument(id).symbol;
+    const std::optional<Price> noted = price_among(view.at_close, id);
+    if (noted == unknown_at_close) {
+        return failure("{}, whose last close the ledger did not see; {}", symbol, other_ways);
+    }
+    if (!all.contract(id).is_option()) return noted.value_or(market.closes[index_of(id)]);
+    if (noted != Price{}) return noted.value_or(Price{});
+    // It was in doubt at the close. Once the market moves again, nothing shows how that ended.
+    if (view.day_closed == 0) {
+        return failure("{}, whose volatility was in doubt at the last close; {}", symbol,
+                       other_ways);
+    }
+    if (!price_among(view.before_jumps, id)) return market.heard[index_of(id)];
+    return failure(
+        "{}, whose volatility may be a bad print; wait for gain_wait, or `unrestrict` it if the "
+        "move is real",
+        symbol);
 }
 
 Result<> check_close(InstrumentId underlying, const Reference& reference, const Market& market) {

@@ -10,6 +10,9 @@
 
 namespace headroom::operate {
 
+// An expiry that moves so far is another series. Undated files can be out by a long weekend.
+inline constexpr double roll_days_min = 5;
+
 struct Plan {
     Revision revision;
     std::vector<std::string> differences;  // For people, a line each.
@@ -93,6 +96,10 @@ void mark_split_settlements(Revision& revision, const Reference& reference,
 
 // A dividend's price goes on replacing the feed's until a day has been traded, whatever its date.
 void keep_superseded_prices(Revision& revision, const Reference& reference);
+
+// For an import: an underlying's price at the last close, or an option's tick.
+Result<Price> closing_figure(InstrumentId id, const Reference& all, const ShardView& view,
+                             const Market& market);
 
 // Fails if its close may be a bad print.
 Result<> check_close(InstrumentId underlying, const Reference& reference, const Market& market);

@@ -151,7 +151,7 @@ Result<> Planner::begin_loaded_day(Plan& plan, Date date) {
     plan.revision.date = date;
     // A date that was right when it was given is no slip: the cluster has been idle since.
     const auto dated = recent_changes(session_.shared_actions(), *reference_).dated_wall_ns;
-    if (date - today > 0 && (!dated || is_close(today, date_at(*dated)))) {
+    if (date - today > 0 && dated && is_close(today, date_at(*dated))) {
         plan.revision.days = static_cast<std::uint32_t>(date - today);
         plan.objections.push_back(
             fmt::format("the business date would go from {} to {}, and all would age by {} days",

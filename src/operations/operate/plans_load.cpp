@@ -17,28 +17,6 @@ InstrumentId id_in(const Reference& to, const Reference& from, InstrumentId id) 
     return to.find_instrument(from.instrument(id).symbol).value_or(InstrumentId{UINT32_MAX});
 }
 
-// An underlying's price at the last close, or an option's tick.
-Result<Price> closing_figure(InstrumentId id, const Reference& all, const ShardView& view,
-                             const Market& market) {
-    const std::string& symbol = all.instrument(id).symbol;
-    const std::optional<Price> noted = price_among(view.at_close, id);
-    if (noted == unknown_at_close) {
-        return failure(
-            "{}, whose last close the ledger did not see; bring the account with a load, or import "
-            "it with no positions and book those with `correct`",
-            symbol);
-    }
-    if (!all.contract(id).is_option()) return noted.value_or(market.closes[index_of(id)]);
-    if (noted != Price{}) return noted.value_or(Price{});
-    // It was in doubt at the close.
-    const auto before = price_among(view.before_jumps, id);
-    if (!before || view.day_closed == 0) return before.value_or(market.heard[index_of(id)]);
-    return failure(
-        "{}, whose volatility may be a bad print; wait for gain_wait, or `unrestrict` it if the "
-        "move is real",
-        symbol);
-}
-
 }  // namespace
 
 Result<std::vector<AccountDetail>> Planner::books() {

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration rest_asked_every = 20ms;
 constexpr Duration exchange_patience = 1s;
 constexpr Duration rest_patience = 1s;  // Of a plan that can do with less than the whole.
-// An expiry that moves so far is another series. Undated files can be out by a long weekend.
-constexpr double roll_days_min = 5;
 
 }  // namespace
 

@@ -53,6 +53,7 @@ Money dated_import(Date date, Extent before, Extent after) {
 
 Recent recent_changes(std::span<const Command* const> actions, const Reference& reference) {
     Recent recent;
+    if (!actions.empty()) recent.dated_wall_ns = actions.front()->wall_ns;
     std::vector<LoadedFiles> tonight;
     for (const Command* each : actions) {
         const std::string& words = each->desk;

@@ -24,7 +24,8 @@ struct Recent {
     std::set<std::string> split_tonight;         // Their present symbols.
     std::map<std::string, std::string> renamed;  // Present symbols, by former ones.
     std::int32_t night_days = 0;                 // As in the Plan of tonight's last load, if any.
-    std::optional<std::int64_t> dated_wall_ns;   // Of the last `open-day` or load.
+    // Of the last `open-day` or load. The first command stands for the founding.
+    std::optional<std::int64_t> dated_wall_ns;
     std::vector<DatedImport> imports;
     // The loads whose day has been opened. Only the last night's keep their positions' digest, as
     // a firm may well come back to those of an earlier one.

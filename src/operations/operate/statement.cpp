@@ -333,6 +333,8 @@ private:
                 if (auto done = restate(id, *own, contract); !done) return done;
             } else if (!contract.is_option() || contract.retired == 0 || held_.contains(id)) {
                 take_mark(id, contract);
+                if (const auto former = ours_.find_instrument(instrument.symbol))
+                    supersede_last_month(instrument.symbol, *former, contract);
                 const auto added = listed_.add(instrument);
                 if (!added) return tl::unexpected(added.error());
                 ids_[index_of(id)] = *added;
@@ -345,6 +347,19 @@ private:
             }
         }
         return {};
+    }
+
+    // The feed repeats a symbol's close until there is a trade, but that was another month's.
+    void supersede_last_month(const std::string& symbol, InstrumentId former, Contract& next) {
+        const Price close = firm_.market.at_close()[index_of(former)];
+        if (!firm_.has_own_feed || next.kind != InstrumentKind::future ||
+            ours_.contract(former).kind != next.kind || close == next.opening_price) {
+            return;
+        }
+        next.strike = to_double(close);
+        plan_.differences.push_back(
+            fmt::format("{}: it is another month, so {} counts in place of the feed's {}", symbol,
+                        to_double(next.opening_price), next.strike));
     }
 
     // A clearer lists only the options that are held. The others follow as in `risk-terms`.
@@ -408,10 +423,13 @@ private:
             if (contract.opening_price == before.opening_price) contract.strike = before.strike;
             // Files that are sent again still have the dividend, unless they take the fall back.
             const Price superseded = ours_.contract(own).superseded_price();
-            if (firm_.day_is_dated && contract.opening_price < superseded &&
-                is_near(contract.opening_price, before.opening_price)) {
-                contract.strike = ours_.contract(own).strike;
-            }
+            const bool stands = contract.kind == InstrumentKind::future
+                                    ? contract.opening_price != superseded
+                                    : contract.opening_price < superseded &&
+                                          is_near(contract.opening_price, before.opening_price);
+            if (firm_.day_is_dated && stands) contract.strike = ours_.contract(own).strike;
+            if (before.has_last_day && contract.expiry_days - before.expiry_days >= roll_days_min)
+                supersede_last_month(symbol, own, contract);
         }
         const std::size_t changes = plan_.revision.contracts.size();
         change_contract(plan_, symbol, own, before, contract);

@@ -9,6 +9,11 @@ namespace {
 
 constexpr double price_max = 1e9;
 
+// A load that takes a dividend back has the source's price again. A new day alone doesn't.
+bool is_nearer(Price stated, Price given, Price in_its_place) {
+    return std::abs(stated.micros - given.micros) < std::abs(stated.micros - in_its_place.micros);
+}
+
 }  // namespace
 
 void Inbox::follow(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited) {
@@ -57,7 +62,10 @@ void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<Awaited
         if (quote.price == market_price || !reference_->is_listed(quote.underlying)) continue;
         const Contract& contract = reference_->contract(quote.underlying);
         if (contract.superseded_price() != quote.outlived) quote.outlived = {};
-        if (contract.superseded_price() != Price{}) set_price(quote.underlying, quote.given);
+        if (contract.superseded_price() != Price{} ||
+            is_nearer(contract.opening_price, quote.given, quote.price)) {
+            set_price(quote.underlying, quote.given);
+        }
         const Contract& old = before->contract(quote.underlying);
         if (contract.is_option() &&
             (contract.volatility != old.volatility || was_misread(quote, old))) {

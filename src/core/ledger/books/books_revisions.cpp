@@ -449,7 +449,9 @@ bool Books::would_count_a_dividend_twice(AccountId id, std::span<const Price> pr
         const Contract& stock = reference_.contract(each);
         if (stock.superseded_price() == Price{} || stock.retired != 0) return false;
         const Price price = prices[index_of(each)];
+        // A feed that has given the stated price has heard of the load.
         return price != stock.opening_price && !leaves_superseded(stock, price) &&
+               !noted_figures_.has_come_to(each, stock.opening_price) &&
                !noted_figures_.outlived.contains(each);
     });
 }

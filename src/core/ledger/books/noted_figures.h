@@ -28,6 +28,10 @@ struct NotedFigures {
         const auto found = interims.find(id);
         return found == interims.end() ? std::nullopt : std::optional(found->second);
     }
+    [[nodiscard]] bool has_come_to(InstrumentId id, Price price) const {
+        const auto found = followed.find(id);
+        return found != followed.end() && found->second == price;
+    }
     // The stocks that have traded away from their superseded prices.
     [[nodiscard]] std::vector<InstrumentId> live_stocks() const {
         std::vector<InstrumentId> stocks;
