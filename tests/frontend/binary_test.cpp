@@ -255,6 +255,51 @@ TEST_F(Binary, ACancelThroughAnotherGatewayIsReportedOnceThoughTheFirstComesBack
     EXPECT_THAT(next_events(1), ElementsAre("report 2 4"));
 }
 
+// Its order has been amended twice, and the first gateway has gone before the last amend's report.
+class BinaryAfterAmends : public Binary {
+protected:
+    void SetUp() override {
+        log_in();
+        for (int order = 0; order < 2; ++order) submit({.quantity = 5});
+        submit({.quantity = 6, .replaces = {first.backend.token(2), 5}});
+        next_events(3);
+        first.backend.report(3, ReportKind::amended, 6);
+        next_events(1);
+        submit({.quantity = 7, .replaces = {first.backend.token(3), 6}});
+        next_events(1);
+        first.backend.acknowledge();
+        next_events(4);
+    }
+    void cancel_elsewhere(std::uint64_t serial) {
+        const Token token = first.backend.token(serial);
+        first.server.reset();
+        ASSERT_TRUE(client->cancel(token));
+        until([&] { return second.backend.cancelled.size() == 1; });
+        second.backend.report({.token = token, .quantity = 7, .kind = ReportKind::cancelled});
+        EXPECT_THAT(next_events(1), ElementsAre(fmt::format("report {} 7", serial)));
+    }
+    void come_back() {
+        first.backend.report(4, ReportKind::cancelled, 7);
+        first.backend.report(1, ReportKind::cancelled, 5);
+        first.listen();
+    }
+};
+
+TEST_F(BinaryAfterAmends, ACancelByAnEarlierTokenThroughAnotherGatewayIsReportedOnce) {
+    first.backend.report(4, ReportKind::amended, 7);
+    next_events(1);
+    cancel_elsewhere(2);
+    come_back();
+    EXPECT_THAT(next_events(1), ElementsAre("report 1 5"));
+}
+
+TEST_F(BinaryAfterAmends, ATokenThatComesIntoForceAfterTheCancelsReportStillGetsItsEnd) {
+    cancel_elsewhere(3);
+    first.backend.report(4, ReportKind::amended, 7);
+    come_back();
+    EXPECT_THAT(next_events(3), ElementsAre("report 4 7", "report 4 7", "report 1 5"));
+}
+
 TEST_F(Binary, AnAmendRestsOnTheGatewaysOwnViewOfTheOldOrder) {
     log_in();
     submit({.quantity = 5});

@@ -22,19 +22,24 @@ public:
         Connection connection;
     };
 
-    void on_sent(const Sent& cancel) {
+    // `first` is the token that the order began with, here and below.
+    void on_sent(const Sent& cancel, const Token& first) {
         on_outcome(cancel.token);
         spare_.erase(cancel.token);
         numbers_[cancel.token] = ++number_;
         sent_[number_] = cancel;
         if (sent_.size() > cancels_max) on_outcome(Token(sent_.begin()->second.token));
-        if (cancel.connection.incarnation != cancel.token.incarnation) note_foreign(cancel.token);
+        if (cancel.connection.incarnation != cancel.token.incarnation) note_foreign(first);
     }
     // An order that is cancelled through another gateway is reported by its own too, if that lives.
     // True for a `cancelled` report that is not the first.
-    bool is_told_already(const Token& token) {
-        const auto found = foreign_.find(token);
+    bool is_told_already(const Token& first) {
+        const auto found = foreign_.find(first);
         return found != foreign_.end() && std::exchange(found->second, true);
+    }
+    // A listener that hears of an amend after the cancel would wait for the new token's end.
+    void on_amended(const Token& first) {
+        if (const auto found = foreign_.find(first); found != foreign_.end()) found->second = false;
     }
     void on_outcome(const Token& token) {
         const auto number = numbers_.extract(token);

@@ -85,7 +85,7 @@ public:
         if (link == nullptr) link = preferred_link();
         if (link == nullptr) return false;
         link->send(Cancel{token, account});
-        cancels_.on_sent({token, account, link->connection()});
+        cancels_.on_sent({token, account, link->connection()}, orders.first_token(token));
         return true;
     }
 
@@ -211,7 +211,11 @@ private:
         if (report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected) {
             cancels_.on_outcome(report.token);
         }
-        if (report.kind == ReportKind::cancelled && cancels_.is_told_already(report.token)) return;
+        if (report.kind == ReportKind::amended) {
+            cancels_.on_amended(orders.first_token(report.token));
+        } else if (report.kind == ReportKind::cancelled) {
+            if (cancels_.is_told_already(orders.first_token(report.token))) return;
+        }
         listener_.on_report(report);
     }
     void on(Connection /*connection*/, const CancelRefused& message) override {

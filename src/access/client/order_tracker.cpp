@@ -34,6 +34,23 @@ void OrderTracker::on_answer(const OrderId& id, const Answer& answer) {
     } else {
         orders_.erase(found);
     }
+    tell(order, answer);
+}
+
+Token OrderTracker::first_token(const Token& token) const {
+    const auto found = first_tokens_.find(token);
+    return found != first_tokens_.end() ? found->second : token;
+}
+
+void OrderTracker::tell(const Order& order, const Answer& answer) {
+    if (answer.verdict == Verdict::approve && order.replaces.token != Token{}) {
+        first_tokens_[answer.token] = first_token(order.replaces.token);
+        amends_.push_back(answer.token);
+        if (amends_.size() > amends_max) {
+            first_tokens_.erase(amends_.front());
+            amends_.pop_front();
+        }
+    }
     listener_.on_answer(order, answer);
 }
 
@@ -67,7 +84,7 @@ void OrderTracker::settle(const Tracked& tracked, const Outcome& outcome) {
     const bool answered = outcome.fate == Fate::approved || outcome.fate == Fate::denied;
     Answer answer = answered ? outcome.answer : Answer{};
     answer.repeated = true;
-    if (!tracked.approval) listener_.on_answer(tracked.order, answer);
+    if (!tracked.approval) tell(tracked.order, answer);
     if (outcome.fate == Fate::approved) {
         listener_.on_acknowledged(tracked.order, tracked.approval.value_or(answer));
     } else if (tracked.approval) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <queue>
 
@@ -13,6 +14,8 @@ namespace headroom::client {
 // A client numbers its orders across all of its connections, so a sequence names one order.
 class OrderTracker {
 public:
+    static constexpr std::size_t amends_max = 1 << 18;
+
     explicit OrderTracker(ClientListener& listener) : listener_(listener) {}
 
     [[nodiscard]] std::size_t unsettled() const { return orders_.size(); }
@@ -27,6 +30,8 @@ public:
     [[nodiscard]] bool is_in_doubt(const OrderId& id) const { return doubts_.contains(id); }
     // The connection's orders in doubt whose answers the listener has not had, oldest first.
     [[nodiscard]] std::vector<Order> unanswered(Connection connection) const;
+    // The token that an order began with, given that of one of the last `amends_max` amends.
+    [[nodiscard]] Token first_token(const Token& token) const;
 
     void on_sent(const Order& order) { orders_.emplace(order.id.sequence, Tracked{order}); }
     void on_answer(const OrderId& id, const Answer& answer);
@@ -49,12 +54,15 @@ private:
     };
 
     std::optional<Tracked> take(const OrderId& id);
+    void tell(const Order& order, const Answer& answer);
     void settle(const Tracked& tracked, const Outcome& outcome);
 
     ClientListener& listener_;
     boost::unordered_flat_map<std::uint64_t, Tracked> orders_;    // By sequence.
     std::map<Connection, std::priority_queue<Unsaved>> unsaved_;  // Lowest serial first.
     std::map<OrderId, AccountId> doubts_;
+    std::map<Token, Token> first_tokens_;
+    std::deque<Token> amends_;  // Oldest first.
 };
 
 }  // namespace headroom::client
