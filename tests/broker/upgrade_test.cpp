@@ -146,6 +146,18 @@ TEST_F(FirstBooksWithBusts, AnAmendWaitsForTheCountAndLeavesTheBustedLotsOut) {
     EXPECT_EQ(last_quantity_, 8);
 }
 
+// Their release put busted lots back with each amend, and ended the order by its own count.
+TEST_F(FirstBooksWithBusts, AnOrderThatEndedByTheirCountIsCancelledIfTheVenueHasItOpen) {
+    says({.quantity = 6, .price = price_near(100), .trade = "V1/N"}, 1);
+    ASSERT_EQ(control().open_orders, 2);
+    says_status(1, 6, 4);
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+    EXPECT_EQ(alerts_, 1);
+    says({.news = News::ended, .quantity = 6}, 1);
+    EXPECT_EQ(control().cancels_waiting, 0);
+    EXPECT_EQ(control().net_fills.at(0).quantity, 10);
+}
+
 TEST_F(FirstBooksWithBusts, ABustOfTheirTradeIsHeldAfterASplit) {
     Contract split = reference_.contract(InstrumentId{0});
     split.opening_price = price_near(50);

@@ -96,6 +96,10 @@ bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Eve
     return wanted > terms.quantity && fill.filled + fill.open == wanted - ticket.undone;
 }
 
+bool is_named_by_v1(const Ticket& ticket) {
+    return !RequestName::is_signed(Tickets::id_of(ticket, 0));
+}
+
 std::string_view doubt_about(const Ticket& ticket) {
     if (ticket.lacks_fills()) return "has filled more than the venue has sent trades for";
     if (ticket.stage == Stage::stray || ticket.is_uncharged)
@@ -564,8 +568,10 @@ void PlacedOrders::check_charge(Instant now, Ticket& ticket, const adapter::Even
         if (ticket.is_uncharged || is_within(event, ticket.terms.request, undone)) return;
         if (ticket.is_amending() && is_within(event, ticket.amend.request, undone)) return;
         give_up(now, ticket, "has been restated to more lots or a worse price");
-    } else if (ticket.stage != Stage::stray && event.open > 0 &&
-               event.quantity + event.open > ticket.filled - undone) {
+    } else if (ticket.stage != Stage::stray && event.open > 0) {
+        // Version 1 didn't count undone lots, so its count can't show that this is only late.
+        const bool is_uncounted = !follows_v2_ && event.is_latest && is_named_by_v1(ticket);
+        if (!is_uncounted && event.quantity + event.open <= ticket.filled - undone) return;
         give_up(now, ticket, "is open again after its end");
     }
 }
@@ -800,7 +806,7 @@ std::vector<std::uint64_t> PlacedOrders::uncounted() const {
     if (!follows_v2_) return {uncounted_.begin(), uncounted_.end()};
     std::vector<std::uint64_t> numbers;
     for (const auto& [number, ticket] : tickets_.all()) {
-        const bool is_v1 = follows_v1_ || !RequestName::is_signed(Tickets::id_of(ticket, 0));
+        const bool is_v1 = follows_v1_ || is_named_by_v1(ticket);
         if (ticket.is_open() && ticket.filled > 0 && is_v1) numbers.push_back(number);
     }
     return numbers;
