@@ -104,7 +104,6 @@ class AdoptedStop : public DeficitProof {
     void TearDown() override {}  // A history doesn't tell a stop from a limit order.
 };
 
-// Once adopted, it counts at its far price.
 TEST_F(AdoptedStop, ThatProtectsAShortHoldingIsNotCancelled) {
     const AccountId account = add_account(blueprint.firm, 4000, {{alfa, 0, -8000}});
     start();
@@ -116,6 +115,62 @@ TEST_F(AdoptedStop, ThatProtectsAShortHoldingIsNotCancelled) {
     world().run_for(5s);
     EXPECT_FALSE(has_alerted(account));
     EXPECT_EQ(open_orders(), 1);
+}
+
+// It has room for a bid of 7,500, but not for the 20,000 to its stop.
+class AdoptedStopLoss : public AdoptedStop {
+protected:
+    Token stop_at(double price, double limit) {
+        Order stop = at(limit, closing(holder, 500));
+        stop.handling.stop_price = price_near(price);
+        return token_of(stop);
+    }
+    Token token_of(const Order& order) { return rest(order).answer.value_or(Answer{}).token; }
+    void adopt() {
+        restart(gateway_node(0));
+        world().run_for(4s);
+    }
+    double adopted_use() { return to_double(detail(holder).adopted_use); }
+    void cancel(const Token& token) {
+        cluster().gateway(1).cancel(token);
+        world().run_for(1s);
+    }
+
+    const AccountId holder = add_account(blueprint.firm, 8000, {{alfa, 0, 1000}});
+};
+
+TEST_F(AdoptedStopLoss, TakesNoRoomForTheWayToItsStop) {
+    start();
+    stop_at(60, 59);
+    stop_at(70, 69);
+    adopt();
+    ASSERT_EQ(open_orders(), 2);
+    EXPECT_TRUE(insist(1, order(holder, 1000, delta), 500ms));
+}
+
+// It may sell 26 below the market, and a fall of 12 makes up for a part.
+TEST_F(AdoptedStopLoss, StaysChargedForWhatItPaysBeyondItsStopWhenATargetEnds) {
+    start();
+    stop_at(90, 64);
+    const Token target = token_of(at(120, closing(holder, 500)));
+    adopt();
+    EXPECT_NEAR(adopted_use(), 500 * (26 - 12), 1);
+    cancel(target);
+    ASSERT_EQ(open_orders(), 1);
+    EXPECT_NEAR(adopted_use(), 500 * (26 - 12), 1);
+}
+
+TEST_F(AdoptedStopLoss, FreesThatWhenItEndsItself) {
+    start();
+    const Token stop = stop_at(90, 64);
+    const Token target = token_of(at(120, closing(holder, 500)));
+    adopt();
+    cancel(stop);
+    ASSERT_EQ(open_orders(), 1);
+    EXPECT_NEAR(adopted_use(), 0, 1);
+    cancel(target);
+    EXPECT_TRUE(detail(holder).adopted.empty());
+    EXPECT_EQ(reason(1, closing(holder, 1000), 500ms), Reason::none);
 }
 
 TEST_F(DeficitProof, NoTransferOrFailoverTurnsADipIntoOne) {

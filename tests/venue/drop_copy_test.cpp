@@ -208,6 +208,24 @@ TEST_F(DropCopies, StateOfEarlierVersionsStillOpens) {
     }
 }
 
+TEST_F(DropCopies, InputsThatFollowAnEarlierVersionGetTheSumsOfTheirTime) {
+    request({order(1, 10)});
+    Buffer older = exchange_->save(now_);
+    older[8] = 3;
+    older.erase(older.begin() + 24, older.begin() + 44);
+    exchange_ = make_exchange(*this, settings_, reference_);
+    ASSERT_TRUE(exchange_->restore(now_, older));
+    OrderRequest ordinary = order(2, 10);
+    ordinary.expires = expiry_at(now_ + 1s);
+    OrderRequest close = order(3, 10);
+    close.flags |= OrderRequest::reduce_only;
+    request({ordinary, close});
+    tell(ledger, DropConfirm{0, 1, 0});
+    tell(ledger, SumLogin{{0, login, 3}});
+    run_for(2ms);
+    EXPECT_THAT(new_drops(), testing::Contains("resting_sum 100000000 x30"));
+}
+
 TEST_F(DropCopies, UnfitSavedStateIsRefused) {
     const auto error = [&](const Buffer& bytes) {
         return make_exchange(*this, settings_, reference_)->restore(now_, bytes).error();

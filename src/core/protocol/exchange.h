@@ -195,6 +195,8 @@ struct DropEvent {
     std::uint64_t replaces : 46 = 0;  // For an unsaved amend, the serial that it named.
 
     static constexpr std::uint32_t ordinary = 2;
+    // A sum of reduce-only stops. Its price is the most that a unit pays beyond its stop.
+    static constexpr std::uint32_t protective = 3;
 
     // A release replaces nothing, and holds its cause there. Earlier releases left a zero.
     void set_cause(CancelCause cause, std::uint16_t asker) {

@@ -142,6 +142,7 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
         logins_.restore(now, saved->logins[place], amends[place]);
     }
     clearing_.restore(saved->clearing);
+    if (format.second <= 3) orders().sum_all_orders_alike();
     orders().restore_positions(now, positions);
     if (orders().restore(now, saved->market, handlings, ages) && orders().restore_former(former)) {
         return {};

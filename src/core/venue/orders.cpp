@@ -340,8 +340,10 @@ void Orders::list_orders(const Login& login, const CloseLogin& request, bool wit
         return list_part(listing, listing.slots.size(), [&](const auto& each) { copy.push(each); });
     }
     RestingSums sums;
-    list_part(listing, listing.slots.size(), [&](const DropEvent& event) {
-        if (event.kind == DropKind::resting) sums.add(event);
+    visit_part(listing, listing.slots.size(), [&](Slot slot, DropEvent event) {
+        if (sums_alike_) event.connection = 0;
+        const bool may_protect = !sums_alike_ && book_[slot].reduce_only != 0;
+        sums.add(event, may_protect ? handling_of(slot).stop_price : no_stop);
     });
     for (const DropEvent& event : sums.events()) copy.push(event);
     copy.push({.token = {.incarnation = login.id}, .kind = DropKind::sums_ended});
@@ -349,16 +351,21 @@ void Orders::list_orders(const Login& login, const CloseLogin& request, bool wit
 }
 
 // A closed login gets no new order, so a slot that has one of its orders has the same as before.
-template <class Push>
-void Orders::list_part(const Listing& listing, std::size_t end, Push&& push) const {
+template <class Visit>
+void Orders::visit_part(const Listing& listing, std::size_t end, Visit&& visit) const {
     constexpr std::size_t slots_ahead = 16;
     for (std::size_t next = listing.listed; next < end; ++next) {
         if (next + slots_ahead < end) book_.prefetch(listing.slots[next + slots_ahead]);
         const OpenOrder& order = book_[listing.slots[next]];
         if (order.login == listing.login && order.open_quantity() > 0) {
-            push(drop_event(order, DropKind::resting));
+            visit(listing.slots[next], drop_event(order, DropKind::resting));
         }
     }
+}
+
+template <class Push>
+void Orders::list_part(const Listing& listing, std::size_t end, Push&& push) const {
+    visit_part(listing, end, [&](Slot /*slot*/, const DropEvent& event) { push(event); });
     if (end < listing.slots.size()) return;
     push(DropEvent{.token = {.incarnation = logins_[listing.login].id},
                    .kind = DropKind::login_closed});

@@ -47,6 +47,8 @@ public:
     // Puts the answer to a CloseLogin on the shard's drop copy. After sums, the list itself is left
     // to continue_lists(), which adds to it as fast as the shard saves it.
     void list_orders(const Login& login, const CloseLogin& request, bool with_sums);
+    // As a579be9 did. A replay of its inputs must put as many events on the drop copies.
+    void sum_all_orders_alike() { sums_alike_ = true; }
     void continue_lists();
     [[nodiscard]] std::uint64_t unlisted() const;
     void finish_lists_in(Clearing::Saved& saved) const;
@@ -175,6 +177,8 @@ private:
                                             bool has_newcomer);
     bool ends_unstarted(Instant now, Slot slot);
     Listing take_listing(const Login& login, std::uint32_t shard);
+    template <class Visit>
+    void visit_part(const Listing& listing, std::size_t end, Visit&& visit) const;
     template <class Push>
     void list_part(const Listing& listing, std::size_t end, Push&& push) const;
 
@@ -183,6 +187,7 @@ private:
     ExchangeObserver& observer_;
     KnownPositions positions_{clearing_};
     FormerSerials former_;
+    bool sums_alike_ = false;
     std::vector<Listing> listings_;
     std::vector<Listing> unasked_;  // Of closed logins, for shards that have yet to ask.
     std::uint64_t orders_received_ = 0;

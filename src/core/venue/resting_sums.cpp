@@ -2,12 +2,15 @@
 
 namespace headroom::venue {
 
-void RestingSums::add(const DropEvent& resting) {
+void RestingSums::add(const DropEvent& resting, Price stop) {
     const Money unit = resting.token.unit_charge;
     if (unit < Money{} || resting.quantity <= 0) return;
     const Money charge = times(unit, resting.quantity).value_or(money_max);
-    auto& places = places_[(resting.connection == DropEvent::ordinary ? 0 : 4) +
-                           (resting.side == Side::buy ? 0 : 2) + (unit == Money{} ? 0 : 1)];
+    const std::uint32_t sort = stop != no_stop ? DropEvent::protective : resting.connection;
+    const std::size_t first = sort == DropEvent::ordinary     ? 0
+                              : sort == DropEvent::protective ? 4
+                                                              : 8;
+    auto& places = places_[first + (resting.side == Side::buy ? 0 : 2) + (unit == Money{} ? 0 : 1)];
     const std::uint64_t key = std::uint64_t{raw(resting.account)} << 32 | raw(resting.instrument);
     std::size_t& place = places.try_emplace(key, sums_.size()).first->second;
     if (place == sums_.size() || sums_[place].event.quantity > INT32_MAX - resting.quantity ||
@@ -16,7 +19,7 @@ void RestingSums::add(const DropEvent& resting) {
         sums_.push_back({.event = {.token = {.incarnation = resting.token.incarnation},
                                    .account = resting.account,
                                    .instrument = resting.instrument,
-                                   .connection = resting.connection,
+                                   .connection = sort,
                                    .kind = DropKind::resting_sum,
                                    .side = resting.side}});
         sums_.back().event.set_prices(resting.price, resting.price);
@@ -27,6 +30,9 @@ void RestingSums::add(const DropEvent& resting) {
     sum.event.set_prices(std::min(sum.event.lowest_price(), resting.price),
                          std::max(sum.event.highest_price(), resting.price));
     sum.cost += to_double(resting.price) * resting.quantity;
+    if (stop == no_stop) return;
+    const double slip = sign_of(resting.side) * (to_double(resting.price) - to_double(stop));
+    sum.slip = std::max(sum.slip, price_near(slip));
 }
 
 std::vector<DropEvent> RestingSums::events() const {
@@ -34,6 +40,7 @@ std::vector<DropEvent> RestingSums::events() const {
     for (const Sum& sum : sums_) {
         DropEvent event = sum.event;
         event.price = price_near(std::clamp(sum.cost / event.quantity, -9e12, 9e12));
+        if (event.connection == DropEvent::protective) event.price = sum.slip;
         const auto dearer = static_cast<std::int32_t>(sum.charge.micros % event.quantity);
         event.token.unit_charge = {sum.charge.micros / event.quantity};
         event.quantity -= dearer;

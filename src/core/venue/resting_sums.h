@@ -9,7 +9,8 @@ namespace headroom::venue {
 
 class RestingSums {
 public:
-    void add(const DropEvent& resting);
+    // `stop` is the stop price of a reduce-only order.
+    void add(const DropEvent& resting, Price stop = no_stop);
     // Their quantities and charges come to exactly those of the orders, or releasing the orders one
     // by one would leave some behind.
     [[nodiscard]] std::vector<DropEvent> events() const;
@@ -19,12 +20,13 @@ private:
         DropEvent event;
         Money charge;
         double cost = 0;
+        Price slip;
     };
 
     std::vector<Sum> sums_;
-    // By account and instrument, and then by side and by whether the orders are ordinary, and
-    // charged.
-    std::array<boost::unordered_flat_map<std::uint64_t, std::size_t>, 8> places_;
+    // By account and instrument, and then by side and by whether the orders are ordinary,
+    // protective or neither, and charged.
+    std::array<boost::unordered_flat_map<std::uint64_t, std::size_t>, 12> places_;
 };
 
 }  // namespace headroom::venue

@@ -47,8 +47,9 @@ Quantity Closings::left_of(const ClosingKey& key, const Use& use) const {
     // A dead gateway's orders are listed before they are adopted, and may be older than the limit.
     for (const Lot& lot : book.resting) {
         if (closes || lot.seat == adopted_seat) break;
-        if (lot.instrument != key.instrument || lot.side != key.side) continue;
-        Quantity beyond_rights = lot.quantity;
+        if (lot.instrument != key.instrument || lot.side != key.side || lot.is_protective != 0)
+            continue;
+        Quantity beyond_rights = book.resting_in(lot.seat, lot.instrument, lot.side);
         for (const ClosingStake& stake : book.closings_beside(key)) {
             if (stake.incarnation == office_.books.holders()[lot.seat].incarnation)
                 beyond_rights -= use(stake);

@@ -6,7 +6,9 @@
 namespace headroom::ledger {
 namespace {
 
-auto key_of(const Lot& lot) { return std::tuple(lot.seat, lot.instrument, lot.side); }
+auto key_of(const Lot& lot) {
+    return std::tuple(lot.seat, lot.instrument, lot.side, lot.is_protective);
+}
 auto pair_of(const FillTotals& totals) { return std::pair{totals.seat, totals.exchange}; }
 
 // A search by halves would miss the cache at each step.
@@ -16,6 +18,28 @@ auto place_in(auto& book, Seat seat, std::uint32_t exchange) {
     while (place != book.fills.begin() && pair_of(place[-1]) >= sought) --place;
     while (place != book.fills.end() && pair_of(*place) < sought) ++place;
     return place;
+}
+
+// The other orders come before the stops.
+auto lots_in(auto& resting, Seat seat, InstrumentId instrument, Side side) {
+    const auto place_of = [](const Lot& lot) {
+        return std::tuple(lot.seat, lot.instrument, lot.side);
+    };
+    const std::tuple sought{seat, instrument, side};
+    return std::span(std::ranges::lower_bound(resting, sought, {}, place_of),
+                     std::ranges::upper_bound(resting, sought, {}, place_of));
+}
+
+// A fill is never at a higher bid than its order, so the bids that stay are never too low. Gives
+// the quantity that it lacked.
+Quantity take_from(Lot& lot, const Lot& ended, Quantity quantity) {
+    const Quantity taken = std::min(quantity, lot.quantity);
+    lot.quantity -= taken;
+    lot.ordinary -= std::min(ended.ordinary, lot.ordinary);
+    if (lot.is_protective == 0)
+        lot.bids -=
+            std::clamp(ended.bid_max, lot.bid_min, lot.bid_max) * static_cast<double>(taken);
+    return quantity - taken;
 }
 
 bool is_for(const ClosingKey& key, const Lot& lot) {
@@ -101,10 +125,10 @@ std::span<const ClosingStake> AccountBook::closings_beside(ClosingKey key) const
     return {first, std::ranges::upper_bound(closings, key, {}, &ClosingStake::key)};
 }
 
-Quantity AccountBook::adopted_in(const ClosingKey& key) const {
-    const std::tuple wanted{adopted_seat, key.instrument, key.side};
-    const auto place = std::ranges::lower_bound(resting, wanted, {}, key_of);
-    return place != resting.end() && key_of(*place) == wanted ? place->quantity : 0;
+Quantity AccountBook::resting_in(Seat seat, InstrumentId instrument, Side side) const {
+    Quantity sum = 0;
+    for (const Lot& lot : lots_in(resting, seat, instrument, side)) sum += lot.quantity;
+    return sum;
 }
 
 std::vector<Position> AccountBook::positions() const {
@@ -134,28 +158,28 @@ void AccountBook::add_resting(const Lot& added) {
     }
     place->quantity += added.quantity;
     place->ordinary += std::min(added.ordinary, INT32_MAX - place->ordinary);
-    place->bids += added.bids;
+    place->bids =
+        added.is_protective != 0 ? std::max(place->bids, added.bids) : place->bids + added.bids;
     place->bid_min = std::min(place->bid_min, added.bid_min);
     place->bid_max = std::max(place->bid_max, added.bid_max);
 }
 
-// A fill is never at a higher bid than its order, so the bids that stay are never too low.
-void AccountBook::end_resting(const Lot& ended) {
-    const auto place = std::ranges::lower_bound(resting, key_of(ended), {}, key_of);
-    if (place == resting.end() || key_of(*place) != key_of(ended)) return;
-    const Quantity left = place->quantity - ended.quantity;
+// An event doesn't say whether its order was a stop. But one that waits bids more than others do.
+void AccountBook::end_resting(const Lot& ended, bool was_reduce_only) {
+    const std::span<Lot> lots = lots_in(resting, ended.seat, ended.instrument, ended.side);
+    if (lots.empty()) return;
+    const bool was_stop = was_reduce_only && (ended.bid_max > lots.front().bid_max ||
+                                              ended.bid_max >= lots.back().bid_min);
+    const Quantity lacking =
+        take_from(was_stop ? lots.back() : lots.front(), ended, ended.quantity);
+    if (lacking > 0) take_from(was_stop ? lots.front() : lots.back(), ended, lacking);
+    const Quantity left = resting_in(ended.seat, ended.instrument, ended.side);
     for (ClosingStake& each : closings) {
         if (ended.seat != adopted_seat || each.incarnation != Incarnation{}) continue;
         if (is_for(each.key, ended)) each.granted = std::clamp<Quantity>(left, 0, each.granted);
     }
-    if (left <= 0) {
-        resting.erase(place);
-        return;
-    }
-    place->quantity -= ended.quantity;
-    place->ordinary -= std::min(ended.ordinary, place->ordinary);
-    place->bids -= std::clamp(ended.bid_max, place->bid_min, place->bid_max) *
-                   static_cast<double>(ended.quantity);
+    const auto is_empty = [](const Lot& lot) { return lot.quantity <= 0; };
+    if (std::ranges::any_of(lots, is_empty)) std::erase_if(resting, is_empty);
 }
 
 void AccountBook::start_run() {

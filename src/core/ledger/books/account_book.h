@@ -61,10 +61,11 @@ struct Lot {
     Seat seat = adopted_seat;
     InstrumentId instrument{};
     Side side = Side::buy;
-    std::uint8_t padding[3]{};
+    std::uint8_t is_protective = 0;  // Reduce-only stops, which are kept apart.
+    std::uint8_t padding[2]{};
     std::int32_t ordinary = 0;  // At least so many are not reduce-only. Unused once adopted.
     Quantity quantity = 0;
-    double bids = 0;  // Summed over the lots.
+    double bids = 0;  // Summed over the lots. For stops, the most that a unit pays beyond its stop.
     double bid_min = 0;
     double bid_max = 0;
 };
@@ -127,16 +128,19 @@ struct AccountBook {
         const ClosingStake stake = stake_of(cover.with(Right::bid), incarnation);
         return {stake.granted, stake.returned};
     }
-    // These two are about the key's instrument and side, to close or to trade.
+    // These are about an instrument and side, to close or to trade.
     [[nodiscard]] std::span<const ClosingStake> closings_beside(ClosingKey key) const;
-    [[nodiscard]] Quantity adopted_in(const ClosingKey& key) const;
+    [[nodiscard]] Quantity resting_in(Seat seat, InstrumentId instrument, Side side) const;
+    [[nodiscard]] Quantity adopted_in(const ClosingKey& key) const {
+        return resting_in(adopted_seat, key.instrument, key.side);
+    }
 
     [[nodiscard]] std::vector<Position> positions() const;
     [[nodiscard]] Quantity position_in(InstrumentId instrument) const;
     Holding& holding(InstrumentId instrument);
 
     void add_resting(const Lot& added);
-    void end_resting(const Lot& ended);
+    void end_resting(const Lot& ended, bool was_reduce_only);
 
     void start_run();
     void complete_run(const records::RunCompleted& run, const Reference& reference);

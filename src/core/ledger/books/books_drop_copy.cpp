@@ -171,14 +171,17 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
     const double high = bid_of(is_sum ? event.highest_price() : event.price);
     const bool rests = is_sum || event.kind == DropKind::resting;
     const bool is_ordinary = seat && event.connection == (rests ? DropEvent::ordinary : 0);
-    const Lot lot{.seat = seat.value_or(adopted_seat),
-                  .instrument = event.instrument,
-                  .side = event.side,
-                  .ordinary = is_ordinary ? std::max(event.quantity, 0) : 0,
-                  .quantity = event.quantity,
-                  .bids = bid_of(event.price) * event.quantity,
-                  .bid_min = std::min(low, high),
-                  .bid_max = std::max(low, high)};
+    const bool is_protective = is_sum && event.connection == DropEvent::protective;
+    const Lot lot{
+        .seat = seat.value_or(adopted_seat),
+        .instrument = event.instrument,
+        .side = event.side,
+        .is_protective = is_protective,
+        .ordinary = is_ordinary ? std::max(event.quantity, 0) : 0,
+        .quantity = event.quantity,
+        .bids = is_protective ? to_double(event.price) : bid_of(event.price) * event.quantity,
+        .bid_min = std::min(low, high),
+        .bid_max = std::max(low, high)};
     if (rests) return book.add_resting(lot);
     if (is_listed && !seat && event.connection != 0) {
         // An adopted reduce-only order takes its right to close with it.
@@ -186,7 +189,7 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
         const Quantity ended = std::min<Quantity>(book.stake_of(key, {}).held(), event.quantity);
         if (ended > 0) book.closing_stake(key, {}).granted -= ended;
     }
-    if (is_listed) book.end_resting(lot);
+    if (is_listed) book.end_resting(lot, event.connection != 0);
     if (event.kind == DropKind::fill) book_trade(exchange, event);
 }
 

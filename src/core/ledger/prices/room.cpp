@@ -124,6 +124,15 @@ static double value_adopted(const Lot& lot, const Contract& contract, Price pric
     model::CellLosses values{};
     model::value_by_cell(contract, price, sign_of(lot.side), values);
     const auto lots = static_cast<double>(lot.quantity);
+    // Stops trade only once the market is there, as in gateway::is_protective().
+    if (lot.is_protective != 0) {
+        const double slip = lot.bids * contract.multiplier;
+        for (int cell = 0; cell < model::cell_count; ++cell) {
+            losses[cell] = lots * std::max(0.0, values[still] + slip - values[cell]);
+        }
+        losses.set_worst();
+        return lots * slip;
+    }
     const double span = lot.bid_max - lot.bid_min;
     const double eager =
         span > 0 ? std::clamp((lot.bids / lots - lot.bid_min) / span, 0.0, 1.0) : 1;
