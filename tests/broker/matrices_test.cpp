@@ -769,6 +769,37 @@ TEST_F(Matrices, ButBustedLotsThatALaterAnswerStillHasOpenAreCancelled) {
     EXPECT_TRUE(is_stopped());
 }
 
+class BustUnderALargerAmend : public Matrices {
+protected:
+    BustUnderALargerAmend() {
+        says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+        ask(amend(2, 1, 20));
+        new_requests();
+        is_copy_ = true;
+    }
+};
+
+TEST_F(BustUnderALargerAmend, CancelsNothingThoughItOvertakesTheReplaced) {
+    says("11=@1-1|19=a|150=H|39=0|14=0|151=16");
+    is_copy_ = false;
+    says("11=@1-1|150=5|39=1|14=4|151=16");
+    run_for(1100ms);
+    says("11=@1-1|150=I|39=0|14=0|151=16");
+    EXPECT_EQ(new_requests(), Lines{"status 1-1"});
+    EXPECT_THAT(new_reports(), Contains("amended 2 x20"));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(BustUnderALargerAmend, CancelsLotsThatItPutsBackOnceTheAmendIsRefused) {
+    says("19=a|150=H|39=E|14=0|151=10");
+    is_copy_ = false;
+    says("35=9|11=@1-1|41=@1|434=2|39=0");
+    run_for(1100ms);
+    says("150=I|39=0|14=0|151=10");
+    EXPECT_THAT(new_requests(), Contains("cancel 1-2 1"));
+    EXPECT_TRUE(is_stopped());
+}
+
 TEST_F(Matrices, ACorrectionUpwardsAcceptsAnAmendAsAFillDoes) {
     says("17=a|150=F|39=1|32=8|31=100|14=8|151=2");
     ask(amend(2, 1, 12));

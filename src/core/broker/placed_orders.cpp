@@ -773,9 +773,11 @@ void PlacedOrders::on_put_back(Instant now, std::uint64_t number, const adapter:
     }
     if (ticket == nullptr || ticket->is_uncharged) return;
     if (event.open <= (ticket->is_open() ? book_[slot_of(*ticket)].open_quantity() : 0)) return;
-    // It may only be older than a fill or an end that has come by the other session.
-    const bool adds_up = ticket->is_open() && event.filled + event.open <=
-                                                  ticket->terms.request.quantity - ticket->undone;
+    // It may only be older than a fill or an end that has come by the other session, or newer
+    // than the answer to an amend, which is charged already.
+    const Quantity charged = std::max(ticket->terms.request.quantity,
+                                      ticket->is_amending() ? ticket->amend.request.quantity : 0);
+    const bool adds_up = ticket->is_open() && event.filled + event.open <= charged - ticket->undone;
     if (!follows_v2_ && event.is_verbatim && (!undid_lots || adds_up)) {
         if (ticket->is_open() && !tickets_.is_awaited(*ticket)) tickets_.await(now, *ticket);
         return;
