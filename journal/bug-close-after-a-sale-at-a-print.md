@@ -12,6 +12,9 @@ and reduce-only orders didn't look at the count.
 gateways. Without the right it is charged in full, and passes at once if it can pay. A refusal fetches the right, and a standalone gateway waits for it.
 The order gives it back as it fills or ends, or after `gain_wait`. Where hedges have gained by the jump, it takes more of the right than its own lots.
 
+Two ways around the right were left. An adopted order has none, so the holding could be spared again. And a sale that paid in full could fill first, and free
+room while a spared one still rested. The ledger now keeps what such orders would overpay out of the room.
+
 | Rejected | Why |
 | --- | --- |
 | Each gateway excuses an equal share | With three gateways, sound holders' plain orders could close only a part in a real crash. |
@@ -21,5 +24,5 @@ The order gives it back as it fills or ends, or after `gain_wait`. Where hedges 
 **Test** `ExcusedSales.*`.
 
 **Cost** All of it is for `gain_wait` after a lone jump. An embedded caller without patience has its first sale refused if it can't pay in full. An order in another
-instrument than the one held, such as a hedge, pays in full. A reduce-only order is refused while unmarked ones hold the right. The ring has two new kinds of entry.
+instrument than the one held, such as a hedge, pays in full. A reduce-only order is refused while unmarked ones hold the right. After a real jump, a dead gateway's unmarked sale takes room for the jump until it ends. The ring has two new kinds of entry.
 A standalone gateway reads an instrument's line once more for each order. Speed was not measured.

@@ -25,6 +25,8 @@ protected:
     static Token token_of(const Ticket* ticket) { return ticket->answer.value_or(Answer{}).token; }
 
     const AccountId holder = add_account(blueprint.firm, 60'000, {{alfa, 0, 1000}});
+    const AccountId richer = add_account(blueprint.firm, 88'000, {{alfa, 0, 1000}});
+    const AccountId richest = add_account(blueprint.firm, 118'000, {{alfa, 0, 1000}});
 };
 
 TEST_F(ExcusedSales, SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding) {
@@ -80,6 +82,36 @@ TEST_F(ExcusedSales, AnAmendIsSparedUntilItsOrderEnds) {
     EXPECT_FALSE(close(1, 100));
     cluster().gateway(0).cancel(token_of(second));
     EXPECT_TRUE(close(1, 100));
+}
+
+// Both would need 124,000 at the true price, where it has 112,000.
+TEST_F(ExcusedSales, ADeadGatewaysSaleLeavesNothingForAnother) {
+    ASSERT_TRUE(insist(0, at(50.01, sale(richer, 1000)), 500ms));
+    world().run_for(50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(4s);
+    ASSERT_EQ(open_orders(), 1);
+    EXPECT_FALSE(insist(1, at(50, sale(richer, 1000)), 500ms));
+    EXPECT_FALSE(insist(1, at(50, closing(richer, 1000)), 500ms));
+    cluster().gateway(1).cancel_all(richer, alfa);
+    EXPECT_TRUE(insist(1, at(50, sale(richer, 1000)), 1s));
+}
+
+// The second pays in full. Then 80,000 are left, and the first needs 62,000 of them.
+TEST_F(ExcusedSales, ASaleIsSparedNoMoreOnceAnotherHasSoldTheHolding) {
+    ASSERT_NEAR(charge_with_right(sale(richest, 1000), 50.01), 12'000, 1);
+    ASSERT_TRUE(insist(1, filling(at(50, sale(richest, 1000))), 500ms));
+    EXPECT_FALSE(insist(2, order(richest, 3000, delta), 500ms));
+    EXPECT_EQ(position(richest), 0);
+    EXPECT_TRUE(insist(2, order(richest, 2000, delta), 500ms));
+    cluster().gateway(0).cancel_all(richest, alfa);
+    EXPECT_TRUE(insist(2, order(richest, 6000, delta), 500ms));
+}
+
+TEST_F(ExcusedSales, TheirOwnFillsHoldUpNoOthers) {
+    for (std::uint32_t part = 0; part < 5; ++part)
+        EXPECT_EQ(reason(0, filling(at(50, closing(holder, 200))), 20ms), Reason::none);
 }
 
 TEST_F(ExcusedSales, TheRightIsFreeOnceThePriceHasLasted) {

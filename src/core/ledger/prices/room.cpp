@@ -1,6 +1,7 @@
 #include "ledger/prices/room.h"
 
 #include "ledger/prices/doubted_gains.h"
+#include "ledger/prices/unspared.h"
 #include "model/lot.h"
 #include "protocol/threshold.h"
 
@@ -69,6 +70,11 @@ double move_since(const Slopes& slopes, const model::Underlyings& underlyings) {
         largest = std::max(largest, move / size);
     }
     return largest;
+}
+
+// Negative while it may rest on a fill that is not reported yet.
+Quantity surplus_of(const AccountBook& book) {
+    return book.counted_twice != 0 ? -surplus_rights(book) : surplus_rights(book);
 }
 
 Quantity rights_to_close(const AccountBook& book) {
@@ -161,6 +167,7 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
     groups_.add(Part::open_orders, lot.instrument, contract, losses);
     const double lots = sign_of(lot.side) * static_cast<double>(lot.quantity);
     watch(rest_, lot.instrument, contract, lots, true, marks);
+    double overpaid = 0;
     for (const Beliefs::Origin origin : Beliefs::origins) {
         const auto then =
             marks.beliefs.before_lone_jump(lot.instrument, listed, marks.ticks(), origin);
@@ -169,7 +176,9 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
         value_adopted(lot, then->contract, then->price, more);
         for (std::size_t cell = 0; cell < model::cells_max; ++cell) more[cell] -= losses[cell];
         believed_.add_orders(origin, slot, more);
+        overpaid = std::max(overpaid, more[still]);
     }
+    if (overpaid > 0 && lacks_right(basis.book, lot)) overpaid_by_adopted_ += overpaid;
 }
 
 // Cover counts like adopted orders, which are all at its worst price. False if there is none.
@@ -325,10 +334,27 @@ void Room::take_guesses(const Basis& basis, const Marks& marks) {
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= loss; });
 }
 
+// An order's own fill may be booked before its right is back, so a surplus grows only once gateways
+// have reported all fills. A deficit's closes are bounded by the believed room.
+void Room::take_unspared(const Basis& basis, const Marks& marks) {
+    const double before = std::exchange(overpaid_by_surplus_, 0);
+    if (!marks.beliefs.has_any_jumped()) return;
+    surplus_ = surplus_of(basis.book);
+    overpaid_by_surplus_ = overpaid_by_surplus(basis, marks);
+    if (basis.book.counted_twice != 0)
+        overpaid_by_surplus_ = std::min(overpaid_by_surplus_, before);
+    const double overpaid = overpaid_by_surplus_ + (depth_max_ > 0 ? 0 : overpaid_by_adopted_);
+    if (!(overpaid > 0)) return;
+    beliefs_ = marks.beliefs.version();
+    overstated_ += overpaid;
+    model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= overpaid; });
+}
+
 // An account must be able to get out, if the jump is real. A sound one is held to reduce-only
 // orders for that only while it has some that need it.
 void Room::fit_believed(const Basis& basis, const BelievedRoom::Present& present,
                         const Marks& marks) {
+    if (believed_.empty()) return;
     beliefs_ = marks.beliefs.version();
     is_cut_ = is_cut_ || depth_max_ > 0;
     model::Losses bounded = room_;
@@ -353,7 +379,8 @@ void Room::fit_believed(const Basis& basis, const BelievedRoom::Present& present
 }
 
 bool Room::has_new_closes(const AccountBook& book) const {
-    return closes_ && *closes_ != rights_to_close(book);
+    return (closes_ && *closes_ != rights_to_close(book)) ||
+           (surplus_ && *surplus_ != surplus_of(book));
 }
 
 bool Room::has_new_guesses(const Marks& marks) {
@@ -375,6 +402,8 @@ void Room::clear(const Marks& marks) {
     jumps_ = marks.jumps();
     beliefs_.reset();
     closes_.reset();
+    surplus_.reset();
+    overpaid_by_adopted_ = 0;
     is_cut_ = is_only_for_closes_ = false;
     overstated_ = 0;
     drift_ = doubt_ = unseen_ = gross_ = vega_ = vega_risen_ = at_risk_ = largest_move_ = 0;
@@ -463,8 +492,8 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     take_guesses(basis, marks);
     unseen_ += withhold_doubted_gains(
         basis, marks, {costs, largest_move_, valued_ > 0, over_cap - moved.equity}, room_);
-    if (!believed_.empty())
-        fit_believed(basis, {present, use, over_cap - moved.equity, depth_max_}, marks);
+    take_unspared(basis, marks);
+    fit_believed(basis, {present, use, over_cap - moved.equity, depth_max_}, marks);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }

@@ -117,6 +117,7 @@ private:
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     double withhold(double gain);
     void take_guesses(const Basis& basis, const Marks& marks);
+    void take_unspared(const Basis& basis, const Marks& marks);
     void fit_believed(const Basis& basis, const BelievedRoom::Present& present, const Marks& marks);
     void clear(const Marks& marks);
     void leave_none();
@@ -136,6 +137,9 @@ private:
     std::uint64_t guesses_ = 0;
     std::optional<std::uint64_t> beliefs_;  // If it has anything that has jumped.
     std::optional<Quantity> closes_;        // The rights that were out, if that jump took any room.
+    std::optional<Quantity> surplus_;       // Those beyond the positions, if any price had jumped.
+    double overpaid_by_surplus_ = 0;        // As in unspared.h.
+    double overpaid_by_adopted_ = 0;
     bool has_guessed_ = false;
     double drift_ = 0;
     double doubt_ = 0;
