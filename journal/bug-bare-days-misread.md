@@ -9,11 +9,12 @@ In a cluster founded with no date, files that count `expiry_days` from their own
 out, so that none fitted later.
 
 **Fix.** A load's command keeps the days since the last business day. Options that expired that night have a say too, and files that revive one need
-confirming. Books that are a day out are mended at the next weekend. A first load that is in doubt needs confirming if anything would expire before then.
+confirming. A first load that is in doubt, or a weekend's that shows the books a day out, needs confirming if anything expires within a week.
 
 **Tried.** Counting a first load's days from the last weekday. A cluster that is founded from one day's files, and dated by loading them, would then exercise early.
+So would mending the day at a weekend, where the files are cut after midnight.
 
 **Test.** `Night.TheSameFilesMeanTheSameAfterAHoliday`, `FilesThatUndoTonightsExpiryNeedConfirming`, `AFirstLoadGuessesNoExpiryThatIsNear` and
-`AWeekendShowsThatTheFirstLoadsDaysWereOfTheDayBefore`.
+`AWeekendShowsThatTheFirstLoadsDaysMayHaveBeenOfTheDayBefore`.
 
-**Cost.** Such a first load needs a `business_date` column, or `--confirm`.
+**Cost.** Such a load needs a `business_date` column, or `--confirm`.

@@ -765,7 +765,7 @@ TEST_F(Night, AFirstLoadGuessesNoExpiryThatIsNear) {
     EXPECT_THAT(load(cut_on_a_last_day(true)).objections, ElementsAre(HasSubstr("business_date")));
 }
 
-TEST_F(Night, AWeekendShowsThatTheFirstLoadsDaysWereOfTheDayBefore) {
+TEST_F(Night, AWeekendShowsThatTheFirstLoadsDaysMayHaveBeenOfTheDayBefore) {
     const auto files = [](int days) {
         return Files{.instruments = fmt::format("{}C,ACME,,call,100,,,90,{},0.3\n", acme, days),
                      .expiry_column = "expiry_days"};
@@ -774,8 +774,9 @@ TEST_F(Night, AWeekendShowsThatTheFirstLoadsDaysWereOfTheDayBefore) {
     EXPECT_THAT(load(files(8), friday).objections, IsEmpty());
     books_->apply(Command{.kind = CommandKind::open_day});
     books_->apply(Command{.kind = CommandKind::close_day});
-    load(files(7));
-    EXPECT_EQ(ours().contract(id_of("C")).expiry_days, 4);
+    // Or these were cut on Saturday.
+    EXPECT_THAT(load(files(7)).objections, ElementsAre(HasSubstr("business_date")));
+    EXPECT_EQ(ours().contract(id_of("C")).expiry_days, 5);
 }
 
 TEST_F(Night, AnImportThatTheFirstLoadLeavesOutAgesByItsOwnDays) {

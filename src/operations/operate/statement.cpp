@@ -55,35 +55,39 @@ bool counts_from_earlier(const Plan& plan, const Firm& firm, const csv::Statemen
     return votes > 0;
 }
 
+// Nothing may expire on a guess before the next weekend, which shows the doubt again.
+void doubt_days(Plan& plan, const csv::Statement& statement, std::int32_t days) {
+    const auto ends_soon = [&](const std::string& symbol) {
+        const auto id = statement.firm.find_instrument(symbol);
+        return id && statement.firm.contract(*id).expiry_days < days + days_per_week;
+    };
+    if (std::ranges::none_of(statement.with_bare_days, ends_soon)) return;
+    plan.objections.push_back(fmt::format(
+        "expiry_days: they would count from {}, but may be from an earlier day; give the files a "
+        "business_date column",
+        date_text(plan.revision.date + -days)));
+}
+
 // How many days before the load's date its bare `expiry_days` count from.
-std::int32_t days_uncounted(const Plan& plan, const Firm& firm, const csv::Statement& statement) {
+std::int32_t days_uncounted(Plan& plan, const Firm& firm, const csv::Statement& statement) {
     const auto fits = [&](std::int32_t days) {
         return days > 0 && counts_from_earlier(plan, firm, statement, days);
     };
-    const std::int32_t night = days_since_last_day(plan, firm);
-    // Books that took such files as of their date have a day too many, which a weekend shows.
-    if (fits(night) || (!firm.day_is_dated && fits(night - 1))) return night;
-    // The day of that night's earlier load may have been a business day, though never opened.
     const auto step = static_cast<std::int32_t>(plan.revision.days);
-    return fits(step) ? step : 0;
-}
-
-// With no date, files that have our own days may be the last close's, or those of a first day that
-// the cluster was founded for. Nothing may expire on a guess before the next weekend.
-void check_first_days(Plan& plan, const Firm& firm, const csv::Statement& statement) {
-    const auto ends_soon = [&](const std::string& symbol) {
-        const auto id = statement.firm.find_instrument(symbol);
-        return id && statement.firm.contract(*id).expiry_days < days_per_week;
-    };
-    const auto step = static_cast<std::int32_t>(plan.revision.days);
-    if (std::ranges::none_of(statement.with_bare_days, ends_soon) ||
-        !counts_from_earlier(plan, firm, statement, step)) {
-        return;
+    if (firm.reference.date() == Date::unknown) {
+        // They are the last close's, or those of a first day that the cluster was founded for.
+        if (fits(step)) doubt_days(plan, statement, 0);
+        return 0;
     }
-    plan.objections.push_back(fmt::format(
-        "expiry_days: they are as at the close, but would count from {}; if the files were cut on "
-        "an earlier day, give that in a business_date column",
-        date_text(plan.revision.date)));
+    // The day of that night's earlier load may have been a business day, though never opened.
+    const std::int32_t night = days_since_last_day(plan, firm);
+    for (const std::int32_t days : {night, step}) {
+        if (fits(days)) return days;
+    }
+    if (!fits(night - 1)) return 0;
+    // They were cut on a Saturday, or the books have had a day too many since their first load.
+    doubt_days(plan, statement, night - 1);
+    return night - 1;
 }
 
 Result<csv::Statement> with_days_passed(csv::Statement statement, std::uint32_t days) {
@@ -585,12 +589,10 @@ std::string left_out_line(const std::string& account) {
 }
 
 Result<> plan_load(Plan& plan, const Firm& firm, const csv::Statement& statement) {
-    if (firm.reference.date() == Date::unknown) {
-        check_first_days(plan, firm, statement);
-        return Load(plan, firm, statement).plan();
+    if (firm.reference.date() != Date::unknown) {
+        plan.night_days =
+            static_cast<std::uint8_t>(std::clamp(days_since_last_day(plan, firm), 0, UINT8_MAX));
     }
-    plan.night_days =
-        static_cast<std::uint8_t>(std::clamp(days_since_last_day(plan, firm), 0, UINT8_MAX));
     const std::int32_t days = days_uncounted(plan, firm, statement);
     if (days == 0) return Load(plan, firm, statement).plan();
     plan.differences.push_back("expiry_days: the files count them from " +
