@@ -22,6 +22,13 @@ protected:
     const Ticket* close(std::uint32_t gateway, Quantity lots) {
         return insist(gateway, at(50, closing(holder, lots)), 500ms);
     }
+    void restart_gateway_0() {
+        world().run_for(50ms);
+        cluster().apply(Fault::kill, gateway_node(0));
+        cluster().apply(Fault::start, gateway_node(0));
+        world().run_for(4s);
+        ASSERT_EQ(open_orders(), 1);
+    }
     static Token token_of(const Ticket* ticket) { return ticket->answer.value_or(Answer{}).token; }
 
     const AccountId holder = add_account(blueprint.firm, 60'000, {{alfa, 0, 1000}});
@@ -87,15 +94,38 @@ TEST_F(ExcusedSales, AnAmendIsSparedUntilItsOrderEnds) {
 // Both would need 124,000 at the true price, where it has 112,000.
 TEST_F(ExcusedSales, ADeadGatewaysSaleLeavesNothingForAnother) {
     ASSERT_TRUE(insist(0, at(50.01, sale(richer, 1000)), 500ms));
-    world().run_for(50ms);
-    cluster().apply(Fault::kill, gateway_node(0));
-    cluster().apply(Fault::start, gateway_node(0));
-    world().run_for(4s);
-    ASSERT_EQ(open_orders(), 1);
+    restart_gateway_0();
     EXPECT_FALSE(insist(1, at(50, sale(richer, 1000)), 500ms));
     EXPECT_FALSE(insist(1, at(50, closing(richer, 1000)), 500ms));
     cluster().gateway(1).cancel_all(richer, alfa);
     EXPECT_TRUE(insist(1, at(50, sale(richer, 1000)), 1s));
+}
+
+class ExcusedSalesInDeficit : public ExcusedSales {
+protected:
+    void SetUp() override {
+        start();
+        print(alfa, 70, 50ms);
+    }
+
+    const AccountId broke = add_account(blueprint.firm, 17'000, {{alfa, 0, 1000}});
+};
+
+TEST_F(ExcusedSalesInDeficit, ADeadGatewaysSaleLeavesNothingForAnother) {
+    ASSERT_TRUE(insist(0, at(70.01, sale(broke, 400)), 500ms));
+    restart_gateway_0();
+    ASSERT_EQ(detail(broke).row.deficit, 1);
+    EXPECT_FALSE(insist(1, at(70.01, sale(broke, 1000)), 500ms));
+    cluster().gateway(1).cancel_all(broke, alfa);
+    EXPECT_TRUE(insist(1, at(70, closing(broke, 1000)), 1s));
+}
+
+// At the true price 60,000 are left, of which the short needs 4,800 and the first sale 18,600.
+TEST_F(ExcusedSales, ASaleIsSparedNoMoreOnceTheAccountIsShort) {
+    ASSERT_NEAR(charge_with_right(sale(richest, 300), 50.01), 3'600, 1);
+    ASSERT_TRUE(insist(1, filling(at(50, sale(richest, 1400))), 500ms));
+    EXPECT_FALSE(insist(2, order(richest, 5000, delta), 500ms));
+    EXPECT_TRUE(insist(2, order(richest, 4000, delta), 500ms));
 }
 
 // The second pays in full. Then 80,000 are left, and the first needs 62,000 of them.

@@ -176,7 +176,7 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
         value_adopted(lot, then->contract, then->price, more);
         for (std::size_t cell = 0; cell < model::cells_max; ++cell) more[cell] -= losses[cell];
         believed_.add_orders(origin, slot, more);
-        overpaid = std::max(overpaid, more[still]);
+        if (more[still] > 0) overpaid = std::max({overpaid, more[still], more[model::worst_cell]});
     }
     if (overpaid > 0 && lacks_right(basis.book, lot)) overpaid_by_adopted_ += overpaid;
 }
@@ -335,19 +335,22 @@ void Room::take_guesses(const Basis& basis, const Marks& marks) {
 }
 
 // An order's own fill may be booked before its right is back, so a surplus grows only once gateways
-// have reported all fills. A deficit's closes are bounded by the believed room.
-void Room::take_unspared(const Basis& basis, const Marks& marks) {
+// have reported all fills. `open` is for the believed room, which has adopted orders' already.
+void Room::take_unspared(const Basis& basis, const Marks& marks, model::Losses& open) {
     const double before = std::exchange(overpaid_by_surplus_, 0);
     if (!marks.beliefs.has_any_jumped()) return;
     surplus_ = surplus_of(basis.book);
     overpaid_by_surplus_ = overpaid_by_surplus(basis, marks);
     if (basis.book.counted_twice != 0)
         overpaid_by_surplus_ = std::min(overpaid_by_surplus_, before);
-    const double overpaid = overpaid_by_surplus_ + (depth_max_ > 0 ? 0 : overpaid_by_adopted_);
+    const double overpaid = overpaid_by_surplus_ + overpaid_by_adopted_;
     if (!(overpaid > 0)) return;
     beliefs_ = marks.beliefs.version();
     overstated_ += overpaid;
-    model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= overpaid; });
+    model::for_scenarios([&](std::size_t scenario) {
+        room_[scenario] -= overpaid;
+        open[scenario] += overpaid_by_surplus_;
+    });
 }
 
 // An account must be able to get out, if the jump is real. A sound one is held to reduce-only
@@ -492,7 +495,7 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     take_guesses(basis, marks);
     unseen_ += withhold_doubted_gains(
         basis, marks, {costs, largest_move_, valued_ > 0, over_cap - moved.equity}, room_);
-    take_unspared(basis, marks);
+    take_unspared(basis, marks, use);
     fit_believed(basis, {present, use, over_cap - moved.equity, depth_max_}, marks);
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();

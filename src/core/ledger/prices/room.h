@@ -117,7 +117,7 @@ private:
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     double withhold(double gain);
     void take_guesses(const Basis& basis, const Marks& marks);
-    void take_unspared(const Basis& basis, const Marks& marks);
+    void take_unspared(const Basis& basis, const Marks& marks, model::Losses& open);
     void fit_believed(const Basis& basis, const BelievedRoom::Present& present, const Marks& marks);
     void clear(const Marks& marks);
     void leave_none();
