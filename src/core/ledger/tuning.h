@@ -128,6 +128,7 @@ inline constexpr Duration slack_after_refusal = 5s;
 // each time that one forces a new loan within `slack_rest`, and shrinks after `slack_calm`.
 inline constexpr double slack_kept_min = 0.01;
 inline constexpr double slack_kept_max = 0.3;
+inline constexpr double slack_kept_under_orders = 1e-4;  // If open orders need all the rest.
 inline constexpr Duration slack_rest = 250ms;
 inline constexpr Duration slack_calm = 1s;
 // An order that is refused with this much of the weight gets a loan of so many times its size, if

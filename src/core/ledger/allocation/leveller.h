@@ -89,7 +89,9 @@ private:
     void weigh_want(AccountId id, Want& want, const Safety& safety, Allocation& allocation) const;
     [[nodiscard]] int spare_weight(const Allocation& allocation) const;
     void aim_weights(const Allocation& allocation, double lent);
-    void serve_wants(AccountId id, const Allocation& allocation);
+    [[nodiscard]] double weight_owed(AccountId id, Seat seat, const Safety& safety,
+                                     const Allocation& allocation) const;
+    void serve_wants(AccountId id, const Safety& safety, const Allocation& allocation);
     [[nodiscard]] bool needs_earmarks(Instant now, const Want& want, const Safety& safety,
                                       const Allocation& allocation) const;
     bool ask_for_earmarks(AccountId id, Allocation& allocation);

@@ -19,6 +19,8 @@ constexpr double sliver_halved_by_orders = 100;
 constexpr double sliver_part = 1.0 / 40;
 // Weights are looked at this often, and moved unasked only if so much is in the wrong place.
 constexpr Duration weigh_interval = 100ms;
+// A probe sets a gateway's use if it explains this much of it.
+constexpr double binding_part_min = 0.9;
 constexpr double misplaced_part_max = 0.15;
 // Covers a small move in the price before a refused order comes again.
 constexpr double wanted_margin = 1.03;
@@ -141,9 +143,31 @@ void Leveller::aim_weights(const Allocation& allocation, double lent) {
     }
 }
 
+// If its use keeps the account stopped and more weight would lower that, the weight that would end
+// it. Otherwise zero.
+double Leveller::weight_owed(AccountId id, Seat seat, const Safety& safety,
+                             const Allocation& allocation) const {
+    const double used = allocation.seats[seat].used;
+    const ScenarioSeat& counted = allocation.scenario_seats[seat];
+    if (used <= 0 || allocation.used_of(safety.fit.claimed) <= safety.least) return 0;
+    const double weight = part_of(counted.weight);
+    double owed = 0;
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        const double lent = safety.loan->lent()[model_.probes[probe]];
+        const double open = counted.open[probe] - earmark_in(id, seat, probe);
+        if (open - weight * lent < binding_part_min * (used - allocation.seats[seat].reserved))
+            continue;
+        if (lent == 0) return 0;
+        double slack = safety.room.by_scenario()[model_.probes[probe]] - safety.least;
+        for (const Seat other : seats_) slack -= earmark_in(id, other, probe);
+        owed = std::max(owed, std::min(1.0, open / std::max(slack, lent)));
+    }
+    return owed > part_of(counted.weight + 1) ? owed : 0;
+}
+
 // Those that lack least go first, so among rivals the one that was helped last stays ahead. But
 // of rivals for one position, only the one that has the right to close it can use any weight.
-void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
+void Leveller::serve_wants(AccountId id, const Safety& safety, const Allocation& allocation) {
     gaps_.clear();
     for (const Want& want : allocation.wants.all()) {
         const auto found = std::ranges::lower_bound(seats_, want.seat);
@@ -154,6 +178,11 @@ void Leveller::serve_wants(AccountId id, const Allocation& allocation) {
         gaps_.push_back({.urgency = static_cast<int>((2 * rank + lacking) * whole_weight),
                          .amount = want.weight_wanted,
                          .place = static_cast<std::size_t>(found - seats_.begin())});
+    }
+    for (std::size_t place = 0; place < seats_.size(); ++place) {
+        const double owed = weight_owed(id, seats_[place], safety, allocation);
+        if (owed > 0 && std::ranges::find(gaps_, place, &Gap::place) == gaps_.end())
+            gaps_.push_back({.urgency = INT_MAX, .amount = owed, .place = place});
     }
     std::ranges::sort(gaps_);
     double wanted = 0;
@@ -226,16 +255,19 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
     if (safety.fit.is_sure) allocation.weighed_at = now;
 
     aim_weights(allocation, safety.loan->lent().step * Slack::steps_max);
-    serve_wants(id, allocation);
+    serve_wants(id, safety, allocation);
     gaps_.clear();
     double lacking = 0;
+    bool is_needed = unmet != wants.end();
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         const Weight weight = allocation.scenario_seats[seats_[place]].weight;
         const double gap = std::floor(aims_[place] * whole_weight) - weight;
         const bool is_wanting = gap > 0 && std::ranges::any_of(wants, [&](const Want& want) {
                                     return want.seat == seats_[place] && is_unmet(want);
                                 });
-        if (gap > 0 && (is_wanting || gap > 0.25 * weight))
+        const bool is_owed = gap > 0 && weight_owed(id, seats_[place], safety, allocation) > 0;
+        is_needed = is_needed || is_owed;
+        if (gap > 0 && (is_wanting || is_owed || gap > 0.25 * weight))
             gaps_.push_back({is_wanting, gap, place});
         lacking += std::max(gap, 0.0);
     }
@@ -251,12 +283,12 @@ void Leveller::level_weights(Instant now, AccountId id, const Safety& safety,
         lacking -= added;
         mark_changed(seats_[gap.place], id, allocation);
     }
-    if (lacking - spare <= (unmet != wants.end() ? 0 : misplaced_part_max * whole_weight)) return;
+    if (lacking - spare <= (is_needed ? 0 : misplaced_part_max * whole_weight)) return;
     for (std::size_t place = 0; place < seats_.size(); ++place) {
         ScenarioSeat& counted = allocation.scenario_seats[seats_[place]];
         // Unless another order needs it, those that rest on it keep enough to be repriced.
         double aim = aims_[place];
-        for (std::size_t probe = 0; probe < probe_count && unmet == wants.end(); ++probe) {
+        for (std::size_t probe = 0; probe < probe_count && !is_needed; ++probe) {
             const double lent = safety.loan->lent()[model_.probes[probe]];
             const double leant = counted.open[probe] - allocation.seats[seats_[place]].used -
                                  earmark_in(id, seats_[place], probe);

@@ -117,6 +117,8 @@ private:
     [[nodiscard]] model::Losses earmarked_in(AccountId id) const;
     [[nodiscard]] model::Losses lendable(const Case& each) const;  // The room beside the earmarks.
     void follow_loan(Case& each);
+    [[nodiscard]] std::optional<double> level_under_orders(const Case& each, double least,
+                                                           double extra) const;
     void lend(Case& each);
     [[nodiscard]] bool is_hidden(const Case& each, const Want& want, double slack) const;
     bool bound_loan(const Case& each) const;

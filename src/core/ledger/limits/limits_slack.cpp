@@ -1,4 +1,5 @@
 // When slack is lent, and how much.
+#include "ledger/limits/leaning.h"
 #include "ledger/limits/limits.h"
 #include "ledger/tuning.h"
 
@@ -150,6 +151,20 @@ model::Losses Limits::lendable(const Case& each) const {
     return room;
 }
 
+// For an account whose claims are beyond its room. `extra` counts like them.
+std::optional<double> Limits::level_under_orders(const Case& each, double least,
+                                                 double extra) const {
+    const Safety& safety = each.safety;
+    if (!safety.loan || !safety.loan->is_confirmed() || safety.lagging != 0 ||
+        each.claimed + extra <= least) {
+        return std::nullopt;
+    }
+    const Leaning leaning(each.id, office_.books, each.allocation, safety.loan->lent(),
+                          marks_.model);
+    return leaning.level_for(lendable(each), least, each.claimed + extra,
+                             each.allocation.used_of(each.claimed) + extra);
+}
+
 void Limits::lend(Case& each) {
     Safety& safety = each.safety;
     const Room& room = safety.room;
@@ -166,6 +181,8 @@ void Limits::lend(Case& each) {
         taken > std::max(each.spare() / 16, 0.0) || (unlent >= 0 && each.left(capacity) < 0);
     const bool must =
         safety.loan && (unlent >= 0 ? in_the_way : each.left_where_lent(capacity) < 0);
+    // The claims may not fit until gateways have reported under it.
+    if (safety.is_loan_ahead && !safety.loan->is_confirmed()) return;
     const bool is_asked = !each.allocation.wants.all().empty();
     if (!must &&
         each.now - safety.considered_at < (is_asked ? sessions_.round_trip() : slack_rest)) {
@@ -180,7 +197,11 @@ void Limits::lend(Case& each) {
 
     const double drift =
         each.own_deficit() > 0 ? std::max(room.drift(), room.doubt()) : room.drift();
-    const double level = std::max(least, each.claimed + drift - each.own_deficit());
+    const double plain = std::max(least, each.claimed + drift - each.own_deficit());
+    const std::optional<double> leant_on =
+        level_under_orders(each, least, drift - each.own_deficit());
+    const double level = leant_on.value_or(plain);
+    if (leant_on) kept = slack_kept_under_orders;
     const bool is_rebounded = safety.loan && safety.loan->is_confirmed() && bound_loan(each);
     model::Losses by_scenario = lendable(each);
     for (double& amount : by_scenario) amount = std::min(amount, level + safety.slack_max);
@@ -192,7 +213,7 @@ void Limits::lend(Case& each) {
             return above - std::max(1.5 * kept * above, margin) - lent[s];
         });
         const double lent_max = lent.step * Slack::steps_max;
-        if (gain <= (is_asked ? 0.01 : 0.2) * lent_max) return;
+        if (gain <= (leant_on == least ? 0 : is_asked || leant_on ? 0.01 : 0.2) * lent_max) return;
     }
 
     // Keeping back what open orders rest on would turn them into debts.
@@ -206,16 +227,17 @@ void Limits::lend(Case& each) {
                              earmarked[scenario];
         if (above <= 0 || leant <= 0) continue;
         is_leant_on = true;
-        kept = std::min(kept, std::max(1 - leant / above, 0.0) / 2 + 1e-4);
+        kept = std::min(kept, std::max(1 - leant / above, 0.0) / 2 + slack_kept_under_orders);
     }
     // A loan that is in the way and no longer needed just ends.
-    if (must && !is_leant_on && !needs_slack(each, 2 * slack_within_orders)) kept = 1;
+    if (must && !is_leant_on && !leant_on && !needs_slack(each, 2 * slack_within_orders)) kept = 1;
     if (!safety.loan) safety.loan = std::make_unique<SlackLoan>(Slack{});
     if (!safety.loan->lend(by_scenario, level, kept, each.book.slack_lent, safety.lagging,
                            sessions_.next_version())) {
         return;
     }
     safety.lent_at = each.now;
+    safety.is_loan_ahead = level < plain;
     book_loan(each);
     safety.needs_summing = safety.has_new_loan = has_new_slack = true;
     sum_up(each);

@@ -84,7 +84,8 @@ struct Safety {
     double slack_max = HUGE_VAL;  // In any scenario.
     Instant earmarks_asked_at;    // For the sake of another bound.
     Instant lent_at;
-    Instant considered_at;  // For a larger loan.
+    bool is_loan_ahead = false;  // It counts on the claims to fall. See Leaning.
+    Instant considered_at;       // For a larger loan.
 
     Instant reckoned_at;  // When an operator, a fill with no token or a takeover last called for a
     Instant judged_at;    // ruling, and when the orders of the last whole one were asked for.
