@@ -64,7 +64,7 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
                      const Contract& after) {
     std::vector<std::string> parts;
     const auto note = [&](std::string_view name, double from, double to) {
-        if (from != to) parts.push_back(fmt::format("{} {} -> {}", name, from, to));
+        if (from != to) parts.push_back(fmt::format("{} {:.12g} -> {:.12g}", name, from, to));
     };
     note("multiplier", before.multiplier, after.multiplier);
     if (!before.is_option() && before.opening_price != after.opening_price) {
@@ -83,7 +83,12 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
     }
     if (before.has_last_day != after.has_last_day) parts.emplace_back("has an expiry");
     note("expiry_days", before.expiry_days, after.expiry_days);
-    note("volatility", before.volatility, after.volatility);
+    // See displace_feeds_volatility().
+    if (after.volatility > 0 && after.volatility == std::nextafter(before.volatility, 0.0)) {
+        parts.push_back(fmt::format("volatility {:.12g} in place of the feed's", after.volatility));
+    } else {
+        note("volatility", before.volatility, after.volatility);
+    }
     if (before.retired != after.retired) {
         parts.emplace_back(after.retired != 0 ? "stops trading" : "trades again");
     }
