@@ -11,7 +11,8 @@ holding's slack, and a worthless holding has none.
 It does not apply under a price that is in doubt. Taking all that is within the rounding for worthless went too far: seeds 4001149 and 4002013 then overspent by a few cents.
 
 **Still open.** An option that is worth next to nothing, but more than that, is blocked as before. A sale that is not marked reduce-only is blocked. A gateway can't tell it from a short sale, and with the same rule an account in deficit could sell
-such options short without bound. `KnownIssueInDeficit.AHolderSellsWorthlessOptionsForACent` is expected to fail.
+such options short without bound. It could take the right to close, as [at a doubted price](bug-close-after-a-sale-at-a-print.md), but would hold up reduce-only orders for as long as it rested.
+That was not built. `KnownIssueInDeficit.AHolderSellsWorthlessOptionsForACent` is expected to fail.
 
 **Test.** `WorthlessOptions.AHolderInDeficitSellsThemReduceOnlyForACent`.
 
