@@ -6,8 +6,8 @@
 
 **Cause.** Those files were named by shard and entry alone, and a restored or a new cluster uses the numbers again.
 
-**Fix.** The name also has a digest of its last entry. `archive` refuses a folder whose latest such entry is not the journal's.
+**Fix.** A file ends with an entry that has a time in it, since idle ones are all alike, and its name has that entry's digest. `archive` refuses a folder whose latest such entry is not the journal's.
 
 **Test.** `Trail.TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd`.
 
-**Cost.** A restored cluster needs a new folder.
+**Cost.** A restored cluster needs a new folder. A run reads the entries after the last such one again.

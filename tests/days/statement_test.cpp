@@ -886,6 +886,17 @@ TEST_F(Night, NoImportIsValuedAtTheNextDaysVolatility) {
     EXPECT_THAT(support::error_of(figure()), HasSubstr("in doubt at the last close"));
 }
 
+TEST(Recent, AnImportThatKeptOnlyItsDateIsKnownByItsListings) {
+    const Command import{.kind = CommandKind::add_instruments,
+                         .target = 5,
+                         .amount = Money{friday - Date{}},
+                         .imported = 2};
+    const DatedImport found = recent_changes(std::array{&import}, {}).imports.at(0);
+    EXPECT_EQ(found.counted_to, friday);
+    EXPECT_EQ(found.before, Extent{.instruments = 5});
+    EXPECT_EQ(found.after, Extent{.instruments = 7});
+}
+
 // A date that is far from that time was a slip, and ages nothing.
 TEST(Recent, TheFoundingsDateIsAsOldAsTheFirstCommand) {
     const Command first{.kind = CommandKind::kill, .wall_ns = 5};

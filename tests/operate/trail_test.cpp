@@ -2,6 +2,7 @@
 #include "client/names.h"
 #include "csv/reader.h"
 #include "operate/floor.h"
+#include "operate/journals.h"
 #include "support/known_issue.h"
 #include "venue/script.h"
 
@@ -144,6 +145,20 @@ TEST_F(Trail, TheArchiveFolderHasAFillThatCameAfterItsGatewaysEnd) {
             late.insert(file.path().filename());
     }
     ASSERT_FALSE(late.empty());
+    // Idle entries are all alike, so each file ends with one that has a time.
+    for (const std::string& each : late) {
+        const std::size_t dash = each.find('-');
+        bool has_events = false;
+        const auto visit = [&](const journal::Entry& entry) {
+            return for_each<records::Dropped>(entry.bytes, [&](const auto&) { has_events = true; })
+                .and_then([&] {
+                    return for_each<Command>(entry.bytes, [&](const auto&) { has_events = true; });
+                });
+        };
+        must(read_from(*session_, journal::JournalId{std::stoull(each, nullptr, 16)},
+                       std::stoull(each.substr(dash + 1)), visit, [] { return true; }));
+        EXPECT_TRUE(has_events) << each;
+    }
     const std::string& name = *late.begin();
     std::filesystem::create_directory(folder_ / "other");
     for (const std::string& other : {name.substr(0, name.find("-of-")) + "-of-0.csv.zst",

@@ -170,16 +170,18 @@ Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
         for (journal::Index kept = wanted.first - 1; wanted.first <= wanted.last;) {
             const auto late = find_late_reports(session, shard, wanted);
             if (!late) return tl::unexpected(late.error());
-            const Stretch read = late->entries;
+            Stretch read = late->entries;
             if (read.last == 0) break;
             wanted.first = late->is_cut_short ? read.last + 1 : wanted.last + 1;
-            if (late->reports.empty() && read.last - read.first < entries_worth_a_file) continue;
+            read.last = late->last_timed.index;
+            if (late->reports.empty() && read.last < read.first + entries_worth_a_file) continue;
             auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
                 return write_records(session, Incarnation{}, late->reports, table);
             });
             if (!rows) return rows;
             const bool follows = std::exchange(kept, read.last) + 1 == read.first;
-            if (auto done = folder.keep_draft(journal, read, follows, late->last_digest); !done)
+            if (auto done = folder.keep_draft(journal, read, follows, late->last_timed.digest);
+                !done)
                 return tl::unexpected(done.error());
             total += *rows;
         }

@@ -75,6 +75,14 @@ Result<> for_each_event(const journal::Entry& entry, const Visit& visit) {
     });
 }
 
+bool has_a_time(const journal::Entry& entry) {
+    bool found = false;
+    const auto read = records::for_each_record(entry.bytes, [&]<class Any>(const Any&) {
+        found = found || std::is_same_v<Any, Dropped> || std::is_same_v<Any, Command>;
+    });
+    return read && found;
+}
+
 class Search {
 public:
     Search(Session& session, std::uint32_t shard)
@@ -96,7 +104,7 @@ private:
                 entry.index > wanted.last || (read.last != 0 && entry.index != read.last + 1);
             if (has_ended) return {};
             read = {read.last == 0 ? entry.index : read.first, entry.index};
-            late_.last_digest = digest_of(entry);
+            if (has_a_time(entry)) late_.last_timed = {entry.index, digest_of(entry)};
             return for_each_event(entry, [&](Index, const Dropped&, const DropEvent& event) {
                 lives_.insert(event.token.incarnation);
             });

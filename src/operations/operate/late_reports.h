@@ -12,8 +12,10 @@
 namespace headroom::operate {
 
 struct LateReports {
-    Stretch entries;                       // Its last is zero if none could be read.
-    std::uint32_t last_digest = 0;         // Of the last of them.
+    Stretch entries;  // Its last is zero if none could be read.
+    // The last of them with a drop copy's events or a command. Its time tells it from any other
+    // history's, and no report follows it.
+    Witness last_timed;
     bool is_cut_short = false;             // More entries follow them.
     std::vector<records::Record> reports;  // With the times at which they were booked.
 };

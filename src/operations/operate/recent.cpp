@@ -14,13 +14,17 @@ constexpr std::string_view rename_link = " to ";
 constexpr int count_bits = 21;
 static_assert(instruments_max < 1U << count_bits);
 
-DatedImport import_in(const Command& command) {
+DatedImport import_in(const Command& command, const Reference& reference) {
     const auto part = [&](int number) {
         return static_cast<std::uint32_t>(command.amount.micros >> number * count_bits) %
                (1U << count_bits);
     };
     const auto listings = static_cast<std::uint32_t>(command.target + command.imported);
-    return {Date{} + static_cast<std::int32_t>(part(0)),
+    const Date date = Date{} + static_cast<std::int32_t>(part(0));
+    // Earlier commands have no counts. While no place has had a turn, the listings give them.
+    if (part(2) == 0 && reference.extent().turns == 0)
+        return {date, {.instruments = command.target}, {.instruments = listings}};
+    return {date,
             {.instruments = part(1), .turns = command.target - part(1)},
             {.instruments = part(2), .turns = listings - part(2)}};
 }
@@ -58,7 +62,7 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
     for (const Command* each : actions) {
         const std::string& words = each->desk;
         if (each->kind == CommandKind::add_instruments && each->amount != Money{})
-            recent.imports.push_back(import_in(*each));
+            recent.imports.push_back(import_in(*each, reference));
         if (each->kind == CommandKind::open_day) {
             recent.dated_wall_ns = each->wall_ns;
             note_opened(recent, std::exchange(tonight, {}));
