@@ -769,6 +769,56 @@ TEST_F(Matrices, ButBustedLotsThatALaterAnswerStillHasOpenAreCancelled) {
     EXPECT_TRUE(is_stopped());
 }
 
+// A reset of the order session has lost the answer that gave the order its OrderID.
+class NamelessFillOfALostAnswer : public Matrices {
+protected:
+    void copy_says(const std::string& fields) {
+        is_copy_ = true;
+        says(fields + "|11=|150=F|31=100");
+        is_copy_ = false;
+    }
+};
+
+TEST_F(NamelessFillOfALostAnswer, ReachesItsOrderOnceAStatusGivesItsOrderId) {
+    ask(order(2, 10));
+    copy_says("37=W|17=a|39=1|32=4|14=4|151=6");
+    copy_says("37=X|17=b|39=2|32=6|14=6|151=0");
+    copy_says("37=W|17=c|39=2|32=6|14=10|151=0");
+    says("11=@2|37=W|150=I|39=2|14=10|151=0");
+    EXPECT_EQ(new_reports(), (Lines{"fill 2 x4", "fill 2 x6"}));
+    says("11=@2|37=W|17=c|150=F|39=2|32=6|31=100|14=10|151=0");
+    step(5s);
+    EXPECT_EQ(position(), 16);
+    EXPECT_EQ(control().open_orders, 1);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(NamelessFillOfALostAnswer, AcceptsTheAmendThatGaveTheNewOrderId) {
+    ask(amend(2, 1, 20));
+    copy_says("37=W|17=a|39=1|32=12|14=12|151=8");
+    says("11=@1-1|37=W|150=I|39=1|14=12|151=8");
+    step(5s);
+    EXPECT_EQ(new_reports(), (Lines{"amended 2 x20", "fill 2 x12"}));
+    EXPECT_EQ(position(), 12);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(NamelessFillOfALostAnswer, AcceptsItThoughTheVenueHasLessOpen) {
+    ask(amend(2, 1, 20));
+    copy_says("37=W|17=a|39=1|32=12|14=12|151=6");
+    says("11=@1-1|37=W|150=I|39=1|14=12|151=6");
+    EXPECT_EQ(new_reports(), (Lines{"amended 2 x20", "fill 2 x12"}));
+}
+
+TEST_F(NamelessFillOfALostAnswer, IsNotTakenByALaterOrderWithThatOrderId) {
+    ask(order(2, 10));
+    copy_says("37=W|17=a|39=2|32=10|14=10|151=0");
+    ask(order(3, 10));
+    says("11=@3|37=W|150=I|39=2|14=10|151=0");
+    EXPECT_EQ(new_reports(), Lines{});
+    EXPECT_EQ(position(), 10);
+}
+
 class BustUnderALargerAmend : public Matrices {
 protected:
     BustUnderALargerAmend() {

@@ -92,7 +92,7 @@ public:
                                {unchecked_ends_.begin(), unchecked_ends_.end()}});
         wire::put(bytes, SavedSince3{orders_.uncounted(), bookings_.trades().forgotten().save()});
         wire::put(bytes, SavedSince4{orders_.unasked(), night_});
-        wire::put(bytes, SavedSince5{load_, orders_.habits(), early_fills_});
+        wire::put(bytes, SavedSince5{load_, orders_.habits(), early_fills_, unclaimed_.save()});
         return bytes;
     }
 
@@ -128,6 +128,7 @@ public:
         night_ = later.night;
         load_ = latest.load;
         early_fills_ = std::move(latest.early_fills);
+        unclaimed_.restore(latest.unclaimed_fills);
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
         if (follows_v2_) bookings_.follow_v2(), held_.follow_v2();
@@ -248,14 +249,31 @@ private:
         }
         orders_.on_event(now, event, stop_price);
         book_early_fills(now);
+        if (follows_v2_ || !orders_.lacks_fills(event)) return;
+        claim_fills(now, event);
         // A fill that was held as a repeat may be among them.
-        if (!follows_v2_ && orders_.lacks_fills(event)) held_.try_again(now);
+        held_.try_again(now);
+    }
+
+    void claim_fills(Instant now, const adapter::Event& state) {
+        const auto [ticket, version] = orders_.find(state);
+        if (!ticket->is_open()) return;
+        const std::uint64_t number = ticket->number;
+        const bool names_amend = ticket->is_amending() && version == ticket->amend.version;
+        for (Arrival& fill : unclaimed_.take(number, state.venue_id, reference_.date())) {
+            orders_.set_venue_id(number, state.venue_id);
+            if (orders_.find(fill.event).ticket == nullptr) continue;
+            // Its total says whether it is the amend's. A last fill would pass by the name alone.
+            if (names_amend && fill.event.open != 0) fill.event.id = state.id;
+            held_.on_report(now, fill);
+        }
     }
 
     void on_trade(Instant now, const adapter::Event& event) {
         const bool is_old = night_.may_cover(event) || load_.may_cover(event, reference_.date());
         const Arrival arrival{event, reference_.date(),
                               is_old ? Arrival::before_the_night : reference_.edition()};
+        if (orders_.may_be_unanswered(event)) unclaimed_.add({arrival, orders_.last_ticket()});
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
         } else {
@@ -325,6 +343,7 @@ private:
     UnheardNight night_;
     LastLoad load_;
     std::vector<EarlyFill> early_fills_;
+    UnclaimedFills unclaimed_;
     SecurityIndex securities_;
     Stops stops_;
     PlacedOrders orders_;

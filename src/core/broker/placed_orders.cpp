@@ -366,18 +366,35 @@ Tickets::Named PlacedOrders::find(const adapter::Event& event) {
     return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};
 }
 
-bool PlacedOrders::may_yet_claim(const adapter::Event& fill, std::uint64_t last_ticket) {
-    if (follows_v2_ || !is_up() || fill.news != News::fill || !fill.is_verbatim ||
-        !fill.id.empty() || find(fill).ticket != nullptr) {
-        return false;
+std::vector<venue::Slot> PlacedOrders::slots_like(const adapter::Event& fill) {
+    if (follows_v2_ || fill.news != News::fill || !fill.is_verbatim || !fill.id.empty() ||
+        find(fill).ticket != nullptr) {
+        return {};
     }
     const auto account = reference_.find_account(fill.account);
     const auto instrument = securities_.find(fill.security);
-    if (!account || !instrument) return false;
+    if (!account || !instrument) return {};
+    std::vector<Slot> slots = book_.slots_in(*account, *instrument);
+    std::erase_if(slots, [&](Slot slot) { return book_[slot].side != fill.side; });
+    return slots;
+}
+
+bool PlacedOrders::may_be_unanswered(const adapter::Event& fill) {
+    return !fill.venue_id.empty() && std::ranges::any_of(slots_like(fill), [&](Slot slot) {
+        const Ticket& ticket = ticket_in(slot);
+        return ticket.venue_id.empty() || ticket.is_amending();
+    });
+}
+
+void PlacedOrders::set_venue_id(std::uint64_t number, const std::string& venue_id) {
+    if (Ticket* ticket = tickets_.find(number)) tickets_.set_venue_id(*ticket, venue_id);
+}
+
+bool PlacedOrders::may_yet_claim(const adapter::Event& fill, std::uint64_t last_ticket) {
+    if (!is_up()) return false;
     bool is_awaited = false;
     bool is_any_reduce_only = false;
-    for (const Slot slot : book_.slots_in(*account, *instrument)) {
-        if (book_[slot].side != fill.side) continue;
+    for (const Slot slot : slots_like(fill)) {
         const Ticket& ticket = ticket_in(slot);
         is_awaited = is_awaited ||
                      (ticket.venue_id.empty() && ticket.stage == Stage::sent &&

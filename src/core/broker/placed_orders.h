@@ -69,6 +69,9 @@ public:
     // Whether a fill with no name should wait for the answer to an order up to `last_ticket`. As an
     // outside trade it would count twice, and could cancel a reduce-only order.
     bool may_yet_claim(const adapter::Event& fill, std::uint64_t last_ticket);
+    // Whether such a fill may be of an order or amend whose answer would give its OrderID.
+    bool may_be_unanswered(const adapter::Event& fill);
+    void set_venue_id(std::uint64_t number, const std::string& venue_id);
     // Fails if the event names another side, or another account or instrument that is known.
     Result<> check_terms(const adapter::Event& event, AccountId account, InstrumentId instrument,
                          Side side);
@@ -135,6 +138,8 @@ private:
     // A count of the venue's, less any busted lots that it is seen to have still.
     [[nodiscard]] Quantity net_count(const Ticket& ticket, Quantity count, Quantity booked) const;
     adapter::Event with_net_count(const Ticket& ticket, adapter::Event event);
+    // The open orders that a fill may be of, if it names none.
+    std::vector<Slot> slots_like(const adapter::Event& fill);
     void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
     // The version that a report of an open order speaks of, given the one that it names.
     std::uint64_t version_shown(Instant now, Ticket& ticket, std::uint64_t named,

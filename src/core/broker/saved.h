@@ -5,6 +5,7 @@
 
 #include "broker/held_reports.h"
 #include "broker/last_load.h"
+#include "broker/unclaimed_fills.h"
 #include "broker/unheard_night.h"
 
 namespace headroom::broker {
@@ -35,16 +36,11 @@ struct SavedSince4 {
     UnheardNight night;
 };
 
-// A fill with no order's name, which may be of an order that the venue has yet to answer.
-struct EarlyFill {
-    Arrival arrival;
-    std::uint64_t last_ticket = 0;  // When it came.
-};
-
 struct SavedSince5 {
     LastLoad load;
     PlacedOrders::Habits habits;
     std::vector<EarlyFill> early_fills;
+    std::vector<EarlyFill> unclaimed_fills;
 };
 
 }  // namespace headroom::broker
