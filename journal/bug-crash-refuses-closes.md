@@ -12,6 +12,8 @@ account in deficit had a way out for closes. And once a part had filled, the gat
 those orders need, for reduce-only orders alone. It gets none in a scenario where closing all its holdings, beside its other open orders, would not fit at the
 believed figures. A gateway tells a hedge by the sheet's list of options.
 
+The first version took any sale of options to be a giveaway, and so held accounts to closes whose orders fitted anyway. It now goes by the refused order's own loss.
+
 **Test.** `WildCrash` in `tests/simulation/hidden_fall_test.cpp`.
 
 **Cost.** While such an order is open, the account's others get `price_move`. The sale must be marked: an unmarked one is still charged the margin at the price that

@@ -179,6 +179,30 @@ TEST_F(WildCrash, TheSlackOfThatSaleServesNoOtherOrder) {
     EXPECT_EQ(reason(0, sale(holder, 10, delta), 100ms), Reason::none);
 }
 
+TEST_F(BadPrint, ACloseThatFitsAnywayHoldsUpNoOtherOrder) {
+    const AccountId holder = add_account(blueprint.firm, 9500, {{alfa_call, 0, 80}});
+    start();
+    print(alfa, 140, 1s);
+    Order close = closing(holder, 80, alfa_call);
+    close.price = price_near(model::value_of(blueprint.firm.contract(alfa_call), price_near(140)));
+    ASSERT_EQ(reason(0, close, 500ms), Reason::none);
+    world().run_for(500ms);
+    EXPECT_EQ(reason(0, order(holder, 1, delta), 500ms), Reason::none);
+}
+
+TEST_F(BadPrint, AWriterThatTriesToCloseIsRunBeforeIdleHolders) {
+    AccountId writer{};
+    for (int each = 0; each < 60; ++each)
+        writer = add_account(blueprint.firm, 3000, {{alfa_call, 0, -100}});
+    blueprint.run_time = 1s;
+    start();
+    print(alfa, 140, 200ms);
+    Order close = order(writer, 100, alfa_call);
+    close.closes = true;
+    close.price = price_near(model::value_of(blueprint.firm.contract(alfa_call), price_near(140)));
+    EXPECT_TRUE(insist(0, close, 3s));
+}
+
 TEST_F(BadPrint, PutsHedgeACrashInWhichVolatilityJumps) {
     const AccountId hedged =
         add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {alfa_put, 0, 100}});

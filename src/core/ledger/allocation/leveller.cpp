@@ -231,11 +231,7 @@ void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allo
 }
 
 bool Leveller::has_right(AccountId id, Seat seat, Right right) const {
-    const Session& session = sessions_.all()[seat];
-    return std::ranges::any_of(office_.books.account(id).closings, [&](const ClosingStake& each) {
-        return each.incarnation == session.incarnation && each.key.right == right &&
-               each.held() > session.resting_in(each.key);
-    });
+    return sessions_.all()[seat].has_unspent(office_.books.account(id), right);
 }
 
 // Only the earliest time is kept. The levelling at that time asks again for any later one.

@@ -61,6 +61,12 @@ struct Session {
         const auto found = closings_resting.find(key);
         return found == closings_resting.end() ? 0 : found->second;
     }
+    [[nodiscard]] bool has_unspent(const AccountBook& book, Right right) const {
+        return std::ranges::any_of(book.closings, [&](const ClosingStake& each) {
+            return each.incarnation == incarnation && each.key.right == right &&
+                   each.held() > resting_in(each.key);
+        });
+    }
 };
 
 class Sessions {

@@ -106,6 +106,16 @@ double Limits::open_at_most(const Case& each) const {
                            allocation.used_of(each.claimed));
 }
 
+// A gateway asks for the right to close when it refuses such an order, and keeps it for the retry.
+double Limits::refused_close(const Case& each) const {
+    double most = 0;
+    for (const Want& want : each.allocation.wants.all()) {
+        if (sessions_.all()[want.seat].has_unspent(each.book, Right::close))
+            most = std::max<double>(most, std::ranges::max(want.losses));
+    }
+    return most;
+}
+
 void Limits::value(Case& each) {
     Safety& safety = each.safety;
     // While only reduce-only orders pass, the others can't grow.
@@ -114,7 +124,8 @@ void Limits::value(Case& each) {
     const auto& pending = safety.pending_run;
     safety.value(each.now,
                  {office_.books.reference(), each.book, pending ? &*pending : nullptr,
-                  office_.settings.price_threshold, safety.ordinary_orders},
+                  office_.settings.price_threshold, safety.ordinary_orders, refused_close(each),
+                  safety.room.is_only_for_closes()},
                  marks_);
     holdings_left_ -= static_cast<std::ptrdiff_t>(safety.room.holdings()) + 8;
 }

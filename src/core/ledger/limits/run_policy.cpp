@@ -11,10 +11,14 @@ constexpr double calm_age_weight = 1e-5;
 constexpr double stopped_age_weight = 1e-4;
 constexpr double shocked_age_weight = 1e-2;
 constexpr double overdrawn_age_weight = 1;
+constexpr double idle_orders_per_s = 0.01;
 
 double age_weight_of(const RunCandidate& candidate) {
     if (candidate.shocked) {
-        const bool overdrawn = candidate.open > 0 && candidate.spare + candidate.withheld < 0;
+        // Its close may need the slack that only a run at present prices gives.
+        const bool has_orders =
+            candidate.open > 0 || candidate.flow.orders_per_s > idle_orders_per_s;
+        const bool overdrawn = has_orders && candidate.spare + candidate.withheld < 0;
         return overdrawn ? overdrawn_age_weight : shocked_age_weight;
     }
     if (candidate.spare >= 0) return calm_age_weight;

@@ -6,6 +6,8 @@ namespace {
 constexpr model::Cell still = model::cell_of({});
 // A loan keeps some slack back, and an order may be priced through the market.
 constexpr double closing_spare = 1.25;
+// A sound account is held to its closes only if they have less than this.
+constexpr double closing_spare_min = 1.05;
 
 // Gives the most that it took from any scenario.
 double cut(model::Losses& room, double depth, auto usable_in) {
@@ -34,10 +36,10 @@ void add_closing(const model::CellLosses& values, model::CellLosses& closing) {
 
 // Whether a cut of the room from `before` to `after` took some that `closing` needs.
 bool hinders(const model::Losses& closing, const model::Losses& before, const model::Losses& after,
-             double depth) {
+             double depth, double spare = closing_spare) {
     const double rounding = 1e-6 * depth;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
-        const double needed = std::min(closing_spare * closing[s], before[s] + depth);
+        const double needed = std::min(spare * closing[s], before[s] + depth);
         if (after[s] + depth < needed - rounding) return true;
     }
     return false;
@@ -204,7 +206,17 @@ std::optional<model::Losses> BelievedRoom::for_wanted_closes(const Basis& basis,
             marks.beliefs.has_lone_jump(id, basis.reference.contract(id), marks.ticks());
         return has_jumped ? lots_with_right(basis.book, holding) : 0;
     });
-    if (!hinders(wanted.at_worst, before, after, 0)) return std::nullopt;
+    // Once closes have passed, nothing tells how far through the market they are.
+    model::Losses needed = wanted.at_worst;
+    const double spare = basis.was_only_for_closes ? closing_spare : closing_spare_min;
+    if (!basis.was_only_for_closes) {
+        const double through =
+            std::max(basis.refused_close - std::ranges::max(wanted.at_market), 0.0);
+        for (std::size_t s = 0; s < scenarios_max; ++s) {
+            needed[s] = std::min(needed[s], wanted.at_market[s] + through);
+        }
+    }
+    if (!hinders(needed, before, after, 0, spare)) return std::nullopt;
     const model::Losses all = closing_of(basis, marks, std::mem_fn(&Holding::quantity)).at_market;
     model::Losses room;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
@@ -218,7 +230,7 @@ std::optional<model::Losses> BelievedRoom::for_wanted_closes(const Basis& basis,
             return basis.ordinary_orders + closing_spare * lost <= usable[s] ? HUGE_VAL : usable[s];
         });
     });
-    return hinders(wanted.at_worst, room, after, 0) ? std::optional(room) : std::nullopt;
+    return hinders(needed, room, after, 0, spare) ? std::optional(room) : std::nullopt;
 }
 
 }  // namespace headroom::ledger
