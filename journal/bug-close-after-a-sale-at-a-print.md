@@ -10,7 +10,7 @@ and reduce-only orders didn't look at the count.
 
 **Fix** The count is gone. An unmarked order is excused only for the lots of the right to close that it takes, which the ledger keeps within the position on all
 gateways. Without the right it is charged in full, and passes at once if it can pay. A refusal fetches the right, and a standalone gateway waits for it.
-The order gives it back as it fills or ends, or after `gain_wait`. Where hedges have gained by the jump, it takes more of the right than its own lots.
+The order gives it back as it fills or ends, or after `gain_wait`. Those lots need no right to trade, so they count once against a position limit.
 
 Two ways around the right were left. An adopted order has none, so the holding could be spared again. And a sale that paid in full could fill first, and free
 room while a spared one still rested. The ledger now keeps what such orders would overpay out of the room.
@@ -19,10 +19,11 @@ room while a spared one still rested. The ledger now keeps what such orders woul
 | --- | --- |
 | Each gateway excuses an equal share | With three gateways, sound holders' plain orders could close only a part in a real crash. |
 | The ledger keeps the other gateways' excuses out of the room | After a real fall of 30%, it takes up to 70% of the room of every large holder, for all their orders. |
+| An order takes more of the right than its lots, where hedges have gained | It spared a hedged holder more, but an offer of half the holding then held up a reduce-only sale of the other half. |
 | One charge for every sale, between the margin and the whole distance | It undercharges all of them once some have filled. |
 
 **Test** `ExcusedSales.*`. In 3,200 random runs of nine sales, bids, cancels and a gateway's restart at a print, no account ended beyond its room at the true price.
 
 **Cost** All of it is for `gain_wait` after a lone jump. An embedded caller without patience has its first sale refused if it can't pay in full. An order in another
-instrument than the one held, such as a hedge, pays in full. A reduce-only order is refused while unmarked ones hold the right. After a real jump, a dead gateway's unmarked sale takes room for the jump until it ends. The ring has two new kinds of entry.
+instrument than the one held, such as a hedge, pays in full, and each lot of a hedged holding pays its share of what the hedges have gained. A reduce-only order is refused while unmarked ones hold the right. After a real jump, a dead gateway's unmarked sale takes room for the jump until it ends. The ring has two new kinds of entry.
 A standalone gateway reads an instrument's line once more for each order. Speed was not measured.

@@ -34,6 +34,8 @@ protected:
     const AccountId holder = add_account(blueprint.firm, 60'000, {{alfa, 0, 1000}});
     const AccountId richer = add_account(blueprint.firm, 88'000, {{alfa, 0, 1000}});
     const AccountId richest = add_account(blueprint.firm, 118'000, {{alfa, 0, 1000}});
+    const AccountId hedged =
+        add_account(blueprint.firm, 60'000, {{alfa, 0, 1000}, {alfa_put, 0, 10}});
 };
 
 TEST_F(ExcusedSales, SalesAtALowPrintThroughTwoGatewaysPayForWhatExceedsAHolding) {
@@ -142,6 +144,26 @@ TEST_F(ExcusedSales, ASaleIsSparedNoMoreOnceAnotherHasSoldTheHolding) {
 TEST_F(ExcusedSales, TheirOwnFillsHoldUpNoOthers) {
     for (std::uint32_t part = 0; part < 5; ++part)
         EXPECT_EQ(reason(0, filling(at(50, closing(holder, 200))), 20ms), Reason::none);
+}
+
+TEST_F(ExcusedSales, AHedgedHoldersHalfLeavesTheOtherHalfItsRight) {
+    ASSERT_LT(charge_with_right(sale(hedged, 500), 50.01), 500 * 20);
+    EXPECT_TRUE(insist(1, at(50, closing(hedged, 500)), 500ms));
+}
+
+// It may sell 1,100: the holding, and a short at the limit.
+TEST_F(ExcusedSales, TheyCountOnceAgainstAPositionLimit) {
+    command({.kind = CommandKind::set_own_controls,
+             .target = raw(holder),
+             .controls = {.quantity_max = 0, .position_max = 100}});
+    ASSERT_TRUE(offer(0, 1000));
+    EXPECT_FALSE(offer(1, 101));
+    world().run_for(gain_wait);
+    EXPECT_FALSE(offer(1, 101));
+    EXPECT_TRUE(offer(1, 100));
+    cluster().gateway(0).cancel_all(holder, alfa);
+    EXPECT_FALSE(offer(2, 1101));
+    EXPECT_TRUE(offer(2, 1100));
 }
 
 TEST_F(ExcusedSales, TheRightIsFreeOnceThePriceHasLasted) {

@@ -142,7 +142,7 @@ TEST_F(BadPrint, OnlyWhatALowPrintHasCostTheHoldingsExcusesASale) {
     print(alfa, 50, 50ms);
     EXPECT_NEAR(charge_with_right(sale(with_calls, 100), 50), 100 * 62, 10);
     EXPECT_NEAR(charge_with_right(sale(bidder, 100), 50), 100 * 62, 1);
-    EXPECT_NEAR(charge_with_right(sale(hedged, 80), 50), 80 * 62 - 640, 20);
+    EXPECT_NEAR(charge_with_right(sale(hedged, 80), 50), 80 * 62 - 0.8 * 640, 20);
 }
 
 TEST_F(BadPrint, OnlyItsOwnWriterIsExcusedABidAtAHighVolatility) {

@@ -167,16 +167,15 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
     return excuses;
 }
 
-// More of the right than its own lots spares an unmarked order more, and leaves others less.
+// An unmarked order is spared like a reduce-only one, for those of its lots that have the right.
 Excuses by_right(const Board& board, const Order& order, Quantity filled, Excuses excuses,
                  Misprint& misprint) {
-    const auto lots = static_cast<double>(order.quantity - filled);
+    const Quantity lots = std::min(order.quantity - filled, order_quantity_max);
     if (lots <= 0 || (excuses.price == 0 && excuses.volatility == 0)) return {};
-    const double wanted = excuses.price > 0 ? std::ceil(lots / excuses.price) : lots;
-    misprint.right_wanted = static_cast<Quantity>(std::min<double>(wanted, order_quantity_max));
-    misprint.right_used = std::min(misprint.right_wanted, board.closings.held(excuse_of(order)));
-    const double part = static_cast<double>(misprint.right_used) / lots;
-    return {std::min(part * excuses.price, 1.0), std::min(part, 1.0) * excuses.volatility};
+    misprint.right_wanted = lots;
+    misprint.right_used = std::min(lots, board.closings.held(excuse_of(order)));
+    const double part = static_cast<double>(misprint.right_used) / static_cast<double>(lots);
+    return {part * excuses.price, part * excuses.volatility};
 }
 
 }  // namespace

@@ -39,10 +39,15 @@ public:
         if (entry.lots == 0) entries_.erase(found);
         return freed != 0;
     }
-    void expire(Instant now) {
+    [[nodiscard]] Quantity lots_of(Place place) const {
+        const auto found = entries_.find(place);
+        return found != entries_.end() ? found->second.lots : 0;
+    }
+    // Each must then be followed as if it had no lots open.
+    void for_each_expired(Instant now, auto visit) {
         for (; !ends_.empty() && ends_.front().first <= now; ends_.pop_front()) {
             const auto found = entries_.find(ends_.front().second);
-            if (found != entries_.end() && found->second.until <= now) follow(found->first, 0);
+            if (found != entries_.end() && found->second.until <= now) visit(Place{found->first});
         }
     }
 

@@ -345,7 +345,8 @@ Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer,
     const Bid bid = bid_of(order.handling, order.closes, order.side, answer.worst_price,
                            order.price == market_price, market_value(order));
     if (board_.closings.is_refused(key, lots, bid)) return with_right(reason);
-    if ((needs_right && board_.closings.held(right_of(order)) < lots) ||
+    if ((needs_right &&
+         board_.closings.held(right_of(order)) < lots - basis_.misprint.right_used) ||
         !board_.closings.take_cover(key, lots, bid)) {
         return with_right(Reason::budget_elsewhere);
     }
@@ -361,11 +362,13 @@ Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer,
     return reason;
 }
 
-// An amend needs only what it adds. `reason` is how the money went.
+// An amend needs only what it adds, and lots that have the right to close need none to trade.
+// `reason` is how the money went.
 Reason Judge::spend_right(AccountLine& line, const Order& order, const Answer& answer,
                           Reason reason) {
-    const Quantity lots =
-        order.quantity - (order.replaces.token.serial != 0 ? order.replaces.quantity : 0);
+    const Quantity lots = order.quantity -
+                          (order.replaces.token.serial != 0 ? order.replaces.quantity : 0) -
+                          basis_.misprint.right_used;
     if (lots <= 0) return reason;
     const ClosingKey key = right_of(order);
     if (reason != Reason::none) {

@@ -56,7 +56,7 @@ public:
 
     // The order or amend with this serial, if it is open, holds `lots` of the right to close.
     void excuse(std::uint64_t serial, Quantity lots, Instant until);
-    void expire_excuses(Instant now) { excused_.expire(now); }
+    void expire_excuses(Instant now);
 
     // Zero is none. Orders that are open already count against it too.
     void set_position_max(AccountId account, Quantity position_max);
