@@ -13,5 +13,12 @@ hedge doesn't turn that sum, and a hedge of the volatility is not in it.
 **Test** `BadPrint.AReduceOnlySaleOfPartlyHedgedStockPaysForWhatTheHedgeHasGained` and `ARiskReversalsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays`.
 For a sound holder, `ALightlyHedgedHolderInDeficitSellsAllInARealCrash`.
 
-**Cost** For `gain_wait` after a real lone jump, a well hedged holder with little room must close the hedge first. An account with over 192 options is spared
+**In a deficit** that fix refused every such close in a real fall, since a charge above the margin counts in all scenarios and a deficit has no room in its worst. A close
+there now pays the larger of its margin and the hidden part, and not their sum (`HedgedDeficit.SellsAllInARealCrashIfItsHedgeHasGainedLessThanTheMargin`).
+If the print is false, it can so deepen the deficit by up to its own margin.
+
+**Still open** A holder in deficit whose hedges have gained more than that can't sell until the price has lasted. Sparing it all is the overspend above.
+`HedgedDeficit.SellsAllInARealCrashWhateverItsHedgeHasGained` is expected to fail.
+
+**Cost** For `gain_wait` after a real lone jump, a hedged holder needs room for what its hedges have gained. An account with over 192 options is spared
 as before, since its sheet doesn't list them.

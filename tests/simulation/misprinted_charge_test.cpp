@@ -1,5 +1,6 @@
 // A price in doubt makes no order cheap.
 #include "bad_print.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -224,6 +225,30 @@ TEST_F(BadPrint, ASpreadsShortLegIsBoughtBackNoFurtherThanItsTrueEquityGoes) {
     const auto bought = static_cast<double>(50 + position(spread, alfa_put));
     EXPECT_GT(bought, 0);
     EXPECT_LE(bought * printed.multiplier * (price - truth), 9000);
+}
+
+class HedgedDeficit : public BadPrint {
+protected:
+    // Each put has gained about 240 by the fall, and the shares need 8,400.
+    Reason sell_all_with(Quantity puts) {
+        const AccountId holder =
+            add_account(blueprint.firm, 0, {{alfa, 0, 1000}, {alfa_put, 0, puts}});
+        start();
+        print(alfa, 70);
+        EXPECT_EQ(detail(holder).row.deficit, 1);
+        Order whole = closing(holder, 1000);
+        whole.price = price_near(70);
+        return reason(0, whole, 500ms);
+    }
+};
+
+TEST_F(HedgedDeficit, SellsAllInARealCrashIfItsHedgeHasGainedLessThanTheMargin) {
+    EXPECT_EQ(sell_all_with(28), Reason::none);
+}
+
+TEST_F(HedgedDeficit, SellsAllInARealCrashWhateverItsHedgeHasGained) {
+    const Reason answer = sell_all_with(55);
+    support::known_issue("hedged-close-at-a-print", [&] { EXPECT_EQ(answer, Reason::none); });
 }
 
 TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders) {

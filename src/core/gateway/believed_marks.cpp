@@ -230,6 +230,10 @@ Misprint loss_where_believed(const Board& board, model::Mark mark, const Order& 
         if (excuses.volatility > 0) loss = loss_from_price(before.underlying);
         if (excuses.price > 0)
             loss = std::lerp(loss, loss_from_price(mark.underlying), excuses.price);
+        // A deficit has no room in its worst scenario, where any more than the margin would count.
+        // So the margin that the close frees bears that much of the hidden part.
+        if (only_closes && board.accounts[raw(order.account)].terms.load().stop == Reason::deficit)
+            loss -= marked.loss;
     }
     if (loss > marked.loss) misprint.loss = float_above(loss);
     return misprint;
