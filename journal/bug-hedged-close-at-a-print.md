@@ -13,6 +13,9 @@ hedge doesn't turn that sum, and a hedge of the volatility is not in it.
 **Test** `BadPrint.AReduceOnlySaleOfPartlyHedgedStockPaysForWhatTheHedgeHasGained` and `ARiskReversalsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays`.
 For a sound holder, `ALightlyHedgedHolderInDeficitSellsAllInARealCrash`.
 
+**With a bad volatility too**, the hedge's gain was worked out at that volatility, and a sale of shares was spared too much. It now includes what the volatility has gained
+(`BadPrint.WhatAHedgeHasGainedByADoubtedVolatilityCountsToo`). An order in an option still takes the two doubts apart.
+
 **In a deficit** that fix refused every such close in a real fall, since a charge above the margin counts in all scenarios and a deficit has no room in its worst. A close
 there now pays the larger of its margin and the hidden part, and not their sum (`HedgedDeficit.SellsAllInARealCrashIfItsHedgeHasGainedLessThanTheMargin`).
 If the print is false, it can so deepen the deficit by up to its own margin.

@@ -180,6 +180,15 @@ TEST_F(BadPrint, AReduceOnlySaleOfPartlyHedgedStockPaysForWhatTheHedgeHasGained)
     EXPECT_GE(charge(closing(hedged, 1000), 50), 1000 * 6 + 600 * 40);
 }
 
+// The puts have gained about 44 for each of 600 shares, and far less by the price alone.
+TEST_F(BadPrint, WhatAHedgeHasGainedByADoubtedVolatilityCountsToo) {
+    const AccountId hedged = add_account(blueprint.firm, 1e5, {{alfa, 0, 1000}, {alfa_put, 0, 60}});
+    start();
+    print(alfa_put, 2, 0s);
+    print(alfa, 50, 50ms);
+    EXPECT_GE(charge(closing(hedged, 1000), 50), 1000 * 6 + 600 * 44);
+}
+
 // Both legs lose in the same move of the price, but not of the volatility.
 TEST_F(BadPrint, ARiskReversalsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays) {
     const AccountId both =

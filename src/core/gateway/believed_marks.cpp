@@ -140,7 +140,15 @@ Excuses excuses_at(const Board& board, model::Mark mark, model::Mark before, con
         }
         if (!has_jumped || each.lots == 0) return;
         const model::Mark at{mark.underlying, other.volatility.load()};
-        const double units = each.lots * units_lost(other, at, before.underlying);
+        double units = each.lots * units_lost(other, at, before.underlying);
+        // A doubted volatility may hide more of the jump, and changes nothing that a share
+        // overpays.
+        if (!line.is_option()) {
+            const double more =
+                lost_by_volatility(board, each.index, before.underlying, order.side);
+            units +=
+                std::min(each.lots * more, 0.0) / std::abs(before.underlying - mark.underlying);
+        }
         lost += units;
         lost_gross += std::max(units, 0.0);
     });
