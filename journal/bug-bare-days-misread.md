@@ -9,7 +9,7 @@ In a cluster founded with no date, files that count `expiry_days` from their own
 out, so that none fitted later.
 
 **Fix.** A load's command keeps the days since the last business day. Options that expired that night have a say too, and files that revive one need
-confirming. A first load that is in doubt, or a weekend's that shows the books a day out, needs confirming if anything expires within a week.
+confirming. A first load that is in doubt, or a later weekend's that shows such books a day out, needs confirming if anything expires within a week.
 
 **Tried.** Counting a first load's days from the last weekday. A cluster that is founded from one day's files, and dated by loading them, would then exercise early.
 So would mending the day at a weekend, where the files are cut after midnight.

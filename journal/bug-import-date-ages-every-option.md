@@ -7,7 +7,7 @@ and exercised some. Options that were imported at night with the next day's date
 
 **Cause.** One count of days, from the last such import, served for contracts that count from different dates.
 
-**Fix.** The import's command also says which instruments it brought. At the first date only those age by the days since theirs.
+**Fix.** The import's command also says which instruments it brought. At the first date only those age by the days since theirs, also where a load asks whether one has ended.
 
 **Test.** `Days.AnImportsDateCountsThoughTheClusterHasNone` and `Night.AnImportThatTheFirstLoadLeavesOutAgesByItsOwnDays`.
 

@@ -95,6 +95,7 @@ protected:
         Firm firm{ours(), details, market, split_, killed_, true, is_dated, renamed_};
         firm.controlled_desks = controlled_;
         firm.traded_since = traded_since_;
+        firm.had_undated_load = founding_.date() == Date::unknown;
         if (is_dated)
             firm.night_days =
                 recent_changes(std::array{&std::as_const(last_load_)}, ours()).night_days;
@@ -779,6 +780,26 @@ TEST_F(Night, AWeekendShowsThatTheFirstLoadsDaysMayHaveBeenOfTheDayBefore) {
     EXPECT_EQ(ours().contract(id_of("C")).expiry_days, 5);
 }
 
+TEST_F(Night, FilesThatCountFromSaturdayNeedNoConfirmingWhereTheBooksHadADate) {
+    const auto files = [](int days) {
+        return Files{.instruments = fmt::format("{}C,ACME,,call,100,,,90,{},0.3\n", acme, days),
+                     .positions = "A,C,1\n",
+                     .expiry_column = "expiry_days"};
+    };
+    found(files(3));
+    EXPECT_THAT(load(files(2)).objections, IsEmpty());
+    EXPECT_EQ(lots("C"), 1);
+    EXPECT_EQ(ours().contract(id_of("C")).expiry_days, 0);
+}
+
+TEST_F(Night, AnImportedFutureEndsByItsOwnDaysThoughALaterMonthHasItsSymbol) {
+    found({"OIL,,oil,future,10,70,0.1,,2027-03-20\n", "A,d,client,100000\n", "A,OIL,1\n"},
+          Date::unknown);
+    own_days_ = {{id_of("OIL"), 3}};
+    load({"OIL,,oil,future,10,75,0.1,,2027-04-16\n", "", ""});
+    EXPECT_THAT(books_->account({}).positions(), IsEmpty());
+}
+
 TEST_F(Night, AnImportThatTheFirstLoadLeavesOutAgesByItsOwnDays) {
     found(cut_on_a_last_day(true), Date::unknown);
     own_days_ = {{id_of("SOON"), 0}, {id_of("LATE"), 3}};
@@ -884,6 +905,14 @@ TEST_F(Night, NoImportIsValuedAtTheNextDaysVolatility) {
     EXPECT_EQ(figure(), price_near(0.7));
     feed_.day_closed = 0;
     EXPECT_THAT(support::error_of(figure()), HasSubstr("in doubt at the last close"));
+}
+
+TEST(Recent, KnowsOfALoadThatKnewNoLastBusinessDay) {
+    for (const std::uint8_t days : {0, 1}) {
+        const Command load{
+            .kind = CommandKind::revise, .flag = days, .desk = "load the start of 2027-03-19"};
+        EXPECT_EQ(recent_changes(std::array{&load}, {}).had_undated_load, days == 0);
+    }
 }
 
 TEST(Recent, AnImportThatKeptOnlyItsDateIsKnownByItsListings) {

@@ -12,13 +12,13 @@ OptionKey key_of(const Contract& option) {
 
 class Matcher {
 public:
-    Matcher(const Firm& firm, const csv::Statement& statement, std::uint32_t days)
+    Matcher(const Firm& firm, const csv::Statement& statement, const Plan& plan)
         : ours_(firm.reference),
           prices_(firm.market.believed),
           renamed_(firm.renamed),
           statement_(statement),
           stated_(statement.firm),
-          days_(days),
+          plan_(plan),
           matches_(stated_.instruments().size()) {}
 
     std::vector<std::optional<InstrumentId>> match(std::span<const AccountDetail> books) && {
@@ -53,7 +53,9 @@ public:
 
 private:
     [[nodiscard]] Contract own_today(InstrumentId own) const {
-        return aged(ours_.contract(own), days_);
+        const auto found = plan_.own_days.find(own);
+        return aged(ours_.contract(own),
+                    found != plan_.own_days.end() ? found->second : plan_.revision.days);
     }
     [[nodiscard]] bool is_free(InstrumentId own) const {
         return !taken_.contains(own) && own_today(own).retired == 0;
@@ -158,7 +160,7 @@ private:
     const std::map<std::string, std::string>& renamed_;
     const csv::Statement& statement_;
     const Reference& stated_;
-    std::uint32_t days_;
+    const Plan& plan_;
     std::vector<std::optional<InstrumentId>> matches_;
     std::set<InstrumentId> taken_;
 };
@@ -167,8 +169,8 @@ private:
 
 std::vector<std::optional<InstrumentId>> match_instruments(const Firm& firm,
                                                            const csv::Statement& statement,
-                                                           std::uint32_t days) {
-    return Matcher(firm, statement, days).match(firm.books);
+                                                           const Plan& plan) {
+    return Matcher(firm, statement, plan).match(firm.books);
 }
 
 }  // namespace headroom::operate

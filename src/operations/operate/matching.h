@@ -9,9 +9,10 @@
 
 namespace headroom::operate {
 
-// By the stated instrument's index, and none for a new one. `days` pass before the statement's day.
+// By the stated instrument's index, and none for a new one. The plan's days pass before the
+// statement's day.
 std::vector<std::optional<InstrumentId>> match_instruments(const Firm& firm,
                                                            const csv::Statement& statement,
-                                                           std::uint32_t days);
+                                                           const Plan& plan);
 
 }  // namespace headroom::operate

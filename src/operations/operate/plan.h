@@ -69,6 +69,7 @@ struct Firm {
     bool day_is_dated = false;                   // No day has been opened since the last load.
     std::map<std::string, std::string> renamed;  // See Recent for these two.
     std::int32_t night_days = 0;
+    bool had_undated_load = false;          // See Recent.
     std::vector<LoadedFiles> traded_since;  // See Recent.
     Money files;                            // The digest of those that are now given.
     std::set<std::string> controlled_desks;

@@ -49,6 +49,7 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     Recent recent = recent_changes(session_.shared_actions(), *reference_);
     Firm firm{*reference_, *ours, *prices, std::move(recent.split_tonight)};
     firm.night_days = recent.night_days;
+    firm.had_undated_load = recent.had_undated_load;
     firm.traded_since = std::move(recent.traded_since);
     if (const auto digests = config::digest_reference(folder))
         firm.files = digest_of(digests->of_all);

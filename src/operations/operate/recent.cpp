@@ -74,6 +74,7 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
         if (each->kind != CommandKind::revise) continue;
         if (words.starts_with(load_verb)) {
             recent.night_days = each->flag;
+            recent.had_undated_load = recent.had_undated_load || each->flag == 0;
             tonight.push_back({each->amount, each->target});
             recent.dated_wall_ns = each->wall_ns;
         }

@@ -26,6 +26,8 @@ struct Recent {
     std::int32_t night_days = 0;                 // As in the Plan of tonight's last load, if any.
     // Of the last `open-day` or load. The first command stands for the founding.
     std::optional<std::int64_t> dated_wall_ns;
+    // One that knew no last business day took bare `expiry_days` as of its own date.
+    bool had_undated_load = false;
     std::vector<DatedImport> imports;
     // The loads whose day has been opened. Only the last night's keep their positions' digest, as
     // a firm may well come back to those of an earlier one.

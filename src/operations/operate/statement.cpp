@@ -86,7 +86,7 @@ std::int32_t days_uncounted(Plan& plan, const Firm& firm, const csv::Statement& 
     }
     if (!fits(night - 1)) return 0;
     // They were cut on a Saturday, or the books have had a day too many since their first load.
-    doubt_days(plan, statement, night - 1);
+    if (firm.had_undated_load) doubt_days(plan, statement, night - 1);
     return night - 1;
 }
 
@@ -111,7 +111,7 @@ public:
           ours_(firm.reference),
           statement_(statement),
           stated_(statement.firm),
-          ids_(match_instruments(firm, statement, plan.revision.days)),
+          ids_(match_instruments(firm, statement, plan)),
           listed_(ours_) {
         for (const Account& account : ours_.accounts()) desks_.insert(account.desk);
         for (const Account& account : stated_.accounts()) {
