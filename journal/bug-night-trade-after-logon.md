@@ -6,9 +6,9 @@
 
 **Cause.** [The guard](bug-load-doubles-late-trade.md) ended once the venue was in step, and never began if it stayed so through the load.
 
-**Fix.** The adapter keeps the time and date of the last load or split that it was asked about. A new fill from before that is held whenever it comes. With no TransactTime its TradeDate counts,
+**Fix.** The adapter keeps the time and date of the last load that it was asked about, and of each split since, which covers only its own stock. A new fill from before that is held whenever it comes. With no TransactTime its TradeDate counts,
 and with neither, PossResend on that business date. A fill of an open day order is never from before the night, whatever the venue's clock says.
 
-**Test.** `Matrices.ATradeFromBeforeALoadIsHeldThoughTheVenueIsInStep`.
+**Test.** `Matrices.ATradeFromBeforeALoadIsHeldThoughTheVenueIsInStep`, `Matrices.AnotherRevisionWhileALoadWaitsDoesNotHideIt`, `Matrices.ASplitHoldsOnlyTheLateTradesOfItsStock`.
 
 **Cost.** A trade that is reported after a load that it preceded stops its account until an operator settles it. One with no time, date or flag can't be told from a new one. The adapter's books have version 5.

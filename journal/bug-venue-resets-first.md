@@ -6,8 +6,11 @@
 
 **Cause.** The adapter went on calling with the old numbers. The venue numbered three messages for each call, which looked like messages that were missed.
 
-**Fix.** A session that has a `reset_at`, was logged out in step, and gets a Logon numbered 1, resets at its next call.
+**Fix.** A session that was logged out in step, and gets a Logon numbered 1 within five minutes before its `reset_at`, resets at its next call.
+A first fix did so at any hour, and silently lost the trades of a venue's restart at noon. Before it refuses a Logon that a reset is to follow, a drop copy now
+reads on for 0.25 s. A trade that comes then is booked, and makes the reset a loss, as more may be queued.
 
-**Test.** `DropCopyGaps.AVenueThatBeginsItsDayAheadOfTheResetTimeIsFollowedAtOnce`.
+**Test.** `DropCopyGaps.AVenueThatBeginsItsDayAheadOfTheResetTimeIsFollowedAtOnce`, `DropCopyGaps.ButNotOneThatBeginsAgainAtAnotherHour`,
+`DropCopyGaps.ATradeBehindTheFirstLogonOfTheVenuesDayIsTakenAndItsResetIsALoss`.
 
 **Cost.** It resets once more at `reset_at`.

@@ -7,9 +7,10 @@
 **Cause.** Only the first six characters of a future's maturity were read.
 
 **Fix.** With a week, the trade fits no instrument and is held. With a day, it is booked only if that is the future's listed `expiry`. A MaturityDate beside a plain month is
-compared with the `expiry` if there is one, and may be three days later. With none it is not read: venues add it to monthly contracts as a matter of course.
+compared with the `expiry` if there is one, and may be three days later. With none, or no business date, it is not read: venues add it to monthly contracts as a matter of course.
 A fill of one of our orders is known by its order, whatever day it names.
 
-**Test.** `Matrices.AWeeklyFutureIsNotBookedAsItsMonths`, `Matrices.AFuturesDayMustBeThatOfItsMonthsContract`, `Matrices.ButAFillOfOurOwnOrderMayNameAnyDay`.
+**Test.** `Matrices.AWeeklyFutureIsNotBookedAsItsMonths`, `Matrices.AFuturesDayMustBeThatOfItsMonthsContract`, `Matrices.ButAFillOfOurOwnOrderMayNameAnyDay`,
+`Matrices.WithNoBusinessDateAFutureHasNoExpiryToCompare`.
 
 **Cost.** An operator has to settle such a trade. If a venue puts a day in a monthly future's MaturityMonthYear, its outside trades are held unless the future has an `expiry`.

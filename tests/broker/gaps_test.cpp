@@ -1,4 +1,6 @@
 // Which gaps of a drop copy pass for heartbeats, and which are reported as a loss.
+#include <netinet/tcp.h>
+
 #include "broker/gaps_fixture.h"
 
 namespace headroom::fix_venue {
@@ -120,6 +122,7 @@ TEST_F(DropCopyGaps, AResetAfterItsOwnStopIsALossOnlyIfTheVenueHasNumberedMore) 
 TEST_F(DropCopyGaps, AVenueThatBeginsItsDayAheadOfTheResetTimeIsFollowedAtOnce) {
     say(next_, {'5'});
     ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    wall_s_ = reset_s - 10;
     ASSERT_FALSE(resets(next_logon()));
     log_on(1);
     ASSERT_TRUE(resets(next_logon()));
@@ -127,6 +130,30 @@ TEST_F(DropCopyGaps, AVenueThatBeginsItsDayAheadOfTheResetTimeIsFollowedAtOnce) 
     next_ = 2;
     settle();
     EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, ButNotOneThatBeginsAgainAtAnotherHour) {
+    say(next_, {'5'});
+    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    ASSERT_FALSE(resets(next_logon()));
+    log_on(1);
+    EXPECT_FALSE(resets(next_logon()));
+}
+
+TEST_F(DropCopyGaps, ATradeBehindTheFirstLogonOfTheVenuesDayIsTakenAndItsResetIsALoss) {
+    say(next_, {'5'});
+    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    wall_s_ = reset_s + 10;
+    ASSERT_FALSE(resets(next_logon()));
+    const int no_delay = 1;
+    setsockopt(link_.get(), IPPROTO_TCP, TCP_NODELAY, &no_delay, sizeof no_delay);
+    log_on(1);
+    say(2, {'8'});
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next("1");
+    EXPECT_EQ(reports_, 1);
+    EXPECT_THAT(losses_, HasSubstr("were reset"));
 }
 
 TEST_F(DropCopyGaps, AResetAfterABreakIsALoss) {

@@ -1,6 +1,7 @@
 // FIX 4.4's order state matrices and their kin, from a venue's words to the drop copy.
 #include "broker/broker_fixture.h"
 #include "broker/control.h"
+#include "broker/saved.h"
 #include "broker/tickets.h"
 #include "broker/trades.h"
 #include "fix/codec.h"
@@ -667,6 +668,64 @@ TEST_F(Matrices, ATradeFromBeforeALoadIsHeldThoughTheVenueIsInStep) {
     says("11=@2|150=F|39=1|32=1|31=100|14=1|151=9|60=20270121-09:00:00");
     EXPECT_EQ(position(), 4);
     EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Matrices, AnotherRevisionWhileALoadWaitsDoesNotHideIt) {
+    says("150=4|39=4");
+    link(ReferenceHeard{.day_closed = true});
+    tell({Role::tool, 1}, RestQuery{1});
+    link(RevisedAt{1});
+    link(StatementLoaded{});
+    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
+    outside("32=1|60=20270121-09:59:59");
+    expect_held("may have it already");
+}
+
+TEST_F(Matrices, ASplitHoldsOnlyTheLateTradesOfItsStock) {
+    says("150=4|39=4");
+    list({"T", "all", {.scan_range = 0.1}});
+    link(ReferenceHeard{.day_closed = true});
+    tell({Role::tool, 1}, RestQuery{1});
+    Contract split = listed_.contract(InstrumentId{0});
+    split.opening_price = price_near(50);
+    open_day("2027-01-21", {{InstrumentId{0}, 1, split}});
+    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
+    outside("55=T|32=1|60=20270121-09:59:59");
+    outside("32=1|60=20270121-10:00:00");
+    EXPECT_FALSE(is_stopped());
+    for (const char* symbol : {"55=S", "55=S C90"}) {
+        outside(std::string(symbol) + "|32=1|60=20270121-09:59:59");
+        expect_held("may have it already");
+    }
+}
+
+// They hold the same, but for what version 5 has added at their end.
+TEST_F(Matrices, TheInputsThatFollowBooksOfVersion4AreBookedAsTheyWere) {
+    says("150=4|39=4");
+    Buffer books = wire::encode(std::pair{saved_magic, std::uint32_t{4}});
+    const Buffer latest = exchange_->save(now_);
+    books.insert(books.end(), latest.begin() + std::ssize(books),
+                 latest.end() - std::ssize(wire::encode(SavedSince5{})));
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    ASSERT_TRUE(exchange_->restore(now_, books));
+    tell({Role::tool, 1}, RestQuery{1});
+    tell(self, StatementLoaded{});
+    tell(self, RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
+    outside("32=7|60=20270121-09:59:59");
+    EXPECT_EQ(position(), 7);
+    outside("32=1|60=20270121-09:59:59");
+    expect_held("may have it already");
+}
+
+TEST_F(Matrices, WithNoBusinessDateAFutureHasNoExpiryToCompare) {
+    list({"VXH27",
+          "all",
+          {.kind = InstrumentKind::future,
+           .has_last_day = true,
+           .scan_range = 0.1,
+           .expiry_days = 70}});
+    outside("55=VX|167=FUT|200=202703|541=20270317|32=3");
+    EXPECT_EQ(position(raw(listed_.find_instrument("VXH27").value())), 3);
 }
 
 TEST_F(Matrices, ADismissedFillOfARestingOrderCountsForIt) {

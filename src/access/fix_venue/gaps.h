@@ -65,6 +65,7 @@ public:
     std::vector<fix::Incoming> on_skipped(int first, int end);
     void on_leaving_in_step() { notes_.left_in_step = true, notes_.called_ms = notes_.heard_ms; }
     void on_stopping_in_step() { on_leaving_in_step(), notes_.was_off = true; }
+    void on_out_of_step() { notes_.left_in_step = false; }
     // The numbers start again. Says what may be missing under the old ones.
     Finding on_reset();
     // `is_prompt`: the venue ended the call before it could be taken for dead.

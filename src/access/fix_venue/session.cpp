@@ -1,6 +1,7 @@
 #include "fix_venue/session.h"
 
 #include "base/parse.h"
+#include "fix/dictionary.h"
 #include "fix/messages.h"
 #include "history/clock_id.h"
 #include "runtime/clock.h"
@@ -20,6 +21,8 @@ constexpr Duration answer_patience = 500ms;
 constexpr Duration probe_after = 750ms;
 constexpr Duration gap_patience = 2s;
 constexpr Duration gap_patience_before_reset = 10s;
+constexpr Duration early_reset_max = 5min;  // Any earlier is no new day, but a venue's fault.
+constexpr Duration queue_patience = 250ms;  // For what a venue sends behind its Logon.
 constexpr Duration write_patience = 100ms;
 // An outgoing number must be on disk before it is used. Setting many aside saves a sync for each,
 // and costs one gap fill after a crash.
@@ -70,9 +73,10 @@ void Session::poll() {
     }
 }
 
-bool Session::is_reset_due() const {
+bool Session::is_reset_due(Duration within) const {
     const auto next = std::ranges::upper_bound(settings_.resets_s, place_.logon_s);
-    return next != settings_.resets_s.end() && *next <= listener_.wall_us() / 1'000'000;
+    return next != settings_.resets_s.end() &&
+           *next <= listener_.wall_us() / 1'000'000 + within / 1s;
 }
 
 // A drop copy may have been cut a while ago, and only an answer shows that nothing is missing. With
@@ -135,6 +139,9 @@ void Session::read(Instant now) {
         place_.next_incoming = numbers_.next_incoming;
     }
     input_.consume(input_.size() - rest.size());
+    if (low_logon_ && !broken_ && now - heard_at_ > queue_patience) {
+        engine_.receive(now, *std::exchange(low_logon_, std::nullopt));
+    }
     if (leaves_for_reset_ && line_->has_ended() && !broken_ && !has_gap() && input_.empty()) {
         allow_reset();
     }
@@ -142,6 +149,7 @@ void Session::read(Instant now) {
 }
 
 void Session::receive(Instant now, fix::Incoming message) {
+    if (low_logon_) return receive_behind_low_logon(message);
     unanswered_since_ = Instant::max();
     is_slow_ = false;
     heard_at_ = now;
@@ -150,6 +158,10 @@ void Session::receive(Instant now, fix::Incoming message) {
     if (settings_.is_drop_copy) note_answer(message);
     if (!is_logged_on_) {
         note_answer_to_logon(message);
+        if (settings_.is_drop_copy && may_reset_ && type == "A") {
+            low_logon_ = std::move(message);
+            return;
+        }
     } else if (type == "A" && message.field(tag::reset_seq_num_flag) == "Y") {
         if (is_in_step_ && !has_gap()) gaps_.on_leaving_in_step();
         note_reset();
@@ -174,13 +186,20 @@ void Session::receive(Instant now, fix::Incoming message) {
     test_at_ = now;
 }
 
+// The reset would wipe it, and whatever else the venue has queued.
+void Session::receive_behind_low_logon(const fix::Incoming& message) {
+    if (fix::is_session_type(message.field(tag::msg_type))) return;
+    gaps_.on_out_of_step();
+    on_application(message);
+}
+
 void Session::note_answer_to_logon(const fix::Incoming& message) {
     const bool is_logon = message.field(tag::msg_type) == "A";
     const bool is_reset = before_reset_ || message.field(tag::reset_seq_num_flag) == "Y";
     const bool is_behind = fix::number_in(message, tag::msg_seq_num) < numbers_.next_incoming;
     if (!is_logon || (is_behind && !is_reset)) {
         // The venue may have started the day's numbers by itself.
-        follows_venues_reset_ = is_logon && was_logged_out_ && !settings_.resets_s.empty() &&
+        follows_venues_reset_ = is_logon && was_logged_out_ && is_reset_due(early_reset_max) &&
                                 fix::number_in(message, tag::msg_seq_num) == 1;
         may_reset_ = !before_reset_ && (follows_venues_reset_ || wants_reset());
         return;
@@ -391,6 +410,7 @@ void Session::hang_up(Instant now) {
     gaps_.on_hang_up(now - dial_at_ < logon_patience / 2);
     logout_sequence_ = highest_seen_ = stuck_at_ = 0;
     broken_.reset();
+    low_logon_.reset();
     framer_ = {};
     input_ = {};
     output_ = {};

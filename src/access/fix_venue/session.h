@@ -78,6 +78,7 @@ private:
     void dial(Instant now);
     void read(Instant now);
     void receive(Instant now, fix::Incoming message);
+    void receive_behind_low_logon(const fix::Incoming& message);
     void note_answer_to_logon(const fix::Incoming& message);
     void note_answer(const fix::Incoming& message);
     void note_reset();
@@ -93,7 +94,7 @@ private:
     void test(Instant now);
     void flush();
     void hang_up(Instant now);
-    [[nodiscard]] bool is_reset_due() const;
+    [[nodiscard]] bool is_reset_due(Duration within = {}) const;
     [[nodiscard]] bool has_gap() const { return highest_seen_ > numbers_.next_incoming; }
     [[nodiscard]] bool wants_reset() const { return settings_.reset_on_logon || is_reset_due(); }
     [[nodiscard]] std::int64_t wall_ms() const { return listener_.wall_us() / 1000; }
@@ -120,13 +121,16 @@ private:
     boost::circular_buffer<Sent> sent_{16'384};
     std::optional<fix::Outgoing> first_question_;
     std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
+    // The venue's Logon from a day that it has begun by itself. It is refused a little later.
+    std::optional<fix::Incoming> low_logon_;
     int logout_sequence_ = 0;
     int highest_seen_ = 0;
     int stuck_at_ = 0;     // The number that a gap has waited for,
     Instant stuck_since_;  // and since when.
     bool has_told_of_gap_ = false;
     bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
-    bool follows_venues_reset_ = false;  // It has logged out and begun from 1, ahead of our time.
+    bool follows_venues_reset_ =
+        false;  // It has logged out and begun from 1, just ahead of our time.
     bool called_after_reset_time_ = false;
     bool is_venue_open_ = true;
     bool called_while_open_ = false;

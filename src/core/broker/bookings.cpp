@@ -102,7 +102,7 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
             return failure("{}", may_have_come_round);
         }
         if (likeness == Likeness::same) {
-            if (!follows_v2_) trades_.give_second_key(number, second_key);
+            if (!follows_v4_) trades_.give_second_key(number, second_key);
             return adopt(now, trades_[number], event, order);
         }
         is_unclear = is_unclear || likeness == Likeness::unclear;
@@ -154,6 +154,10 @@ bool Bookings::may_undo_again(Trades::Number earlier, const Event& event) {
     if (follows_v2_ || !has_its_trades_name(event)) return false;
     const Trades::Number fill = trades_.fill_of(earlier);
     if (fill == 0 || fill == earlier || !would_change(trades_[fill], event)) return false;
+    if (follows_v4_) {
+        return event.news == News::correction && trades_[fill].quantity != 0 &&
+               seconds_apart(trades_[earlier], event).value_or(0) > copies_apart_s_max;
+    }
     if (seconds_apart(trades_[earlier], event).value_or(INT64_MAX) > copies_apart_s_max)
         return true;
     Trades::Number latest = trades_.next() - 1;
@@ -166,7 +170,7 @@ bool Bookings::would_change(const Trade& fill, const Event& event) {
     if (fill.is_corrected == corrected_by_hand) return true;
     if (event.news == News::bust) return fill.quantity != 0;
     return fill.quantity != event.quantity || fill.price != event.price ||
-           (fill.origin == Origin::outside &&
+           (fill.origin == Origin::outside && !follows_v4_ &&
             !orders_.check_terms(event, fill.account, fill.instrument, fill.side));
 }
 
@@ -231,7 +235,7 @@ bool Bookings::has_leg(const Arrival& summary) {
 Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named order) {
     const Event& event = arrival.event;
     // No day order is open during the night's work, whatever the venue's clock says.
-    const bool is_of_today = order.ticket != nullptr && order.ticket->is_open() &&
+    const bool is_of_today = !follows_v4_ && order.ticket != nullptr && order.ticket->is_open() &&
                              !order.ticket->terms.handling.outlives_the_day();
     if (arrival.edition == Arrival::before_the_night && !is_of_today) {
         return failure("it may be from before a load, split or expiry, which may have it already");
@@ -444,7 +448,7 @@ bool Bookings::is_overdue(const Event& event) {
 
 void Bookings::count_for_order(Instant now, const Arrival& arrival) {
     const Event& event = arrival.event;
-    if (follows_v2_ || event.news == News::missed || event.quantity < 0 ||
+    if (follows_v4_ || event.news == News::missed || event.quantity < 0 ||
         event.quantity > order_quantity_max || is_dismissed(arrival)) {
         return;
     }
@@ -495,7 +499,7 @@ void Bookings::count_undoing(Instant now, const Event& event, const Ticket* name
 void Bookings::dismiss(const Arrival& arrival) {
     if (arrival.event.news == News::missed) return;
     const Ticket* ticket = orders_.find(arrival.event).ticket;
-    if (!follows_v2_ && !arrival.event.undoes.empty()) {
+    if (!follows_v4_ && !arrival.event.undoes.empty()) {
         const auto undone = find_undone(arrival.event, ticket);
         if (undone) trades_[*undone].is_corrected = corrected_by_hand;
     }

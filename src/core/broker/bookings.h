@@ -53,6 +53,7 @@ public:
     // See v1.h.
     void follow_v1() { follows_v1_ = true; }
     void follow_v2() { follows_v2_ = true; }
+    void follow_v4() { follows_v4_ = true; }
 
 private:
     enum class Likeness : std::uint8_t { same, other, unclear };
@@ -84,6 +85,7 @@ private:
     Trades trades_;
     bool follows_v1_ = false;
     bool follows_v2_ = false;
+    bool follows_v4_ = false;
 };
 
 // For Trade::first_terms.

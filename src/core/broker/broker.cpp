@@ -109,6 +109,7 @@ public:
         }
         follows_v1_ = format.second == 1;
         follows_v2_ = format.second <= 2;
+        follows_v4_ = format.second <= 4;
         SavedSince3 added;
         SavedSince4 later;
         SavedSince5 latest;
@@ -131,7 +132,8 @@ public:
         unclaimed_.restore(latest.unclaimed_fills);
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
-        if (follows_v2_) bookings_.follow_v2(), held_.follow_v2();
+        if (follows_v2_) bookings_.follow_v2();
+        if (follows_v4_) bookings_.follow_v4(), held_.follow_v4();
         held_.restore(std::move(saved->held));
         if (follows_v1_) bookings_.follow_v1(), held_.follow_v1();
         bookmark_ = std::move(saved->bookmark);
@@ -217,7 +219,7 @@ private:
         });
         host_.dispatch<RevisedAt>(frame, [&](RevisedAt at) {
             night_.on_revised(at.time_s);
-            load_.on_revised(at.time_s, reference_.date());
+            load_.on_revised({reference_.date(), at.time_s});
         });
         host_.dispatch<Siblings>(frame,
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });
@@ -269,8 +271,15 @@ private:
         }
     }
 
+    bool is_before_last_load(const adapter::Event& trade) {
+        if (follows_v4_) return false;
+        const auto id = load_.splits.empty() ? std::nullopt : securities_.find(trade.security);
+        const auto underlying = id ? std::optional(reference_.contract(*id).underlying) : id;
+        return load_.may_cover(trade, underlying, reference_.date());
+    }
+
     void on_trade(Instant now, const adapter::Event& event) {
-        const bool is_old = night_.may_cover(event) || load_.may_cover(event, reference_.date());
+        const bool is_old = night_.may_cover(event) || is_before_last_load(event);
         const Arrival arrival{event, reference_.date(),
                               is_old ? Arrival::before_the_night : reference_.edition()};
         if (orders_.may_be_unanswered(event)) unclaimed_.add({arrival, orders_.last_ticket()});
@@ -300,9 +309,12 @@ private:
         const std::set<InstrumentId> repriced = repriced_by(news.edition);
         if (!learn(news)) return host_.reject_frame();
         if (!repriced.empty()) {
-            load_.is_load = std::ranges::any_of(repriced, [&](InstrumentId id) {
-                return reference_.is_listed(id) && reference_.contract(id).retired == 0;
+            // A fill in a retired instrument is the ledger's to settle.
+            std::set<InstrumentId> split = repriced;
+            std::erase_if(split, [&](InstrumentId id) {
+                return !reference_.is_listed(id) || reference_.contract(id).retired != 0;
             });
+            load_.on_split(split);
             supersede_if([&](InstrumentId id) {
                 return reference_.is_listed(id) &&
                        repriced.contains(reference_.contract(id).underlying);
@@ -353,6 +365,7 @@ private:
     VenueAnswer last_answer_;
     bool follows_v1_ = false;
     bool follows_v2_ = false;
+    bool follows_v4_ = false;
     // Of the drop copies whose shards have not confirmed since a start, as they were then.
     std::map<std::uint32_t, std::uint64_t> unchecked_ends_;
 };

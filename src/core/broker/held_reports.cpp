@@ -72,7 +72,7 @@ bool HeldReports::has_copy(const Event& event, std::string_view cause) const {
         if (cause == Bookings::may_have_come_round && other.is_latest != event.is_latest) {
             return false;
         }
-        return follows_v1_ || (gist(other) == gist(event) && (follows_v2_ || !is_followed(held)));
+        return follows_v1_ || (gist(other) == gist(event) && (follows_v4_ || !is_followed(held)));
     });
 }
 
@@ -91,7 +91,7 @@ bool HeldReports::is_followed(const Held& held) const {
 // A session tells of a trade's undoings in their order. So once it has gone on to one that is
 // booked, it no longer matters whether an earlier one was new.
 void HeldReports::drop_overruled(const Event& event, std::uint64_t before) {
-    if (held_.empty() || event.undoes.empty()) return;
+    if (follows_v4_ || held_.empty() || event.undoes.empty()) return;
     std::vector<std::uint64_t> overruled;
     for (const auto& [key, number] : under(by_key_, Trades::key_of(event.undoes))) {
         const Held& held = held_.at(number);
@@ -224,7 +224,7 @@ std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
         remove(place);
     }
     // An order's count may have changed.
-    if (!follows_v2_ && held_.size() < before) try_again(now);
+    if (!follows_v4_ && held_.size() < before) try_again(now);
     return before - held_.size();
 }
 

@@ -40,7 +40,7 @@ public:
     void restore(Saved saved);
     // See v1.h.
     void follow_v1() { follows_v1_ = true; }
-    void follow_v2() { follows_v2_ = true; }
+    void follow_v4() { follows_v4_ = true; }
 
 private:
     using Place = std::map<std::uint64_t, Held>::iterator;
@@ -66,7 +66,7 @@ private:
     std::size_t untried_ = 0;       // So many are yet to be tried in turn,
     std::uint64_t last_tried_ = 0;  // beginning after this one.
     bool follows_v1_ = false;
-    bool follows_v2_ = false;
+    bool follows_v4_ = false;
 };
 
 }  // namespace headroom::broker

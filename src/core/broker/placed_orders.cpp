@@ -78,7 +78,8 @@ bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event) {
 
 // With no name, only what can free no charge is believed: a larger total, or a last fill beyond the
 // former limit.
-bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill) {
+bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill,
+                 bool follows_v4) {
     const OrderRequest& terms = ticket.terms.request;
     const Quantity wanted = ticket.amend.request.quantity;
     const bool is_last = ticket.filled + fill.quantity >= terms.quantity;
@@ -88,11 +89,13 @@ bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Eve
         if (fill.is_verbatim && wanted == terms.quantity) return is_last || is_beyond;
         // A smaller total that is not the amend's may be from a restatement.
         const Quantity total = fill.filled + fill.open + ticket.undone;
-        if (fill.is_verbatim && fill.open != 0) return total == wanted || total > terms.quantity;
+        if (fill.is_verbatim && fill.open != 0 && !follows_v4) {
+            return total == wanted || total > terms.quantity;
+        }
         return terms_shown(ticket, fill.filled, fill.open) != Shown::former;
     }
     if (RequestName::parse(fill.id)) return false;
-    if (wanted == terms.quantity) return is_last && is_beyond;
+    if (wanted == terms.quantity) return is_last && is_beyond && !follows_v4;
     return wanted > terms.quantity && fill.filled + fill.open == wanted - ticket.undone;
 }
 
@@ -278,7 +281,7 @@ bool PlacedOrders::may_close(const Login& login) {
 }
 
 bool PlacedOrders::holds_up_a_close(const Ticket& ticket) const {
-    return !follows_v2_ && ticket.is_amending() && closing_.contains(ticket.login) &&
+    return !follows_v4_ && ticket.is_amending() && closing_.contains(ticket.login) &&
            tickets_.wait_of(ticket) > amend_patience;
 }
 
@@ -367,7 +370,7 @@ Tickets::Named PlacedOrders::find(const adapter::Event& event) {
 }
 
 std::vector<venue::Slot> PlacedOrders::slots_like(const adapter::Event& fill) {
-    if (follows_v2_ || fill.news != News::fill || !fill.is_verbatim || !fill.id.empty() ||
+    if (follows_v4_ || fill.news != News::fill || !fill.is_verbatim || !fill.id.empty() ||
         find(fill).ticket != nullptr) {
         return {};
     }
@@ -507,7 +510,7 @@ std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint
         return named;
     }
     const Shown shown = terms_shown(ticket, event.quantity, event.open, event.price, stop_price);
-    if (shown == Shown::amend && event.open == 0) return named;
+    if (shown == Shown::amend && (event.open == 0 || follows_v4_)) return named;
     const Quantity total = event.quantity + event.open;
     const bool is_amends = has_amends_terms(ticket, total, event.price, stop_price);
     if (is_amends && named == ticket.amend.version) return named;
@@ -520,9 +523,12 @@ std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint
     }
     // After so long, the venue's answer to the amend was lost.
     if (!event.is_latest || tickets_.wait_of(ticket) < amend_patience) return former;
+    if (follows_v4_ && shown == Shown::either && named < ticket.terms.version) return named;
     bool accepts = shown == Shown::either && named > ticket.terms.version;
     if (shown == Shown::amend) accepts = is_amends || is_nearer_amend(ticket, event);
-    if (shown != Shown::former) aliases_[ticket.number] = accepts ? former : ticket.amend.version;
+    if (shown != Shown::former && !follows_v4_) {
+        aliases_[ticket.number] = accepts ? former : ticket.amend.version;
+    }
     settle_amend(now, ticket, accepts);
     return ticket.terms.version;
 }
@@ -587,7 +593,7 @@ void PlacedOrders::check_charge(Instant now, Ticket& ticket, const adapter::Even
         give_up(now, ticket, "has been restated to more lots or a worse price");
     } else if (ticket.stage != Stage::stray && event.open > 0) {
         // Version 1 didn't count undone lots, so its count can't show that this is only late.
-        const bool is_uncounted = !follows_v2_ && event.is_latest && is_named_by_v1(ticket);
+        const bool is_uncounted = !follows_v4_ && event.is_latest && is_named_by_v1(ticket);
         if (!is_uncounted && event.quantity + event.open <= ticket.filled - undone) return;
         give_up(now, ticket, "is open again after its end");
     }
@@ -695,7 +701,7 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     // The drop copy may be ahead of the answers.
     if (ticket.stage == Stage::sent) ticket.stage = Stage::accepted;
     const bool accepts = follows_v2_ ? order.version == ticket.amend.version
-                                     : shows_amend(ticket, order.version, fill);
+                                     : shows_amend(ticket, order.version, fill, follows_v4_);
     if (ticket.is_amending() && accepts) settle_amend(now, ticket, true);
     ticket.reported =
         std::max(ticket.reported, net_count(ticket, fill.filled, ticket.booked() + fill.quantity));
@@ -749,7 +755,8 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     if (added > 0 && event.is_verbatim && ticket->is_amending()) {
         adapter::Event fill = event;
         fill.quantity = added;
-        if (shows_amend(*ticket, find(event).version, fill)) settle_amend(now, *ticket, true);
+        if (shows_amend(*ticket, find(event).version, fill, follows_v4_))
+            settle_amend(now, *ticket, true);
     }
     const bool replaces = before.quantity > 0 && after.quantity > 0;
     const auto word = [&](ReportKind kind, Price price, std::int32_t quantity) {
@@ -764,7 +771,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     const Quantity undone = before.quantity - (after.quantity - added);
     ticket->undone += undone;
     if (undone > 0 && event.is_verbatim) overtaken_.insert(number);
-    if (undone > 0 && event.is_verbatim && !event.is_latest && !follows_v2_) {
+    if (undone > 0 && event.is_verbatim && !event.is_latest && !follows_v4_) {
         unshown_[number] += undone;
     }
     const Quantity least = follows_v2_ ? 0 : ticket->reported - undone;
@@ -792,8 +799,9 @@ void PlacedOrders::on_put_back(Instant now, std::uint64_t number, const adapter:
     if (event.open <= (ticket->is_open() ? book_[slot_of(*ticket)].open_quantity() : 0)) return;
     // It may only be older than a fill or an end that has come by the other session, or newer
     // than the answer to an amend, which is charged already.
-    const Quantity charged = std::max(ticket->terms.request.quantity,
-                                      ticket->is_amending() ? ticket->amend.request.quantity : 0);
+    const Quantity amended =
+        ticket->is_amending() && !follows_v4_ ? ticket->amend.request.quantity : 0;
+    const Quantity charged = std::max<Quantity>(ticket->terms.request.quantity, amended);
     const bool adds_up = ticket->is_open() && event.filled + event.open <= charged - ticket->undone;
     if (!follows_v2_ && event.is_verbatim && (!undid_lots || adds_up)) {
         if (ticket->is_open() && !tickets_.is_awaited(*ticket)) tickets_.await(now, *ticket);
@@ -926,6 +934,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
     uncounted_ = {uncounted.begin(), uncounted.end()};
     follows_v1_ = version == 1;
     follows_v2_ = version <= 2;
+    follows_v4_ = version <= 4;
     orphans_.restore(std::move(kept.orphans));
     for (auto& [number, ticket] : tickets_.all()) {
         if (ticket.login >= logins_.size()) return false;

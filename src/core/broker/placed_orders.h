@@ -193,6 +193,7 @@ private:
     std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
     bool follows_v1_ = false;
     bool follows_v2_ = false;
+    bool follows_v4_ = false;
     adapter::State state_ = adapter::State::down;
 };
 

@@ -72,7 +72,7 @@ Result<> check_last_day(const Reference& reference, InstrumentId id,
     const Contract& contract = reference.contract(id);
     const std::string& symbol = reference.instrument(id).symbol;
     const bool is_added = terms.expiry[month_size] == ' ';
-    if (!contract.has_last_day) {
+    if (!contract.has_last_day || reference.date() == Date::unknown) {
         if (is_added) return {};
         return failure("it names a day, and {:?} has no expiry to compare that with", symbol);
     }
