@@ -13,5 +13,6 @@ either, or has lasted. The shard journals it, for its next leader and for gatewa
 
 **Test.** `LargeFall`, `BadPrint.AfterTwoJumpsAnOrderPaysFromWhicheverPriceIsWorseForIt` and `APrintThatHasComeBackToAnEarlierJumpIsForgotten`.
 
-**Cost.** A bad print that is followed at once by a real jump holds accounts to their room at that print for `gain_wait`. Only one interim figure is kept, the first.
+**Cost.** A bad print that is followed at once by a real jump holds accounts to their room at that print for `gain_wait`. Only one interim figure is kept. The first version kept the oldest, and so forgot the second step of a fall. Now it is the one that doesn't lie between the others.
+If two lie on opposite sides, which takes two bad prints beside a real jump, it is the nearer.
 A new shard record, `InterimsNoted`, and a new end to the checkpoint. Ledgers and gateways take about 40 bytes more for each instrument.

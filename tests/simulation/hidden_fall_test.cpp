@@ -82,6 +82,23 @@ TEST_F(LargeFall, NorInPartByAPrintThatIsStillLowUntilThatHasLasted) {
     EXPECT_TRUE(ever_spends());
 }
 
+TEST_F(LargeFall, NorIfItCameInTwoJumps) {
+    holder = add_account(blueprint.firm, 45'000, {{alfa, 0, 1000}});
+    blueprint.run_time = 60s;
+    start();
+    for (const double price : {74, 50, 150}) print(alfa, price, 200ms);
+    EXPECT_FALSE(ever_spends());
+    EXPECT_NEAR(charge(order(roomy, 1), 150), 100 + 6, 0.01);
+}
+
+TEST_F(LargeFall, NorIfAWildPrintCameBeforeIt) {
+    holder = add_account(blueprint.firm, 45'000, {{alfa, 0, 1000}});
+    blueprint.run_time = 60s;
+    start();
+    for (const double price : {750, 50, 150}) print(alfa, price, 200ms);
+    EXPECT_FALSE(ever_spends());
+}
+
 TEST_F(LargeFall, NorIfTheLeaderChangesDuringThatPrint) {
     blueprint.run_time = 60s;
     fall_to(72, 30'000);

@@ -10,6 +10,18 @@ Band stated_band(const Contract& contract) {
     return Band::around(contract, figure_of(contract, opening_tick(contract)), doubted_beyond);
 }
 
+// Of two figures between jumps. Orders must fit at the belief and the present figure too, and those
+// that fit at both ends fit between them. If neither lies between others, the wilder is dropped.
+float worth_keeping(float older, float newer, float belief, float present) {
+    const auto is_between = [&](float figure, float other) {
+        const auto [low, high] = std::minmax({other, belief, present});
+        return low <= figure && figure <= high;
+    };
+    if (is_between(older, newer)) return newer;
+    if (is_between(newer, older)) return older;
+    return std::abs(newer - belief) < std::abs(older - belief) ? newer : older;
+}
+
 }  // namespace
 
 Scale Scale::of(const Contract& contract) {
@@ -84,10 +96,11 @@ void LastingFigures::see(std::uint32_t index, double figure) {
     const auto is_near = [&](float other) {
         return Band::around(trail.scale, other, doubted_beyond).has(figure);
     };
-    if (trail.interim) {
-        if (is_near(*trail.interim)) trail.interim.reset();
+    if (trail.interim && is_near(*trail.interim)) {
+        trail.interim.reset();
     } else if (trail.last && !is_near(*trail.last)) {
-        trail.interim = trail.last;
+        trail.interim = worth_keeping(trail.interim.value_or(*trail.last), *trail.last,
+                                      beliefs_[index].seen.centre, static_cast<float>(figure));
     }
     trail.last = static_cast<float>(figure);
 }

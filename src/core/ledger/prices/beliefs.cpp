@@ -66,8 +66,8 @@ void Beliefs::follow(std::uint32_t index, Price tick) {
         off_ += is_off ? 1 : -1;
         ++version_;
     }
-    const bool has_interim = figures_.interim(index).has_value();
-    if (std::exchange(watched.has_interim, has_interim) != has_interim) ++version_;
+    const std::optional<float> interim = figures_.interim(index);
+    if (std::exchange(watched.interim, interim) != interim) ++version_;
     if (watched.slot && watched.has_ticked)
         set_leaning(*watched.slot, figures_[index].seen.leaning(to_double(tick)));
 }

@@ -108,7 +108,7 @@ private:
         bool has_ticked = false;
         bool has_jumped = false;  // Ever, in this leader's sight.
         bool is_off = false;      // It is beyond what was seen now.
-        bool has_interim = false;
+        std::optional<float> interim;
     };
 
     void follow(std::uint32_t index, Price tick);
