@@ -1353,6 +1353,41 @@ TEST_F(Matrices, AnAmendThatTheVenueHoldsDelaysItsLoginsCloseOnlySoLong) {
     EXPECT_EQ(alerts_, 1);
 }
 
+class AbandonedSmallerAmend : public Matrices {
+protected:
+    AbandonedSmallerAmend() {
+        ask(amend(2, 1, 6));
+        close_login();
+        run_for(16s);
+        close_login();
+        new_requests();
+    }
+};
+
+TEST_F(AbandonedSmallerAmend, LeavesItsOrderStandingIfTheVenueTakesItAfterAll) {
+    says("11=@1-1|41=@1|150=5|39=0|14=0|151=6|44=100");
+    step(5s);
+    EXPECT_EQ(new_requests(), Lines{});
+    EXPECT_EQ(control().open_orders, 1);
+    says("11=@1-1|150=F|39=2|32=6|31=100|14=6|151=0");
+    EXPECT_EQ(position(), 6);
+    EXPECT_EQ(control().open_orders, 0);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(AbandonedSmallerAmend, HasAWaitingCancelRepeatedAtOnceWhenTheVenueTakesIt) {
+    control({.action = venue::ExchangeAction::cancel_all});
+    new_requests();
+    says("11=@1-1|41=@1|150=5|39=0|14=0|151=6|44=100");
+    EXPECT_THAT(new_requests(), Contains(testing::StartsWith("cancel")));
+}
+
+TEST_F(AbandonedSmallerAmend, CoversNoTermsBeyondTheCharge) {
+    says("11=@1-1|41=@1|150=5|39=0|14=0|151=6|44=101");
+    EXPECT_THAT(new_requests(), Contains("cancel 1-2 1-1"));
+    EXPECT_TRUE(is_stopped());
+}
+
 TEST_F(Matrices, ARestatedOrderIsNotTakenForItsAmend) {
     says("150=D|39=0|151=6|44=100");
     const auto amend_to = [&](std::uint64_t serial, int quantity, double price) {

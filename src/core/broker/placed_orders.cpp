@@ -565,6 +565,13 @@ void PlacedOrders::on_open(Instant now, Ticket& ticket, std::uint64_t version,
         event.quantity + event.open <= ticket.booked()) {
         ticket.terms.version = std::max(ticket.terms.version, version);
     }
+    // The venue has taken an amend that was given up. The order stays if its charge covers that.
+    const auto alias = aliases_.find(ticket.number);
+    if (alias != aliases_.end() && alias->second == version && version > ticket.terms.version &&
+        event.news == News::accepted && event.open > 0 && ticket.is_open() &&
+        !ticket.wants_cancel) {
+        ticket.terms.version = version;
+    }
     on_accepted(now, ticket, has_terms ? version : 0);
     if (has_terms && version == ticket.terms.version) check_charge(now, ticket, event);
 }
