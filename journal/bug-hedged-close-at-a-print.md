@@ -18,7 +18,7 @@ For a sound holder, `ALightlyHedgedHolderInDeficitSellsAllInARealCrash`.
 
 **In a deficit** that fix refused every such close in a real fall, since a charge above the margin counts in all scenarios and a deficit has no room in its worst. A close
 there now pays the larger of its margin and the hidden part, and not their sum (`HedgedDeficit.SellsAllInARealCrashIfItsHedgeHasGainedLessThanTheMargin`).
-If the print is false, it can so deepen the deficit by up to its own margin.
+If the print is false, it can so deepen the deficit by up to its own margin (`HedgedDeficit.IsNotDeepenedByASaleAtAFalsePrint`, expected to fail).
 
 **Still open** A holder in deficit whose hedges have gained more than that can't sell until the price has lasted. Sparing it all is the overspend above.
 `HedgedDeficit.SellsAllInARealCrashWhateverItsHedgeHasGained` is expected to fail.

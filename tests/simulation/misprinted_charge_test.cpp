@@ -260,6 +260,20 @@ TEST_F(HedgedDeficit, SellsAllInARealCrashWhateverItsHedgeHasGained) {
     support::known_issue("hedged-close-at-a-print", [&] { EXPECT_EQ(answer, Reason::none); });
 }
 
+TEST_F(HedgedDeficit, IsNotDeepenedByASaleAtAFalsePrint) {
+    const AccountId holder = add_account(blueprint.firm, 0, {{alfa, 0, 1000}, {alfa_put, 0, 33}});
+    start();
+    print(alfa, 70);
+    const double shown = to_double(detail(holder).row.limit);
+    Order whole = filling(closing(holder, 1000));
+    whole.price = price_near(70);
+    std::ignore = reason(0, whole, 500ms);
+    world().run_for(100ms);
+    print(alfa, 100, gain_wait);
+    const double left = to_double(detail(holder).row.limit);
+    support::known_issue("hedged-close-deepens-deficit", [&] { EXPECT_GE(left, shown); });
+}
+
 TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders) {
     const AccountId writer = add_account(blueprint.firm, 25'000, {{alfa_put, 0, -100}});
     const AccountId covered =
@@ -303,6 +317,19 @@ TEST_F(BadPrint, AfterTwoJumpsAnOrderPaysFromWhicheverPriceIsWorseForIt) {
     }
     print(alfa, 40, 50ms);
     EXPECT_NEAR(charge(order(roomy, 1), 40), 4.8, 0.01);
+}
+
+// Up to the fill, this is the real crash below.
+TEST_F(BadPrint, AHoldingThatIsSoldAtAFalsePrintLeavesNoDeficit) {
+    start();
+    print(alfa, 70);
+    Order whole = filling(sale(geared, 1000));
+    whole.price = price_near(70);
+    std::ignore = reason(0, whole, 500ms);
+    world().run_for(100ms);
+    print(alfa, 100, gain_wait);
+    const double left = to_double(detail(geared).row.limit);
+    support::known_issue("holding-sold-at-a-false-print", [&] { EXPECT_GE(left, 0); });
 }
 
 TEST_F(BadPrint, AHolderCanSellInARealCrash) {
