@@ -681,9 +681,20 @@ TEST_F(Matrices, AnotherRevisionWhileALoadWaitsDoesNotHideIt) {
     expect_held("may have it already");
 }
 
+TEST_F(Matrices, NorDoesADayThatIsOpenedBeforeTheLoadIsLearned) {
+    says("150=4|39=4");
+    link(ReferenceHeard{.day_closed = true});
+    tell({Role::tool, 1}, RestQuery{1});
+    open_day("2027-01-22");
+    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
+    outside("32=1|60=20270121-09:59:59");
+    expect_held("may have it already");
+}
+
 TEST_F(Matrices, ASplitHoldsOnlyTheLateTradesOfItsStock) {
     says("150=4|39=4");
     list({"T", "all", {.scan_range = 0.1}});
+    open_day("2027-01-21");
     link(ReferenceHeard{.day_closed = true});
     tell({Role::tool, 1}, RestQuery{1});
     Contract split = listed_.contract(InstrumentId{0});

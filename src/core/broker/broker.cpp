@@ -307,7 +307,10 @@ private:
             if (each.generation > reference_.generation_at(each.id)) gone.insert(each.id);
         }
         const std::set<InstrumentId> repriced = repriced_by(news.edition);
+        const Date former_date = reference_.date();
         if (!learn(news)) return host_.reject_frame();
+        // Once the day has been opened, shard 0 no longer says that it was loaded.
+        load_.is_load = reference_.date() != former_date;
         if (!repriced.empty()) {
             // A fill in a retired instrument is the ledger's to settle.
             std::set<InstrumentId> split = repriced;
