@@ -6,6 +6,7 @@
 #include "broker/trades.h"
 #include "fix/codec.h"
 #include "fix_venue/reports.h"
+#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -689,6 +690,18 @@ TEST_F(Matrices, NorDoesADayThatIsOpenedBeforeTheLoadIsLearned) {
     link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
     outside("32=1|60=20270121-09:59:59");
     expect_held("may have it already");
+}
+
+// To the adapter, such a night is the same as one with an expiry.
+TEST_F(Matrices, ABustIsHeldAfterALoadThatTheAdapterNeverSaw) {
+    says("150=4|39=4");
+    outside("17=a|32=5");
+    link(ReferenceHeard{.day_closed = true});
+    tell({Role::tool, 1}, RestQuery{1});
+    open_day("2027-01-22");
+    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
+    outside("19=a|150=H|60=20270121-09:59:59");
+    support::known_issue("bust-after-unseen-load", [&] { EXPECT_EQ(position(), 5); });
 }
 
 TEST_F(Matrices, ASplitHoldsOnlyTheLateTradesOfItsStock) {
