@@ -13,7 +13,8 @@ gateways. Without the right it is charged in full, and passes at once if it can 
 The order gives it back as it fills or ends, or after `gain_wait`. Those lots need no right to trade, so they count once against a position limit.
 
 Two ways around the right were left. An adopted order has none, so the holding could be spared again. And a sale that paid in full could fill first, and free
-room while a spared one still rested. The ledger now keeps what such orders would overpay out of the room.
+room while a spared one still rested. The ledger now keeps what such orders would overpay out of the room, for the lots
+that the position and the rights leave uncovered. Doing so for every adopted lot stopped all closes after a restart in a real fall.
 
 | Rejected | Why |
 | --- | --- |
@@ -25,5 +26,5 @@ room while a spared one still rested. The ledger now keeps what such orders woul
 **Test** `ExcusedSales.*`. In 3,200 random runs of nine sales, bids, cancels and a gateway's restart at a print, no account ended beyond its room at the true price.
 
 **Cost** All of it is for `gain_wait` after a lone jump. An embedded caller without patience has its first sale refused if it can't pay in full. An order in another
-instrument than the one held, such as a hedge, pays in full, and each lot of a hedged holding pays its share of what the hedges have gained. A reduce-only order is refused while unmarked ones hold the right. After a real jump, a dead gateway's unmarked sale takes room for the jump until it ends. The ring has two new kinds of entry.
+instrument than the one held, such as a hedge, pays in full, and each lot of a hedged holding pays its share of what the hedges have gained. A reduce-only order is refused while unmarked ones hold the right. The ring has two new kinds of entry.
 A standalone gateway reads an instrument's line once more for each order. Speed was not measured.

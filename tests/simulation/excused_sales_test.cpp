@@ -103,6 +103,14 @@ TEST_F(ExcusedSales, ADeadGatewaysSaleLeavesNothingForAnother) {
     EXPECT_TRUE(insist(1, at(50, sale(richer, 1000)), 1s));
 }
 
+TEST_F(ExcusedSales, ADeadGatewaysHalfLeavesTheOtherHalfToBeSold) {
+    ASSERT_TRUE(offer(0, 500));
+    restart_gateway_0();
+    EXPECT_NE(reason(1, at(50, closing(holder, 1000)), 500ms), Reason::none);
+    world().run_for(500ms);
+    EXPECT_TRUE(close(1, 500));
+}
+
 class ExcusedSalesInDeficit : public ExcusedSales {
 protected:
     void SetUp() override {

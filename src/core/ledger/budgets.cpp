@@ -166,6 +166,14 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
         agenda_.add(now, books.place_of(shortage.account));
     }
     closings_.on_report(now, seat, report.closings);
+    // A right may cost adopted orders their place in the position, and the room must show that.
+    for (const ClosingUsage& usage : report.closings) {
+        const AccountId id = usage.key.account;
+        if (!books.owns(id) || !state(id).safety.room.has_new_closes(books.account(id))) continue;
+        agenda_.add(now, books.place_of(id));
+        if (!std::exchange(edit(id).safety.has_new_debt, true))
+            debtors_.push_back(books.place_of(id));
+    }
     covers_.on_report(seat, report.closings);
 }
 

@@ -168,6 +168,7 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
     const double lots = sign_of(lot.side) * static_cast<double>(lot.quantity);
     watch(rest_, lot.instrument, contract, lots, true, marks);
     double overpaid = 0;
+    double per_lot_max = 0;
     for (const Beliefs::Origin origin : Beliefs::origins) {
         const auto then =
             marks.beliefs.before_lone_jump(lot.instrument, listed, marks.ticks(), origin);
@@ -176,9 +177,20 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
         value_adopted(lot, then->contract, then->price, more);
         for (std::size_t cell = 0; cell < model::cells_max; ++cell) more[cell] -= losses[cell];
         believed_.add_orders(origin, slot, more);
-        if (more[still] > 0) overpaid = std::max({overpaid, more[still], more[model::worst_cell]});
+        if (!(more[still] > 0)) continue;
+        overpaid = std::max({overpaid, more[still], more[model::worst_cell]});
+        const Lot eager{
+            .side = lot.side, .quantity = 1, .bid_min = lot.bid_max, .bid_max = lot.bid_max};
+        value_adopted(eager, then->contract, then->price, more);
+        const double margin = losses[model::worst_cell] - losses[still];
+        per_lot_max =
+            std::max({per_lot_max, more[still],
+                      more[model::worst_cell] - margin / static_cast<double>(lot.quantity)});
     }
-    if (overpaid > 0 && lacks_right(basis.book, lot)) overpaid_by_adopted_ += overpaid;
+    if (overpaid == 0) return;
+    closes_ = rights_to_close(basis.book);
+    const auto beyond = static_cast<double>(lots_beyond_position(basis.book, lot));
+    overpaid_by_adopted_ += std::min(overpaid, beyond * per_lot_max);
 }
 
 // Cover counts like adopted orders, which are all at its worst price. False if there is none.

@@ -45,10 +45,15 @@ double overpaid_by_surplus(const Basis& basis, const Marks& marks) {
     return sum;
 }
 
-bool lacks_right(const AccountBook& book, const Lot& adopted) {
-    if (book.closings.empty()) return true;
-    const ClosingKey key{book.closings.front().key.account, adopted.instrument, adopted.side};
-    return book.adopted_in(key) > book.stake_of(key, Incarnation{}).held();
+Quantity lots_beyond_position(const AccountBook& book, const Lot& adopted) {
+    const ClosingKey key{book.closings.empty() ? AccountId{} : book.closings.front().key.account,
+                         adopted.instrument, adopted.side};
+    Quantity lots =
+        book.adopted_in(key) + signed_quantity(key.side, book.position_in(key.instrument));
+    for (const ClosingStake& stake : book.closings_beside(key)) {
+        if (stake.key == key && stake.incarnation != Incarnation{}) lots += stake.held();
+    }
+    return std::clamp<Quantity>(lots, 0, std::min(adopted.quantity, book.adopted_in(key)));
 }
 
 }  // namespace headroom::ledger
