@@ -25,6 +25,10 @@ that the position and the rights leave uncovered. Doing so for every adopted lot
 
 **Test** `ExcusedSales.*`. In 3,200 random runs of nine sales, bids, cancels and a gateway's restart at a print, no account ended beyond its room at the true price.
 
+**Still open** Beside an adopted sale, a gateway that holds more of the right than the position has left is refused every close, until that right lapses or the sale is cancelled.
+Two closes at once do that (`ExcusedSales.OfTwoClosesBesideAnAdoptedSaleOnePasses`, expected to fail). One close alone was refused in one of eight runs on real processes, on a busy host,
+probably because its right was granted twice. That was not traced.
+
 **Cost** All of it is for `gain_wait` after a lone jump. An embedded caller without patience has its first sale refused if it can't pay in full. An order in another
 instrument than the one held, such as a hedge, pays in full, and each lot of a hedged holding pays its share of what the hedges have gained. A reduce-only order is refused while unmarked ones hold the right. The ring has two new kinds of entry.
 A standalone gateway reads an instrument's line once more for each order. Speed was not measured.

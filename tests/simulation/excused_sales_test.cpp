@@ -1,5 +1,6 @@
 // A holding spares orders a doubted jump once, on all gateways together.
 #include "bad_print.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -109,6 +110,18 @@ TEST_F(ExcusedSales, ADeadGatewaysHalfLeavesTheOtherHalfToBeSold) {
     EXPECT_NE(reason(1, at(50, closing(holder, 1000)), 500ms), Reason::none);
     world().run_for(500ms);
     EXPECT_TRUE(close(1, 500));
+}
+
+// Each fetches the right for its lots, and together those leave the adopted order no position.
+TEST_F(ExcusedSales, OfTwoClosesBesideAnAdoptedSaleOnePasses) {
+    ASSERT_TRUE(offer(0, 500));
+    restart_gateway_0();
+    const Ticket& first = cluster().gateway(1).send(at(50, closing(holder, 500)), 500ms);
+    const Ticket& second = cluster().gateway(1).send(at(50, closing(holder, 500)), 500ms);
+    world().run_for(600ms);
+    EXPECT_FALSE(first.approved() && second.approved());
+    support::known_issue("closes-beside-an-adopted-sale",
+                         [&] { EXPECT_TRUE(first.approved() || second.approved()); });
 }
 
 class ExcusedSalesInDeficit : public ExcusedSales {
