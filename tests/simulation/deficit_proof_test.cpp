@@ -160,6 +160,23 @@ TEST_F(AdoptedStopLoss, StaysChargedForWhatItPaysBeyondItsStopWhenATargetEnds) {
     EXPECT_NEAR(adopted_use(), 500 * (26 - 12), 1);
 }
 
+// The ordinary stop counts as an offer at 70, which loses 26,900 before the 12% that it may rise.
+TEST_F(AdoptedStopLoss, ThatFillsAboveItsWorstPriceFreesNoOtherOrder) {
+    start();
+    Order ordinary = at(70, sale(investor, 1000));
+    ordinary.handling.stop_price = ordinary.price;
+    rest(ordinary);
+    Order stop = filling(closing(investor, 1000));
+    stop.price = market_price;
+    stop.handling.stop_price = price_near(97);
+    rest(stop);
+    adopt();
+    move_to(96.9, 3s);
+    ASSERT_EQ(position(investor), 0);
+    ASSERT_EQ(open_orders(), 1);
+    EXPECT_GE(to_double(detail(investor).adopted_use), 26'900 + 0.12 * 96'900 - 1);
+}
+
 TEST_F(AdoptedStopLoss, FreesThatWhenItEndsItself) {
     start();
     const Token stop = stop_at(90, 64);

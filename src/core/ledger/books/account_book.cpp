@@ -164,12 +164,23 @@ void AccountBook::add_resting(const Lot& added) {
     place->bid_max = std::max(place->bid_max, added.bid_max);
 }
 
-// An event doesn't say whether its order was a stop. But one that waits bids more than others do.
-void AccountBook::end_resting(const Lot& ended, bool was_reduce_only) {
-    const std::span<Lot> lots = lots_in(resting, ended.seat, ended.instrument, ended.side);
+// An event doesn't say whether its order was a stop. If its price doesn't either, the stops are no
+// longer kept apart, and count at their own prices like any order.
+void AccountBook::end_resting(const Lot& ended, bool was_reduce_only, bool is_fill) {
+    const auto may_hold = [&](const Lot& lot) {
+        return ended.bid_max <= lot.bid_max && (is_fill || ended.bid_max >= lot.bid_min);
+    };
+    std::span<Lot> lots = lots_in(resting, ended.seat, ended.instrument, ended.side);
     if (lots.empty()) return;
-    const bool was_stop = was_reduce_only && (ended.bid_max > lots.front().bid_max ||
-                                              ended.bid_max >= lots.back().bid_min);
+    if (lots.size() > 1 && was_reduce_only && may_hold(lots.front()) == may_hold(lots.back())) {
+        Lot stops = lots.back();
+        stops.is_protective = 0;
+        stops.bids = stops.bid_max * static_cast<double>(stops.quantity);
+        resting.erase(resting.begin() + (&lots.back() - resting.data()));
+        add_resting(stops);
+        lots = lots_in(resting, ended.seat, ended.instrument, ended.side);
+    }
+    const bool was_stop = was_reduce_only && may_hold(lots.back());
     const Quantity lacking =
         take_from(was_stop ? lots.back() : lots.front(), ended, ended.quantity);
     if (lacking > 0) take_from(was_stop ? lots.front() : lots.back(), ended, lacking);

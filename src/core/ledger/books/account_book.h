@@ -140,7 +140,7 @@ struct AccountBook {
     Holding& holding(InstrumentId instrument);
 
     void add_resting(const Lot& added);
-    void end_resting(const Lot& ended, bool was_reduce_only);
+    void end_resting(const Lot& ended, bool was_reduce_only, bool is_fill);
 
     void start_run();
     void complete_run(const records::RunCompleted& run, const Reference& reference);

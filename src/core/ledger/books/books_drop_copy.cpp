@@ -189,7 +189,7 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
         const Quantity ended = std::min<Quantity>(book.stake_of(key, {}).held(), event.quantity);
         if (ended > 0) book.closing_stake(key, {}).granted -= ended;
     }
-    if (is_listed) book.end_resting(lot, event.connection != 0);
+    if (is_listed) book.end_resting(lot, event.connection != 0, event.kind == DropKind::fill);
     if (event.kind == DropKind::fill) book_trade(exchange, event);
 }
 
