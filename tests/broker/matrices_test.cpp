@@ -893,6 +893,17 @@ TEST_F(NamelessFillOfALostAnswer, AcceptsItThoughTheVenueHasLessOpen) {
     EXPECT_EQ(new_reports(), (Lines{"amended 2 x20", "fill 2 x12"}));
 }
 
+TEST_F(NamelessFillOfALostAnswer, ReachesItsOrderThoughAnAmendHasChangedItsOrderId) {
+    ask(order(2, 10));
+    copy_says("37=W|17=a|39=1|32=4|14=4|151=6");
+    says("11=@2|37=W|150=0|39=0|151=10");
+    ask(amend(3, 2, 12));
+    says("11=@2-1|37=X|150=I|39=1|14=4|151=8");
+    step(5s);
+    EXPECT_EQ(position(), 4);
+    support::known_issue("former-order-id", [&] { EXPECT_FALSE(is_stopped()); });
+}
+
 TEST_F(NamelessFillOfALostAnswer, IsNotTakenByALaterOrderWithThatOrderId) {
     ask(order(2, 10));
     copy_says("37=W|17=a|39=2|32=10|14=10|151=0");
