@@ -878,6 +878,14 @@ TEST_F(Night, ALaterMonthDoesNotTakeTheCloseThatTheSourceRepeats) {
     }
 }
 
+TEST_F(Night, ARollBeforeTheLastDayNeedsNoConfirming) {
+    const std::string account = "A,d,client,200000\n";
+    found({"OIL,,oil,future,1000,70,0.1,,2027-03-22\n", account, "A,OIL,-10\n"});
+    const Plan plan = load({"OIL,,oil,future,1000,76,0.1,,2027-04-16\n", account, "A,OIL,-10\n"});
+    support::known_issue("early-roll-needs-confirming",
+                         [&] { EXPECT_THAT(plan.objections, IsEmpty()); });
+}
+
 TEST_F(Night, ADividendThatIsTakenBackGivesASilentSourceItsPriceAgain) {
     for (const bool is_taken_back : {true, false}) {
         found({});
