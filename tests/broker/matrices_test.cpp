@@ -904,6 +904,20 @@ TEST_F(NamelessFillOfALostAnswer, ReachesItsOrderThoughAnAmendHasChangedItsOrder
     support::known_issue("former-order-id", [&] { EXPECT_FALSE(is_stopped()); });
 }
 
+TEST_F(NamelessFillOfALostAnswer, ReachesAnOrderThatAStatusHasEndedAheadOfABust) {
+    copy_says("17=a|39=1|32=8|14=8|151=2");
+    says("150=I|39=4|14=2|151=0");
+    copy_says("17=b|39=2|32=2|14=10|151=0");
+    is_copy_ = true;
+    says("11=|19=a|150=H|39=4|14=2|151=0");
+    is_copy_ = false;
+    run_for(1100ms);
+    says("150=I|39=4|14=2|151=0");
+    step(5s);
+    EXPECT_EQ(position(), 2);
+    support::known_issue("nameless-fill-after-end", [&] { EXPECT_FALSE(is_stopped()); });
+}
+
 TEST_F(NamelessFillOfALostAnswer, IsNotTakenByALaterOrderWithThatOrderId) {
     ask(order(2, 10));
     copy_says("37=W|17=a|39=2|32=10|14=10|151=0");
