@@ -8,7 +8,7 @@
 
 **Fix.** A session that was logged out in step, and gets a Logon numbered 1 within five minutes before its `reset_at`, resets at its next call.
 A first fix did so at any hour, and silently lost the trades of a venue's restart at noon. Before it refuses a Logon that a reset is to follow, a drop copy now
-reads on for 0.25 s. A trade that comes then is booked, and makes the reset a loss, as more may be queued.
+reads on for 0.25 s. A trade that comes then is booked, and makes the reset a loss, as more may be queued. News or a market's status there is no loss.
 
 **Test.** `DropCopyGaps.AVenueThatBeginsItsDayAheadOfTheResetTimeIsFollowedAtOnce`, `DropCopyGaps.ButNotOneThatBeginsAgainAtAnotherHour`,
 `DropCopyGaps.ATradeBehindTheFirstLogonOfTheVenuesDayIsTakenAndItsResetIsALoss`.

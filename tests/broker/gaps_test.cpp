@@ -156,6 +156,22 @@ TEST_F(DropCopyGaps, ATradeBehindTheFirstLogonOfTheVenuesDayIsTakenAndItsResetIs
     EXPECT_THAT(losses_, HasSubstr("were reset"));
 }
 
+TEST_F(DropCopyGaps, AGreetingBehindTheFirstLogonOfTheVenuesDayIsNoLoss) {
+    say(next_, {'5'});
+    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    wall_s_ = reset_s + 10;
+    ASSERT_FALSE(resets(next_logon()));
+    const int no_delay = 1;
+    setsockopt(link_.get(), IPPROTO_TCP, TCP_NODELAY, &no_delay, sizeof no_delay);
+    log_on(1);
+    say(2, {'h'});
+    ASSERT_TRUE(resets(next_logon()));
+    log_on(1, "Y");
+    next_ = 2;
+    settle();
+    EXPECT_EQ(losses_, "");
+}
+
 TEST_F(DropCopyGaps, AResetAfterABreakIsALoss) {
     link_ = {};
     next_logon();

@@ -188,8 +188,10 @@ void Session::receive(Instant now, fix::Incoming message) {
 
 // The reset would wipe it, and whatever else the venue has queued.
 void Session::receive_behind_low_logon(const fix::Incoming& message) {
-    if (fix::is_session_type(message.field(tag::msg_type))) return;
-    gaps_.on_out_of_step();
+    const std::string& type = message.field(tag::msg_type);
+    if (fix::is_session_type(type)) return;
+    // Only these can be trades. Many venues greet each Logon with news or the market's status.
+    if (type == "8" || type == "AE") gaps_.on_out_of_step();
     on_application(message);
 }
 
