@@ -18,3 +18,17 @@ in turn, at 2M orders/s on 60 gateways and one 32-core AMD EPYC virtual machine.
 - The first step has the fixes for stale prices, false deficits, cancels and storage. `day` was worse on every seed, with 17 to 25% more denied.
 - The second has those for bad prints, reduce-only orders and overload. Each workload was worse on one seed and better on two, so no cost shows beyond the host's noise.
 - The third has earmarks, and doubts of prices and volatilities that outlast a failover. `shock` was worse on every seed, and `day` and `chaos` on two. One failover took 507 ms.
+
+## Against the release
+
+[Performance](../docs/performance.md) has `f4fdcea` beside `a579be9`, on a busy host. There `day` missed 35 to 87% more than the release, on every seed. A gateway that falls behind now refuses,
+so a busy host costs more than it did. That run can't tell this from the cost of the fixes since `35f10c8`.
+
+On a quiet host, `5ea94e2` missed fewer than the release in every pair but two of `chaos` (seeds 9911 to 9913):
+
+| Workload | Missed | Denied | Late | Late with an empty check | `a579be9`, missed | Denied | Late |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | **21,801** (16,537 to 28,037) | 303 | 21,664 | 8,345 | 22,705 (20,449 to 28,552) | 898 | 22,472 |
+| `shock` | **91,870** (52,363 to 116,574) | 62,252 | 41,620 | 8,453 | 109,742 (77,767 to 138,875) | 46,414 | 96,053 |
+| `day` | **122,579** (74,141 to 144,172) | 93,842 | 35,447 | 7,671 | 192,816 (165,731 to 212,835) | 147,562 | 74,331 |
+| `chaos` | **151,810** (145,324 to 173,103) | 115,783 | 68,145 | 9,709 | 155,523 (132,935 to 159,508) | 80,621 | 110,919 |
