@@ -8,8 +8,10 @@ another gateway approved an order that took it 54.08 over its true limit of abou
 **Cause.** Not proved. The timing suggests that until the reclaim, the new leader allowed too little for what the gap had added to the dead gateway's open orders.
 The seed passes at 84dbd45 and fails at 72c1356. Its run differs from that of 35f10c8 from the first tenth of a second on, so a change may only have uncovered it.
 
-**Fix.** None was tried.
+Seed 6004042 goes 9.30 over, after a gateway's death with no failover. It fails alike at 35f10c8, so that one is older. Whether the two share a cause is not known.
 
-**Test.** `KnownIssueInASeed.NoApprovalIsOverTheTrueLimitAfterAFailoverInAGap`, expected to fail.
+**Fix.** None. In the first seed, the dead gateway's largest order seems to rest on an earmark. A reading of `BlindSpots::of` and `Limits::sum_up` found earmarks counted in both, and no fault.
+
+**Test.** `KnownIssueInASeed.NoApprovalIsOverTheTrueLimitAfterAFailoverInAGap` and `NoApprovalIsOverTheTrueLimitAfterAGatewaysDeath`, expected to fail.
 
 **Cost.** None.

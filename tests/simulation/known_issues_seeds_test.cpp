@@ -12,5 +12,10 @@ TEST(KnownIssueInASeed, NoApprovalIsOverTheTrueLimitAfterAFailoverInAGap) {
     support::known_issue("stale-approval-after-a-failover", [&] { EXPECT_EQ(problem, ""); });
 }
 
+TEST(KnownIssueInASeed, NoApprovalIsOverTheTrueLimitAfterAGatewaysDeath) {
+    const std::string problem = simulate(6004042).problem;
+    support::known_issue("stale-approval-after-a-failover", [&] { EXPECT_EQ(problem, ""); });
+}
+
 }  // namespace
 }  // namespace headroom::sim
