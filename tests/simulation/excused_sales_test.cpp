@@ -182,8 +182,12 @@ TEST_F(ExcusedSales, TheyCountOnceAgainstAPositionLimit) {
     world().run_for(gain_wait);
     EXPECT_FALSE(offer(1, 101));
     EXPECT_TRUE(offer(1, 100));
+    // A mass cancel may miss an order that is still on its way from another gateway.
+    world().run_for(50ms);
+    ASSERT_EQ(open_orders(), 2);
     cluster().gateway(0).cancel_all(holder, alfa);
     EXPECT_FALSE(offer(2, 1101));
+    ASSERT_EQ(open_orders(), 0);
     EXPECT_TRUE(offer(2, 1100));
 }
 
