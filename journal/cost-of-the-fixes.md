@@ -14,15 +14,19 @@ in turn, at 2M orders/s on 60 gateways and one 32-core AMD EPYC virtual machine.
 | `shock` | The same | `e6543ff` | 70,776 (37,572) | 65,222 to 93,193 | `35f10c8` | 101,457 (69,646) | 66,878 to 110,295 |
 | `day` | The same | `e6543ff` | 122,123 (94,386) | 111,299 to 196,822 | `35f10c8` | 150,611 (114,749) | 123,468 to 170,814 |
 | `chaos` | The same | `e6543ff` | 146,855 (117,778) | 135,421 to 183,559 | `35f10c8` | 184,613 (142,150) | 135,383 to 207,002 |
+| `peak` | 9961 to 9963 | `35f10c8` | 22,244 (857) | 21,585 to 63,080 | `58e08ae` | 28,627 (413) | 26,784 to 42,474 |
+| `shock` | The same | `35f10c8` | 107,878 (73,986) | 86,751 to 194,683 | `58e08ae` | 140,526 (99,995) | 108,445 to 181,660 |
+| `day` | The same | `35f10c8` | 236,247 (196,221) | 135,435 to 282,599 | `58e08ae` | 259,547 (221,960) | 142,152 to 347,924 |
 
 - The first step has the fixes for stale prices, false deficits, cancels and storage. `day` was worse on every seed, with 17 to 25% more denied.
 - The second has those for bad prints, reduce-only orders and overload. Each workload was worse on one seed and better on two, so no cost shows beyond the host's noise.
 - The third has earmarks, and doubts of prices and volatilities that outlast a failover. `shock` was worse on every seed, and `day` and `chaos` on two. One failover took 507 ms.
+- The fourth has the right to close at a doubted price, and journalled deficits. `day` missed 5 to 23% more, on every seed. `peak` and `shock` were worse on two.
 
 ## Against the release
 
 [Performance](../docs/performance.md) has `f4fdcea` beside `a579be9`, on a busy host. There `day` missed 35 to 87% more than the release, on every seed. A gateway that falls behind now refuses,
-so a busy host costs more than it did. That run can't tell this from the cost of the fixes since `35f10c8`.
+so a busy host costs more than it did.
 
 On a quiet host, `5ea94e2` missed fewer than the release in every pair but two of `chaos` (seeds 9911 to 9913):
 

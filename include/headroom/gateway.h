@@ -131,9 +131,10 @@ public:
     // cancel needs no lease, but waits until this incarnation has heard from a ledger once.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
 
-    // Asks the exchanges to cancel every order of the account that has been approved so far,
-    // through any gateway. Each order is reported to its own sender. One `mass_cancelled` report
-    // follows under the token that this returns. Empty if the gateway's queue is full: call again.
+    // Asks the exchanges to cancel every order of the account, through any gateway. One that is
+    // still on its way from another gateway is missed: to stop an account, use the kill switch.
+    // Each order is reported to its own sender. One `mass_cancelled` report follows under the token
+    // that this returns. Empty if the gateway's queue is full: call again.
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account,
                                                   InstrumentId instrument = any_instrument);
 
