@@ -236,4 +236,4 @@ Each run is 10 s of `--rate 20000 --accounts 500 --tick-rate 50000 --shards 2 --
 | `shock`, 9101 | 16 | 1,000 | 76% | 0.4 | 0 | none |
 
 So full links cost orders and make fills late, and none of 630,000 approvals behind them was over the true limit. That is a hundredth of the earlier runs' rate, so it doesn't rule out one in 20 million.
-The first try at 8 Mbit/s never started: [no takeover could win](bug-takeover-never-wins-on-a-full-link.md). That would also look like links that stand still, but the earlier runs kept nothing that could show it was their cause.
+The first try at 8 Mbit/s never started: [no takeover could win](bugs/takeover-never-wins-on-a-full-link.md). That would also look like links that stand still, but the earlier runs kept nothing that could show it was their cause.

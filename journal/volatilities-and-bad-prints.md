@@ -41,7 +41,7 @@ failover was forgotten until the gateway was reclaimed or the fill booked, a sec
 Fills since the run are valued at present prices, so what they seem to gain is withheld too. The first version took that from the room by
 which deficits are judged, and the audit called it leaked budget. It now counts as a cost of prices. A gain under 1% of equity holds up no run, or a market maker would seldom have one.
 
-A new leader starts from the contracts' opening prices and [the last leader's beliefs](bug-print-makes-room.md), and begins the wait again. An account's first run, and its run after a
+A new leader starts from the contracts' opening prices and [the last leader's beliefs](bugs/print-makes-room.md), and begins the wait again. An account's first run, and its run after a
 change of contracts, wait too, and the account is refused meanwhile. Running it at the believed price would stop nobody, but a new leader may believe a
 price that is months old, and the false deficit would cancel orders. That was not built.
 
