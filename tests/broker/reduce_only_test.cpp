@@ -196,7 +196,7 @@ TEST_F(ReduceOnlyAtAVenue, OneThatFillsBeforeItsCancelArrivesOpensNoPosition) {
     run_for(5ms);
     venue_says({.news = News::fill, .id = "1", .quantity = 100, .trade = "U"});
     const Quantity position = 100 + control().net_fills.at(0).quantity;
-    support::known_issue("reduce-only-behind-a-fill", [&] { EXPECT_EQ(position, 0); });
+    support::known_issue("reduce-only-behind-a-fill", position, {.right = 0, .wrong = -100});
 }
 
 TEST_F(ReduceOnlyAtAVenue, APositionThatIsOldOrOvertakenCancelsNothing) {

@@ -14,7 +14,8 @@ TEST(KnownIssues, AGatewayDoesNotHoldTheKeyOfAKeeper) {
     must(create_secret(file.secret_path()));
     const runtime::Secret gateways = must(loop_options(file, {Role::gateway, 0})).secret;
     const runtime::Secret keepers = must(loop_options(file, {Role::keeper, 0})).secret;
-    support::known_issue("one_shared_secret", [&] { EXPECT_NE(gateways, keepers); });
+    const bool is_shared = gateways == keepers;
+    support::known_issue("one-shared-secret", is_shared, {.right = false, .wrong = true});
 }
 
 }  // namespace

@@ -12,8 +12,8 @@ TEST_F(KnownIssue, AGatewayWhoseClockStoodStillApprovesOnWaking) {
     world().freeze(node);
     world().run_for(3s);
     world().resume(node);
-    support::known_issue("frozen-clock-approves",
-                         [&] { EXPECT_NE(checker().check(order(roomy, 1)).reason, Reason::none); });
+    support::known_issue("frozen-clock-approves", name_of(checker().check(order(roomy, 1)).reason),
+                         {.right = "lease_expired", .wrong = "none"});
 }
 
 }  // namespace

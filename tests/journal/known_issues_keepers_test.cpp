@@ -10,8 +10,9 @@ TEST(KnownIssues, AKeeperThatRestartsWhileAnotherIsDownSavesAgain) {
     site.crash(keeper(0));
     site.restart(keeper(1));
     site.world.run_for(10ms);
-    support::known_issue("keeper_restart_while_another_is_down",
-                         [&] { EXPECT_TRUE(site.advances(site.incarnations.front(), 2s)); });
+    const bool saves = site.advances(site.incarnations.front(), 2s);
+    support::known_issue("keeper-restart-while-another-is-down", saves,
+                         {.right = true, .wrong = false});
 }
 
 }  // namespace

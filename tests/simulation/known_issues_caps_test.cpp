@@ -21,7 +21,8 @@ TEST_F(KnownIssuesCaps, AnAccountThatACapLeavesJustFullIsNotRecalledForEver) {
     cap(investor, 15'000);
     EXPECT_EQ(reason(1, sale(investor, 10), 1s), Reason::none);
     const Reason answer = reason(1, order(investor, 10), 5s);
-    support::known_issue("recalled-for-ever", [&] { EXPECT_NE(name_of(answer), "recalled"); });
+    support::known_issue("recalled-for-ever", name_of(answer),
+                         {.right = "no_headroom", .wrong = "recalled"});
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ TEST_F(KnownIssueInOverload, AStarvedCentreBooksAFillWithinTwoSeconds) {
     }
     const bool is_booked = !traced(TraceKind::fill_saved, since).empty();
     for (const NodeId node : centre) cluster().apply(Fault::resume, node);
-    support::known_issue("starved-centre", [&] { EXPECT_TRUE(is_booked); });
+    support::known_issue("starved-centre", is_booked, {.right = true, .wrong = false});
 }
 
 TEST_F(KnownIssueInOverload, AShortCutEndsNoGatewayThatIsSlowToConnect) {
@@ -40,8 +40,8 @@ TEST_F(KnownIssueInOverload, AShortCutEndsNoGatewayThatIsSlowToConnect) {
     world().run_for(cut + connecting);
     cluster().apply(Fault::heal, gateway_node(0));
     world().run_for(1s);
-    support::known_issue("slow-to-connect",
-                         [&] { EXPECT_EQ(cluster().gateway(0).incarnation(), before); });
+    const bool lives_on = cluster().gateway(0).incarnation() == before;
+    support::known_issue("slow-to-connect", lives_on, {.right = true, .wrong = false});
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // The prices that a leader notes for its successor must fit the journal, however many there are.
-#include <ctime>
-
 #include "scenario.h"
 #include "support/known_issue.h"
 
@@ -30,7 +28,7 @@ TEST(ManyStocks, AreNotedOverSeveralEntries) {
     EXPECT_LT(largest, journal::entry_bytes_max / 4);
 }
 
-// A simulated turn takes no time, so this goes by the processor's.
+// A ledger applies an entry in one turn, and 25,000 instruments take it over 40 ms.
 TEST(ManyStocks, AreImportedInShortTurns) {
     Blueprint blueprint{.firm = make_instruments(), .keeper_sizes = {}, .replica_sizes = {}};
     Topology& topology = blueprint.settings.topology;
@@ -47,17 +45,17 @@ TEST(ManyStocks, AreImportedInShortTurns) {
     const Result<> ready = cluster.wait_until_ready();
     ASSERT_TRUE(ready) << ready.error();
     const std::uint64_t id = cluster.tool().command(import);
-    std::clock_t last = std::clock();
-    std::clock_t longest = 0;
-    cluster.world().on_send = [&](NodeId from, NodeId, Frame) {
-        const std::clock_t before = std::exchange(last, std::clock());
-        if (from.role == Role::ledger) longest = std::max(longest, last - before);
+    std::size_t largest = 0;
+    cluster.world().on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (from.role == Role::ledger && to.role == Role::keeper)
+            largest = std::max(largest, frame.body.size());
         return true;
     };
     ASSERT_TRUE(cluster.world().run_until([&] { return cluster.tool().finished(id); }, 3s));
     ASSERT_GT(cluster.tool().shard(0).value_or(ShardView{}).extent.instruments, 25'000U);
-    support::known_issue("large_import_unseats_leaders",
-                         [&] { EXPECT_LT(longest, CLOCKS_PER_SEC / 50); });
+    const bool is_one_entry = largest >= import.instruments.size() * sizeof(Contract);
+    support::known_issue("large-import-unseats-leaders", is_one_entry,
+                         {.right = false, .wrong = true});
 }
 
 }  // namespace
