@@ -336,6 +336,11 @@ TEST_F(Console, KeepsFiguresLiveUnderThePointerAndSetsControls) {
     ASSERT_EQ(browse("set_controls_and_revive"), 0);
 }
 
+TEST_F(Console, WorksByKeyboardAndOnAPhoneAndShowsThatItHangs) {
+    start(25);
+    ASSERT_EQ(browse("get_around"), 0);
+}
+
 TEST_F(Console, FollowsALiveBenchInABrowser) { ASSERT_EQ(browse("watch_a_bench"), 0); }
 
 TEST_F(Console, ShowsRiskAndTakesCommandsInABrowserUntilItsLedgersDie) {

@@ -13,6 +13,7 @@ from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.ui import Select, WebDriverWait
 
 ODD_NAME = "<img src=x onerror=alert(1)>/é"
@@ -64,12 +65,12 @@ class Page:
     def matches(self, selector, pattern):
         self.wait(lambda: re.search(pattern, self.text(selector)), f"{selector} lacked {pattern}")
 
-    def is_in_sight(self, selector):
+    def is_in_sight(self, selector, from_the_top=True):
         return self.browser.execute_script(
-            "scrollTo(0, 0);"
+            "if (arguments[1]) scrollTo(0, 0);"
             "const part = document.querySelector(arguments[0]), box = part.getBoundingClientRect();"
             "return part.contains(document.elementFromPoint(box.x + 9, box.y + box.height / 2))",
-            selector)
+            selector, from_the_top)
 
     def point_at(self, selector, offset=0):
         moves = ActionChains(self.browser, duration=0)
@@ -326,6 +327,49 @@ def set_controls_and_revive(page):
     page.wait(lambda: not page.find("#revive").is_displayed(), "it still offers to revive")
 
 
+def close_by_keyboard(page):
+    """Closing gives the focus back to the row, while Enter is still down."""
+    page.open("")
+    page.find("#search").send_keys("A003")
+    page.shows("#range", "1–1 of 1")
+    page.find("#accounts tbody tr").send_keys(Keys.ENTER)
+    page.wait(page.find("#account-dialog").is_displayed, "Enter opened no account")
+    page.browser.execute_script("document.querySelector('#what-if-result').textContent = 'old'")
+    page.find("#account-dialog [data-closes]").send_keys(Keys.ENTER)
+    assert page.text("#what-if-result") == "old", "it is being opened again"
+    assert not page.find("#account-dialog").is_displayed()
+
+
+def show_an_alerts_accounts_on_a_phone(page):
+    page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": 360, "height": 500, "deviceScaleFactor": 1, "mobile": False})
+    page.run("cap A002 100 --why test")
+    page.shows("#risks .notice", "in deficit")
+    page.browser.execute_script("scrollTo(0, 0)")
+    page.click("#risks button")
+    assert page.find("#search").get_attribute("value") == ""
+    page.shows("#accounts tbody", "A002")
+    assert page.is_in_sight("#accounts tbody td", from_the_top=False)
+
+
+def see_that_it_hangs(page):
+    """No request ends, not even by its time limit, until the test lets it."""
+    page.browser.execute_script(
+        "const real = fetch, held = new Promise((resume) => (window.letGo = resume));"
+        "window.fetch = (path, { headers }) => held.then(() => real(path, { headers }))")
+    page.shows("#state", "Unknown: no contact")
+    assert "stale" in page.find("main").get_attribute("class")
+    page.browser.execute_script("letGo()")
+    page.shows("#state", "Day")
+    page.wait(lambda: not page.find("#offline").is_displayed(), "it stayed out of date")
+
+
+def get_around(page):
+    close_by_keyboard(page)
+    show_an_alerts_accounts_on_a_phone(page)
+    see_that_it_hangs(page)
+
+
 def load_a_statement(page):
     """Ann loads a statement in which A001 has gained a share, and Bob approves it."""
     folder = Path(page.cluster).parent / "statement"
@@ -396,7 +440,7 @@ def watch_a_bench(page):
 def main(story, program, cluster):
     told = [look_and_kill, watch_and_act, kill_through_an_outage, kill_and_move_on,
             approve_with_a_double_click, see_an_ended_gateways_order,
-            point_through_a_crash, set_controls_and_revive, load_a_statement,
+            point_through_a_crash, set_controls_and_revive, get_around, load_a_statement,
             see_no_ledger, watch_a_bench]
     stories = {each.__name__: each for each in told}
     with open_browser() as browser:

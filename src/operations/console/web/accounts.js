@@ -89,6 +89,10 @@ export function showDesk(name) {
 
 export function showFlag(flag) {
   byId("flag").value = flag;
+  byId("search").value = byId("desk").value = "";
+  const panel = byId("accounts").closest("section");
+  panel.style.scrollMarginTop = `${document.querySelector("header").offsetHeight}px`;
+  panel.scrollIntoView();
   change({});
 }
 

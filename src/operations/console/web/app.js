@@ -14,6 +14,8 @@ import { holdHeights } from "./table.js";
 import { byId, fill, levels } from "./widgets.js";
 
 const refreshEveryMs = 1000;
+// A request may still be answered long after this, but the page must not look live meanwhile.
+const outOfDateAfterMs = 3000;
 const main = document.querySelector("main");
 
 function showSignIn(shown) {
@@ -22,8 +24,18 @@ function showSignIn(shown) {
   if (shown) for (const dialog of document.querySelectorAll("dialog")) dialog.close();
 }
 
+function showOutOfDate(cause) {
+  byId("offline").hidden = false;
+  main.classList.add("stale");
+  fill(byId("offline"), `These figures are out of date: ${cause}`);
+  showNoContact();
+  byId("account-figures").hidden = true;
+  fill(byId("account-note"), `Its figures are unknown: ${cause}`);
+}
+
 async function refresh() {
   if (!hasToken()) return showSignIn(true);
+  const overdue = setTimeout(showOutOfDate, outOfDateAfterMs, "the console is slow to answer");
   try {
     const overview = await call("overview");
     showSignIn(false);
@@ -34,17 +46,15 @@ async function refresh() {
     await Promise.all([refreshAccounts(), refreshAccount(), refreshPrices(), refreshActions()]);
     byId("offline").hidden = true;
   } catch (error) {
+    showOutOfDate(error.message);
     byId("offline").hidden = error.status === 401;
-    fill(byId("offline"), `These figures are out of date: ${error.message}`);
-    showNoContact();
-    byId("account-figures").hidden = true;
-    fill(byId("account-note"), `Its figures are unknown: ${error.message}`);
     if (error.status === 401) {
       setToken("");
       fill(byId("sign-in-error"), "That token is not this cluster's.");
       showSignIn(true);
     }
   }
+  clearTimeout(overdue);
   main.classList.toggle("stale", !byId("offline").hidden);
 }
 

@@ -72,7 +72,12 @@ export function table(id, columns, { empty = "None", onPick, onSort } = {}) {
       if (!onPick) return;
       row.tabIndex = 0;
       row.onclick = () => onPick(item);
-      row.onkeyup = (event) => event.key === "Enter" && onPick(item);
+      // A dialog that Enter closes gives the focus back in time for that key's repeats and release.
+      row.onkeydown = (event) => {
+        if (event.key !== "Enter" || event.repeat) return;
+        event.preventDefault();
+        onPick(item);
+      };
     });
     return isHeld;
   };
