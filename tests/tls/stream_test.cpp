@@ -112,11 +112,19 @@ TEST_F(TlsStream, RefusesAnotherKeyEvenIfTheServerHasACertificate) {
 
 TEST_F(TlsStream, KnowsWhenTheFirstLinkOfItsOwnChainEnds) {
     TlsCertificate own = certificate({.until_s = 2'000'000'000});
-    must(TlsContext::server(own));
+    const TlsContext first = must(TlsContext::server(own));
     EXPECT_EQ(own_certificate_end_s(), 2'000'000'000);
     own.chain += issue_certificate(authority(), authority(), {.until_s = 1'900'000'000});
-    must(TlsContext::client("", own));
+    const TlsContext second = must(TlsContext::client("", own));
     EXPECT_EQ(own_certificate_end_s(), 1'900'000'000);
+}
+
+TEST_F(TlsStream, KnowsTheSoonestEndOfTheCertificatesInUse) {
+    std::optional sooner = must(TlsContext::client("", certificate({.until_s = 1'900'000'000})));
+    const TlsContext later = must(TlsContext::client("", certificate({.until_s = 2'000'000'000})));
+    EXPECT_EQ(own_certificate_end_s(), 1'900'000'000);
+    sooner.reset();
+    EXPECT_EQ(own_certificate_end_s(), 2'000'000'000);
 }
 
 TEST_F(TlsStream, SaysWhatIsWrongWithACertificate) {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/ports.h"
-#include "directory/exit_gate.h"
+#include "runtime/exit_gate.h"
 
 namespace headroom::directory {
 namespace {
@@ -60,8 +60,8 @@ void Listing::grow(Topology& topology) const {
 
 Result<Directory> Directory::open(const config::ClusterFile& file, std::uint32_t spread) {
     if (file.etcd_members == 0) return failure("the cluster has no etcd members");
-    const ExitGate gate;
-    if (!gate.is_open()) return failure("the program is exiting");
+    const runtime::ExitGate gate(runtime::ExitGate::Library::http);
+    if (!gate.is_open()) return failure("{}", runtime::ExitGate::why_shut);
     const auto tls = prepare_tls(file);
     if (!tls) return tl::unexpected(tls.error());
     std::vector<runtime::Address> members(file.etcd_members);

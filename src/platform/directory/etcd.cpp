@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "directory/exit_gate.h"
+#include "runtime/exit_gate.h"
 
 namespace headroom::directory {
 namespace {
@@ -86,11 +86,11 @@ private:
 
     template <class Value, class Read>
     Result<Value> call(const std::string& method, const json& request, Read read) {
-        const ExitGate gate;
-        if (!gate.is_open()) return failure("the program is exiting");
+        const runtime::ExitGate gate(runtime::ExitGate::Library::http);
+        if (!gate.is_open()) return failure("{}", runtime::ExitGate::why_shut);
         const std::string member = members_.front().text();
         const auto reply = connection().Post("/v3/" + method, request.dump(), "application/json");
-        if (reply) ExitGate::cover_new_globals();
+        if (reply) runtime::ExitGate::cover_new_http_globals();
         std::string cause = reply ? reply->body : httplib::to_string(reply.error());
         try {
             if (reply && reply->status == 200) return read(json::parse(reply->body));

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "runtime/exit_gate.h"
 
 namespace headroom::runtime {
 namespace {
@@ -75,8 +76,10 @@ ssize_t send_plain(int socket, Bytes bytes) {
 
 class Stream::Tls : public Queues {
 public:
-    Tls(TlsContext context, const std::string& host)
-        : context_(std::move(context)), ssl_(context_.open(host), SSL_free) {
+    Tls(TlsContext context, const std::string& host) : context_(std::move(context)) {
+        const ExitGate gate;
+        if (!may_pass(gate)) return;
+        ssl_.reset(context_.open(host));
         BIO* bio = ssl_ ? BIO_new(queue_method()) : nullptr;
         if (bio == nullptr) {
             problem = "TLS can't start: " + take_tls_error();
@@ -88,12 +91,16 @@ public:
     }
 
     void begin() {
+        const ExitGate gate;
+        if (!may_pass(gate)) return;
         ERR_clear_error();
         if (problem.empty()) note(SSL_do_handshake(ssl_.get()));
     }
 
     // Each read has room for a whole record, so OpenSSL keeps nothing but part of the next.
     std::size_t decrypt(ByteQueue& input) {
+        const ExitGate gate;
+        if (!may_pass(gate)) return 0;
         const std::size_t before = input.size();
         ERR_clear_error();
         while (!incoming.empty() && !has_ended()) {
@@ -106,6 +113,8 @@ public:
     }
 
     void encrypt(Bytes bytes) {
+        const ExitGate gate;
+        if (!may_pass(gate)) return;
         ERR_clear_error();
         if (++batches_ % batches_per_key == 0) {
             SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
@@ -114,7 +123,8 @@ public:
     }
 
     void finish() {
-        if (!is_open || !problem.empty()) return;
+        const ExitGate gate;
+        if (!may_pass(gate) || !is_open || !problem.empty()) return;
         SSL_shutdown(ssl_.get());
         ERR_clear_error();
     }
@@ -127,6 +137,17 @@ public:
     std::string problem;
 
 private:
+    struct Free {
+        void operator()(SSL* ssl) const {
+            if (const ExitGate gate; gate.is_open()) SSL_free(ssl);
+        }
+    };
+
+    bool may_pass(const ExitGate& gate) {
+        if (!gate.is_open()) problem = ExitGate::why_shut;
+        return gate.is_open();
+    }
+
     void note(int status) {
         const int error = status == 1 ? SSL_ERROR_NONE : SSL_get_error(ssl_.get(), status);
         if (error == SSL_ERROR_ZERO_RETURN) {
@@ -155,7 +176,7 @@ private:
     }
 
     TlsContext context_;
-    std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+    std::unique_ptr<SSL, Free> ssl_;
     std::uint32_t batches_ = 0;
 };
 

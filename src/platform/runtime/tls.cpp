@@ -6,10 +6,11 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <atomic>
 #include <ctime>
+#include <mutex>
 
 #include "base/invariant.h"
+#include "runtime/exit_gate.h"
 
 namespace headroom::runtime {
 namespace {
@@ -61,11 +62,27 @@ int find_key(SSL* ssl, const unsigned char* name, std::size_t name_bytes, SSL_SE
     return 1;
 }
 
+// When each certificate that is in use runs out. It is never destroyed, as threads outlive exit().
+struct OwnEnds {
+    std::mutex mutex;
+    std::map<const SSL_CTX*, std::int64_t> seconds;
+};
+OwnEnds& own_ends() {
+    static OwnEnds& ends = *new OwnEnds;
+    return ends;
+}
+
+void free_library(SSL_CTX* library) {
+    {
+        const std::lock_guard lock(own_ends().mutex);
+        own_ends().seconds.erase(library);
+    }
+    if (const ExitGate gate; gate.is_open()) SSL_CTX_free(library);
+}
+
 // It trusts nobody yet. Sessions are never resumed: connections are few and last long.
 Library new_library() {
-    // A program may exit while an embedded gateway's threads still use their connections.
-    OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
-    Library library(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+    Library library(SSL_CTX_new(TLS_method()), free_library);
     INVARIANT(library && SSL_CTX_set_min_proto_version(library.get(), TLS1_3_VERSION));
     SSL_CTX_set_session_cache_mode(library.get(), SSL_SESS_CACHE_OFF);
     SSL_CTX_set_num_tickets(library.get(), 0);
@@ -75,6 +92,8 @@ Library new_library() {
 // Making one takes longer than a handshake, and this one holds nothing of any connection.
 const Library& keyed_library() {
     static const Library& library = *new Library([] {
+        const ExitGate gate;
+        if (!gate.is_open()) return Library{};
         Library made = new_library();
         INVARIANT(SSL_CTX_set_ciphersuites(made.get(), keyed_cipher));
         return made;
@@ -98,8 +117,6 @@ Result<std::vector<Certificate>> certificates_in(const std::string& pem) {
     return found;
 }
 
-std::atomic<std::int64_t> own_end_s{0};
-
 std::int64_t end_of(const Certificate& certificate) {
     std::tm end{};
     return ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &end) != 0 ? timegm(&end) : 0;
@@ -122,7 +139,8 @@ Result<> use_certificate(SSL_CTX* library, const TlsCertificate& own) {
         used = used && SSL_CTX_add1_chain_cert(library, issuer.get());
     }
     if (!used) return failure("the certificate can't be used: {}", take_tls_error());
-    own_end_s = end_of(*std::ranges::min_element(*chain, {}, end_of));
+    const std::lock_guard lock(own_ends().mutex);
+    own_ends().seconds[library] = end_of(*std::ranges::min_element(*chain, {}, end_of));
     return {};
 }
 
@@ -136,7 +154,14 @@ bool expect_host(SSL* ssl, const std::string& host) {
 
 }  // namespace
 
-std::int64_t own_certificate_end_s() { return own_end_s; }
+std::int64_t own_certificate_end_s() {
+    const std::lock_guard lock(own_ends().mutex);
+    std::int64_t soonest = 0;
+    for (const auto& [library, end] : own_ends().seconds) {
+        if (soonest == 0 || end < soonest) soonest = end;
+    }
+    return soonest;
+}
 
 TlsKey make_tls_key(Bytes secret, Bytes purpose) {
     constexpr std::array<std::uint8_t, 12> label{'h', 'e', 'a', 'd', 'r', 'o',
@@ -156,6 +181,8 @@ TlsContext::TlsContext(Library library, bool is_server, std::span<const TlsKey> 
 }
 
 Result<TlsContext> TlsContext::client(const std::string& authorities, const TlsCertificate& own) {
+    const ExitGate gate;
+    if (!gate.is_open()) return failure("{}", ExitGate::why_shut);
     const Library library = new_library();
     if (authorities.empty()) {
         SSL_CTX_set_default_verify_paths(library.get());
@@ -173,6 +200,8 @@ Result<TlsContext> TlsContext::client(const std::string& authorities, const TlsC
 }
 
 Result<TlsContext> TlsContext::server(const TlsCertificate& own, std::span<const TlsKey> keys) {
+    const ExitGate gate;
+    if (!gate.is_open()) return failure("{}", ExitGate::why_shut);
     const Library library = new_library();
     return use_certificate(library.get(), own).map([&] { return TlsContext(library, true, keys); });
 }

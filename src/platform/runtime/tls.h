@@ -37,7 +37,7 @@ public:
 
     [[nodiscard]] bool is_keyed_client() const { return !is_server_ && !keys_->empty(); }
     // The caller frees it, before this context. A client that trusts certificates takes only one
-    // that names `host`. Null if OpenSSL fails.
+    // that names `host`. Null if OpenSSL fails. Hold an open ExitGate around each use.
     [[nodiscard]] SSL* open(const std::string& host) const;
 
     // By their public names, which tell nothing of them.
@@ -51,7 +51,7 @@ private:
     bool is_server_;
 };
 
-// The Unix time at which the chain that this process last took as its own runs out, or zero.
+// The soonest Unix time at which a chain that this process shows as its own runs out, or zero.
 std::int64_t own_certificate_end_s();
 
 // The reason for this thread's first OpenSSL error. It clears them all.
