@@ -24,6 +24,7 @@ struct Security {
     // 2027-03, if its symbol is like ESH27. An event may name a future by its day, or add the day
     // on which its month matures, as in "2027-04 2027-03-22".
     std::string expiry;
+    std::string month;  // The one that an option is named for, like 2027-05.
 };
 
 enum class Ask : std::uint8_t {
@@ -116,6 +117,7 @@ struct Event {
     // be older than a bust that has come by another way. For `rumour`: it has the new terms.
     // For a bust or correction: it has come the way that answers do, and not on a drop copy.
     bool is_latest = false;
+    double multiplier = 0;  // Of a trade: the units in one of its `quantity`.
 };
 
 enum class State : std::uint8_t {

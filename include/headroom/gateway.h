@@ -88,8 +88,8 @@ public:
     void close_connection(Connection connection);
 
     // Call these just before the check or the cancel that the labels belong to. They allocate, and
-    // are false if the gateway's queue is full. An id with a sequence of zero names the client of
-    // all of its connection's orders.
+    // are false if the gateway's queue is full or Labels::fields can't be passed on. An id with a
+    // sequence of zero names the client of all of its connection's orders.
     [[nodiscard]] bool label(const OrderId& id, const Labels& labels);
     [[nodiscard]] bool label_cancel(const Token& token, const Labels& labels);
     [[nodiscard]] bool label_cancel_all(AccountId account, InstrumentId instrument,

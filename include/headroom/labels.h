@@ -3,12 +3,21 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace headroom {
 
-// Any may be empty. Each is cut to `bytes_max`, and its control characters become spaces.
+// Any may be empty. Each string is cut to `bytes_max`, and its control characters become spaces.
 struct Labels {
     static constexpr std::size_t bytes_max = 64;
+    static constexpr std::size_t fields_bytes_max = 1024;  // As the records' text has them.
+
+    struct Field {
+        int tag = 0;
+        std::string value;
+
+        friend bool operator==(const Field&, const Field&) = default;
+    };
 
     std::string client;
     std::string cl_ord_id;  // The client's own name for the request.
@@ -20,6 +29,9 @@ struct Labels {
     std::string locate_required;
     std::string destination;  // ExDestination.
     std::string expire_time;  // For good till date, in place of Handling::last_day.
+    // Parties, capacity and the other FIX fields that docs/fix.md lists as passed on, in FIX's
+    // order. They are kept byte for byte.
+    std::vector<Field> fields;
 
     friend bool operator==(const Labels&, const Labels&) = default;
 };

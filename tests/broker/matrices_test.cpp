@@ -729,7 +729,7 @@ TEST_F(Matrices, TheInputsThatFollowBooksOfVersion4AreBookedAsTheyWere) {
     Buffer books = wire::encode(std::pair{saved_magic, std::uint32_t{4}});
     const Buffer latest = exchange_->save(now_);
     books.insert(books.end(), latest.begin() + std::ssize(books),
-                 latest.end() - std::ssize(wire::encode(SavedSince5{})));
+                 latest.end() - std::ssize(wire::encode(std::pair{SavedSince5{}, SavedSince6{}})));
     exchange_ = make_broker(*this, settings_, self, reference_, *this);
     ASSERT_TRUE(exchange_->restore(now_, books));
     tell({Role::tool, 1}, RestQuery{1});

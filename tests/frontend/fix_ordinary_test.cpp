@@ -6,6 +6,7 @@
 #include "fix_venue/requests.h"
 #include "frontend/fix_rig.h"
 #include "protocol/labels.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::frontend {
 namespace {
@@ -128,13 +129,48 @@ TEST_F(FixOrdinary, AnOrderIsCancelledAtItsExpireTimeEvenAfterARestart) {
 TEST_F(FixOrdinary, TheTraderAndTheMarksOfAnOrderReachTheVenue) {
     EXPECT_EQ(order(limit + "77=O|114=N|453=2|448=FIRM|447=D|452=1|448=T1|447=D|452=11|"), "A");
     EXPECT_THAT(at_venue(), AllOf(HasSubstr("|77=O|"), HasSubstr("|114=N|"),
-                                  HasSubstr("|453=1|448=T1|447=D|452=11|")));
+                                  HasSubstr("|453=2|448=FIRM|447=D|452=1|448=T1|447=D|452=11|")));
     send('D', "50=T2|11=b|" + limit + "77=C|");
     EXPECT_THAT(at_venue(),
                 AllOf(HasSubstr("|56=|50=T2|"), HasSubstr("|77=C|"), Not(HasSubstr("|453="))));
     EXPECT_EQ(backend->labels.back().cl_ord_id, "b");
     EXPECT_THAT(backend->client_labels, ElementsAre(Labels{.client = "firm"}));
     EXPECT_THAT(order(limit + "100=" + std::string(65, 'X') + "|"), EndsWith("at most 64 bytes"));
+}
+
+TEST_F(FixOrdinary, EachFieldThatIsTakenReachesTheVenue) {
+    const std::string parties =
+        "453=3|448=T1|447=D|452=11|448=ALGO|447=P|452=12|802=2|523=a|803=4|523=b|448=C|447=D|452="
+        "3|";
+    const std::vector<std::string> others{"47=A|",  "58=a\\7c\tb|",   "109=c|", "229=20270115|",
+                                          "376=x|", "354=3|355=a|b|", "377=N|", "526=s|",
+                                          "528=A|", "529=1 2|",       "581=1|", "582=4|",
+                                          "583=l|", "660=99|",        "1028=N|"};
+    send('D', fmt::format("50=DESK|142=US,IL|11=b|{}{}{}", parties, limit, fmt::join(others, "")));
+    const std::string sent = at_venue();
+    EXPECT_THAT(sent, AllOf(HasSubstr("|56=|50=DESK|142=US,IL|"), HasSubstr("|" + parties)));
+    for (const std::string& field : others) EXPECT_THAT(sent, HasSubstr("|" + field));
+}
+
+TEST_F(FixOrdinary, AnOrderWhoseFieldsCannotBePassedOnIsRejected) {
+    EXPECT_THAT(order(limit + "528=A|528=P|"), EndsWith("tag 528 is repeated"));
+    EXPECT_THAT(order(limit + "452=3|448=C|"), EndsWith("tag 452 is out of place in Parties(453)"));
+    EXPECT_THAT(order(limit + "526=" + std::string(1100, 'x') + "|"), EndsWith("most 1024 bytes"));
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST(Labels, AnAmendKeepsWhatItDoesNotName) {
+    const std::string order = pack({.trader = "T", .fields = {{528, "A"}}});
+    const auto after = [&](const Labels& amend) {
+        return unpack_labels(after_amend(order, pack(amend)));
+    };
+    EXPECT_EQ(after({.fields = {{58, "x|y"}}}), (Labels{.trader = "T", .fields = {{58, "x|y"}}}));
+    EXPECT_EQ(after({.trader = "U"}), Labels{.trader = "U"});
+}
+
+TEST(Labels, NoTermOfAnOrderPassesTheCheckAmongThem) {
+    EXPECT_FALSE(arrange({{38, "1000000"}}));
+    EXPECT_FALSE(arrange({{58, "x\00138=1000000"}}));
 }
 
 TEST_F(FixOrdinary, AnOrderThatCannotBeLabelledIsNotChecked) {

@@ -2,7 +2,8 @@
 # This follows every include from the core's folders, and fails on any that would allow one.
 cmake_minimum_required(VERSION 3.25)
 
-set(core protocol/ prices/ model/ journal/ records/ archive/ gateway/ ledger/ risk/worker venue/)
+set(core protocol/ prices/ model/ journal/ records/ archive/ gateway/ ledger/ risk/worker venue/
+    broker/)
 set(forbidden_headers "^(sys/.*|netinet/.*|arpa/.*|boost/asio.*|spdlog/.*|(netdb|poll|unistd|fcntl|\
 dirent|pthread|time|stdio)\\.h|ctime|cstdio|filesystem|[fi]o?stream|thread|future)$")
 # <chrono> and <random> are needed for durations and seeded engines.

@@ -6,11 +6,10 @@
 #include <chrono>
 #include <numeric>
 
-#include <array>
-
 #include "base/parse.h"
 #include "fix/dictionary.h"
 #include "fix/tags.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix {
 namespace {
@@ -29,13 +28,12 @@ void put(std::string& text, int tag, std::string_view value) {
     text.append(digits.data(), digits.size()).append(1, '=').append(value).append(1, separator);
 }
 
-// Any order will do once the header has come first, but for the only group, a single party.
+constexpr int body_rank = 1 << 20;
+constexpr int parties_rank = 2 * body_rank;
+
+// Any order will do once the header has come first, but for the only group, which keeps its own.
 int rank_of(int tag) {
-    constexpr int body_rank = 1 << 20;
-    constexpr std::array party{tag::no_party_ids, tag::party_id, tag::party_id_source,
-                               tag::party_role};
-    const auto place = static_cast<int>(std::ranges::find(party, tag) - party.begin());
-    if (place < std::ssize(party)) return 2 * body_rank + place;
+    if (reach_of(tag) == Reach::questions) return parties_rank;
     return tag + (is_header_tag(tag) ? 0 : body_rank);
 }
 
@@ -87,7 +85,9 @@ std::string encode(const Envelope& envelope, const Outgoing& message) {
     put(body, tag::sending_time, envelope.sending_time);
     put(body, tag::target_comp_id, envelope.target);
     for (auto at = ranked.begin(); at != ranked.end(); ++at) {
-        if (std::next(at) != ranked.end() && std::next(at)->first == at->first) continue;
+        const bool is_overruled =
+            std::next(at) != ranked.end() && std::next(at)->first == at->first;
+        if (is_overruled && at->first != parties_rank) continue;
         put(body, at->second->tag, at->second->value);
     }
     std::string text;

@@ -18,7 +18,7 @@ struct Field {
 
 struct Outgoing {
     char type = 0;
-    // Those with no value are left out. Of a tag's others, the last wins.
+    // Those with no value are left out. Of a tag's others, the last wins, except among parties.
     std::vector<Field> fields;
     char type_suffix = 0;  // For a type of two letters.
 };

@@ -9,6 +9,7 @@
 #include "fix/dictionary.h"
 #include "fix/instrument_names.h"
 #include "fix/tags.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix {
 namespace {
@@ -22,16 +23,9 @@ constexpr std::array honoured{
 constexpr std::array honoured_in_mass_cancel{tag::account, tag::cl_ord_id, tag::side, tag::symbol,
                                              tag::mass_cancel_request_type};
 
-// They say who sent the order, when and why, and nothing of what is to be traded or how.
-constexpr std::array harmless{
-    58,  354, 355,                 // Text and EncodedText.
-    60,  229, 586,                 // TransactTime, TradeOriginationDate, OrigOrdModTime.
-    453, 448, 447, 452, 802, 523,  // Parties,
-    803, 109,                      // and FIX 4.2's ClientID.
-    526, 583, 376,                 // SecondaryClOrdID, ClOrdLinkID, ComplianceID.
-    581, 660,                      // AccountType, AcctIDSource.
-    47,  528, 529, 582,            // Rule80A, OrderCapacity, OrderRestrictions, CustOrderCapacity.
-    377, 1028};                    // SolicitedFlag, ManualOrderIndicator.
+// TransactTime and OrigOrdModTime are about the client's own message. The venue gets the time of
+// ours, and the records that of the check.
+constexpr std::array times{60, 586};
 
 // A header can ask for delivery to a third party, or carry more of the order in another form.
 constexpr std::array unsupported_in_header{90, 91, 128, 129, 145, 212, 213};
@@ -58,8 +52,8 @@ bool is_accepted(const Field& field, bool is_mass_cancel) {
     };
     if (is_header_tag(field.tag)) return !is_in(unsupported_in_header);
     if (is_mass_cancel ? is_in(honoured_in_mass_cancel) : is_in(honoured)) return true;
-    return is_naming_tag(field.tag) || is_trailer_tag(field.tag) || is_in(harmless) ||
-           is_default(field);
+    return is_naming_tag(field.tag) || is_trailer_tag(field.tag) || is_in(times) ||
+           reach_of(field.tag) != Reach::none || is_default(field);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "fix/request_labels.h"
 
 #include "fix/tags.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix {
 namespace {
@@ -25,6 +26,19 @@ Labels sender_of(const Incoming& request) {
     return labels;
 }
 
+// All but the one that `labels` has as its trader or its text already.
+PassedFields passed_in(const Incoming& request, const Labels& labels) {
+    PassedFields passed;
+    for (const auto& [number, value] : request.fields) {
+        const bool is_sub_id = number == tag::sender_sub_id || number == tag::on_behalf_of_sub_id;
+        const bool is_kept = is_sub_id ? labels.trader_role.empty() && value == labels.trader
+                                       : number == tag::text && value == labels.text;
+        if (reach_of(number) != Reach::none && !(is_kept && value.size() <= Labels::bytes_max))
+            passed.push_back({number, value});
+    }
+    return passed;
+}
+
 }  // namespace
 
 Result<Labels> order_labels(const Incoming& request) {
@@ -33,15 +47,25 @@ Result<Labels> order_labels(const Incoming& request) {
     labels.locate_required = request.field(tag::locate_reqd);
     labels.destination = request.field(tag::ex_destination);
     labels.expire_time = request.field(tag::expire_time);
-    if (std::max(labels.trader.size(), labels.destination.size()) <= Labels::bytes_max)
-        return labels;
-    return failure("a trader's id or an ExDestination(100) may have at most {} bytes",
-                   Labels::bytes_max);
+    if (std::max(labels.trader.size(), labels.destination.size()) > Labels::bytes_max) {
+        return failure("a trader's id or an ExDestination(100) may have at most {} bytes",
+                       Labels::bytes_max);
+    }
+    return arrange(passed_in(request, labels)).map([&](PassedFields fields) {
+        labels.fields = std::move(fields);
+        return std::move(labels);
+    });
 }
 
+// No cancel is refused for its labels. It keeps as many of its fields as are sound and fit.
 Labels cancel_labels(const Incoming& request) {
     Labels labels = sender_of(request);
     labels.text = request.field(tag::text);
+    for (Labels::Field& field : passed_in(request, labels)) {
+        labels.fields.push_back(std::move(field));
+        if (!arrange(labels.fields)) labels.fields.pop_back();
+    }
+    labels.fields = arrange(labels.fields).value_or(PassedFields{});
     return labels;
 }
 

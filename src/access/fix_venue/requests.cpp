@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "client/names.h"
 #include "fix/messages.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -74,13 +75,23 @@ Price limit_of(const Request& request, Price step) {
     return low <= stop && stop <= high ? stop : rounded;
 }
 
-Fields trader_in(const Labels& labels) {
-    if (labels.trader.empty() || labels.trader_role.empty())
-        return {{tag::sender_sub_id, labels.trader}};
-    return {{tag::no_party_ids, "1"},
-            {tag::party_id, labels.trader},
-            {tag::party_id_source, "D"},
-            {tag::party_role, labels.trader_role}};
+// A trader with a role is among the parties, and any other goes as SenderSubID.
+Fields senders_of(const Request& request) {
+    const Labels& labels = request.labels;
+    PassedFields passed = labels.fields;
+    const bool is_listed =
+        std::ranges::count(passed, Labels::Field{tag::party_role, labels.trader_role}) != 0;
+    if (!labels.trader.empty() && !labels.trader_role.empty() && !is_listed) {
+        passed.insert(passed.end(),
+                      {{tag::party_id, labels.trader}, {tag::party_role, labels.trader_role}});
+    }
+    constexpr std::array least{Reach::orders, Reach::orders, Reach::cancels, Reach::questions};
+    Fields fields;
+    for (const auto& [number, value] : arrange(passed).value_or(labels.fields)) {
+        if (reach_of(number) >= least.at(raw(request.ask))) fields.push_back({number, value});
+    }
+    if (labels.trader_role.empty()) fields.push_back({tag::sender_sub_id, labels.trader});
+    return fields;
 }
 
 // A market order goes as a limit order at its collar, since that is all that it was charged for.
@@ -114,7 +125,7 @@ fix::Outgoing message_for(const Request& request, Price price_step, std::int64_t
     add({{tag::cl_ord_id, request.id},
          {tag::account, request.account},
          {tag::side, side_of(request)}});
-    add(trader_in(request.labels));
+    add(senders_of(request));
     // With an OrderID, a venue might answer for an amend that it never got.
     if (request.ask == Ask::status) return message;
     add({{tag::orig_cl_ord_id, request.replaces},

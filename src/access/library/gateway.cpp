@@ -16,6 +16,7 @@
 #include "library/ring_file.h"
 #include "model/own.h"
 #include "protocol/labels.h"
+#include "protocol/passed_fields.h"
 #include "runtime/clock.h"
 #include "runtime/datagrams.h"
 #include "runtime/standard_streams.h"
@@ -93,7 +94,10 @@ struct Gateway::Parts {
     [[nodiscard]] bool is_forked() const {
         return forks.load(std::memory_order_relaxed) != forks_at_start;
     }
-    [[nodiscard]] bool label(const gateway::RingRecord& about, const Labels& labels) {
+    [[nodiscard]] bool label(const gateway::RingRecord& about, Labels labels) {
+        auto fields = arrange(labels.fields);
+        if (!fields) return false;
+        labels.fields = std::move(*fields);
         return !is_forked() && core.checker().label(about, pack(labels));
     }
 

@@ -54,6 +54,7 @@ public:
     void follow_v1() { follows_v1_ = true; }
     void follow_v2() { follows_v2_ = true; }
     void follow_v4() { follows_v4_ = true; }
+    void follow_v5() { follows_v5_ = true; }
 
 private:
     enum class Likeness : std::uint8_t { same, other, unclear };
@@ -86,6 +87,7 @@ private:
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;
+    bool follows_v5_ = false;
 };
 
 // For Trade::first_terms.

@@ -1,17 +1,20 @@
 #include "broker/broker.h"
 
 #include "broker/v1.h"
+#include "broker/v5.h"
 
 namespace headroom::broker {
 namespace {
 
 std::optional<Saved> decode_saved(std::uint32_t version, Bytes bytes, SavedSince3& added,
-                                  SavedSince4& later, SavedSince5& latest) {
+                                  SavedSince4& later, SavedSince5& latest, SavedSince6& sixth) {
     if (version == 1) return v1::decode_saved(bytes);
     Saved saved;
-    const bool is_whole = wire::take(bytes, saved) && (version < 3 || wire::take(bytes, added)) &&
-                          (version < 4 || wire::take(bytes, later)) &&
-                          (version < 5 || wire::take(bytes, latest)) && bytes.empty();
+    const auto take = [&](std::uint32_t since, auto& part) {
+        return version < since || (version <= 5 ? v5::take(bytes, part) : wire::take(bytes, part));
+    };
+    const bool is_whole = take(2, saved) && take(3, added) && take(4, later) && take(5, latest) &&
+                          take(6, sixth) && bytes.empty();
     return is_whole ? std::optional(std::move(saved)) : std::nullopt;
 }
 
@@ -40,6 +43,7 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (follows_v1_) replay_v1(now, frame);
+        if (follows_v5_ && from == self_) replay_v5(now, frame);
         if (from == self_) return on_link(now, frame);
         host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
             const auto end = unchecked_ends_.find(confirm.shard);
@@ -93,6 +97,7 @@ public:
         wire::put(bytes, SavedSince3{orders_.uncounted(), bookings_.trades().forgotten().save()});
         wire::put(bytes, SavedSince4{orders_.unasked(), night_});
         wire::put(bytes, SavedSince5{load_, orders_.habits(), early_fills_, unclaimed_.save()});
+        wire::put(bytes, SavedSince6{});
         return bytes;
     }
 
@@ -110,10 +115,12 @@ public:
         follows_v1_ = format.second == 1;
         follows_v2_ = format.second <= 2;
         follows_v4_ = format.second <= 4;
+        follows_v5_ = format.second <= 5;
         SavedSince3 added;
         SavedSince4 later;
         SavedSince5 latest;
-        auto saved = decode_saved(format.second, bytes, added, later, latest);
+        SavedSince6 sixth;
+        auto saved = decode_saved(format.second, bytes, added, later, latest, sixth);
         if (saved) {
             if (auto restored = Counter::restore(now, saved->counter); !restored) return restored;
             stops_.restore(saved->stopped);
@@ -134,6 +141,7 @@ public:
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
         if (follows_v2_) bookings_.follow_v2();
         if (follows_v4_) bookings_.follow_v4(), held_.follow_v4();
+        if (follows_v5_) bookings_.follow_v5();
         held_.restore(std::move(saved->held));
         if (follows_v1_) bookings_.follow_v1(), held_.follow_v1();
         bookmark_ = std::move(saved->bookmark);
@@ -242,6 +250,14 @@ private:
         } else if (frame.type == v1::shard_view_type) {
             if (const auto news = v1::decode_shard_view(frame.body)) on(now, *news);
         }
+    }
+
+    void replay_v5(Instant now, Frame frame) {
+        if (frame.type != v5::reported_type && frame.type != v5::reported_stop_type) return;
+        ReportedStop shown{.stop_price = no_stop};
+        const bool is_whole = frame.type == v5::reported_type ? v5::take(frame.body, shown.event)
+                                                              : v5::take(frame.body, shown);
+        if (is_whole) on(now, Reported{shown.event}, shown.stop_price);
     }
 
     void on(Instant now, const Reported& reported, Price stop_price = no_stop) {
@@ -369,6 +385,7 @@ private:
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;
+    bool follows_v5_ = false;
     // Of the drop copies whose shards have not confirmed since a start, as they were then.
     std::map<std::uint32_t, std::uint64_t> unchecked_ends_;
 };

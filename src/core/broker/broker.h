@@ -9,13 +9,13 @@
 
 namespace headroom::broker {
 
-// These come from the node itself. They are stored, so one that changes needs a new type: see v1.h.
+// These come from the node itself. They are stored, so one that changes needs a new type: see v5.h.
 struct Reported {
-    static constexpr MessageType type = 476;
+    static constexpr MessageType type = 486;
     adapter::Event event;
 };
 struct ReportedStop {
-    static constexpr MessageType type = 484;
+    static constexpr MessageType type = 487;
     adapter::Event event;
     Price stop_price;
 };

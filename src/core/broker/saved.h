@@ -11,7 +11,7 @@
 namespace headroom::broker {
 
 inline constexpr std::uint64_t saved_magic = 0x5245'4b4f'5242'5248;  // "HRBROKER"
-inline constexpr std::uint32_t saved_version = 5;
+inline constexpr std::uint32_t saved_version = 6;
 
 struct Saved {
     Buffer counter;
@@ -41,6 +41,10 @@ struct SavedSince5 {
     PlacedOrders::Habits habits;
     std::vector<EarlyFill> early_fills;
     std::vector<EarlyFill> unclaimed_fills;
+};
+
+struct SavedSince6 {
+    std::vector<std::pair<std::string, std::uint64_t>> venue_ids;  // With their tickets.
 };
 
 }  // namespace headroom::broker

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <boost/pfr/core.hpp>
+#include <utility>
+
+#include "protocol/passed_fields.h"
 
 namespace headroom {
 namespace {
@@ -16,27 +19,45 @@ std::string_view shortened(std::string_view text) {
     return text.substr(0, size);
 }
 
+std::string packed_field(const PassedFields& fields) { return text_of(fields); }
+
+std::string packed_field(const std::string& field) {
+    std::string text(shortened(field));
+    const auto is_control = [](unsigned char each) { return each < ' ' || each == 0x7f; };
+    std::ranges::replace_if(text, is_control, ' ');
+    return text;
+}
+
+void unpack_field(std::string_view text, PassedFields& fields) { fields = fields_in(text); }
+void unpack_field(std::string_view text, std::string& field) { field = text; }
+
 }  // namespace
 
 std::string pack(const Labels& labels) {
     std::string packed;
-    boost::pfr::for_each_field(labels, [&](const std::string& field) {
-        for (const char each : shortened(field)) {
-            packed += static_cast<unsigned char>(each) < ' ' || each == '\x7f' ? ' ' : each;
-        }
-        packed += between;
-    });
+    boost::pfr::for_each_field(
+        labels, [&](const auto& field) { packed.append(packed_field(field)).push_back(between); });
     packed.erase(packed.find_last_not_of(between) + 1);
     return packed;
 }
 
 Labels unpack_labels(std::string_view packed) {
     Labels labels;
-    boost::pfr::for_each_field(labels, [&](std::string& field) {
-        field = packed.substr(0, packed.find(between));
-        packed.remove_prefix(std::min(packed.size(), field.size() + 1));
+    boost::pfr::for_each_field(labels, [&](auto& field) {
+        const std::string_view text = packed.substr(0, packed.find(between));
+        unpack_field(text, field);
+        packed.remove_prefix(std::min(packed.size(), text.size() + 1));
     });
     return labels;
+}
+
+std::string after_amend(std::string_view order, std::string_view amend) {
+    Labels labels = unpack_labels(amend);
+    PassedFields fields = std::exchange(labels.fields, {});
+    if (concerns_venue(pack(labels))) return std::string(amend);
+    labels = unpack_labels(order);
+    if (!fields.empty()) labels.fields = std::move(fields);
+    return pack(labels);
 }
 
 std::string with_client(std::string_view client, std::string_view packed) {

@@ -14,5 +14,7 @@ Labels unpack_labels(std::string_view packed);
 // Gives them this client, unless they name their own.
 std::string with_client(std::string_view client, std::string_view packed);
 bool concerns_venue(std::string_view packed);
+// An amend that names no trader and no marks keeps its order's, and likewise its fields.
+std::string after_amend(std::string_view order, std::string_view amend);
 
 }  // namespace headroom

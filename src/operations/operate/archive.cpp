@@ -34,7 +34,7 @@ Header archive_columns() {
                    order_columns(),
                    {"short_sale"},
                    handling_columns(),
-                   {"cancelled_by", "why"}});
+                   {"cancelled_by", "why", "fix_fields"}});
 }
 
 std::string_view event_name(const Record& record) {
@@ -72,6 +72,7 @@ void write_event(csv::Writer& out, const Reference& reference, const Record& rec
         canceller =
             cancellers.of(record, approval != nullptr ? *approval : Record{.account = any_account});
     out.text(canceller.who).text(canceller.why);
+    out.text(fix_fields_of(record.kind == Kind::cancel_request ? &record : approval));
 }
 
 Result<> write_records(Session& session, Incarnation writer, const std::vector<Record>& all,
@@ -93,7 +94,7 @@ Result<> write_records(Session& session, Incarnation writer, const std::vector<R
             write_order(out, *session.reference(), record);
             out.text(short_sale_name(record.short_sale));
             write_handling(out, &record);
-            out.blank().blank();
+            out.blank().blank().text(fix_fields_of(&record));
         } else {
             write_event(out, *session.reference(), record, approvals.find(record.token),
                         cancellers);

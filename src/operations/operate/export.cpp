@@ -86,6 +86,7 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
                 write_order(table.out, *session.reference(), record);
                 table.out.text(source).text(short_sale_name(record.short_sale));
                 write_handling(table.out, &record);
+                table.out.text(fix_fields_of(&record));
                 table.end_row();
             }
         });
@@ -164,7 +165,8 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
     const auto journals =
         session.learn_every_name().and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
-    const Header header = joined({order_columns(), {"source", "short_sale"}, handling_columns()});
+    const Header header =
+        joined({order_columns(), {"source", "short_sale"}, handling_columns(), {"fix_fields"}});
     return write_export(session, file, header, [&](Table& table) {
         return find_strays(session, *journals).and_then([&](Strays strays) {
             return write_approvals(session, *journals, std::move(strays), table);

@@ -10,6 +10,7 @@
 #include "lookup/aftermath.h"
 #include "operate/words.h"
 #include "protocol/labels.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::operate {
 
@@ -100,6 +101,18 @@ void write_handling(csv::Writer& out, const records::Record* answer) {
     const Labels labels = unpack_labels(answer->labels);
     out.text(labels.client).text(labels.trader).text(labels.cl_ord_id);
     answer->market ? out.price(*answer->market) : out.blank();
+}
+
+std::string fix_fields_of(const records::Record* request) {
+    if (request == nullptr) return {};
+    const Labels labels = unpack_labels(request->labels);
+    PassedFields fields{{77, labels.position_effect},
+                        {100, labels.destination},
+                        {114, labels.locate_required},
+                        {126, labels.expire_time}};
+    std::erase_if(fields, [](const Labels::Field& each) { return each.value.empty(); });
+    fields.insert(fields.end(), labels.fields.begin(), labels.fields.end());
+    return text_of(fields);
 }
 
 std::string handling_text(const Handling& handling) {

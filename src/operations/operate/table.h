@@ -37,6 +37,8 @@ void write_order(csv::Writer& out, const Reference& reference, const records::Re
 Header handling_columns();
 // They are empty if `answer` is null, or only from an exchange.
 void write_handling(csv::Writer& out, const records::Record* answer);
+// For the column `fix_fields`: what else came with an order or a cancel, which may be null.
+std::string fix_fields_of(const records::Record* request);
 // Such as "gtc, stop at 95". Empty for a plain order.
 std::string handling_text(const Handling& handling);
 

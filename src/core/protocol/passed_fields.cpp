@@ -1,0 +1,162 @@
+#include "protocol/passed_fields.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+
+#include "base/parse.h"
+
+namespace headroom {
+namespace {
+
+constexpr int no_party_ids = 453;
+constexpr int party_id = 448;
+constexpr int party_id_source = 447;
+constexpr int party_role = 452;
+constexpr int no_party_sub_ids = 802;
+constexpr int party_sub_id = 523;
+constexpr int party_sub_id_type = 803;
+
+// An entry of a repeating group, by its tags.
+using Entry = std::map<int, std::string>;
+struct Party {
+    Entry own;
+    std::vector<Entry> sub_ids;
+};
+
+// Null if the field belongs to an entry that has not begun.
+Entry* entry_for(int tag, Entry& others, std::vector<Party>& parties) {
+    if (reach_of(tag) != Reach::questions) return &others;
+    if (tag == party_id) parties.emplace_back();
+    if (parties.empty()) return nullptr;
+    Party& party = parties.back();
+    if (tag == party_sub_id) party.sub_ids.emplace_back();
+    if (tag != party_sub_id && tag != party_sub_id_type) return &party.own;
+    return party.sub_ids.empty() ? nullptr : &party.sub_ids.back();
+}
+
+void add(const Entry& entry, std::initializer_list<int> tags, PassedFields& out) {
+    for (const int tag : tags) {
+        if (entry.contains(tag)) out.push_back({tag, entry.at(tag)});
+    }
+}
+
+void add(std::vector<Party> parties, PassedFields& out) {
+    if (!parties.empty()) out.push_back({no_party_ids, std::to_string(parties.size())});
+    for (Party& party : parties) {
+        party.own.try_emplace(party_id_source, "D");  // FIX requires one. This is "proprietary".
+        add(party.own, {party_id, party_id_source, party_role}, out);
+        if (!party.sub_ids.empty())
+            out.push_back({no_party_sub_ids, std::to_string(party.sub_ids.size())});
+        for (const Entry& sub_id : party.sub_ids)
+            add(sub_id, {party_sub_id, party_sub_id_type}, out);
+    }
+}
+
+std::string unescaped(std::string_view text) {
+    std::string value;
+    for (std::size_t at = 0; at < text.size(); ++at) {
+        auto byte = static_cast<unsigned char>(text[at]);
+        if (byte == '\\' && at + 2 < text.size()) {
+            std::from_chars(&text[at + 1], &text[at + 1] + 2, byte, 16);
+            at += 2;
+        }
+        value += static_cast<char>(byte);
+    }
+    return value;
+}
+
+}  // namespace
+
+Reach reach_of(int tag) {
+    switch (tag) {
+        case 115:  // OnBehalfOfCompID, SubID and LocationID.
+        case 116:
+        case 144:
+            return Reach::records;
+        case 58:  // Text, EncodedText and its MessageEncoding.
+        case 354:
+        case 355:
+        case 347:
+        case 229:  // TradeOriginationDate.
+        case 47:   // Rule80A, OrderCapacity, OrderRestrictions, CustOrderCapacity.
+        case 528:
+        case 529:
+        case 582:
+        case 377:  // SolicitedFlag.
+            return Reach::orders;
+        case 50:  // SenderSubID and SenderLocationID.
+        case 142:
+        case 109:  // FIX 4.2's ClientID.
+        case 526:  // SecondaryClOrdID, ClOrdLinkID, ComplianceID.
+        case 583:
+        case 376:
+        case 581:  // AccountType, AcctIDSource.
+        case 660:
+        case 1028:  // ManualOrderIndicator.
+            return Reach::cancels;
+        case no_party_ids:
+        case party_id:
+        case party_id_source:
+        case party_role:
+        case no_party_sub_ids:
+        case party_sub_id:
+        case party_sub_id_type:
+            return Reach::questions;
+        default:
+            return Reach::none;
+    }
+}
+
+Result<PassedFields> arrange(const PassedFields& fields) {
+    constexpr int encoded_text_len = 354;
+    constexpr int encoded_text = 355;
+    Entry others;
+    std::vector<Party> parties;
+    for (const auto& [tag, value] : fields) {
+        if (reach_of(tag) == Reach::none) return failure("tag {} is not passed on", tag);
+        if (tag == no_party_ids || tag == no_party_sub_ids || tag == encoded_text_len) continue;
+        if (value.empty() || (tag != encoded_text && value.find('\001') != std::string::npos))
+            return failure("tag {} is empty, or holds FIX's separator", tag);
+        Entry* entry = entry_for(tag, others, parties);
+        if (entry == nullptr) return failure("tag {} is out of place in Parties(453)", tag);
+        if (!entry->emplace(tag, value).second) return failure("tag {} is repeated", tag);
+    }
+    if (others.contains(encoded_text))
+        others[encoded_text_len] = std::to_string(others[encoded_text].size());
+    PassedFields arranged;
+    for (const auto& [tag, value] : others) arranged.push_back({tag, value});
+    add(std::move(parties), arranged);
+    if (text_of(arranged).size() <= Labels::fields_bytes_max) return arranged;
+    return failure("the parties, Text and other fields to be passed on may have at most {} bytes",
+                   Labels::fields_bytes_max);
+}
+
+std::string text_of(const PassedFields& fields) {
+    std::string text;
+    for (const auto& [tag, value] : fields) {
+        text += fmt::format("{}{}=", text.empty() ? "" : "|", tag);
+        for (const char each : value) {
+            const auto byte = static_cast<unsigned char>(each);
+            const bool is_plain = byte >= ' ' && byte != 0x7f && byte != '|' && byte != '\\';
+            text += is_plain ? std::string(1, each) : fmt::format("\\{:02x}", byte);
+        }
+    }
+    return text;
+}
+
+PassedFields fields_in(std::string_view text) {
+    PassedFields fields;
+    while (!text.empty()) {
+        const std::string_view field = text.substr(0, text.find('|'));
+        const std::size_t equals = field.find('=');
+        fields.push_back({parse_number<int>(field.substr(0, equals)).value_or(0),
+                          unescaped(field.substr(equals + 1))});
+        text.remove_prefix(std::min(text.size(), field.size() + 1));
+    }
+    return fields;
+}
+
+}  // namespace headroom
