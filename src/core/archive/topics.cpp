@@ -74,7 +74,7 @@ Result<> Marker::add_shard_entry(Bytes entry) {
             for (const DropEvent& event : record.events) {
                 const bool trades = event.kind == DropKind::fill ||
                                     event.kind == DropKind::resting ||
-                                    event.kind == DropKind::released;
+                                    event.kind == DropKind::released || only_tells(event.kind);
                 add(trades ? about_token(event.token) : about_life(event.token.incarnation));
             }
         }

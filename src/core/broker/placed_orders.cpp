@@ -734,6 +734,7 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
                        .connection = is_covered && order != nullptr && order->reduce_only != 0,
                        .side = terms.side,
                        .short_sale = terms.short_sale};
+        part.set_filled_before(ticket.filled + (is_covered ? 0 : covered));
         if (!is_covered) part.mark_surplus();
         if (part.quantity > 0) clearing_.on_fill(now, part);
     }

@@ -41,11 +41,16 @@ public:
         return answered == listings_.size() || caught_up + 1 >= listings_.size();
     }
 
-    [[nodiscard]] std::vector<JournalInfo> journals() const override {
+    [[nodiscard]] std::vector<JournalInfo> journals() const override { return merge(false); }
+    [[nodiscard]] std::vector<JournalInfo> sessions() const override { return merge(true); }
+
+private:
+    [[nodiscard]] std::vector<JournalInfo> merge(bool of_sessions) const {
         std::map<JournalId, JournalInfo> merged;
         for (const auto& listing : listings_) {
             if (!listing) continue;
             for (const ListedJournal& row : listing->journals) {
+                if (is_session(row.journal) != of_sessions) continue;
                 JournalInfo& info = merged[row.journal];
                 info = {row.journal,
                         std::max(info.last, row.last),
@@ -61,7 +66,6 @@ public:
         return journals;
     }
 
-private:
     Host& host_;
     ClientId client_;
     std::vector<std::optional<Listing>> listings_;

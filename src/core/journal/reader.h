@@ -26,7 +26,10 @@ public:
     virtual void on_tick(Instant now) = 0;
     // So many keepers have answered that no journal with a saved entry can be missing.
     [[nodiscard]] virtual bool done() const = 0;
-    [[nodiscard]] virtual std::vector<JournalInfo> journals() const = 0;  // Sorted by id.
+    // The shards' and the incarnations', sorted by id.
+    [[nodiscard]] virtual std::vector<JournalInfo> journals() const = 0;
+    // These hold no records. Their writers drop what is needless, and no archiver copies them.
+    [[nodiscard]] virtual std::vector<JournalInfo> sessions() const = 0;
 };
 std::unique_ptr<Lister> make_lister(Host& host, const Settings& settings);
 

@@ -73,7 +73,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
     std::ranges::copy_if(record.events, std::back_inserter(news), [&](const DropEvent& event) {
         return event.kind == DropKind::fill
                    ? cursor.note_fill(event.id)
-                   : event.kind == DropKind::released || event.kind >= DropKind::doubted;
+                   : event.kind == DropKind::released || is_doubt(event.kind);
     });
     for (DropEvent& event : news) event = event.as_booked();
     office_.commit(record);
@@ -87,7 +87,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
                           });
     for (const DropEvent& event : news) {
         const bool is_held = !books.can_book(event) && books.can_hold(event);
-        if ((is_held || event.kind >= DropKind::doubted) && books.owns(event.account)) {
+        if ((is_held || is_doubt(event.kind)) && books.owns(event.account)) {
             budgets_.on_account_changed(now, event.account);
         }
     }

@@ -172,7 +172,17 @@ enum class DropKind : std::uint8_t {
     // has a report that it can't book, or an order that isn't charged.
     doubted,
     cleared,
+    // These only tell the order's owner what the fills with no token were for, and nothing is
+    // booked from them. Each has the token in force, and the quantity and price of its Report.
+    busted,
+    superseded,  // As `busted`, but it begins a correction. Any lots that this adds are a fill,
+    corrected,   // and then this ends it.
 };
+
+constexpr bool is_doubt(DropKind kind) {
+    return kind == DropKind::doubted || kind == DropKind::cleared;
+}
+constexpr bool only_tells(DropKind kind) { return kind >= DropKind::busted; }
 
 constexpr bool closes_login(DropKind kind) {
     return kind == DropKind::login_closed || kind == DropKind::sums_ended;
@@ -208,19 +218,28 @@ struct DropEvent {
     }
     [[nodiscard]] std::uint16_t asker() const { return static_cast<std::uint16_t>(replaces >> 8); }
 
-    // A fill replaces nothing, and has three notes in the bits that no serial reaches. An adapter
-    // says which holder of the account's place it means, as it hears of a new one before or after
-    // the shard does. And the shard's leader marks a fill that only an operator can book.
+    // A fill replaces nothing, and has notes there instead. An adapter says which holder of the
+    // account's place it means, as it hears of a new one before or after the shard does. And the
+    // shard's leader marks a fill that only an operator can book.
     static constexpr std::uint64_t surplus = 1ULL << 36;
     static constexpr int generation_shift = 37;
     static constexpr std::uint64_t for_operator = 1ULL << 45;
     void set_generation(std::uint8_t generation) {
-        replaces = (replaces & surplus) | (generation + 1ULL) << generation_shift;
+        replaces = (replaces & (2 * surplus - 1)) | (generation + 1ULL) << generation_shift;
     }
     [[nodiscard]] std::optional<std::uint8_t> generation() const {
         const auto stated = static_cast<std::uint8_t>(std::uint64_t{replaces} >> generation_shift);
         if (kind != DropKind::fill || stated == 0) return std::nullopt;
         return static_cast<std::uint8_t>(stated - 1);
+    }
+    // What its order had filled before, under all of its tokens and with any busted lots. So a
+    // reader needs none of the earlier fills to know its place. Earlier releases didn't say.
+    void set_filled_before(Quantity lots) {
+        replaces = (replaces & ~(surplus - 1)) | ((lots + 1) & (surplus - 1));
+    }
+    [[nodiscard]] std::optional<Quantity> filled_before() const {
+        const auto stated = static_cast<Quantity>(replaces & (surplus - 1));
+        return kind == DropKind::fill && stated != 0 ? std::optional(stated - 1) : std::nullopt;
     }
     // It is beyond what its closed login had open, so its token only names it, and frees nothing.
     void mark_surplus() { replaces |= surplus; }

@@ -153,6 +153,7 @@ void Market::fill(Instant now, OpenOrder& order, std::int32_t quantity) {
         event.price =
             order.side == Side::buy ? std::min(latest, order.price) : std::max(latest, order.price);
     }
+    event.set_filled_before(order.filled);
     order.filled += quantity;
     clearing_.on_fill(now, event);
     report(logins_[order.login], {event.token, event.price, quantity, ReportKind::fill});
