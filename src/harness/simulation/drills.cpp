@@ -4,6 +4,7 @@
 #include "gateway/tuning.h"
 #include "model/lot.h"
 #include "model/run.h"
+#include "model/underlyings.h"
 #include "protocol/threshold.h"
 #include "venue/script.h"
 
@@ -21,11 +22,7 @@ constexpr Duration rush_gap = 40ms;
 class Paper {
 public:
     Paper(Cluster& cluster, const AccountDetail& detail)
-        : firm_(cluster.firm()), detail_(detail), prices_(firm_.opening_prices()) {
-        for (const InstrumentId id : cluster.market().underlyings()) {
-            prices_[raw(id)] = cluster.market().price(id);
-        }
-    }
+        : firm_(cluster.firm()), detail_(detail), prices_(cluster.market().prices()) {}
 
     void move(InstrumentId id, double factor) {
         prices_[raw(id)] = price_near(to_double(prices_[raw(id)]) * factor);
@@ -38,7 +35,7 @@ public:
         for (const Position& each : detail_.positions) held[each.instrument] += each.quantity;
         model::Portfolio portfolio{.cash = detail_.row.cash};
         for (const auto& [id, quantity] : held) {
-            const Contract& contract = firm_.contract(id);
+            const Contract contract = model::at_tick(firm_.contract(id), price(id));
             portfolio.holdings.push_back({id, 0, quantity, price(contract.underlying), contract});
         }
         return model::run_from_tables(portfolio);
@@ -46,7 +43,7 @@ public:
 
     // After a trade at the market.
     [[nodiscard]] double limit(InstrumentId traded = {}, Quantity lots = 0) const {
-        const Contract& contract = firm_.contract(traded);
+        const Contract contract = model::at_tick(firm_.contract(traded), price(traded));
         const double value = model::value_of(contract, price(contract.underlying));
         return to_double(run(traded, lots).limit) -
                value * contract.multiplier * static_cast<double>(lots);

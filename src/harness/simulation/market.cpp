@@ -27,7 +27,9 @@ Market::Market(World& world, const Reference& firm)
       prices_(firm.opening_prices()),
       halted_until_(prices_.size()) {
     for (std::uint32_t id = 0; id < prices_.size(); ++id) {
-        if (!firm.contract(InstrumentId{id}).is_option()) underlyings_.push_back(InstrumentId{id});
+        const Contract& contract = firm.contract(InstrumentId{id});
+        (contract.is_option() ? options_ : underlyings_).push_back(InstrumentId{id});
+        if (contract.is_option()) prices_[id] = price_near(contract.volatility);
     }
 }
 
@@ -143,6 +145,14 @@ void Market::stage(Event event) {
             return halt_and_gap(name, factor, random_.spread(10ms, 1s));
         }
     }
+}
+
+void Market::shake_volatilities() {
+    const Underlyings moved = random_.chance(0.5) ? options_ : Underlyings{random_.pick(options_)};
+    const double factor = std::exp(random_.between(-0.3, random_.chance(0.8) ? 0.3 : 0.8));
+    const Duration length = random_.chance(0.5) ? 0ms : random_.spread(25ms, 1s);
+    move(moved, factor, length);
+    if (random_.chance(0.3)) move(moved, 1 / factor, {}, length + random_.spread(1ms, 1s));
 }
 
 void Market::roam(Duration length) {

@@ -38,8 +38,11 @@ public:
     Market(World& world, const Reference& firm);
 
     [[nodiscard]] std::unique_ptr<venue::TickSource> source();
+    // An option's is its volatility.
     [[nodiscard]] Price price(InstrumentId underlying) const { return prices_[raw(underlying)]; }
+    [[nodiscard]] const std::vector<Price>& prices() const { return prices_; }
     [[nodiscard]] const Underlyings& underlyings() const { return underlyings_; }
+    [[nodiscard]] const Underlyings& options() const { return options_; }
 
     void set(InstrumentId underlying, Price price);
     [[nodiscard]] bool is_played() const { return unplayed_.empty(); }
@@ -53,6 +56,8 @@ public:
     static constexpr Duration shock_length_max = 2s;
     // For so long, each name follows the market by its own beta, and also moves by itself.
     void roam(Duration length);
+    // One option's volatility or all of them step, slide or spike. It is over as soon as a shock.
+    void shake_volatilities();
 
 private:
     class Source;
@@ -64,6 +69,7 @@ private:
     const Reference& firm_;
     Random random_;
     Underlyings underlyings_;
+    Underlyings options_;
     std::vector<Price> prices_;
     std::vector<Duration> halted_until_;
     std::vector<prices::Tick> unplayed_;

@@ -24,6 +24,7 @@ std::uint32_t archivers_of(std::uint64_t seed) { return seed % 3 != 0 ? 0 : seed
 bool has_lenders(std::uint64_t seed) { return seed % 7 < 4; }
 bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
 bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
+bool shakes_volatilities(std::uint64_t seed) { return seed % 17 < 6; }
 bool blinds(std::uint64_t seed) { return seed >= first_blinding_seed && seed % 13 < 9; }
 
 Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
@@ -79,6 +80,15 @@ void schedule_events(Cluster& cluster, Random& random, Duration stormy_time) {
         cluster.world().after(random.between(0s, stormy_time - shock_margin), [&cluster, event] {
             cluster.world().narrate("SHOCK {}", event_names.at(raw(event)));
             cluster.market().stage(event);
+        });
+    }
+}
+
+void schedule_volatilities(Cluster& cluster, Random random, Duration stormy_time) {
+    for (std::uint32_t left = 1 + random.below(3); left > 0; --left) {
+        cluster.world().after(random.between(0s, stormy_time - shock_margin), [&cluster] {
+            cluster.world().narrate("SHOCK volatility");
+            cluster.market().shake_volatilities();
         });
     }
 }
@@ -169,6 +179,7 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
                               [&traders, lasting] { traders.command(lasting); });
     }
     schedule_shocks(cluster, random, stormy_time);
+    if (shakes_volatilities(seed)) schedule_volatilities(cluster, Random(~seed), stormy_time);
     if (imports_late(seed)) schedule_late_import(cluster, random, stormy_time);
     if (is_varied(seed)) {
         schedule_events(cluster, random, stormy_time);

@@ -1,6 +1,7 @@
 #include "simulation/traders.h"
 
 #include "model/run.h"
+#include "model/underlyings.h"
 #include "protocol/exchange.h"
 #include "venue/script.h"
 
@@ -68,7 +69,8 @@ AccountId Traders::random_account() {
 
 Order Traders::plain_order(AccountId account, InstrumentId instrument, Side side,
                            Quantity quantity) const {
-    const Contract& contract = cluster_.firm().contract(instrument);
+    const Contract contract =
+        model::at_tick(cluster_.firm().contract(instrument), cluster_.market().price(instrument));
     const double value = model::value_of(contract, cluster_.market().price(contract.underlying));
     return {.account = account,
             .instrument = instrument,

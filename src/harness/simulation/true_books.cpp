@@ -138,6 +138,9 @@ Footing TrueBooks::poorest_during(Duration from, Duration to) const {
 double TrueBooks::excess(const Footing& footing, const OpenOrders& orders) const {
     const Reference& firm = cluster_.firm();
     const Account& account = firm.account(account_);
+    const auto contract_of = [&](InstrumentId id) {
+        return model::at_tick(firm.contract(id), footing.prices[raw(id)]);
+    };
     const auto price_for = [&](const Contract& contract) {
         return footing.prices[raw(contract.underlying)];
     };
@@ -152,7 +155,7 @@ double TrueBooks::excess(const Footing& footing, const OpenOrders& orders) const
     }
     model::Portfolio portfolio{.cash = money_below(cash)};
     for (const auto& [id, quantity] : held) {
-        const Contract& contract = firm.contract(id);
+        const Contract contract = contract_of(id);
         if (quantity == 0) continue;
         portfolio.holdings.push_back({id, 0, quantity, price_for(contract), contract});
     }
@@ -160,7 +163,7 @@ double TrueBooks::excess(const Footing& footing, const OpenOrders& orders) const
 
     std::map<InstrumentId, std::pair<audit::Values, audit::ByCell>> lines;
     for (const auto& [token, order] : orders) {
-        const Contract& contract = firm.contract(order.instrument);
+        const Contract contract = contract_of(order.instrument);
         const auto [line, is_new] = lines.try_emplace(order.instrument);
         auto& [values, losses] = line->second;
         if (is_new) values = audit::Values(contract, {price_for(contract)});
