@@ -36,9 +36,13 @@ void Core::on_message(Instant now, NodeId from, Frame frame) {
     const auto on_activity_query = [&](const ActivityQuery& query) {
         around_.host.send(from, life_->activity(now, query.account));
     };
+    const auto on_lots_query = [&](const OpenLotsQuery& query) {
+        around_.host.send(from, life_->open_lots(query.account));
+    };
     if (market_.on_message(now, from, frame)) return;
     if (around_.host.dispatch<GatewayQuery>(frame, on_query)) return;
     if (around_.host.dispatch<ActivityQuery>(frame, on_activity_query)) return;
+    if (around_.host.dispatch<OpenLotsQuery>(frame, on_lots_query)) return;
     life_->on_message(now, from, frame);
     checker_.set_business_date(market_.date());
 }

@@ -75,4 +75,10 @@ std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t 
     return rows;
 }
 
+std::int64_t Denials::whole_from(AccountId account, Instant now, std::int64_t wall_ns) const {
+    const List& list = lists_[raw(account) % lists_.size()];
+    if (list.count <= list.kept.size()) return began_ns_;
+    return wall_ns - (now - list.kept[list.count % list.kept.size()].record.decided).count();
+}
+
 }  // namespace headroom::gateway

@@ -20,14 +20,19 @@ namespace headroom::gateway {
 
 class Denials {
 public:
-    explicit Denials(const Board& board)
-        : board_(board), lists_(std::clamp<std::size_t>(board.accounts.size(), 1, lists_max)) {}
+    Denials(const Board& board, std::int64_t wall_ns)
+        : board_(board),
+          began_ns_(wall_ns),
+          lists_(std::clamp<std::size_t>(board.accounts.size(), 1, lists_max)) {}
 
     // These two for a known account. The second stage needs what the first has fetched.
     void prefetch(AccountId account, int stage) const;
     void add(const RingRecord& denial, Money free);
     [[nodiscard]] std::vector<DenialRow> of(AccountId account, Instant now,
                                             std::int64_t wall_ns) const;
+    // The wall time from which of() has all of the account's.
+    [[nodiscard]] std::int64_t whole_from(AccountId account, Instant now,
+                                          std::int64_t wall_ns) const;
 
 private:
     static constexpr std::size_t lists_max = 512;
@@ -43,6 +48,7 @@ private:
     };
 
     const Board& board_;
+    const std::int64_t began_ns_;
     Table<List> lists_;
 };
 

@@ -465,7 +465,7 @@ void Life::on_shortage(std::uint64_t serial, const RingRecord& record) {
     if (!purses_.on_refusal(record.account, record.charge, waits)) return;
     // An amend's extra charge is taken for so many more lots. One that is free may lack weight.
     const Money charge = record.charge == Money{} ? record.unit_charge : record.charge;
-    const model::RoughCells losses =
+    const auto losses =
         orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
                                    to_double(charge) / to_double(record.unit_charge));
     purses_.on_shortage(record.account, losses, around_.market.guard().cells(record.instrument),
@@ -652,6 +652,15 @@ ActivityView Life::activity(Instant now, AccountId account) {
     ActivityView view{.account = account};
     if (raw(account) >= around_.board.account_count.load()) return view;
     view.denials = around_.denials.of(account, now, around_.host.wall_ns());
+    view.denials_from_ns = around_.denials.whole_from(account, now, around_.host.wall_ns());
+    orders_.list(view);
+    return view;
+}
+
+OpenLotsView Life::open_lots(AccountId account) {
+    OpenLotsView view{.account = account, .incarnation = incarnation_, .is_whole = 1};
+    if (raw(account) >= around_.board.account_count.load()) return view;
+    view.used = purses_[account].used;
     orders_.list(view);
     return view;
 }

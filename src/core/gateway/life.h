@@ -14,6 +14,7 @@
 #include "gateway/router.h"
 #include "gateway/shard_link.h"
 #include "gateway/triggered_stops.h"
+#include "protocol/open_lots.h"
 
 namespace headroom::gateway {
 
@@ -29,7 +30,7 @@ struct Surroundings {
     std::deque<Report> undelivered;  // Waiting for room in the check thread's queue.
     GatewayView counts;
     std::uint64_t first_unseen = 0;  // No incarnation has read the ring from here on.
-    Denials denials{board};
+    Denials denials{board, host.wall_ns()};
     // For any thread: the exchanges have confirmed all that the ring asked of them up to here.
     std::atomic<std::uint64_t> routed_serial{0};
 };
@@ -63,6 +64,7 @@ public:
     }
     [[nodiscard]] GatewayView view(Instant now, bool with_accounts) const;
     [[nodiscard]] ActivityView activity(Instant now, AccountId account);
+    [[nodiscard]] OpenLotsView open_lots(AccountId account);
 
 private:
     void prefetch_records(std::uint64_t end);

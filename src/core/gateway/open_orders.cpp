@@ -332,6 +332,19 @@ void OpenOrders::list(ActivityView& view) {
     }
 }
 
+// An order with a pending amend holds the larger of two charges, and only its claim has that.
+void OpenOrders::list(OpenLotsView& view) const {
+    const auto rows = claims_.rows(view.account);
+    view.is_whole = rows.size() <= OpenLotsView::rows_max;
+    if (view.is_whole == 0) return;
+    for (const Claims::Row& row : rows) {
+        const OpenOrder& order = places_[row.place];
+        if (order.lots == 0) continue;
+        view.rows.push_back({order.price, order.amending ? order.held : order.unit_charge,
+                             order.lots, order.instrument, order.side});
+    }
+}
+
 std::array<std::uint64_t, 2> OpenOrders::serials_of(std::uint64_t serial) const {
     const auto amend = amends_.find(by_serial_.find(serial));
     if (amend == amends_.end()) return {serial, 0};

@@ -15,6 +15,7 @@
 #include "gateway/excused_lots.h"
 #include "gateway/purses.h"
 #include "gateway/successors.h"
+#include "protocol/open_lots.h"
 #include "protocol/operator.h"
 
 namespace headroom::gateway {
@@ -84,6 +85,7 @@ public:
     [[nodiscard]] std::array<std::uint64_t, 2> serials_of(std::uint64_t serial) const;
     // The newest of the account's, with their holds at present prices.
     void list(ActivityView& view);
+    void list(OpenLotsView& view) const;
     [[nodiscard]] std::size_t size() const { return places_.size() - added_claims_; }
     [[nodiscard]] Claims& claims() { return claims_; }
 

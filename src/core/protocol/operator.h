@@ -29,6 +29,7 @@ enum class CommandKind : std::uint8_t {
     open_day,          // It may have a revision, which comes first.
     revise,            // revision. desk: what it does, in words.
     set_own_controls,  // scope, target (or desk), controls.
+    note,              // It changes nothing. desk: what happened, in words.
 };
 
 enum class Restriction : std::uint8_t { none, all, opening };
@@ -163,7 +164,8 @@ struct CommandReply {
     std::uint64_t id = 0;
     CommandState state = CommandState::rejected;
     std::string error;
-    std::uint8_t is_overtaken = 0;  // It is rejected as another came first. Work it out again.
+    std::uint8_t is_overtaken = 0;     // It is rejected as another came first. Work it out again.
+    std::uint8_t changed_nothing = 0;  // All that it asks for was so already. It is saved anyway.
 };
 
 struct AccountRow {
@@ -175,7 +177,7 @@ struct AccountRow {
     Money limit;
     Money capacity;    // What may be leased now: the limit, less what prices have done since.
     Money held;        // All budgets, spent or not, and the ledger's own charges.
-    Money exposure;    // The spent part, as gateways last reported it.
+    Money exposure;    // The spent part, as gateways last reported it, without their reserves.
     Money unabsorbed;  // The part of that from fills which no completed run has seen.
     Money cash;
     double cover = 0;  // How far prices may go while the shard is silent.
@@ -185,7 +187,8 @@ struct AccountRow {
     Money margin;  // The latest run's.
     Money cap = money_max;
     Money exposure_min;  // Gateways' uses may be in different scenarios. This much is proved.
-    Money room;          // What is left in the worst scenario, at present prices too.
+    Money unaccounted;   // The rest of what silent gateways hold. They may have spent any of it.
+    Money room;          // What is left besides, in the worst scenario, at present prices too.
     double move = 0;     // The largest of any underlying that it holds, since its run.
     std::uint32_t held_fills = 0;
     Reason stop = Reason::none;
@@ -296,7 +299,8 @@ struct AccountQuery {
     static constexpr MessageType type = 604;
     std::uint32_t shard = 0;
     std::vector<AccountId> accounts;
-    std::string name;  // Of an account on any shard, whose id is wanted.
+    std::string name;    // Of an account on any shard, whose id is wanted.
+    std::string symbol;  // Likewise.
 };
 // What an account has gained and lost since the day was closed.
 struct Night {
@@ -327,6 +331,7 @@ struct AccountView {
     std::uint32_t shard = 0;
     std::vector<AccountDetail> accounts;
     std::vector<AccountId> named;  // The full id for the query's name, if there is such an account.
+    std::vector<InstrumentId> symbol_named;  // Likewise.
 };
 
 // Sent to a gateway. The counts cover its process's life.
@@ -392,6 +397,7 @@ struct ActivityView {
     std::uint8_t has_more_orders = 0;
     std::vector<OpenOrderRow> orders;  // Newest first.
     std::vector<DenialRow> denials;
+    std::int64_t denials_from_ns = 0;  // It has forgotten any from before this wall time.
 };
 
 }  // namespace headroom

@@ -196,6 +196,7 @@ std::string describe(const Command& command, const Reference& reference) {
         case CommandKind::open_day:
             return "open the next day";
         case CommandKind::revise:
+        case CommandKind::note:
             return command.desk;
     }
     return "a command unknown to this release";

@@ -119,6 +119,7 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::revise:
         case CommandKind::transfer:
         case CommandKind::cap_limit:
+        case CommandKind::note:
             break;
     }
 }
