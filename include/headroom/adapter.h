@@ -77,6 +77,8 @@ enum class News : std::uint8_t {
     // Goes ahead of a fill that completes the order, with its total and limit. It accepts an amend
     // that has those, whatever `id` is.
     completed,
+    // Every trade that the `missed` with this `trade` stood for has been reported since.
+    found,
 };
 
 constexpr bool is_open(News news) { return news == News::accepted || news == News::described; }

@@ -90,6 +90,7 @@ std::string encode(const Envelope& envelope, const Outgoing& message) {
         if (is_overruled && at->first != parties_rank) continue;
         put(body, at->second->tag, at->second->value);
     }
+    for (const Field& field : message.group) put(body, field.tag, field.value);
     std::string text;
     text.reserve(body.size() + 32);
     put(text, tag::begin_string, begin_string);

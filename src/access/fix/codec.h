@@ -20,7 +20,8 @@ struct Outgoing {
     char type = 0;
     // Those with no value are left out. Of a tag's others, the last wins, except among parties.
     std::vector<Field> fields;
-    char type_suffix = 0;  // For a type of two letters.
+    char type_suffix = 0;      // For a type of two letters.
+    std::vector<Field> group;  // A repeating one, with its count. It goes last, just as it is.
 };
 
 struct Incoming {

@@ -125,6 +125,17 @@ void HeldReports::count_as_found(const Event& fill) {
     remove(gap);
 }
 
+void HeldReports::on_found(const Event& event) {
+    const auto gap = std::ranges::find_if(held_, [&](const auto& each) {
+        const Event& missed = each.second.arrival.event;
+        return missed.news == adapter::News::missed && missed.trade == event.trade;
+    });
+    if (gap == held_.end()) return;
+    host_.log(Severity::info,
+              fmt::format("report {} is settled, as the venue has listed its trades", gap->first));
+    remove(gap);
+}
+
 void HeldReports::wake_related(const Event& event) {
     if (held_.empty()) return;
     for (const std::uint64_t key : Bookings::keys_of(event)) {

@@ -25,6 +25,8 @@ public:
 
     // Books it, or holds it.
     void on_report(Instant now, const Arrival& arrival);
+    // Lets go of the gap that it names, if that is still held.
+    void on_found(const adapter::Event& event);
     // They are tried again a few at a time, so that no order waits behind thousands.
     void try_again(Instant now);
     void on_tick(Instant now);
