@@ -1,5 +1,5 @@
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
-foreach(release IN ITEMS 4b40c14 A579be9)
+foreach(release IN ITEMS 4b40c14 A579be9 Bcb2ba6)
     string(TOLOWER upgrade_from_${release} name)
     add_test(NAME ${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py
                                   $<TARGET_FILE:headroom> Release${release})

@@ -38,6 +38,7 @@ class Release4b40c14(unittest.TestCase):
     # Its runs kept no slack, so until the next one a sale of a holding counts in full.
     use = {**USE, "WIDE0": 11 * ACME, "WIDE1": 14 * ACME,
            "RESTING1": 30 * BOLT + 400 * ACME, "RESTING2": 30 * BOLT + 400 * ACME}
+    shown_otherwise = ("UNSAVED", "RESTING1", "RESTING2")  # Their exposure, before the crash.
 
     def setUp(self):
         self.folder = Path(tempfile.mkdtemp(prefix="headroom-upgrade-"))
@@ -123,7 +124,7 @@ class Release4b40c14(unittest.TestCase):
             for figure in ("unabsorbed", "exposure"):
                 self.assertAlmostEqual(now[figure], self.use.get(name, 0), 3,
                                        f"{figure} of {name}")
-            if name != "UNSAVED" and not name.startswith("RESTING"):  # Charges were rounded up.
+            if name not in self.shown_otherwise:  # Charges were rounded up.
                 self.assertAlmostEqual(now["exposure"], then["exposure"], msg=name,
                                        delta=0.02 * then["exposure"])
             if "positions" in then:
@@ -237,6 +238,13 @@ class ReleaseA579be9(Release4b40c14):
         path = self.folder / "cluster.toml"
         text = re.sub(r"(?m)^price_grace = .*\n", "", path.read_text())
         path.write_text(text.replace("archivers = 1", "archivers = 2"))
+
+
+class ReleaseBcb2ba6(Release4b40c14):
+    stored = "bcb2ba6.tar.xz"
+    use = {**ReleaseA579be9.use, "WIDE0": 29 * ACME, "WIDE1": 37 * ACME}
+    # It showed a live gateway's reserve as exposure.
+    shown_otherwise = (*Release4b40c14.shown_otherwise, "FIX2")
 
 
 if __name__ == "__main__":

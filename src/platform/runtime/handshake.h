@@ -20,7 +20,7 @@
 namespace headroom::runtime {
 
 // Raise it when the framing or any message changes.
-inline constexpr std::uint32_t protocol_version = 4;
+inline constexpr std::uint32_t protocol_version = 5;
 inline constexpr std::string_view upgrade_advice = "stop all nodes, upgrade them, and start them";
 
 struct Identity {
