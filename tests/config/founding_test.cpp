@@ -280,6 +280,25 @@ TEST_F(Founding, AnEarlierReleasesClusterKeepsItsIdsByRowAndRefusesWhoeverWouldN
                 HasSubstr("is by row there and by name here"));
 }
 
+TEST_F(Founding, ADateThatAnEarlierReleaseDroppedStaysDropped) {
+    write("reference/instruments.csv",
+          "symbol,sector,kind,multiplier,price,scan_range,business_date\n"
+          "ACME,tech,stock,1,100,0.1,20270319\n");
+    write("reference/accounts.csv", "account,desk,kind,equity\nA,d,client,1\n");
+    ClusterFile file = loaded();
+    must(found(file));
+    const runtime::Terms dated = tool_terms(file);
+    EXPECT_EQ(date_text(must(founding_reference(file)).date()), "2027-03-19");
+
+    const Path path = file.data_folder / "founding.toml";
+    std::string pins = must(read_file(path));
+    const std::size_t line = pins.find("compact_dates =");
+    must(replace_file(path, pins.erase(line, pins.find('\n', line) - line), Readers::everyone));
+    must(found(file));
+    EXPECT_EQ(must(founding_reference(file)).date(), Date::unknown);
+    EXPECT_THAT(runtime::differences(dated, tool_terms(file)), HasSubstr("business_date"));
+}
+
 TEST_F(Founding, RefusesAnExposedOrShortSecret) {
     write("exposed", std::string(64, 'a'));
     EXPECT_THAT(error_of(read_secret(folder_ / "exposed")), HasSubstr("chmod 600"));

@@ -200,6 +200,54 @@ TEST_F(ReferenceFolder, AFoundedClustersFilesKeepTheMeaningThatTheyHad) {
     EXPECT_TRUE(reference.accounts()[1].positions.empty());
 }
 
+TEST_F(ReferenceFolder, ABusinessDateIsReadOrRefused) {
+    const auto put_dated = [&](const std::string& date) {
+        put("instruments.csv",
+            "symbol,sector,kind,multiplier,price,scan_range,business_date\n"
+            "ACME,tech,stock,1,100,0.1," +
+                date + "\nOIL,oil,future,1,5,0.1," + date + "\n");
+    };
+    for (const char* date : {"2027-03-19", "20270319"}) {
+        put_dated(date);
+        EXPECT_EQ(date_text(load_new_reference(folder_).value().date()), "2027-03-19");
+        EXPECT_EQ(date_text(load_reference(folder_).value().date()), "2027-03-19");
+    }
+    EXPECT_EQ(load_reference(folder_, Numbering::by_name_undated).value().date(), Date::unknown);
+    for (const char* date : {"3/19/2027", "19.03.2027", "46465", "2027-03-19 00:00"}) {
+        put_dated(date);
+        EXPECT_EQ(load_reference(folder_).value().date(), Date::unknown);
+        EXPECT_THAT(extend_reference({}, {folder_ / "instruments.csv"}).error(), HasSubstr(date));
+        EXPECT_THAT(error(), HasSubstr("line 2, column business_date"));
+    }
+}
+
+TEST_F(ReferenceFolder, AContractsMonthAndSettlementTimeAreReadAndWritten) {
+    const auto put_with = [&](const std::string& stock, const std::string& call) {
+        put("instruments.csv",
+            "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,"
+            "volatility,contract_month,settlement_time\nACME,,tech,stock,1,100,0.1,,,," +
+                stock + "\nOIL,,energy,future,1,5,0.2,,,,208412,\nC,OIL,,call,1,,,5,30,0.25," +
+                call + "\n");
+    };
+    put_with(",", "2027-05,Open");
+    ASSERT_TRUE(write_reference(load_new_reference(folder_).value(), folder_));
+    const Reference firm = load_new_reference(folder_).value();
+    const auto terms = [&](const char* symbol) {
+        return firm.contract(firm.find_instrument(symbol).value());
+    };
+    EXPECT_EQ(terms("C").named_month(), std::chrono::year{2027} / 5);
+    EXPECT_TRUE(terms("C").settles_at_open && !terms("C").settles_at_close);
+    EXPECT_EQ(terms("OIL").named_month(), std::chrono::year{2084} / 12);
+    EXPECT_FALSE(terms("OIL").settles_at_open || terms("OIL").settles_at_close);
+    EXPECT_FALSE(terms("ACME").named_month());
+    for (const char* month : {"2027-13,", "May 27,", "2027-05-21,", "208501,"}) {
+        put_with(",", month);
+        EXPECT_THAT(error(), HasSubstr("line 4, column contract_month"));
+    }
+    put_with(",open", ",");
+    EXPECT_THAT(error(), HasSubstr("line 2, column settlement_time"));
+}
+
 TEST_F(ReferenceFolder, AdditionsFollowWhatExists) {
     const Reference base = load_new_reference(folder_).value();
     const ReferenceFiles files{put_instruments("OIL P5,OIL,,put,1000,,,5,10,0.5\n"),

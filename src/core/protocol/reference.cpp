@@ -54,6 +54,13 @@ bool set_delivered_part(Contract& option, double part) {
     return true;
 }
 
+bool set_named_month(Contract& contract, std::chrono::year_month month) {
+    const std::chrono::months later = month - Contract::first_named_month;
+    if (later < std::chrono::months{} || later >= std::chrono::years(85)) return false;
+    contract.month_number = later.count() + 1;
+    return true;
+}
+
 Contract in_delivered_units(Contract option) {
     if (option.part_under == 0) return option;
     option.multiplier = option.multiplier * option.part_over / option.part_under;

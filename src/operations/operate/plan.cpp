@@ -82,6 +82,10 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
         parts.emplace_back(after.pays_cash ? "settles in cash" : "is delivered");
     }
     if (before.has_last_day != after.has_last_day) parts.emplace_back("has an expiry");
+    if (before.month_number != after.month_number) parts.emplace_back("a new contract_month");
+    if (after.settles_at_open && !before.settles_at_open) parts.emplace_back("settles at the open");
+    if (after.settles_at_close && !before.settles_at_close)
+        parts.emplace_back("settles at the close");
     note("expiry_days", before.expiry_days, after.expiry_days);
     // See displace_feeds_volatility().
     if (after.volatility > 0 && after.volatility == std::nextafter(before.volatility, 0.0)) {

@@ -409,6 +409,13 @@ private:
         }
         contract.exchange_number = before.exchange_number;
         contract.sector = before.sector;
+        if (!contract.settles_at_open && !contract.settles_at_close) {
+            contract.settles_at_open = before.settles_at_open;
+            contract.settles_at_close = before.settles_at_close;
+        }
+        // A later month under the same symbol is not named for ours.
+        if (!contract.named_month() && contract.expiry_days - before.expiry_days < roll_days_min)
+            contract.month_number = before.month_number;
         if (!statement_.with_settlement.contains(symbol)) contract.pays_cash = before.pays_cash;
         if (contract.is_option()) {
             if (!statement_.with_root.contains(symbol))

@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::int64_t pins_version = 1;
 constexpr std::string_view named_key = "cluster_named_from_the_start";
+constexpr std::string_view dates_key = "compact_dates";
 
 Path pins_path(const Path& data_folder) { return data_folder / "founding.toml"; }
 
@@ -40,7 +41,10 @@ Result<> pin_reference(ClusterFile& file, toml::table& pins) {
             "additions into the running cluster, or name a new data_folder",
             file.reference_folder.string(), file.data_folder.string());
     }
-    if (!pins.contains("reference")) pins.insert("ids", "by name");
+    if (!pins.contains("reference")) {
+        pins.insert("ids", "by name");
+        pins.insert(dates_key, true);
+    }
     pins.insert("reference", digest->of_all);
     file.reference_digests = digest->of_each;
     return {};
@@ -71,9 +75,12 @@ Result<> pin(ClusterFile& file, toml::table& pins) {
     return pin_reference(file, pins);
 }
 
-csv::Numbering numbering_in(const toml::table& pins) {
-    const bool is_old = pins.contains("reference") && !pins.contains("ids");
-    return is_old ? csv::Numbering::by_row : csv::Numbering::by_name;
+csv::Numbering numbering_in(const ClusterFile& file, const toml::table& pins) {
+    if (!pins.contains("reference")) return csv::Numbering::by_name;
+    if (!pins.contains("ids")) return csv::Numbering::by_row;
+    const bool is_undated =
+        !pins.contains(dates_key) && csv::has_compact_date(file.reference_folder);
+    return is_undated ? csv::Numbering::by_name_undated : csv::Numbering::by_name;
 }
 
 // Zero if there is none.
@@ -161,12 +168,12 @@ Result<> check_reference(ClusterFile& file) {
 }
 
 csv::Numbering numbering_of(const ClusterFile& file) {
-    return numbering_in(read_pins(file.data_folder).value_or(toml::table{}));
+    return numbering_in(file, read_pins(file.data_folder).value_or(toml::table{}));
 }
 
 Result<Reference> founding_reference(const ClusterFile& file) {
     return read_pins(file.data_folder).and_then([&](const toml::table& pins) {
-        return csv::load_reference(file.reference_folder, numbering_in(pins));
+        return csv::load_reference(file.reference_folder, numbering_in(file, pins));
     });
 }
 

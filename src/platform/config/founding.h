@@ -24,7 +24,7 @@ Result<ClusterId> cluster_id(const ClusterFile& file);
 Result<bool> predates_ids(const ClusterFile& file);
 // Checks the reference files against their pin, if this machine has one, and writes nothing.
 Result<> check_reference(ClusterFile& file);
-// By row, if this machine's pins are from a release that knew no other way.
+// As the release that wrote this machine's pins read the files.
 csv::Numbering numbering_of(const ClusterFile& file);
 // The reference files, with the ids that this cluster gave them.
 Result<Reference> founding_reference(const ClusterFile& file);

@@ -20,8 +20,9 @@ runtime::Terms tool_terms(const ClusterFile& file) {
             ? *file.reference_digests
             : digest_reference(file.reference_folder).value_or(ReferenceDigests{}).of_each;
     if (!terms.empty()) {
+        constexpr std::array ways{"by name", "by row", "by name, without their business_date"};
         terms["the numbering that founding.toml gives the reference files"] =
-            numbering_of(file) == csv::Numbering::by_row ? "by row" : "by name";
+            ways.at(raw(numbering_of(file)));
     }
     terms.insert({{"shards", std::to_string(topology.shards)},
                   {"ledger_keepers", std::to_string(topology.ledger_keepers)},

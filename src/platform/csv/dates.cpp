@@ -10,6 +10,13 @@ std::optional<Date> read_date(std::string_view text) {
         fmt::format("{}-{}-{}", text.substr(0, 4), text.substr(4, 2), text.substr(6)));
 }
 
+std::optional<std::chrono::year_month> read_month(std::string_view text) {
+    const auto first = read_date(fmt::format("{}{}", text, text.size() == 6 ? "01" : "-01"));
+    if (!first) return std::nullopt;
+    const std::chrono::year_month_day day{day_of(*first)};
+    return day.year() / day.month();
+}
+
 std::vector<Date> readings_of(std::string_view text) {
     const std::string day(text.substr(0, text.find_first_of(" T")));
     if (const auto date = read_date(day)) return {*date};

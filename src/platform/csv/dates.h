@@ -10,6 +10,9 @@ namespace headroom::csv {
 // 2027-03-19 or 20270319.
 std::optional<Date> read_date(std::string_view text);
 
+// 2027-05 or 202705.
+std::optional<std::chrono::year_month> read_month(std::string_view text);
+
 // Every day that the text may mean, with or without a time after it. 03/04/2027 has two.
 std::vector<Date> readings_of(std::string_view text);
 

@@ -28,7 +28,7 @@ struct Reading {
 
     [[nodiscard]] bool is_strict() const { return scrutiny == Scrutiny::full; }
     // Release 4b40c14 skipped every column that it didn't know, whatever that held.
-    [[nodiscard]] bool has_later_terms() const { return numbering == Numbering::by_name; }
+    [[nodiscard]] bool has_later_terms() const { return numbering != Numbering::by_row; }
     void note_dates(const Reader& reader) const {
         if (statement == nullptr) return;
         for (const std::string& each : reader.other_dates()) statement->dates.insert(each);
@@ -79,7 +79,9 @@ enum : std::uint8_t {
     exchange_column,
     settlement_column,
     root_column,
-    deliverable_column
+    deliverable_column,
+    month_column,
+    time_column
 };
 
 std::optional<Date> date_in(std::string_view text, Reading reading) {
@@ -115,13 +117,14 @@ void read_expiry(Reader& reader, Contract& contract, Date today, Reading reading
     contract.retired = 1;
 }
 
-// `first` is the first row's text. Release a579be9 founded on a date like 20270319 as on none, but
-// not together with an expiry.
+// `first` is the first row's text. A release that founded on a date like 20270319 as on none did
+// read it together with an expiry.
 void read_business_date(Reader& reader, Reference& reference, std::optional<std::string>& first,
                         Reading reading) {
     if (!reading.has_later_terms()) return;
     if (!first) first = reader.text(today_column);
-    const bool was_skipped = reading.founds && reader.empty(expiry_column);
+    const bool was_skipped =
+        reading.numbering == Numbering::by_name_undated && reader.empty(expiry_column);
     const auto date = was_skipped ? parse_date(*first) : date_in(*first, reading);
     if (date && reference.date() == Date::unknown) reference.set_date(*date);
     if (!reading.is_strict()) return;
@@ -129,7 +132,7 @@ void read_business_date(Reader& reader, Reference& reference, std::optional<std:
         reader.fail(today_column, fmt::format("it must be '{}', as in the first row", *first));
     } else if (reading.statement != nullptr && date) {
         reading.statement->dates.insert(*first);
-    } else if (reading.statement != nullptr && !first->empty()) {
+    } else if (!date && !first->empty()) {
         reader.fail(today_column, fmt::format("write '{}' like 2027-03-19 or 20270319", *first));
     } else if (date && *date != reference.date()) {
         reader.fail(today_column, "the business date is " + date_text(reference.date()));
@@ -161,6 +164,23 @@ void read_delivery(Reader& reader, InstrumentRow& row, Reading reading) {
     if (reading.statement != nullptr) reading.statement->with_deliverable.insert(symbol);
 }
 
+// The month that it is named for, and which price ends it.
+void read_ending(Reader& reader, Contract& contract) {
+    const bool is_stock = contract.kind == InstrumentKind::stock;
+    if (!is_blank(reader.text(month_column))) {
+        const auto month = read_month(reader.text(month_column));
+        if (is_stock) {
+            reader.fail(month_column, "a stock has none; mend the kind, or leave it empty");
+        } else if (!month || !set_named_month(contract, *month)) {
+            reader.fail(month_column, "write a month from 2000 to 2084 like 2027-05 or 202705");
+        }
+    }
+    if (is_blank(reader.text(time_column))) return;
+    if (is_stock) reader.fail(time_column, "a stock has none; give it in its options' rows");
+    contract.settles_at_open = reader.choice(time_column, {"close", "open", "pm", "am"}) % 2 != 0;
+    contract.settles_at_close = !contract.settles_at_open;
+}
+
 // An earlier release skipped this column, whatever it held.
 std::uint8_t read_exchange_number(Reader& reader, Reading reading) {
     constexpr std::string_view role = "exchange:";
@@ -189,7 +209,10 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
     contract.multiplier = reader.number(multiplier);
     if (!contract.is_option() || row.has_scan_range)
         contract.scan_range = reader.fraction(scan_range);
-    if (reading.has_later_terms()) read_delivery(reader, row, reading);
+    if (reading.has_later_terms()) {
+        read_delivery(reader, row, reading);
+        read_ending(reader, contract);
+    }
     if (contract.is_option()) {
         contract.strike = reader.number(strike);
         read_expiry(reader, contract, today, reading);
@@ -258,7 +281,9 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"exchange_node", false},
                    {"settlement", false},
                    {"root", false},
-                   {"deliverable", false}},
+                   {"deliverable", false},
+                   {"contract_month", false},
+                   {"settlement_time", false}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -414,6 +439,12 @@ void write_delivery(Writer& writer, const Instrument& instrument) {
     contract.is_option() ? writer.number(in_delivered_units(contract).multiplier) : writer.blank();
 }
 
+void write_ending(Writer& writer, const Contract& contract) {
+    const auto month = contract.named_month();
+    writer.text(month ? fmt::format("{}-{:02}", int{month->year()}, unsigned{month->month()}) : "");
+    writer.text(contract.settles_at_open ? "open" : contract.settles_at_close ? "close" : "");
+}
+
 Result<> write_instruments(const Reference& reference, const fs::path& file, bool ranked) {
     std::vector<std::string_view> names{"symbol",      "underlying", "sector",     "kind",
                                         "multiplier",  "price",      "scan_range", "strike",
@@ -429,6 +460,11 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
         return each.contract.pays_cash || each.contract.has_own_root;
     });
     if (has_delivery) names.insert(names.end(), {"settlement", "root", "deliverable"});
+    const bool has_ending = std::ranges::any_of(reference.instruments(), [](const auto& each) {
+        const Contract& terms = each.contract;
+        return terms.named_month() || terms.settles_at_open || terms.settles_at_close;
+    });
+    if (has_ending) names.insert(names.end(), {"contract_month", "settlement_time"});
     Writer writer(file, names);
     std::int64_t rank = 0;
     for (const Instrument& instrument : reference.instruments()) {
@@ -457,6 +493,7 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
             writer.text(number == 0 ? "" : fmt::format("exchange:{}", number - 1));
         }
         if (has_delivery) write_delivery(writer, instrument);
+        if (has_ending) write_ending(writer, contract);
         writer.end_row();
     }
     return writer.finish();
@@ -551,6 +588,13 @@ Result<Statement> read_statement(const fs::path& folder, Date day,
     if (!firm) return tl::unexpected(firm.error());
     statement.firm = std::move(*firm);
     return statement;
+}
+
+bool has_compact_date(const fs::path& folder) {
+    const auto file = find_table(folder, "instruments");
+    if (!file) return false;
+    Reader reader(*file, {{"symbol"}, {"business_date", false}}, Scrutiny::waived);
+    return reader.next() && read_date(reader.text(1)) && !parse_date(reader.text(1));
 }
 
 Result<Reference> load_new_reference(const fs::path& folder) {

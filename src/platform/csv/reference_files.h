@@ -13,7 +13,12 @@ enum class Numbering : std::uint8_t {
     // The `founding_order` column, if any. Then the name, with options after all others.
     by_name,
     by_row,  // As release 4b40c14 gave them.
+    // By name, where a release up to bcb2ba6 took a business date like 20270319 for none.
+    by_name_undated,
 };
+
+// Whether those releases may have done that with the folder's files.
+bool has_compact_date(const std::filesystem::path& folder);
 
 // Only positions.csv may be missing. It refuses whatever it might misread.
 Result<Reference> load_new_reference(const std::filesystem::path& folder);
