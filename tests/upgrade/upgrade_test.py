@@ -244,7 +244,7 @@ class ReleaseBcb2ba6(Release4b40c14):
     stored = "bcb2ba6.tar.xz"
     use = {**ReleaseA579be9.use, "WIDE0": 29 * ACME, "WIDE1": 37 * ACME}
     # It showed a live gateway's reserve as exposure.
-    shown_otherwise = (*Release4b40c14.shown_otherwise, "FIX2")
+    shown_otherwise = (*Release4b40c14.shown_otherwise, "FIX1", "FIX2")
 
 
 if __name__ == "__main__":
