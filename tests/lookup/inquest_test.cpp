@@ -1,14 +1,13 @@
 #include "lookup/inquest.h"
 
-#include <gtest/gtest.h>
-
-#include "support/known_issue.h"
+#include <gmock/gmock.h>
 
 namespace headroom::lookup {
 namespace {
 
 using journal::JournalId;
 using records::Kind;
+using testing::ElementsAre;
 
 constexpr Incarnation dead = make_incarnation(1, 3, 1ULL << 40);
 constexpr Incarnation successor = make_incarnation(1, 3, 2ULL << 40);
@@ -257,22 +256,44 @@ protected:
         journals[journal::journal_of(dead)].emplace_back();
         to_journal(dead, Kind::approval, 2);
     }
-    Outcome followed() {
-        drop(DropKind::fill, 1, 1, 2);
+    void fill(std::int32_t quantity) {
+        DropEvent event{.token = token(1), .id = ++fills_, .quantity = quantity};
+        event.set_filled_before(std::exchange(filled_, filled_ + quantity));
+        event.set_generation(0);
+        to_shard(records::Dropped{0, {event}});
+    }
+    void end_gateway(std::int32_t resting) {
         to_shard(records::Sealed{dead});
-        drop(DropKind::resting, 1, 0, 8);
-        reclaim();
-        drop(DropKind::fill, 1, 2, 3);
+        drop(DropKind::resting, 1, 0, resting);
+        for (const std::uint32_t exchange : {0, 1}) drop(DropKind::login_closed, 0, 0, 0, exchange);
+    }
+    void move_packs_away() {
+        for (Buffer& entry : journals[journal::journal_of_shard(0)]) entry.clear();
+    }
+    Reply followed(std::optional<Quantity> rested = {}) {
         return ask({.id = {{dead, 1}, 1},
                     .account = account,
                     .with_amends = true,
-                    .token = token(1)})
-            .outcome;
+                    .token = token(1),
+                    .with_trades = true,
+                    .rested = rested});
     }
+    static auto trade(ReportKind kind, std::int32_t quantity, std::uint8_t continues = 0) {
+        return testing::AllOf(testing::Field(&Report::kind, kind),
+                              testing::Field(&Report::quantity, quantity),
+                              testing::Field(&Report::continues, continues));
+    }
+
+private:
+    std::uint64_t fills_ = 0;
+    Quantity filled_ = 0;
 };
 
 TEST_F(OldOrder, IsFollowedByItsTokenOnceItsApprovalIsDeleted) {
-    const Outcome outcome = followed();
+    fill(2);
+    end_gateway(8);
+    fill(3);
+    const Outcome outcome = followed().outcome;
     EXPECT_EQ(outcome.fate, Fate::approved);
     EXPECT_TRUE(outcome.reclaimed);
     EXPECT_EQ(outcome.filled, 5);
@@ -281,9 +302,46 @@ TEST_F(OldOrder, IsFollowedByItsTokenOnceItsApprovalIsDeleted) {
 }
 
 TEST_F(OldOrder, IsFollowedOnceItsPacksAreMovedAway) {
-    journals[journal::journal_of_shard(0)].emplace_back();
-    const Outcome outcome = followed();
-    support::known_issue("old_packs_strand_orders", [&] { EXPECT_EQ(outcome.resting, 5); });
+    fill(2);
+    move_packs_away();
+    end_gateway(8);
+    fill(3);
+    const Reply reply = followed();
+    EXPECT_TRUE(reply.outcome.reclaimed);
+    EXPECT_EQ(reply.outcome.resting, 5);
+    EXPECT_EQ(reply.filled_before, 2);
+    EXPECT_THAT(reply.trades, ElementsAre(trade(ReportKind::fill, 3)));
+    EXPECT_FALSE(ask(2).reclaimed) << "to one who would take what is left for all of its fills";
+}
+
+TEST_F(OldOrder, IsFollowedOnceTheExchangesListIsMovedAwayToo) {
+    fill(2);
+    end_gateway(8);
+    move_packs_away();
+    fill(3);
+    EXPECT_EQ(followed().outcome.fate, Fate::unknown) << "to one who never knew that it rested";
+    const Reply reply = followed(8);
+    EXPECT_GT(reply.outcome.resting, 0);
+    EXPECT_EQ(reply.filled_before, 2);
+    EXPECT_THAT(reply.trades, ElementsAre(trade(ReportKind::fill, 3)));
+    drop(DropKind::released, 1, 0, 5);
+    const Outcome last = followed(5).outcome;
+    EXPECT_TRUE(last.reclaimed);
+    EXPECT_EQ(last.resting, 0);
+}
+
+TEST_F(OldOrder, HasItsBustsAndCorrectionsListedAmongItsFills) {
+    fill(2);
+    fill(4);
+    end_gateway(4);
+    drop(DropKind::busted, 1, 0, 2);
+    drop(DropKind::superseded, 1, 0, 4);
+    fill(1);
+    drop(DropKind::corrected, 1, 0, 4);
+    EXPECT_THAT(followed().trades,
+                ElementsAre(trade(ReportKind::fill, 2), trade(ReportKind::fill, 4),
+                            trade(ReportKind::busted, 2), trade(ReportKind::busted, 4, 1),
+                            trade(ReportKind::fill, 1, 1), trade(ReportKind::corrected, 4)));
 }
 
 TEST_F(Inquests, TheLivingIncarnationCanVouchForAnAbsence) {

@@ -57,16 +57,36 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
         trading_[event.token.serial].resting = event.quantity;
     } else if (event.kind == DropKind::released) {
         // A late fill may follow. The order has not ended until that is counted too.
-        Quantity& resting = trading_[event.token.serial].resting;
-        resting = std::max<Quantity>(0, resting - event.quantity);
-    } else if (event.kind == DropKind::fill && fills_seen_.emplace(exchange, event.id).second) {
         Trading& trading = trading_[event.token.serial];
-        if (!event.is_surplus()) {
-            trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
-        }
-        trading.filled += event.quantity;
-        trading.value += event.quantity * to_double(event.price);
+        trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
+        trading.is_released = true;
+    } else if (event.kind == DropKind::fill && fills_seen_.emplace(exchange, event.id).second) {
+        on_fill(event);
+    } else if (only_tells(event.kind)) {
+        on_undoing(event);
     }
+}
+
+void Aftermath::on_fill(const DropEvent& fill) {
+    Trading& trading = trading_[fill.token.serial];
+    if (!fill.is_surplus())
+        trading.resting = std::max<Quantity>(0, trading.resting - fill.quantity);
+    if (trading.filled == 0 || fill.filled_before() < trading.filled_before) {
+        trading.filled_before = fill.filled_before();
+    }
+    trading.filled += fill.quantity;
+    trading.value += fill.quantity * to_double(fill.price);
+    trading.trades.push_back(
+        {fill.token, fill.price, fill.quantity, ReportKind::fill, trading.is_correcting});
+}
+
+void Aftermath::on_undoing(const DropEvent& event) {
+    Trading& trading = trading_[event.token.serial];
+    trading.is_correcting = event.kind == DropKind::superseded;
+    trading.trades.push_back(
+        {event.token, event.price, event.quantity,
+         event.kind == DropKind::corrected ? ReportKind::corrected : ReportKind::busted,
+         trading.is_correcting});
 }
 
 const DropEvent* Aftermath::unsaved(const OrderId& id) const {
@@ -89,6 +109,19 @@ void Aftermath::add_trading(Outcome& outcome) const {
     outcome.resting = trading.resting;
     outcome.filled = trading.filled;
     if (trading.filled > 0) outcome.average_price = price_near(trading.value / trading.filled);
+}
+
+void Aftermath::list_trades(Reply& reply) const {
+    const auto found = trading_.find(reply.outcome.answer.token.serial);
+    if (found == trading_.end()) return;
+    reply.trades = found->second.trades;
+    if (whole_ || found->second.filled == 0) return;
+    reply.filled_before = found->second.filled_before.value_or(INT64_MAX);
+}
+
+bool Aftermath::is_released(std::uint64_t serial) const {
+    const auto found = trading_.find(serial);
+    return found != trading_.end() && found->second.is_released;
 }
 
 }  // namespace headroom::lookup

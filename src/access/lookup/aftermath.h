@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "headroom/outcome.h"
+#include "lookup/question.h"
 #include "records/codec.h"
 #include "records/shard_records.h"
 
@@ -25,9 +25,11 @@ public:
     Result<> apply(Bytes entry);
 
     // Entries are missing here. That matters unless the incarnation joined after them.
-    void note_loss() { whole_ = false; }
+    void note_loss() { whole_ = sealed_ = false; }
 
-    [[nodiscard]] bool sealed() const { return whole_ && sealed_; }
+    [[nodiscard]] bool has_every_trade() const { return whole_; }
+    // Nothing is missing after the seal, which is where the exchanges' lists are.
+    [[nodiscard]] bool sealed() const { return sealed_; }
     // As reclaimed(), for the orders in one instrument. They need only their own exchange, once one
     // of them has shown which that is.
     [[nodiscard]] bool reclaimed(InstrumentId instrument) const {
@@ -36,9 +38,7 @@ public:
                                closed_.contains(exchange->second));
     }
     // Its journal is sealed and every exchange has closed its login and listed its orders.
-    [[nodiscard]] bool reclaimed() const {
-        return whole_ && sealed_ && closed_.size() >= exchanges_;
-    }
+    [[nodiscard]] bool reclaimed() const { return sealed_ && closed_.size() >= exchanges_; }
     // Later incarnations of the same gateway, oldest first. They may have salvaged its ring.
     [[nodiscard]] const std::vector<Incarnation>& successors() const { return successors_; }
     // An order that reached an exchange although its approval was not saved.
@@ -49,16 +49,24 @@ public:
     [[nodiscard]] bool has_traded(std::uint64_t serial) const { return trading_.contains(serial); }
     // Sets what rests and what has filled under the token of the outcome's answer.
     void add_trading(Outcome& outcome) const;
+    void list_trades(Reply& reply) const;
+    [[nodiscard]] bool is_released(std::uint64_t serial) const;
 
 private:
     struct Trading {
         Quantity resting = 0;
         Quantity filled = 0;
         double value = 0;  // The sum of quantity x price.
+        std::vector<Report> trades;
+        std::optional<Quantity> filled_before;  // The least that any of its fills has said.
+        bool is_correcting = false;
+        bool is_released = false;
     };
 
     void on_joined(Incarnation incarnation);
     void on_event(std::uint32_t exchange, const DropEvent& event);
+    void on_fill(const DropEvent& fill);
+    void on_undoing(const DropEvent& event);
 
     Incarnation incarnation_;
     std::uint32_t exchanges_;

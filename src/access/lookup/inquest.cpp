@@ -37,6 +37,10 @@ Reply Inquest::ask(const Question& question) {
     }
 
     const Pass& shard = shards_.at(number).pass;
+    const bool has_every_trade = shard.aftermath.has_every_trade();
+    if (!has_every_trade && !shard.aftermath.sealed() && has_token && question.rested) {
+        return follow_without_list(question, shards_.at(number));
+    }
     const DropEvent* listed = shard.aftermath.unsaved(question.id);
     std::optional<records::Record> record = search.record;
     if (!record && listed != nullptr) record = approval_of(*listed);
@@ -59,10 +63,24 @@ Reply Inquest::ask(const Question& question) {
     Reply reply{{.fate = fate, .reclaimed = shard.reclaimed(record)}};
     if (record) reply.outcome.answer = answer_of(*record);
     if (fate != Fate::approved) return reply;
+    if (!has_every_trade && !question.with_trades) reply.outcome.reclaimed = false;
     if (reply.outcome.reclaimed) shard.aftermath.add_trading(reply.outcome);
+    if (reply.outcome.reclaimed && question.with_trades) shard.aftermath.list_trades(reply);
     if (!question.with_amends) return reply;
     if (!search.scanned.sealed[number] || !reply.outcome.reclaimed) return {};
     reply.amends = amends_of(reply.outcome.answer.token.serial, shard.aftermath);
+    return reply;
+}
+
+// The seal is among the missing entries, or is still to come. What there is to read holds either
+// way.
+Reply Inquest::follow_without_list(const Question& question, Shard& shard) {
+    if (!shard.pass.caught_up || !shard.knows(archive::about_token(question.token))) return {};
+    const Aftermath& aftermath = shard.pass.aftermath;
+    Reply reply{{.fate = Fate::approved, .reclaimed = true, .answer = {.token = question.token}}};
+    aftermath.add_trading(reply.outcome);
+    aftermath.list_trades(reply);
+    reply.outcome.resting = aftermath.is_released(question.token.serial) ? 0 : *question.rested;
     return reply;
 }
 
@@ -103,7 +121,9 @@ Result<std::size_t> Inquest::advance(Instant now, std::uint32_t number, std::siz
     auto read = shard.pass.advance(now, entries_max);
     if (!read || !shard.wider) return read;
     const auto more = shard.wider->advance(now, entries_max);
-    if (more && shard.wider->sealed() && (shard.wider->reclaimed() || !shard.pass.reclaimed())) {
+    const bool lacks_entries = shard.wider->caught_up && !shard.wider->aftermath.has_every_trade();
+    if (more && (lacks_entries || (shard.wider->sealed() &&
+                                   (shard.wider->reclaimed() || !shard.pass.reclaimed())))) {
         shard.pass = std::move(*shard.wider);
         shard.wider.reset();
     }
@@ -121,9 +141,9 @@ Fate Inquest::fate_of(const Search& search, bool listed, std::uint32_t shard) co
         return (complete || search.scanned.vouched) && !lost_ ? Fate::absent : Fate::unknown;
     }
     if (!complete) return Fate::unknown;
-    const bool sent =
-        listed || shards_.at(shard).pass.aftermath.has_traded(search.record->token.serial);
-    return sent ? Fate::approved : Fate::unsent;
+    const Aftermath& aftermath = shards_.at(shard).pass.aftermath;
+    if (listed || aftermath.has_traded(search.record->token.serial)) return Fate::approved;
+    return aftermath.has_every_trade() ? Fate::unsent : Fate::unknown;
 }
 
 std::vector<Amendment> Inquest::amends_of(std::uint64_t serial, const Aftermath& aftermath) const {

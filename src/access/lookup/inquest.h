@@ -88,6 +88,7 @@ private:
         bool knows(const journal::Mark& trades);
     };
 
+    static Reply follow_without_list(const Question& question, Shard& shard);
     [[nodiscard]] Pass open_pass(std::uint32_t shard, journal::Sieve sieve) const;
     Result<std::size_t> advance(Instant now, std::uint32_t number, std::size_t entries_max);
     [[nodiscard]] Fate fate_of(const Search& search, bool listed, std::uint32_t shard) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "headroom/outcome.h"
@@ -20,6 +21,12 @@ struct Question {
     // deleted.
     Token token;
     Asker asker = nullptr;
+    // Also list its trades. The asker has had the early ones, so it is answered even if those are
+    // in packs that have been moved away. The outcome's `filled` then lacks them.
+    bool with_trades = false;
+    // What the asker last knew to rest under the token. If the exchange's list has been moved away
+    // too, this stands until the records show the order's end.
+    std::optional<Quantity> rested;
 
     friend auto operator<=>(const Question&, const Question&) = default;
 };
@@ -37,6 +44,11 @@ struct Amendment {
 struct Reply {
     Outcome outcome;
     std::vector<Amendment> amends;  // Oldest first.
+    // Each fill, bust and correction under its token, as its gateway would have reported them.
+    std::vector<Report> trades;
+    // If early ones may be missing: what the order had filled before these, under all its tokens.
+    // The largest number stands for one that an earlier release didn't record.
+    std::optional<Quantity> filled_before;
 };
 
 }  // namespace headroom::lookup
