@@ -277,6 +277,17 @@ std::vector<std::string> Inbox::unpriced() const {
     return symbols;
 }
 
+std::vector<UnderlyingPrice> Inbox::revisited() const {
+    std::vector<UnderlyingPrice> all;
+    const std::lock_guard lock(mutex_);
+    for (const Quote& quote : quotes_) {
+        if (quote.outlived == Price{} || !reference_->is_listed(quote.underlying)) continue;
+        if (!leaves_superseded(reference_->contract(quote.underlying), quote.price))
+            all.push_back({quote.underlying, 0, quote.outlived});
+    }
+    return all;
+}
+
 std::size_t Inbox::volatilities_waiting() const {
     const std::lock_guard lock(mutex_);
     return std::ranges::count_if(changed_, [&](std::uint32_t index) {

@@ -43,6 +43,9 @@ public:
     Taken take_ticks(std::vector<prices::Tick>& ticks);
     // The stocks and futures that trade, and have had no price.
     [[nodiscard]] std::vector<std::string> unpriced() const;
+    // The superseded prices that the market has left and come back to. A ledger that missed that
+    // can't tell such a price from a repeated close.
+    [[nodiscard]] std::vector<UnderlyingPrice> revisited() const;
 
     [[nodiscard]] std::size_t volatilities_waiting() const;
 
