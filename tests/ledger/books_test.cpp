@@ -218,6 +218,17 @@ TEST_F(Shard, AnEarmarkOutlastsACheckpointAndEndsWithItsGateway) {
     EXPECT_FALSE(books.earmarks().has_any(account));
 }
 
+TEST_F(Shard, ANotedSlopeOutlastsACheckpointAndEndsWithItsGateway) {
+    books.apply(records::SlopeNoted{account, 0, money_above(70)});
+    Books copy = new_books();
+    ASSERT_TRUE(copy.restore(checkpoint_of(books)));
+    EXPECT_EQ(copy.noted_slopes().of(account, 0), money_above(70));
+    drop(DropKind::login_closed, 0);
+    EXPECT_EQ(books.noted_slopes().sum(account), 70);
+    drop(DropKind::login_closed, 0, 0, 1);
+    EXPECT_EQ(books.noted_slopes().sum(account), 0);
+}
+
 Command import_of(const std::string& symbol) {
     return {
         .kind = CommandKind::add_instruments,

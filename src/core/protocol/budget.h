@@ -64,6 +64,7 @@ struct Budget {
     float free_max = -1;
     // The account's room beside what this gateway has free or reserved. Only for telling a client.
     float spare_elsewhere = 0;
+    Total slope_noted;  // What the gateway has asked, once that is in every gateway's terms.
 };
 
 struct Usage {
@@ -82,6 +83,9 @@ struct Usage {
     Weight weight = 0;
     std::uint16_t recalled = 0;  // It answers a recall.
     std::uint16_t blocked = 0;   // A client has been told the room.
+    // The difference is the slope that open orders may have beyond its budget and slack.
+    Total slope_asked;
+    Total slope_returned;
 };
 
 struct AccountEarmark {

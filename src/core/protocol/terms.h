@@ -44,7 +44,7 @@ struct alignas(8) Terms {
     Coarse allowance;  // Prices may cost the account this much, and every budget still holds.
     Coarse gross;      // The most that a stretch of one in every price can cost its holdings,
     Coarse vega;       // in every volatility,
-    Coarse unlisted;   // and all else that it has or may yet be granted: orders and later fills.
+    Coarse unlisted;   // and, in each way, all else that it has or may get: orders and later fills.
     Reason stop = Reason::recalled;  // Unless it is none, no order may use a budget's money alone.
     std::uint8_t reduces = 0;  // In spite of a stop, one that loses only where slack is lent may.
     std::uint8_t full_in = 0;  // For a stop that blocks: a scenario with no room at all.

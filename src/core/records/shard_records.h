@@ -14,7 +14,9 @@
 
 namespace headroom::records {
 
-inline constexpr std::uint8_t shard_format = 3;
+inline constexpr std::uint8_t shard_format = 4;
+// It lacks only some kinds of record.
+inline constexpr std::uint8_t shard_format_3 = 3;
 
 // A shard keeps each incarnation that it leases to in a numbered seat, until it has reclaimed it.
 using Seat = std::uint32_t;
@@ -74,6 +76,14 @@ struct SlackEarmarked {
     AccountId account{};
     Seat seat = 0;
     Earmark earmark{};
+};
+
+// The slope that the seat's open orders may have beyond its budget and slack, until it is
+// reclaimed. It takes no room unless the seat is a blind spot.
+struct SlopeNoted {
+    AccountId account{};
+    Seat seat = 0;
+    Money amount;
 };
 
 struct ClosingMoved {
@@ -248,7 +258,8 @@ using ShardRecord =
                  FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
                  PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
-                 SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted>;
+                 SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
+                 SlopeNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {
@@ -294,7 +305,8 @@ template <class Visitor>
 Result<> for_each_record(Bytes entry, Visitor&& visit) {
     std::uint8_t format = 0;
     if (!wire::take(entry, format)) return failure("a shard's journal entry is empty");
-    if (format == shard_format) return take_records<ShardRecord>(entry, visit);
+    if (format == shard_format || format == shard_format_3)
+        return take_records<ShardRecord>(entry, visit);
     return upgrade_records(format, entry).and_then([&](const Buffer& records) {
         return take_records<ShardRecord>(records, visit);
     });

@@ -13,6 +13,7 @@
 #include "ledger/books/command_log.h"
 #include "ledger/books/earmarks.h"
 #include "ledger/books/noted_figures.h"
+#include "ledger/books/noted_slopes.h"
 
 namespace headroom::ledger {
 
@@ -102,6 +103,7 @@ public:
     void apply(const records::FillsRisen& record);
     void apply(const records::SlackLent& record);
     void apply(const records::SlackEarmarked& record) { earmarks_.take(record); }
+    void apply(const records::SlopeNoted& record) { noted_slopes_.take(record); }
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
     void apply(const records::RunStarted& record);
@@ -182,6 +184,7 @@ public:
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
     [[nodiscard]] bool was_reclaimed(Incarnation incarnation) const;
     [[nodiscard]] const Earmarks& earmarks() const { return earmarks_; }
+    [[nodiscard]] const NotedSlopes& noted_slopes() const { return noted_slopes_; }
     [[nodiscard]] const NotedMarks& noted_marks() const { return noted_marks_; }
     [[nodiscard]] const NotedVolatilities& noted_volatilities() const {
         return noted_volatilities_;
@@ -284,6 +287,7 @@ private:
     std::map<InstrumentId, Price> final_prices_;
     std::set<InstrumentId> just_split_;  // Stocks.
     Earmarks earmarks_;
+    NotedSlopes noted_slopes_;
     NotedMarks noted_marks_;
     NotedVolatilities noted_volatilities_;
     NotedFigures noted_figures_;

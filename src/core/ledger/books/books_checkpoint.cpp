@@ -6,7 +6,7 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr std::uint8_t checkpoint_format = 3;
+constexpr std::uint8_t checkpoint_format = 4;
 constexpr std::size_t accounts_per_part = 32;
 
 template <class Key, class Value>
@@ -65,6 +65,11 @@ struct Afterword {
 struct Doubts {
     Pairs<InstrumentId, float> interims;
     std::vector<AccountId> suspects;
+};
+
+// Version 3 ended before this.
+struct Since4 {
+    std::vector<records::SlopeNoted> slopes;
 };
 
 struct FillTotalsV2 {
@@ -146,6 +151,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
     wire::put(out, Afterword{pairs_of(noted_figures_.at_close), pairs_of(noted_figures_.guesses)});
     wire::put(out, Doubts{pairs_of(noted_figures_.interims),
                           {noted_figures_.suspects.begin(), noted_figures_.suspects.end()}});
+    wire::put(out, Since4{noted_slopes_.all()});
     return true;
 }
 
@@ -165,7 +171,10 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     Afterword afterword;
     if (!bytes.empty() && !wire::take(bytes, afterword)) return false;
     Doubts doubts;
-    if ((!bytes.empty() && !wire::take(bytes, doubts)) || !bytes.empty()) return false;
+    if (!bytes.empty() && !wire::take(bytes, doubts)) return false;
+    Since4 since_4;
+    if ((!bytes.empty() && !wire::take(bytes, since_4)) || !bytes.empty()) return false;
+    for (const records::SlopeNoted& each : since_4.slopes) noted_slopes_.take(each);
     for (const records::SlackEarmarked& each : earmarks) earmarks_.take(each);
     noted_figures_ = {last.beliefs,
                       {last.followed.begin(), last.followed.end()},
@@ -222,7 +231,7 @@ Result<> Books::restore(Bytes checkpoint) {
         return failure("a checkpoint of shard {} is damaged, or is from other reference files",
                        shard_);
     }
-    if (format != checkpoint_format && (standing_.day > 1 || standing_.day_closed))
+    if (format <= records::v2::format && (standing_.day > 1 || standing_.day_closed))
         forget_closing_figures();
     for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
         if (state_.holders[seat].stage != Stage::vacant) {

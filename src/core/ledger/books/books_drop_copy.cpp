@@ -106,7 +106,8 @@ void Books::apply(const records::Dropped& record) {
             close_login(record.exchange, event.token.incarnation);
             continue;
         }
-        if (event.kind >= DropKind::doubted) {
+        if (only_tells(event.kind)) continue;
+        if (is_doubt(event.kind)) {
             note_doubt(record.exchange, event, state_.held_fills, held_counts_);
             continue;
         }
@@ -234,6 +235,7 @@ void Books::close_login(std::uint32_t exchange, Incarnation incarnation) {
     }
     for (AccountBook& book : state_.accounts) book.adopt(*seat, incarnation);
     earmarks_.on_reclaimed(*seat);
+    noted_slopes_.on_reclaimed(*seat);
     holder = {};
     seats_.erase(incarnation);
     auto& reclaimed = state_.reclaimed;
