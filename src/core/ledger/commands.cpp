@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/doubted.h"
 #include "ledger/prices/closing_figures.h"
 #include "ledger/tuning.h"
 
@@ -16,6 +17,16 @@ constexpr std::size_t imported_positions_max = 50'000;
 constexpr Quantity imported_quantity_max = 1'000'000'000'000;
 constexpr Duration cancel_interval_at_first = 200ms;
 constexpr Duration cancel_interval = 2s;
+constexpr std::size_t idle_ids_max = 1024;
+
+bool are_alike(const Controls& one, const Controls& other) {
+    return wire::encode(one) == wire::encode(other);
+}
+
+Restriction restriction_of(const Standing& standing, InstrumentId id) {
+    if (std::ranges::count(standing.closable, id) != 0) return Restriction::opening;
+    return std::ranges::count(standing.restricted, id) != 0 ? Restriction::all : Restriction::none;
+}
 
 Result<> check_controls(const Command& command) {
     const Controls& controls = command.controls;
@@ -212,7 +223,7 @@ Result<> Commands::check_revision(const Revision& revision) const {
 
 Result<> Commands::check_one(const Command& command) const {
     const Books& books = office_.books;
-    if (command.kind > CommandKind::set_own_controls ||
+    if (command.kind > CommandKind::note ||
         (command.scope > Scope::firm && command.kind != CommandKind::set_own_controls)) {
         return failure("the command is unknown");
     }
@@ -222,7 +233,8 @@ Result<> Commands::check_one(const Command& command) const {
     if (command.who.size() + command.why.size() > note_bytes_max) {
         return failure("who and why may hold at most {} bytes", note_bytes_max);
     }
-    if (has_control_character(command.who + command.why)) {
+    if (has_control_character(command.who + command.why +
+                              (command.kind == CommandKind::note ? command.desk : ""))) {
         return failure("who and why must each be one line of text");
     }
     const bool revises =
@@ -317,6 +329,46 @@ bool Commands::is_overtaken(const CommandRequest& request) const {
            office_.books.commands().has_rival(request.command, request.commands_seen);
 }
 
+// Call it before the command is carried out.
+bool Commands::changes_nothing(const Command& command) const {
+    const Books& books = office_.books;
+    const Standing& standing = books.standing();
+    switch (command.kind) {
+        case CommandKind::kill:
+            return books.halt_named_by(command) >=
+                   (command.flag != 0 ? Halt::stop_and_cancel : Halt::stop);
+        case CommandKind::revive:
+            return books.halt_named_by(command) == Halt::none &&
+                   !(names_one_account(command) &&
+                     books.held_counts().contains(account_in(command)));
+        case CommandKind::transfer:
+            return command.amount == Money{};
+        case CommandKind::cap_limit:
+            return command.amount == books.account(account_in(command)).cap;
+        case CommandKind::restrict: {
+            // Lifting one also ends a wait for its price, and a doubt of it.
+            const InstrumentId id{command.target};
+            return command.flag == raw(restriction_of(standing, id)) &&
+                   (command.flag != 0 ||
+                    !(books.is_awaited(id) || is_doubted(budgets_, books, id)));
+        }
+        case CommandKind::set_controls:
+            return standing.controls_set && are_alike(command.controls, standing.controls);
+        case CommandKind::set_own_controls: {
+            const std::vector<OwnControls>& all = standing.own_controls;
+            const std::size_t place = place_in(all, command);
+            return are_alike(command.controls,
+                             (place < all.size() ? all[place] : OwnControls{}).controls);
+        }
+        case CommandKind::close_day:
+            return standing.day_closed;
+        case CommandKind::open_day:
+            return !standing.day_closed && command.revision.empty();
+        default:
+            return false;
+    }
+}
+
 // Only a revive ends a kill's cancels, and only one that is known to be later ends a stopgap.
 bool Commands::keeps_halt(const Command& command, Halt before) const {
     if (command.kind == CommandKind::kill)
@@ -406,6 +458,8 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
             reply.state = CommandState::saved;
             return office_.send(from, reply);
         }
+        if (changes_nothing(command)) idle_ids_.push_back(command.id);
+        if (idle_ids_.size() > idle_ids_max) idle_ids_.pop_front();
         // Nothing is appended in between, so these share one journal entry.
         for (const Command& first : request.before) carry_out(now, first);
         carry_out(now, command);
@@ -416,6 +470,7 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
             budgets_.on_standing_changed(now);
         }
     }
+    reply.changed_nothing = std::ranges::count(idle_ids_, command.id) != 0;
     reply.state = is_in_force(command) ? CommandState::in_force : CommandState::saved;
     office_.send(from, reply);
 }

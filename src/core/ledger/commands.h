@@ -1,6 +1,8 @@
 // Checks operators' commands, carries them out once, and says when they are in force everywhere.
 #pragma once
 
+#include <deque>
+
 #include "ledger/budgets.h"
 
 namespace headroom::ledger {
@@ -19,6 +21,7 @@ private:
     Result<> check_additions(const Command& command, Reference& trial) const;
     Result<> check_revision(const Revision& revision) const;
     bool is_overtaken(const CommandRequest& request) const;
+    bool changes_nothing(const Command& command) const;
     bool keeps_halt(const Command& command, Halt before) const;
     void alert_dropped(const Reassignment& reassignment) const;
     void settle_leftovers();
@@ -31,8 +34,9 @@ private:
     Budgets& budgets_;
     // By command id, the version that carries it to the gateways, until that is confirmed.
     std::map<std::uint64_t, std::uint64_t> versions_;
-    const std::uint64_t first_version_;  // It carries all that earlier leaders saved.
-    std::uint64_t cancel_version_;       // Zero once it is confirmed.
+    std::deque<std::uint64_t> idle_ids_;  // The latest that changed nothing, for their repeats.
+    const std::uint64_t first_version_;   // It carries all that earlier leaders saved.
+    std::uint64_t cancel_version_;        // Zero once it is confirmed.
     Instant hurry_until_;
     Instant cancel_due_;
     Date closed_through_{};        // By the last close that this leader took. A Friday's takes the

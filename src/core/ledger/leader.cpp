@@ -53,6 +53,7 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take(now, from, frame, &Leader::on_command) ||
            take(now, from, frame, &Leader::on_shard_query) ||
            take(now, from, frame, &Leader::on_account_query) ||
+           take(now, from, frame, &Leader::on_room_query) ||
            recovery_.on_message(now, from, frame) || roll_call_.on_message(now, from, frame) ||
            left_out_.on_message(now, from, frame) || editions_.on_message(from, frame);
 }
@@ -116,6 +117,12 @@ void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& quer
         if (office_.books.owns(id)) budgets_.revalue(now, id);
     }
     office_.send(from, views_.of_accounts(now, query));
+}
+
+void Leader::on_room_query(Instant now, NodeId from, const RoomQuery& query) {
+    if (!office_.books.owns(query.account)) return;
+    budgets_.revalue(now, query.account);
+    office_.send(from, views_.of_room(now, query));
 }
 
 Instant Leader::on_tick(Instant now) {

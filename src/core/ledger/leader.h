@@ -52,6 +52,7 @@ private:
     void on_shard_query(Instant now, NodeId from, const ShardQuery& query);
     void answer(Instant now, NodeId to, const ShardQuery& query, ShardView sums);
     void on_account_query(Instant now, NodeId from, const AccountQuery& query);
+    void on_room_query(Instant now, NodeId from, const RoomQuery& query);
 
     Office office_;
     prices::Client& prices_;

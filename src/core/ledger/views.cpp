@@ -1,5 +1,7 @@
 #include "ledger/views.h"
 
+#include "ledger/doubted.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -26,6 +28,10 @@ constexpr double move_shown_max = 1e6;
 
 // It hides the margin that the room keeps for rounding.
 Money money_near(double amount) { return money_above(std::round(amount * 1e4) / 1e4 - 1e-7); }
+
+Money bounded(WideMicros micros) {
+    return {static_cast<std::int64_t>(std::min<WideMicros>(micros, 2 * money_max.micros))};
+}
 
 AdoptedRow adopted_row(const Lot& lot) {
     const auto [low, high] =
@@ -90,48 +96,94 @@ Money Views::proved_use(AccountId id) const {
     return money_near(most);
 }
 
-AccountRow Views::row_of(AccountId id, std::int64_t wall_ns) const {
+// A gateway's reserve against further moves goes back as soon as an order needs it. What a silent
+// one had free is neither exposure nor room, and nor is what the last leader's lender had.
+Views::Leased Views::leased(AccountId id, std::span<const HolderRow> holders) const {
+    const AccountBook& book = office_.books.account(id);
+    const Allocation& allocation = budgets_.state(id).allocation;
+    WideMicros open = 0;
+    WideMicros unaccounted = (book.allotted - allocation.allotted).micros;
+    for (Seat seat = 0; seat < book.stakes.size(); ++seat) {
+        const Stake& stake = book.stakes[seat];
+        const SeatState seated =
+            seat < allocation.seats.size() ? allocation.seats[seat] : SeatState{};
+        const bool is_heard = seated.reported && holders[seat].state == HolderState::leased;
+        const Money budget = stake.claim() - stake.in_transit;
+        const Money used = is_heard ? budget - seated.free : money_above(seated.used);
+        const Money needed = std::clamp(used - money_below(seated.reserved), Money{}, budget);
+        open += (needed + stake.in_transit).micros;
+        if (!is_heard) unaccounted += (budget - needed).micros;
+    }
+    return {bounded(open), bounded(unaccounted)};
+}
+
+// Room::largest_move() is scaled by scan ranges, and has volatilities in it.
+double Views::largest_move(const AccountBook& book) const {
+    const Marks& marks = budgets_.marks();
+    double largest = 0;
+    for (const Holding& holding : book.holdings) {
+        if (holding.in_run == 0) continue;
+        const Price price = marks.price(marks.underlyings().slot_of(holding.instrument));
+        largest = std::max(largest, model::move_between(holding.run_price, price));
+    }
+    return std::min(largest, move_shown_max);
+}
+
+// Gateways are told `price_move` or `recalled` for any want of room that is not proved.
+Reason Views::cause_of_stop(Instant now, const AccountRow& row) const {
+    if (row.stop == Reason::price_move && !budgets_.marks().are_fresh(now))
+        return Reason::prices_stale;
+    const bool is_unproved =
+        row.stop == Reason::price_move || (row.stop == Reason::recalled && row.limit_pending == 0 &&
+                                           row.held_fills == 0 && row.room < Money{});
+    const bool has_room_otherwise =
+        row.unaccounted > Money{} && row.room + row.unaccounted >= Money{};
+    return is_unproved && has_room_otherwise ? Reason::budget_elsewhere : row.stop;
+}
+
+AccountRow Views::row_of(Instant now, AccountId id, std::int64_t wall_ns,
+                         std::span<const HolderRow> holders) const {
     const AccountBook& book = office_.books.account(id);
     const auto& [safety, allocation] = budgets_.state(id);
-    const auto bounded = [](WideMicros micros) {
-        return Money{static_cast<std::int64_t>(std::min<WideMicros>(micros, 2 * money_max.micros))};
-    };
     const bool is_reviewed = safety.stop_version != 0;
     const bool is_frozen = safety.step == Step::frozen;
     const Money own = own_use(id);
-    const WideMicros leased = book.claimed - allocation.allotted.micros;
-    const Money open = bounded(leased - allocation.free);
+    const auto [open, unaccounted] = leased(id, holders);
     const double drift = safety.room.drift();
     const Money price_cost =
         money_near(std::max(0.0, safety.room.by_run().least - safety.valued_least + drift));
     const Money proved = is_reviewed && !is_frozen ? std::max(own, proved_use(id)) : own;
     const auto held_fills = office_.books.held_counts().find(id);
-    return {.account = id,
-            .deficit = safety.deficit_since != Instant{},
-            .killed = raw(std::max(std::min(office_.books.halt_of(id), Halt::stop),
-                                   office_.books.own_halt_of(id))),
-            .shocked = safety.is_shocked(std::max(office_.settings.price_threshold, storm_move)),
-            .limit_pending = is_frozen || office_.books.is_outdated(id),
-            .limit = book.limit,
-            .capacity = book.limit - price_cost,
-            .held = bounded(leased) + own,
-            .exposure = open + own,
-            .unabsorbed = own,
-            .cash = book.cash,
-            .cover = cover_of(safety.terms),
-            .run_age = Duration{book.run_completed == 0 ? 0 : wall_ns - book.run_wall_ns},
-            .equity = book.outcome.equity + book.transfers_since_run,
-            .margin = margin_of(book.outcome),
-            .cap = book.cap,
-            .exposure_min = std::min(proved, open + own),
-            // While it is frozen, the room already rests on the limit that is to come.
-            .room = (is_frozen ? money_near(safety.least - drift) : book.limit - price_cost - own) -
-                    open,
-            .move = std::min(safety.room.largest_move(), move_shown_max),
-            .held_fills = held_fills == office_.books.held_counts().end() ? 0 : held_fills->second,
-            .stop = is_reviewed ? safety.terms.stop : Reason::none,
-            .valued = book.run_completed != 0,
-            .closed = book.closed};
+    AccountRow row{
+        .account = id,
+        .deficit = safety.deficit_since != Instant{},
+        .killed = raw(std::max(std::min(office_.books.halt_of(id), Halt::stop),
+                               office_.books.own_halt_of(id))),
+        .shocked = safety.is_shocked(std::max(office_.settings.price_threshold, storm_move)),
+        .limit_pending = is_frozen || office_.books.is_outdated(id),
+        .limit = book.limit,
+        .capacity = book.limit - price_cost,
+        .held = bounded(book.claimed - allocation.allotted.micros) + own,
+        .exposure = open + unaccounted + own,
+        .unabsorbed = own,
+        .cash = book.cash,
+        .cover = cover_of(safety.terms),
+        .run_age = Duration{book.run_completed == 0 ? 0 : wall_ns - book.run_wall_ns},
+        .equity = book.outcome.equity + book.transfers_since_run,
+        .margin = margin_of(book.outcome),
+        .cap = book.cap,
+        .exposure_min = std::min(proved, open + own),
+        .unaccounted = unaccounted,
+        // While it is frozen, the room already rests on the limit that is to come.
+        .room = (is_frozen ? money_near(safety.least - drift) : book.limit - price_cost - own) -
+                open - unaccounted,
+        .move = largest_move(book),
+        .held_fills = held_fills == office_.books.held_counts().end() ? 0 : held_fills->second,
+        .stop = is_reviewed ? safety.terms.stop : Reason::none,
+        .valued = book.run_completed != 0,
+        .closed = book.closed};
+    row.stop = cause_of_stop(now, row);
+    return row;
 }
 
 std::vector<HolderRow> Views::empty_holders(Instant now) const {
@@ -205,17 +257,17 @@ bool Views::advance(Instant now, Pass& pass) const {
     const Books& books = office_.books;
     ShardView& sums = pass.sums;
     if (pass.next == 0) pass.began = now;
-    std::vector<HolderRow> holders = empty_holders(now);
+    const std::vector<HolderRow> holders = empty_holders(now);
     if (!std::ranges::equal(holders, sums.holders, {}, &HolderRow::incarnation,
                             &HolderRow::incarnation)) {
-        sums = {.holders = std::move(holders)};
+        sums = {.holders = holders};
         pass.next = 0;
     }
     const std::size_t due = books.size() * (now - pass.began).count() / pass_time.count();
     const std::size_t end = std::min(books.size(), std::max(due, pass.next + slice_min));
     const std::int64_t wall_ns = office_.host.wall_ns();
     for (; pass.next < end; ++pass.next) {
-        const AccountRow row = row_of(books.account_at(pass.next), wall_ns);
+        const AccountRow row = row_of(now, books.account_at(pass.next), wall_ns, holders);
         sums.accounts_shocked += row.shocked;
         sums.accounts_in_deficit += row.deficit;
         if (pass.query.with_accounts != 0) sums.accounts.push_back(row);
@@ -233,12 +285,15 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
     const Reference& reference = office_.books.reference();
     if (const auto id = reference.find_account(query.name))
         view.named = {reference.full_id_at(*id)};
+    if (const auto id = reference.find_instrument(query.symbol); id && !query.symbol.empty())
+        view.symbol_named = {*id};
+    const std::vector<HolderRow> holders = empty_holders(now);
     const std::map<AccountId, Night>& nights = office_.books.standing().nights;
     std::size_t positions = 0;
     for (const AccountId id : query.accounts) {
         if (positions >= positions_per_view) break;
         if (!office_.books.owns(id)) continue;
-        AccountDetail detail{row_of(id, wall_ns), empty_holders(now),
+        AccountDetail detail{row_of(now, id, wall_ns, holders), holders,
                              office_.books.account(id).positions()};
         for (const Holding& holding : office_.books.account(id).holdings) {
             if (holding.quantity == 0) continue;
@@ -256,6 +311,51 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
         add_to_holders(id, detail.holders);
         drop_vacant(detail.holders);
         view.accounts.push_back(std::move(detail));
+    }
+    return view;
+}
+
+RoomView Views::of_room(Instant now, const RoomQuery& query) const {
+    const Books& books = office_.books;
+    const AccountBook& book = books.account(query.account);
+    const auto& [safety, allocation] = budgets_.state(query.account);
+    const Marks& marks = budgets_.marks();
+    const AccountRow row = row_of(now, query.account, 0, empty_holders(now));
+    RoomView view{.shard = office_.shard,
+                  .account = query.account,
+                  .depth = std::clamp(-safety.least, 0.0, safety.room.depth_max()),
+                  .stop = !marks.are_fresh(now)       ? Reason::prices_stale
+                          : safety.terms.lets_trade() ? Reason::none
+                                                      : row.stop,
+                  .has_doubts = safety.room.has_jumps(),
+                  .cap = book.cap,
+                  .closings = book.closings};
+    std::ranges::copy_if(book.resting, std::back_inserter(view.adopted),
+                         [](const Lot& lot) { return lot.seat == adopted_seat; });
+    for (const InstrumentId id : query.instruments) {
+        view.has_doubts |= !books.reference().is_listed(id) || is_doubted(budgets_, books, id) ||
+                           marks.guesses.move_of(marks.underlyings().slot_of(id)) != 0;
+    }
+    double money = to_double(book.allotted - allocation.allotted);
+    double weight = 0;
+    for (Seat seat = 0; seat < books.holders().size(); ++seat) {
+        const Holder& holder = books.holders()[seat];
+        if (holder.stage == Stage::vacant) continue;
+        const Stake stake = book.stake_of(seat);
+        if (recovery_.state_of(now, seat) == HolderState::leased &&
+            std::ranges::count(query.listed, holder.incarnation) != 0) {
+            view.seated.push_back(holder.incarnation);
+            money += to_double(stake.in_transit);
+            continue;
+        }
+        money += to_double(stake.claim());
+        weight += allocation.weight_of(seat).value_or(1);
+        if (const Earmark* earmark = books.earmarks().find(query.account, seat))
+            std::ranges::transform(view.unlisted, *earmark, view.unlisted.begin(), std::plus{});
+    }
+    for (std::size_t s = 0; s < scenarios_max; ++s) {
+        view.room[s] = safety.room.by_scenario()[s] - safety.room.drift();
+        view.unlisted[s] += money + std::min(weight, 1.0) * book.slack_lent[s];
     }
     return view;
 }

@@ -3,6 +3,7 @@
 
 #include "ledger/budgets.h"
 #include "ledger/leases/recovery.h"
+#include "ledger/room_view.h"
 
 namespace headroom::ledger {
 
@@ -24,11 +25,23 @@ public:
     // A brief query has no sums.
     [[nodiscard]] ShardView of_shard(const ShardQuery& query, ShardView sums) const;
     [[nodiscard]] AccountView of_accounts(Instant now, const AccountQuery& query) const;
+    // For an account of this shard.
+    [[nodiscard]] RoomView of_room(Instant now, const RoomQuery& query) const;
 
 private:
+    // What gateways hold, less what they are known not to need.
+    struct Leased {
+        Money open;
+        Money unaccounted;
+    };
+
+    [[nodiscard]] Leased leased(AccountId id, std::span<const HolderRow> holders) const;
+    [[nodiscard]] double largest_move(const AccountBook& book) const;
+    [[nodiscard]] Reason cause_of_stop(Instant now, const AccountRow& row) const;
     [[nodiscard]] Money own_use(AccountId id) const;
     [[nodiscard]] Money proved_use(AccountId id) const;
-    AccountRow row_of(AccountId id, std::int64_t wall_ns) const;
+    AccountRow row_of(Instant now, AccountId id, std::int64_t wall_ns,
+                      std::span<const HolderRow> holders) const;
     // One row for each seat, and then one for what the ledger holds itself.
     std::vector<HolderRow> empty_holders(Instant now) const;
     void add_to_holders(AccountId id, std::vector<HolderRow>& rows) const;

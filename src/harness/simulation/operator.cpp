@@ -111,6 +111,25 @@ std::optional<GatewayView> Operator::gateway(std::uint32_t gateway) {
     return await<GatewayView>(key);
 }
 
+std::optional<ActivityView> Operator::activity(std::uint32_t gateway, AccountId account) {
+    const Key key{ActivityView::type, gateway, 0};
+    post(key, {{Role::gateway, gateway}}, ActivityQuery{account});
+    return await<ActivityView>(key);
+}
+
+std::optional<OpenLotsView> Operator::open_lots(std::uint32_t gateway, AccountId account) {
+    const Key key{OpenLotsView::type, gateway, 0};
+    post(key, {{Role::gateway, gateway}}, OpenLotsQuery{account});
+    return await<OpenLotsView>(key);
+}
+
+std::optional<ledger::RoomView> Operator::room(ledger::RoomQuery query) {
+    query.shard = topology_.shard_of(query.account);
+    const Key key{ledger::RoomView::type, query.shard, 0};
+    post(key, replicas_of(query.shard), query);
+    return await<ledger::RoomView>(key);
+}
+
 std::optional<venue::ExchangeView> Operator::exchange(std::uint32_t exchange,
                                                       venue::ExchangeAction action) {
     control(exchange, {.action = action});
@@ -123,12 +142,14 @@ void Operator::on_message(Instant /*now*/, NodeId from, Frame frame) {
     const auto by_shard = [&](const auto& view) { key = {frame.type, view.shard, 0}; };
     host.dispatch<ShardView>(frame, by_shard);
     host.dispatch<AccountView>(frame, by_shard);
+    host.dispatch<ledger::RoomView>(frame, by_shard);
     host.dispatch<venue::ExchangeView>(frame, [&](const auto& view) {
         key = {frame.type, from.index, view.id};
     });
     host.dispatch<CommandReply>(frame, [&](const CommandReply& reply) {
         if (reply.state == CommandState::saved) return;
         key = {frame.type, reply.shard, reply.id};
+        if (reply.changed_nothing == 0) changers_.insert(reply.id);
         for (Given& each : given_) {
             if (each.command.id != reply.id || !requests_.contains(key)) continue;
             each.finished_at = world_.now();

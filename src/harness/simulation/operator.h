@@ -2,8 +2,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "history/history.h"
+#include "ledger/room_view.h"
+#include "protocol/open_lots.h"
 #include "venue/control.h"
 #include "world/world.h"
 
@@ -28,6 +31,10 @@ public:
     void trade_outside(venue::OutsideTrade trade);
     // Every shard concerned has said that the command is in force, or has rejected it.
     [[nodiscard]] bool finished(std::uint64_t command) const;
+    // As every shard concerned has said.
+    [[nodiscard]] bool changed_nothing(std::uint64_t command) const {
+        return !changers_.contains(command);
+    }
     [[nodiscard]] bool idle() const { return requests_.empty(); }
     [[nodiscard]] const std::vector<Given>& given() const { return given_; }
 
@@ -37,6 +44,9 @@ public:
     void confirm_doubted_prices();
     std::optional<std::vector<AccountDetail>> accounts(std::size_t count);
     std::optional<GatewayView> gateway(std::uint32_t gateway);
+    std::optional<ActivityView> activity(std::uint32_t gateway, AccountId account);
+    std::optional<OpenLotsView> open_lots(std::uint32_t gateway, AccountId account);
+    std::optional<ledger::RoomView> room(ledger::RoomQuery query);
     std::optional<venue::ExchangeView> exchange(std::uint32_t exchange,
                                                 venue::ExchangeAction action = {});
 
@@ -62,6 +72,7 @@ private:
     Topology topology_;
     std::map<Key, Request> requests_;
     std::vector<Given> given_;
+    std::set<std::uint64_t> changers_;
     Buffer view_;  // The last one that was waited for.
     std::optional<Key> awaited_;
     std::uint64_t next_id_ = 1;

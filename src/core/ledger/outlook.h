@@ -1,0 +1,43 @@
+// The arithmetic of a what-if: an account's room and open orders, by scenario, at one set of
+// prices.
+//
+// It adds no rule of its own. A run's room comes from Room, as in a leader, and what orders lose
+// comes from model/lot.h, as in a gateway.
+#pragma once
+
+#include "ledger/prices/marks.h"
+#include "ledger/room_view.h"
+#include "protocol/open_lots.h"
+
+namespace headroom::ledger {
+
+// How many lots of one order fit. Between the two, it depends on the gateway that gets the order,
+// as orders share room only within one, and on how finely slack is lent.
+struct LargestOrder {
+    Quantity min = 0;  // So many pass on any gateway, if the order waits for its budget.
+    // More pass on none. Empty if they may get cover, which only the ledger can tell at the time.
+    std::optional<Quantity> max;
+};
+
+class Outlook {
+public:
+    // `ticks` has one for each instrument. The first two and `held` must outlive it.
+    Outlook(const Reference& reference, const model::Model& model, std::span<const Price> ticks,
+            const RoomView& held, std::span<const OpenLotsView> gateways);
+
+    // What would be left in the worst scenario, once a run at these prices had found this.
+    [[nodiscard]] double room_after(const model::Outcome& run);
+    // In the leader's present room, so these must be its prices.
+    [[nodiscard]] LargestOrder largest(InstrumentId instrument, Side side, Price price) const;
+
+private:
+    void add(const OpenLots& order, model::Losses& losses) const;
+
+    const Reference& reference_;
+    const RoomView& held_;
+    Marks marks_;
+    model::Losses open_{};  // What the listed gateways' orders lose,
+    double on_budget_ = 0;  // and the money that they take between them.
+};
+
+}  // namespace headroom::ledger
