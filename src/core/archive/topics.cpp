@@ -70,6 +70,8 @@ Result<> Marker::add_shard_entry(Bytes entry) {
         } else if constexpr (std::is_same_v<Record, records::RunCompleted>) {
             const auto ms = static_cast<std::uint64_t>(record.snapshot_wall_ns / 1'000'000);
             add(about_runs(ms, ms));
+        } else if constexpr (std::is_same_v<Record, records::VenueNamed>) {
+            for (const NamedEvent& named : record.names) add(about_token(named.event.token));
         } else if constexpr (std::is_same_v<Record, records::Dropped>) {
             for (const DropEvent& event : record.events) {
                 const bool trades = event.kind == DropKind::fill ||

@@ -51,12 +51,17 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
         stream.routes_failed = 0;
     }
     for (std::size_t first = 0; first < fresh.size(); first += events_per_record_max) {
-        take(now, exchange,
-             fresh.subspan(first, std::min(events_per_record_max, fresh.size() - first)));
+        const std::size_t count = std::min(events_per_record_max, fresh.size() - first);
+        const auto from = [&](std::uint64_t place) {
+            return std::ranges::lower_bound(batch.names, place, {}, &NamedEvent::place);
+        };
+        take(now, exchange, fresh.subspan(first, count),
+             {from(position + first), from(position + first + count)});
     }
 }
 
-void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events) {
+void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,
+                      std::vector<NamedEvent> names) {
     const Books& books = office_.books;
     records::Dropped record{exchange, {events.begin(), events.end()}};
     record.wall_ns = office_.host.wall_ns();
@@ -77,6 +82,8 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
     });
     for (DropEvent& event : news) event = event.as_booked();
     office_.commit(record);
+    if (!names.empty())
+        office_.commit(records::VenueNamed{exchange, record.wall_ns, std::move(names)});
     for (const auto& [incarnation, seat] : closing) {
         if (!books.seat_of(incarnation)) budgets_.on_reclaimed(seat);
     }

@@ -40,7 +40,8 @@ private:
 
     void choose_route(Instant now, Stream& stream) const;
     [[nodiscard]] ExchangeRoute route_of(Instant now, const Stream& stream) const;
-    void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events);
+    void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,
+              std::vector<NamedEvent> names);
     void prepare(DropEvent& event);
     void alert_unbooked(const DropEvent& fill) const;
     [[nodiscard]] Money unit_charge_of(const DropEvent& event) const;

@@ -177,6 +177,12 @@ enum class DropKind : std::uint8_t {
     busted,
     superseded,  // As `busted`, but it begins a correction. Any lots that this adds are a fill,
     corrected,   // and then this ends it.
+    // The venue still holds an amend when its login closes. Its order is listed, and goes on, under
+    // the former token. These have the amend's, and one of the last two follows the first.
+    amend_pending,
+    amended,
+    amend_rejected,
+    named,  // It is blank, and holds the place of a NamedEvent.
 };
 
 constexpr bool is_doubt(DropKind kind) {
@@ -278,12 +284,29 @@ struct DropConfirm {
 // Sent at least this often, empty if need be, so that a leader can tell a quiet stream from a cut.
 inline constexpr Duration drop_heartbeat = 5ms;  // Well within `price_grace`.
 inline constexpr Duration drop_silence_max = 400ms;
+// What a real venue calls an order or a trade.
+struct VenueIds {
+    static constexpr std::size_t bytes_max = 128;  // Of each.
+
+    std::string cl_ord_id;
+    std::string order_id;
+    std::string exec_id;
+    std::string exec_ref_id;  // For a bust or correction.
+};
+struct NamedEvent {
+    std::uint64_t place = 0;  // In its drop copy.
+    // A copy of the fill that has that place. Or of kind `named`: an order or amend that has been
+    // sent, or has been given an OrderID. Either has its account's full id.
+    DropEvent event;
+    VenueIds ids;
+};
 struct DropBatch {
     static constexpr MessageType type = 403;
     std::uint32_t shard = 0;
     std::uint64_t first = 0;
     std::vector<DropEvent> events;
-    Instant clock;  // The exchange's, by which the leader dates its cancels.
+    Instant clock;                  // The exchange's, by which the leader dates its cancels.
+    std::vector<NamedEvent> names;  // Ascending, for those of `events` that have any.
 };
 
 // Closes the login for good, even one never seen, and answers once in this shard's drop copy. Its

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/cutoffs.h"
 #include "protocol/node.h"
 #include "protocol/revision.h"
 #include "protocol/rules.h"
@@ -292,6 +293,7 @@ struct ShardView {
     // What the last close truly had, ascending, where `closes` or an option's contract may not say
     // so. It may be `unknown_at_close`, or for a volatility that was in doubt, zero.
     std::vector<UnderlyingPrice> at_close;
+    Cutoffs cutoffs;  // Only with_additions.
 };
 
 // Answered for each of the accounts that belongs to the shard, or for the first if they are large.

@@ -102,6 +102,13 @@ struct Dropped {
     std::uint8_t holds_fills = 1;
     std::int64_t wall_ns = 0;  // When the leader booked them. Version 1 did not say.
 };
+// What a real venue calls some of the events of the Dropped before it, in the same entry. It is
+// only for the record.
+struct VenueNamed {
+    std::uint32_t exchange = 0;
+    std::int64_t wall_ns = 0;
+    std::vector<NamedEvent> names;
+};
 // Books the first held fills that can now be booked, one for each charge, as fills with no token.
 struct HeldFillsBooked {
     std::vector<Money> unit_charges;
@@ -259,7 +266,7 @@ using ShardRecord =
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
                  PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
                  SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
-                 SlopeNoted>;
+                 SlopeNoted, VenueNamed>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

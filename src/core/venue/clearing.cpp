@@ -40,8 +40,20 @@ void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
         copy.hold(now + mischief_.delay, fill);
     } else {
         copy.push(fill);
+        if (source_) copy.name_last(with_full_id(fill), *source_);
     }
     if (happens(mischief_.repeat_chance)) copy.hold(now + mischief_.delay, fill);
+}
+
+void Clearing::name_order(const DropEvent& order, VenueIds ids) {
+    DropCopy& copy = drop_copies_[topology_.shard_of(order.account)];
+    copy.push({.account = any_account, .kind = DropKind::named});
+    copy.name_last(with_full_id(order), std::move(ids));
+}
+
+DropEvent Clearing::with_full_id(DropEvent event) const {
+    if (reference_ != nullptr) event.account = reference_->full_id_at(event.account);
+    return event;
 }
 
 Quantity& Clearing::net_fill(AccountId account, InstrumentId instrument) {

@@ -26,9 +26,16 @@ public:
     void watch_fills(std::function<void(AccountId, InstrumentId)> watcher) {
         watcher_ = std::move(watcher);
     }
+    // The fills that follow come of the venue's report with these ids.
+    void name_fills(VenueIds ids) { source_ = std::move(ids); }
+    // `order` is of kind `named`.
+    void name_order(const DropEvent& order, VenueIds ids);
     // `fill` has no id yet.
     void on_fill(Instant now, const DropEvent& fill);
     DropCopy& drop_copy(std::uint32_t shard) { return drop_copies_[shard]; }
+    [[nodiscard]] const DropCopy& drop_copy(std::uint32_t shard) const {
+        return drop_copies_[shard];
+    }
     void flush(Instant now);
 
     void set_mischief(const Mischief& mischief) { mischief_ = mischief; }
@@ -48,6 +55,7 @@ public:
 
 private:
     void book(Instant now, DropEvent fill, EventKind kind, bool late);
+    [[nodiscard]] DropEvent with_full_id(DropEvent event) const;
     Quantity& net_fill(AccountId account, InstrumentId instrument);
 
     Host& host_;
@@ -57,6 +65,7 @@ private:
     std::function<void(AccountId, InstrumentId)> watcher_;
     std::vector<DropCopy> drop_copies_;
     SplitMap<Quantity> net_fills_;
+    std::optional<VenueIds> source_;
     Mischief mischief_;
     Instant stalled_until_;
 };

@@ -9,9 +9,16 @@ void DropCopy::release_held(Instant until) {
     }
 }
 
+void DropCopy::name_last(const DropEvent& event, VenueIds ids) {
+    boost::pfr::for_each_field(
+        ids, [](std::string& id) { id.resize(std::min(id.size(), VenueIds::bytes_max)); });
+    names_.push_back({stream_.end() - 1, event, std::move(ids)});
+}
+
 void DropCopy::on_confirm(Instant now, NodeId from, const DropConfirm& confirm) {
     if (confirm.epoch < epoch_) return;
     stream_.confirm(now, confirm.saved);
+    while (!names_.empty() && names_.front().place < stream_.first()) names_.pop_front();
     if (confirm.epoch > epoch_ || leader_ != from) stream_.rewind();
     epoch_ = confirm.epoch;
     leader_ = from;
@@ -25,6 +32,10 @@ void DropCopy::flush(Instant now, Host& host) {
         batch_.first = stream_.take_batch(now, batch_.events);
         if (batch_.events.empty() && now - sent_at_ < drop_heartbeat) return;
         batch_.clock = now;
+        const auto from = [&](std::uint64_t place) {
+            return std::ranges::lower_bound(names_, place, {}, &NamedEvent::place);
+        };
+        batch_.names.assign(from(batch_.first), from(batch_.first + batch_.events.size()));
         host.send(*leader_, batch_);
         sent_at_ = now;
     }

@@ -1,6 +1,7 @@
 // One shard's numbered stream of all that its ledger must book.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -22,6 +23,11 @@ public:
 
     std::uint64_t take_fill_id() { return ++fills_; }
     void push(const DropEvent& event) { stream_.push(event); }
+    // Gives names to the event that was pushed last.
+    void name_last(const DropEvent& event, VenueIds ids);
+    // Those that are not confirmed. They are no part of Saved, as only an adapter has any.
+    std::deque<NamedEvent>& names() { return names_; }
+    [[nodiscard]] const std::deque<NamedEvent>& names() const { return names_; }
     // Keeps the event out of the stream until then.
     void hold(Instant until, const DropEvent& event) { held_.emplace(until, event); }
     void release_held(Instant until);
@@ -42,6 +48,7 @@ public:
 private:
     StreamSender<DropEvent> stream_;
     std::multimap<Instant, DropEvent> held_;
+    std::deque<NamedEvent> names_;
     std::optional<NodeId> leader_;
     std::uint64_t epoch_ = 0;
     std::uint64_t fills_ = 0;

@@ -83,6 +83,7 @@ struct Standing {
     std::vector<UnderlyingPrice> closes;  // As last noted, or as stated since.
     bool has_closes = false;              // They are of the day that is now closed.
     std::map<AccountId, Night> nights;    // A statement may have been cut before these.
+    Cutoffs cutoffs;
 };
 
 class Books {
@@ -106,6 +107,7 @@ public:
     void apply(const records::SlopeNoted& record) { noted_slopes_.take(record); }
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
+    void apply(const records::VenueNamed& /*record*/) {}
     void apply(const records::RunStarted& record);
     void apply(const records::RunVoided& record) { outdate(record.account, false); }
     void apply(const records::RunCompleted& record);

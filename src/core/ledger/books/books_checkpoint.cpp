@@ -70,6 +70,7 @@ struct Doubts {
 // Version 3 ended before this.
 struct Since4 {
     std::vector<records::SlopeNoted> slopes;
+    Cutoffs cutoffs;
 };
 
 struct FillTotalsV2 {
@@ -151,7 +152,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
     wire::put(out, Afterword{pairs_of(noted_figures_.at_close), pairs_of(noted_figures_.guesses)});
     wire::put(out, Doubts{pairs_of(noted_figures_.interims),
                           {noted_figures_.suspects.begin(), noted_figures_.suspects.end()}});
-    wire::put(out, Since4{noted_slopes_.all()});
+    wire::put(out, Since4{noted_slopes_.all(), standing_.cutoffs});
     return true;
 }
 
@@ -209,7 +210,8 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
                  .turnover = rest.turnover,
                  .closes = sequel.closes,
                  .has_closes = sequel.has_closes != 0,
-                 .nights = {sequel.nights.begin(), sequel.nights.end()}};
+                 .nights = {sequel.nights.begin(), sequel.nights.end()},
+                 .cutoffs = since_4.cutoffs};
     if (rest.additions.first != founding_ || !reference_.add(rest.additions)) return false;
     for (const Revised& each : rest.edition.contracts) {
         if (index_of(each.instrument) >= reference_.instruments().size()) return false;

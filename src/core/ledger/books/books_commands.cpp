@@ -50,8 +50,12 @@ void Books::apply(const Command& command) {
         }
     }
     for (const Revision& revision : command.revision) {
+        bool is_dated = standing_.turnover.day_is_dated != 0;
         const auto holders = symbols_taken_over(revision, reference_);
         apply_revision(revision);
+        const bool is_load = command.kind == CommandKind::revise && revision.starts_day != 0;
+        is_dated = is_dated || revision.days != 0;
+        standing_.cutoffs.on_revision(revision, reference_, is_load, is_dated, command.wall_ns);
         for (const auto& [symbol, former] : holders) {
             const auto next = reference_.find_instrument(symbol);
             if (next && reference_.is_listed(former) && reference_.contract(former).retired != 0)
@@ -114,6 +118,7 @@ void Books::apply_standing(const Command& command) {
             standing_.turnover.day_is_dated = 0;
             standing_.has_closes = false;
             standing_.nights.clear();
+            standing_.cutoffs.on_day_opened(reference_.date(), command.wall_ns);
             forget_splits_that_trade();
             break;
         case CommandKind::revise:
