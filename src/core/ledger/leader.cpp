@@ -103,6 +103,7 @@ void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
 void Leader::answer(Instant now, NodeId to, const ShardQuery& query, ShardView sums) {
     ShardView view = views_.of_shard(query, std::move(sums));
     view.opened = runs_.opened();
+    if (query.with_additions != 0) view.cutoffs = office_.books.standing().cutoffs;
     view.reports = intake_.reports_of_use();
     revisions_.add_to(now, view,
                       drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
