@@ -9,6 +9,7 @@
 #include "simulation/faults.h"
 #include "simulation/firm.h"
 #include "simulation/late_import.h"
+#include "simulation/night.h"
 #include "simulation/traders.h"
 
 namespace headroom::sim {
@@ -26,6 +27,8 @@ bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
 bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
 bool shakes_volatilities(std::uint64_t seed) { return seed % 17 < 6; }
 bool blinds(std::uint64_t seed) { return seed >= first_blinding_seed && seed % 13 < 9; }
+// The blinding faults move prices, which a night must not.
+bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
 
 Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
     Blueprint blueprint;
@@ -197,7 +200,10 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         .and_then([&] { return run_drills(cluster, traders, random, still_at); })
         .and_then([&] { return deficits.check_cancels(); })
         .and_then([&] { return cluster.finish(); })
-        .and_then(judge);
+        .and_then(judge)
+        .and_then([&] {
+            return has_night(seed) ? play_night(cluster, traders, faults, random) : Result<>{};
+        });
 }
 
 void count_events(Cluster& cluster, Outcome& outcome) {

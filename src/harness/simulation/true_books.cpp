@@ -135,26 +135,34 @@ Footing TrueBooks::poorest_during(Duration from, Duration to) const {
     return footing;
 }
 
-double TrueBooks::excess(const Footing& footing, const OpenOrders& orders) const {
+Book TrueBooks::book(const Footing& footing) const {
     const Reference& firm = cluster_.firm();
     const Account& account = firm.account(account_);
+    Book book{.cash = to_double(model::opening_cash(firm, account) + footing.transferred)};
+    for (const Position& each : account.positions) book.held[each.instrument] += each.quantity;
+    for (const venue::Event* fill : footing.fills) {
+        const Quantity lots = signed_quantity(fill->side, fill->quantity);
+        book.held[fill->instrument] += lots;
+        book.cash -= static_cast<double>(lots) * to_double(fill->price) *
+                     firm.contract(fill->instrument).multiplier;
+    }
+    return book;
+}
+
+double TrueBooks::excess(const Footing& footing, const OpenOrders& orders) const {
+    return excess(cluster_.firm(), book(footing), footing, orders);
+}
+
+double TrueBooks::excess(const Reference& firm, const Book& book, const Footing& footing,
+                         const OpenOrders& orders) const {
     const auto contract_of = [&](InstrumentId id) {
         return model::at_tick(firm.contract(id), footing.prices[raw(id)]);
     };
     const auto price_for = [&](const Contract& contract) {
         return footing.prices[raw(contract.underlying)];
     };
-    std::map<InstrumentId, Quantity> held;
-    for (const Position& each : account.positions) held[each.instrument] += each.quantity;
-    double cash = to_double(model::opening_cash(firm, account) + footing.transferred);
-    for (const venue::Event* fill : footing.fills) {
-        const Quantity lots = signed_quantity(fill->side, fill->quantity);
-        held[fill->instrument] += lots;
-        cash -= static_cast<double>(lots) * to_double(fill->price) *
-                firm.contract(fill->instrument).multiplier;
-    }
-    model::Portfolio portfolio{.cash = money_below(cash)};
-    for (const auto& [id, quantity] : held) {
+    model::Portfolio portfolio{.cash = money_below(book.cash)};
+    for (const auto& [id, quantity] : book.held) {
         const Contract contract = contract_of(id);
         if (quantity == 0) continue;
         portfolio.holdings.push_back({id, 0, quantity, price_for(contract), contract});

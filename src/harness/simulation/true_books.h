@@ -17,6 +17,11 @@ struct Footing {
     bool takes_bids_at_their_price = false;  // Or else a passive one at the market's.
 };
 
+struct Book {
+    std::map<InstrumentId, Quantity> held;
+    double cash = 0;
+};
+
 class TrueBooks {
 public:
     TrueBooks(const Cluster& cluster, AccountId account);
@@ -31,8 +36,12 @@ public:
     // The least equity that operators may have left it in the interval. No fills and no prices.
     [[nodiscard]] Footing poorest_during(Duration from, Duration to) const;
 
+    [[nodiscard]] Book book(const Footing& footing) const;
     // How far the orders take it beyond its limit. Below zero if they fit.
     [[nodiscard]] double excess(const Footing& footing, const OpenOrders& orders) const;
+    // The same, after a night has changed its book and the firm's contracts.
+    [[nodiscard]] double excess(const Reference& firm, const Book& book, const Footing& footing,
+                                const OpenOrders& orders) const;
 
 private:
     const Cluster& cluster_;
