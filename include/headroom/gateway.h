@@ -121,6 +121,12 @@ public:
     // Otherwise empty. It takes about a microsecond, which is why it is not part of every answer.
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
 
+    // For a caller that must save something of its own before an order may trade. From the first
+    // call for a connection, its orders are answered as ever, but leave only once their sequences
+    // are at most `last`'s. So begin with a sequence of zero, and end with the largest. One that
+    // waits for half a lease term is rejected. False if the gateway's queue is full: call again.
+    [[nodiscard]] bool send_through(const OrderId& last);
+
     // Asks the exchange to cancel. No rule blocks it, and it frees nothing until the exchange
     // confirms. An amended order's first token will always do, as will its latest 256. False only
     // if the gateway's queue is full: call again.

@@ -73,6 +73,10 @@ public:
         return std::nullopt;
     }
     [[nodiscard]] bool wants_right(const Order& /*order*/) const override { return is_in_doubt; }
+    bool send_through(const OrderId& last) override {
+        sent_through[last.connection] = last.sequence;
+        return true;
+    }
     bool cancel(const Token& token, AccountId account) override {
         if (!takes_cancels) return false;
         cancelled_for.push_back(account);
@@ -93,8 +97,16 @@ public:
         return events.size();
     }
     lookup::Reply look_up(const lookup::Question& question) override {
-        if (!question.with_amends) return {records[question.id]};
-        return {records[question.id], amends[question.id]};
+        lookup::Reply reply{records[question.id]};
+        if (question.with_amends) reply.amends = amends[question.id];
+        if (!question.with_trades) return reply;
+        reply.trades = trades[question.id];
+        if (reply.trades.empty() && reply.outcome.filled != 0) {
+            reply.trades = {{question.token, reply.outcome.average_price,
+                             static_cast<std::int32_t>(reply.outcome.filled)}};
+        }
+        reply.filled_before = filled_before;
+        return reply;
     }
 
     [[nodiscard]] Token token(std::uint64_t serial) const { return {life, serial, Money{7}}; }
@@ -124,6 +136,7 @@ public:
     bool is_in_doubt = false;
     bool has_room = true;
     bool takes_cancels = true;
+    Price worst_price = market_price;  // Of each approval.
     Listings listed;
     std::uint8_t generation = 0;  // Of every account.
     std::optional<std::chrono::sys_days> today;
@@ -135,17 +148,23 @@ public:
     std::vector<std::pair<AccountId, InstrumentId>> mass_cancels;
     std::set<Connection> open;
     std::vector<Order> checked;
+    std::map<Connection, std::uint64_t> sent_through;
     Standing last_replaced;
     std::vector<Token> cancelled;
     std::vector<AccountId> cancelled_for;
     std::map<OrderId, Outcome> records;
     std::map<OrderId, std::vector<lookup::Amendment>> amends;
+    std::map<OrderId, std::vector<Report>> trades;  // If none, its record's total is one fill.
+    std::optional<Quantity> filled_before;
 
 private:
     Answer decide(const Order& order) {
         if (order.quantity > 1000)
             return {.verdict = Verdict::block, .reason = Reason::no_headroom};
-        return {.verdict = Verdict::approve, .reason = Reason::none, .token = token(++serial_)};
+        return {.verdict = Verdict::approve,
+                .reason = Reason::none,
+                .token = token(++serial_),
+                .worst_price = worst_price};
     }
 
     std::array<std::string_view, 4> desks_{"D0", "D1", "D2", "D3"};

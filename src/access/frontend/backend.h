@@ -35,6 +35,7 @@ public:
                                          const Standing& replaced) = 0;
     [[nodiscard]] virtual bool wants_right(const Order& /*order*/) const { return false; }
     virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;
+    virtual bool send_through(const OrderId& last) = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;
     virtual std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) = 0;
     virtual std::size_t poll(Listener& listener) = 0;

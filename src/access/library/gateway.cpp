@@ -217,6 +217,9 @@ bool Gateway::wants_right(const Order& order) const {
     return parts_->core.checker().wants_right(order);
 }
 void Gateway::expect(const Order& order) const { parts_->core.checker().expect(order); }
+bool Gateway::send_through(const OrderId& last) {
+    return !parts_->is_forked() && parts_->core.checker().send_through(last);
+}
 bool Gateway::cancel(const Token& token, AccountId account) {
     return !parts_->is_forked() && parts_->core.checker().cancel(token, account);
 }

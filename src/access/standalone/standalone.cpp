@@ -12,11 +12,11 @@
 #include "fix/service.h"
 #include "frontend/binary_service.h"
 #include "frontend/server.h"
-#include "lookup/lookup.h"
 #include "runtime/clock.h"
 #include "runtime/heap.h"
 #include "runtime/standard_streams.h"
 #include "runtime/stop_signals.h"
+#include "standalone/cluster_backend.h"
 
 namespace headroom::standalone {
 namespace {
@@ -27,84 +27,7 @@ using frontend::Listings;
 // faults of a growing heap.
 constexpr std::size_t warm_heap_bytes = 128 << 20;
 
-// Until then a client is better off at another gateway. After that it must be able to cancel.
-constexpr Duration first_prices_wait = 1s;
 constexpr Duration last_cancels_wait = 1s;
-
-class ClusterBackend final : public frontend::Backend {
-public:
-    ClusterBackend(const config::ClusterFile& file, std::uint32_t index,
-                   std::unique_ptr<lookup::Lookup> lookup)
-        : gateway_({.cluster_file = file.path, .index = index}),
-          lookup_(std::move(lookup)),
-          holds_answers_(file.settings.answer_when != AnswerWhen::recorded),
-          connections_max_(file.settings.connections_max) {}
-
-    [[nodiscard]] bool ready() const override {
-        return gateway_.ready() || (gateway_.has_leases() && runtime::now() >= prices_due_);
-    }
-    [[nodiscard]] Incarnation incarnation() const override { return gateway_.incarnation(); }
-    [[nodiscard]] bool holds_answers() const override { return holds_answers_; }
-    [[nodiscard]] std::size_t connections_max() const override { return connections_max_; }
-    std::optional<AccountId> find_account(std::string_view name) override {
-        return gateway_.find_account(name);
-    }
-    std::optional<InstrumentId> find_instrument(std::string_view symbol) override {
-        return gateway_.find_instrument(symbol);
-    }
-    std::string_view desk_of(AccountId account) override { return gateway_.desk_of(account); }
-    std::string_view kind_of(InstrumentId instrument) override {
-        return gateway_.kind_of(instrument);
-    }
-    std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
-        return gateway_.find_options(underlying, strike);
-    }
-    [[nodiscard]] const Listings& listings() const override { return listings_; }
-    void set_listings(Listings listings) { listings_ = std::move(listings); }
-    std::optional<std::chrono::sys_days> business_date() override {
-        return gateway_.business_date();
-    }
-    bool label(const OrderId& id, const Labels& labels) override {
-        return gateway_.label(id, labels);
-    }
-    void label_cancel(const Token& token, const Labels& labels) override {
-        std::ignore = gateway_.label_cancel(token, labels);
-    }
-    void label_cancel_all(AccountId account, InstrumentId instrument,
-                          const Labels& labels) override {
-        std::ignore = gateway_.label_cancel_all(account, instrument, labels);
-    }
-    std::optional<Connection> open_connection() override { return gateway_.open_connection(); }
-    void close_connection(Connection connection) override { gateway_.close_connection(connection); }
-    std::optional<Answer> submit(const Order& order, Duration patience,
-                                 const Standing& replaced) override {
-        return gateway_.submit(order, patience, replaced);
-    }
-    [[nodiscard]] bool wants_right(const Order& order) const override {
-        return gateway_.wants_right(order);
-    }
-    bool cancel(const Token& token, AccountId account) override {
-        return gateway_.cancel(token, account);
-    }
-    std::optional<Money> room_left(const Order& order, const Answer& answer) override {
-        return gateway_.room_left(order, answer);
-    }
-    std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) override {
-        return gateway_.cancel_all(account, instrument);
-    }
-    std::size_t poll(Listener& listener) override { return gateway_.poll(listener); }
-    lookup::Reply look_up(const lookup::Question& question) override {
-        return lookup_->ask(question);
-    }
-
-private:
-    Gateway gateway_;
-    std::unique_ptr<lookup::Lookup> lookup_;
-    const Instant prices_due_ = runtime::now() + first_prices_wait;
-    Listings listings_;
-    bool holds_answers_;
-    std::size_t connections_max_;
-};
 
 std::int64_t wall_us() {
     timeval time{};

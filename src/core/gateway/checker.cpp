@@ -288,6 +288,15 @@ bool Checker::wants_right(const Order& order) const {
            loss_if_misprinted(board_, line, board_.mark_of(line), placed, 0).right_wanted != 0;
 }
 
+bool Checker::send_through(const OrderId& last) {
+    if (!ring_.has_room(waiting_.capacity() + 1)) return false;
+    ring_.push({.incarnation = last.connection.incarnation,
+                .sequence = last.sequence,
+                .connection = last.connection.number,
+                .entry = Entry::release});
+    return true;
+}
+
 bool Checker::cancel(const Token& token, AccountId account) {
     if (!ring_.has_room(waiting_.capacity() + 1)) return false;
     if (token.incarnation != announced_ && board_.foreign_cancels_full.load()) return false;

@@ -42,6 +42,7 @@ public:
     [[nodiscard]] bool label(const RingRecord& about, std::string_view packed) {
         return ring_.push_with(about, packed, reserve_);
     }
+    [[nodiscard]] bool send_through(const OrderId& last);
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
     // As cancel(), for the next process. `place` is the account without its generation.
     [[nodiscard]] bool leave_cancel(const Token& token, AccountId place);

@@ -211,6 +211,7 @@ void Life::set_position_limits(std::uint32_t shard, const Rules& rules) {
 
 void Life::withdraw_killed(Instant now) {
     router_.withdraw([this](AccountId account) { return is_killed(account); });
+    holdback_.withdraw([this](AccountId account) { return is_killed(account); });
     for (auto& [serial, held] : held_) {
         if (is_killed(held.request.account)) held.request.expires = withdrawn;
     }
@@ -324,6 +325,7 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::wish:
             return on_shortage(serial, record);
         case Entry::release:
+            return record.related == 0 ? send_through(record) : on_held_settled(record);
         case Entry::withdrawal:
             return on_held_settled(record);
         case Entry::cancel:
@@ -376,8 +378,9 @@ void Life::on_approval(std::uint64_t serial, const RingRecord& record) {
         held_.try_emplace(serial, parcel());
     } else if (around_.own_exchange_connection) {
         return;
-    } else if (record.has_handling || !recorder_.venue_labels().empty()) {
-        router_.route(parcel());
+    } else if (record.has_handling || !recorder_.venue_labels().empty() ||
+               holdback_.holds(record.connection, record.sequence)) {
+        route(parcel());
     } else {
         router_.route(serial, record, expiry_of(record));
     }
@@ -494,6 +497,26 @@ void Life::want_cover(std::uint64_t serial, const RingRecord& record) {
                record.is_market, around_.board.value_of(record.instrument)));
 }
 
+void Life::route(Router::Parcel parcel) {
+    const bool waits = holdback_.holds(parcel.request.connection, parcel.request.client_sequence);
+    waits ? holdback_.add(std::move(parcel)) : router_.route(std::move(parcel));
+}
+
+void Life::send_through(const RingRecord& release) {
+    for (Router::Parcel& parcel : holdback_.send_through(release.connection, release.sequence)) {
+        router_.route(std::move(parcel));
+    }
+}
+
+void Life::end_unsent(const OrderRequest& order, CancelCause cause) {
+    on_report({.token = {incarnation_, order.serial, order.unit_charge},
+               .price = order.price,
+               .quantity = order.quantity,
+               .kind = ReportKind::cancelled,
+               .cause_number = raw(cause),
+               .asker = static_cast<std::uint16_t>(gateway_of(incarnation_))});
+}
+
 void Life::on_held_settled(const RingRecord& record) {
     if (const auto rejection = held_rejections_.extract(record.related)) {
         if (record.entry == Entry::release) deliver(rejection.mapped());
@@ -504,7 +527,7 @@ void Life::on_held_settled(const RingRecord& record) {
     if (record.entry == Entry::withdrawal) {
         orders_.on_report({.token = {incarnation_, record.related}, .kind = ReportKind::rejected});
     } else if (!around_.own_exchange_connection) {
-        router_.route(std::move(held->second));
+        route(std::move(held->second));
     }
     held_.erase(held);
 }
@@ -521,6 +544,9 @@ void Life::on_cancel(std::uint64_t serial) {
             {.serial = serial, .account = any_account, .kind = RequestKind::cancel});
     }
     for (const std::uint64_t token : orders_.serials_of(serial)) {
+        if (const auto unsent = holdback_.take_order(token)) {
+            return end_unsent(unsent->request, CancelCause::request);
+        }
         if (token != 0) router_.route_cancel(token, order->account, order->instrument);
     }
 }
@@ -550,7 +576,10 @@ void Life::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
     if (around_.own_exchange_connection) return;
     // A caller that asked an earlier incarnation hears of the restart instead.
     if (record.incarnation == incarnation_) {
-        mass_cancels_.on_asked(serial, around_.settings.topology.exchanges);
+        const auto unsent = holdback_.take_orders(record.account, record.instrument);
+        for (const auto& parcel : unsent) end_unsent(parcel.request, CancelCause::mass_request);
+        mass_cancels_.on_asked(serial, around_.settings.topology.exchanges,
+                               static_cast<std::int32_t>(unsent.size()));
     }
     router_.route_to_all({.serial = serial,
                           .account = record.account,

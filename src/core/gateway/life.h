@@ -6,6 +6,7 @@
 #include "gateway/denials.h"
 #include "gateway/exchange_watch.h"
 #include "gateway/foreign_cancels.h"
+#include "gateway/holdback.h"
 #include "gateway/market.h"
 #include "gateway/mass_cancels.h"
 #include "gateway/open_orders.h"
@@ -84,6 +85,9 @@ private:
     void route_foreign_cancel(const OrderRequest& cancel, bool is_awaited);
     void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
     void want_right(const RingRecord& record);
+    void route(Router::Parcel parcel);
+    void end_unsent(const OrderRequest& order, CancelCause cause);
+    void send_through(const RingRecord& release);
     void on_held_settled(const RingRecord& record);
     void on_report(const Report& report);
     void deliver(const Report& report);
@@ -112,6 +116,7 @@ private:
     OpenOrders orders_;
     Recorder recorder_;
     Router router_;
+    Holdback holdback_;
     ExchangeWatch watch_;
     ForeignCancels foreign_cancels_;
     MassCancels mass_cancels_;

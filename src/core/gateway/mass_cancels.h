@@ -10,7 +10,10 @@ namespace headroom::gateway {
 
 class MassCancels {
 public:
-    void on_asked(std::uint64_t serial, std::uint32_t exchanges) { awaited_[serial] = {exchanges}; }
+    // `unsent` orders have been ended in the gateway.
+    void on_asked(std::uint64_t serial, std::uint32_t exchanges, std::int32_t unsent = 0) {
+        awaited_[serial] = {exchanges, unsent};
+    }
 
     // Empty until the last answer.
     std::optional<Report> on_answer(Report report) {

@@ -1,0 +1,91 @@
+// Orders that are answered at once, and leave only when their caller says so.
+#include <gmock/gmock.h>
+
+#include "guest.h"
+
+namespace headroom::sim {
+namespace {
+
+using testing::ElementsAre;
+
+struct Holdbacks : Guest, Listener {
+    void begin() {
+        start();
+        ASSERT_TRUE(checker().send_through({connection}));
+    }
+    Token approve(const Order& order) {
+        const Answer answer = checker().check(order);
+        EXPECT_EQ(answer.reason, Reason::none);
+        run_for(20ms);
+        return answer.token;
+    }
+    std::uint64_t resting_after(const OrderId& last_to_leave) {
+        EXPECT_TRUE(checker().send_through(last_to_leave));
+        run_for(20ms);
+        while (checker().poll(*this) != 0) continue;
+        const std::uint64_t count = cluster->tool().exchange(0).value().open_orders;
+        run_for({});
+        return count;
+    }
+    void on_report(const Report& report) override {
+        kinds.push_back(report.kind);
+        last = report;
+    }
+
+    std::vector<ReportKind> kinds;
+    Report last;
+};
+
+TEST_F(Holdbacks, OrdersLeaveUpToTheOneThatIsNamedAndNoOtherConnectionWaits) {
+    begin();
+    const Order first = order(roomy, 10);
+    const Order second = order(roomy, 10);
+    const Order third = order(roomy, 10);
+    approve(first);
+    approve(second);
+    EXPECT_EQ(resting_after({connection}), 0U);
+    EXPECT_EQ(resting_after(first.id), 1U);
+    connect();
+    approve(order(roomy, 10));
+    EXPECT_EQ(resting_after(first.id), 2U);
+    EXPECT_EQ(resting_after(third.id), 3U);
+    approve(third);
+    EXPECT_EQ(resting_after(first.id), 4U) << "one that was let go before its approval";
+}
+
+TEST_F(Holdbacks, ACancelEndsAWaitingOrderAndFreesItsCharge) {
+    begin();
+    const Token token = approve(order(roomy, 10));
+    const Order amend = order(roomy, 20, {token, 10});
+    ASSERT_TRUE(checker().cancel(approve(amend)));
+    EXPECT_EQ(resting_after({connection}), 0U);
+    EXPECT_EQ(last.cause(), CancelCause::request);
+    EXPECT_EQ(resting_after(amend.id), 0U);
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::cancelled, ReportKind::amend_rejected));
+    EXPECT_EQ(view().open_orders, 0U);
+}
+
+TEST_F(Holdbacks, AMassCancelEndsAndCountsOnlyItsAccountsWaitingOrders) {
+    begin();
+    approve(order(roomy, 10));
+    ASSERT_TRUE(checker().cancel_all(tight, any_instrument));
+    ASSERT_TRUE(checker().cancel_all(roomy, any_instrument));
+    const Order later = order(roomy, 10);
+    approve(later);
+    EXPECT_EQ(resting_after(later.id), 1U);
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::cancelled, ReportKind::mass_cancelled,
+                                   ReportKind::mass_cancelled));
+    EXPECT_EQ(last.quantity, 1);
+}
+
+TEST_F(Holdbacks, AnOrderThatHasWaitedTooLongNeverTrades) {
+    begin();
+    const Order late = order(roomy, 10);
+    approve(late);
+    run_for(blueprint.settings.lease_term);
+    EXPECT_EQ(resting_after(late.id), 0U);
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::rejected));
+}
+
+}  // namespace
+}  // namespace headroom::sim
