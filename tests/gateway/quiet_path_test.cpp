@@ -100,6 +100,7 @@ bool trade_on_a_loan(Desk& desk) {
     desk.list_call();
     Gaps gaps;
     gaps.fill(1000);
+    gaps.slopes.fill(1000);
     desk.board.gap_line(Desk::account).publish(gaps, [] {});
     const auto round = [&] {
         return trade(desk, listener) && trade_by_scenario(desk) && trade_on_a_loan(desk);

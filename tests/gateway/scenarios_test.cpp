@@ -102,6 +102,78 @@ TEST(SecondTry, TwoSidesShareOneBudget) {
     });
 }
 
+// At 70 the calls lose next to nothing in any scenario, and are charged for what a rally would add.
+struct Writer : testing::Test {
+    Writer() {
+        desk.move_to(70);
+        charge = to_double(desk.check(calls()).charge);
+        desk.grant(1.5 * charge);
+        desk.turn();
+    }
+    Order calls() {
+        Order made = desk.sale(1000);
+        made.instrument = call;
+        made.price = price_near(0.01);
+        return made;
+    }
+    void note(Total asked) {
+        desk.budget.slope_noted = asked;
+        desk.grant(0);
+        desk.turn();
+    }
+    // As the ledger has it.
+    double bound() {
+        const Usage& usage = desk.usage;
+        return to_double(std::max(desk.budget.granted - usage.returned, usage.used) +
+                         (usage.slope_asked - usage.slope_returned));
+    }
+    void sell_and_count() {
+        ASSERT_EQ(desk.reason_for(calls()), Reason::none);
+        desk.purses.touch(Desk::account).is_pressed = true;
+        desk.turn();
+    }
+
+    Counter desk;
+    InstrumentId call = desk.list_call();
+    double charge = 0;
+};
+
+TEST_F(Writer, AFarOptionKeepsItsWholeChargeUntilItsSlopeIsNoted) {
+    sell_and_count();
+    EXPECT_NEAR(to_double(desk.usage.used), charge, charge / 100);
+    EXPECT_EQ(desk.reason_for(calls()), Reason::budget_elsewhere);
+    note(desk.usage.slope_asked);
+    EXPECT_LT(to_double(desk.usage.used), charge / 10);
+    EXPECT_EQ(desk.reason_for(calls()), Reason::none);
+}
+
+TEST_F(Writer, AnAnswerThatCrossesTheNotesReturnBringsNothingBack) {
+    sell_and_count();
+    const Total asked = desk.usage.slope_asked;
+    ASSERT_NE(asked, Total{});
+    desk.end_oldest(ReportKind::cancelled);
+    desk.turn();
+    for (int batch = 0; batch < 20; ++batch) desk.purses.refresh_in_turn(desk.now + batch * 1s);
+    ASSERT_EQ(desk.turn().slope_returned, asked);
+    note(asked);
+    sell_and_count();
+    EXPECT_EQ(desk.reason_for(calls()), Reason::budget_elsewhere);
+}
+
+TEST_F(Writer, ANoteThatGoesBackMakesADebtOfAnOrderThatTheAgentHasNotSeen) {
+    sell_and_count();
+    note(desk.usage.slope_asked);
+    desk.end_oldest(ReportKind::cancelled);
+    desk.recall(static_cast<float>(charge / 10), whole_weight);
+    desk.turn();
+    ASSERT_EQ(desk.reason_for(calls()), Reason::none);
+    for (int batch = 0; batch < 20; ++batch) desk.purses.refresh_in_turn(desk.now + batch * 1s);
+    ASSERT_EQ(desk.settle().slope_returned, desk.usage.slope_asked);
+    EXPECT_GE(bound(), charge);
+    desk.turn();
+    EXPECT_GE(bound(), charge);
+}
+
 struct Holder : testing::Test {
     Holder() {
         desk.grant(0, whole_weight / 2);

@@ -124,6 +124,35 @@ TEST(Stretch, BoundsTheRiseOfAnyOrderInAnyMove) {
     }
 }
 
+// Netting rests on the cells where an order loses least, so the worst alone won't do.
+TEST(Slope, BoundsWhatAMoveAddsInEveryCell) {
+    for (std::uint64_t seed = 0; seed < 150'000; ++seed) {
+        Charged order(seed);
+        const InstrumentId underlying = order.contract.underlying;
+        std::vector<Price> prices = order.listing.reference.opening_prices();
+        prices[raw(underlying)] = order.quoted_at;
+        Underlyings underlyings(stand_in);
+        underlyings.extend(order.listing.reference, prices);
+        const Underlyings::Snapshot before = underlyings.snapshot();
+        const Price now = prices[raw(underlying)] =
+            order.listing.chance(0.5) ? moved(order.quoted_at, order.listing.between(-0.05, 0.05))
+                                      : order.listing.jump(underlying, order.quoted_at);
+        underlyings.move(prices, std::array{underlying});
+
+        const ByWay<Money> slope =
+            slope_of(Specification(order.contract), Mark::of(order.contract, order.quoted_at),
+                     order.side, order.contract.multiplier, order.charge);
+        const double added = to_double(slope[fall]) * underlyings.stretch_since(before, fall) +
+                             to_double(slope[rise]) * underlyings.stretch_since(before, rise);
+        const RoughCells losses = order.losses();
+        for (int cell = 0; cell < cell_count; ++cell) {
+            ASSERT_LE(order.loss_in(cell, now, order.price),
+                      (losses[cell] + added) * (1 + 1e-6) + rounding)
+                << seed << " in cell " << cell;
+        }
+    }
+}
+
 TEST(Stretch, OfOneNameIsNotHiddenByAnotherWithAVanishingScanRange) {
     Reference reference;
     for (const double scan_range : {0.1, 1e-300}) {

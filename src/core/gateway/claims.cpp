@@ -62,12 +62,16 @@ Claims::Claims(Slab<OpenOrder>& orders, Purses& purses, const PriceGuard& prices
         books_.push_back({std::pmr::vector<Row>(rows_.resource())});
 }
 
-model::RoughCells Claims::losses_of(InstrumentId instrument, Side side, Money unit_charge,
-                                    double lots) const {
+Prospect Claims::losses_of(InstrumentId instrument, Side side, Money unit_charge,
+                           double lots) const {
     const InstrumentLine& line = prices_.instrument(instrument);
     model::RiskArray risks;
     model::quote_of(line.specification(), prices_.mark(instrument), side, risks);
-    return model::losses_of(risks, line.multiplier(), unit_charge, lots);
+    const auto slope = model::slope_of(line.specification(), prices_.mark(instrument), side,
+                                       line.multiplier(), unit_charge);
+    Prospect prospect{model::losses_of(risks, line.multiplier(), unit_charge, lots)};
+    for (const model::Way way : model::ways) prospect.slope[way] = to_double(slope[way]) * lots;
+    return prospect;
 }
 
 double Claims::gross_of(const Row& row) const {
@@ -106,6 +110,8 @@ void Claims::put_on(Place place, Money least) {
     account_for(order, 1);
     if (!purse.counts()) return;
     purse.tally->add_overheld(to_double(order.held - needed) * order.lots);
+    purse.tally->add(model::slope_of(specification, order.mark, order.side, multiplier, order.held),
+                     order.lots);
     purse.tally->add(model::losses_of(risks, multiplier, order.held, order.lots),
                      prices_.cells(order.instrument));
 }
@@ -128,6 +134,9 @@ void Claims::take_off(Place place) {
         model::quote_of(line.specification(), order.mark, order.side, risks);
     const Money needed = model::unit_charge(quote, line.multiplier(), order.side, order.price);
     purse.tally->add_overheld(-to_double(order.held - needed) * order.lots);
+    purse.tally->add(model::slope_of(line.specification(), order.mark, order.side,
+                                     line.multiplier(), order.held),
+                     -order.lots);
     purse.tally->add(model::losses_of(risks, line.multiplier(), order.held, -order.lots),
                      prices_.cells(order.instrument));
 }

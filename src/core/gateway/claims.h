@@ -59,8 +59,8 @@ public:
         return books_[raw(account)].rows;
     }
     // What these lots would lose if they were open.
-    [[nodiscard]] model::RoughCells losses_of(InstrumentId instrument, Side side, Money unit_charge,
-                                              double lots) const;
+    [[nodiscard]] Prospect losses_of(InstrumentId instrument, Side side, Money unit_charge,
+                                     double lots) const;
 
     void prefetch() const { prefetch_start(by_class_); }
     // Each stage needs what the one before has fetched.

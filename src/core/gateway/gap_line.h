@@ -8,13 +8,15 @@
 #include <cstring>
 
 #include "base/prefetch.h"
-#include "protocol/slack.h"
+#include "model/lot.h"
 
 namespace headroom::gateway {
 
 // The sign is set, on a zero too, where no slack is lent. A stopped account can't lose there.
 struct alignas(64) Gaps : std::array<float, scenarios_max> {
     Gaps() { fill(-0.0F); }
+
+    model::ByWay<float> slopes{};  // Negative while the ledger has yet to note some.
 };
 
 class alignas(64) GapLine {
@@ -34,6 +36,8 @@ public:
             std::memcpy(&bits, &gaps[2 * pair], sizeof bits);
             pairs_[pair].store(bits, std::memory_order_release);
         }
+        for (const model::Way way : model::ways)
+            slopes_[way].store(gaps.slopes[way], std::memory_order_release);
         version_.store(version + 2);
     }
 
@@ -48,6 +52,8 @@ public:
             const std::uint64_t bits = pairs_[pair].load(std::memory_order_acquire);
             std::memcpy(&gaps[2 * pair], &bits, sizeof bits);
         }
+        for (const model::Way way : model::ways)
+            gaps.slopes[way] = slopes_[way].load(std::memory_order_acquire);
         return version;
     }
     [[nodiscard]] bool is_still(std::uint64_t version) const {
@@ -56,6 +62,7 @@ public:
 
 private:
     std::atomic<std::uint64_t> version_{0};
+    model::ByWay<std::atomic<float>> slopes_;
     std::array<std::atomic<std::uint64_t>, scenarios_max / 2> pairs_;
 };
 

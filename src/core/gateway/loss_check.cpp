@@ -29,7 +29,10 @@ double shortfall(const Board& board, AccountId account, Terms terms, Instant now
     double left = terms.allowance.value() + spare - gross * unseen -
                   cost_of(terms.vega.value(), look.volatilities.value());
     if (is_overdue) {
-        left -= cost_of(terms.unlisted.value() - spare, look.unsettled.value() + unseen);
+        // Orders of the other way may be using all that is spare but for the free budget.
+        const Money free{board.accounts[raw(account)].free_micros.load(acquire)};
+        left -= cost_of(terms.unlisted.value() - std::clamp(to_double(free), 0.0, spare),
+                        look.unsettled.value() + 2 * unseen);
     }
     // Most accounts have room for the worst mover in all that they hold.
     const double at_most = cost_of(gross, look.prices.value());

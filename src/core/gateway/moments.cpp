@@ -138,9 +138,13 @@ double Moments::volatility_change_since(Copy copy) const {
     return swings_.change_since(moments_[copy].volatility_changes);
 }
 
+// Bids and offers share what a gateway holds, so a fall and a rise add up.
 double Moments::order_stretch_since(Copy copy) {
-    return model::order_stretch(stretch_since(copy), volatility_change_since(copy),
-                                swings_.leverage());
+    const auto stretch = [&](model::Way way) {
+        return copy == 0 ? 0 : underlyings_.stretch_since(prices_of(copy), way);
+    };
+    const auto [less, more] = std::minmax({stretch(model::fall), stretch(model::rise)});
+    return less + model::order_stretch(more, volatility_change_since(copy), swings_.leverage());
 }
 
 // Places in different lives of the feed can't be compared, so the newest that is covered counts.

@@ -103,12 +103,14 @@ bool Purses::on_refusal(AccountId account, Money charge, bool waiting) {
     return !purse.is_short || waiting || to_double(charge) > shortages_.at(account).cost;
 }
 
-void Purses::on_shortage(AccountId account, const model::RoughCells& losses,
-                         const model::CellMap& cells, bool waiting) {
+void Purses::on_shortage(AccountId account, const Prospect& order, const model::CellMap& cells,
+                         bool waiting) {
+    const model::RoughCells& losses = order.losses;
     Purse& purse = touch(account);
     const double worst = losses[model::worst_cell];
     const Money used = purse.used - money_above(purse.uplift);
     double cost = purse.tally ? purse.tally->cost_of(losses, cells, used) : worst;
+    tally_of(account).on_wish(order, cells, used);
     // The check's gaps are floats, so it may find the order a hair dearer.
     if (cost > 0 && cost < worst) cost += 10 * float_error * worst;
     if (!is_stopped(account) && cost <= to_double(purse.free())) return;
@@ -159,6 +161,7 @@ void Purses::on_budget(const Budget& budget) {
     publish(line.low_mark, Coarse::below(budget.free_max * (low_mark_part / free_max_targets)));
     spares_[raw(account)].elsewhere = budget.spare_elsewhere;
     if (budget.keep >= 0) purse.keep = budget.keep;
+    if (purse.tally != nullptr) purse.tally->on_noted(budget.slope_noted);
     if (budget.weight_granted != purse.weight_granted) {
         tally_of(account).add_weight(budget.weight_granted - purse.weight_granted);
         purse.weight_granted = budget.weight_granted;
@@ -287,11 +290,11 @@ void Purses::settle(AccountId account, Purse& purse) {
     const bool has_new_gaps = tally != nullptr && is_worth_working_out(purse);
     Money used = purse.stand_alone();
     if (has_new_gaps) {
-        used = tally->used(used);
-        tally->on_worked_out();
+        used = tally->work_out(used, purse.used - money_above(purse.uplift));
     } else if (purse.counts()) {
         used = std::min(purse.settled + money_above(tally->take_growth()), 2 * money_max);
     }
+    if (tally != nullptr && tally->ask_for_note()) make_due(account);
     purse.settled = used;
     const Money with_uplift = used + money_above(purse.uplift);
     purse.unposted += std::exchange(purse.used, with_uplift) - with_uplift;
@@ -371,7 +374,10 @@ void Purses::refresh_in_turn(Instant now) {
     for (std::uint32_t index = batch_; index < accounts; index += batches_per_turn) {
         prefetch(AccountId{index + purses_ahead * batches_per_turn});
         Purse& purse = purses_[index];
-        if (purse.counts() && purse.tally->loose() > 0) {
+        // A check may have just leant on the note, as on slack.
+        const bool has_trimmed = purse.tally != nullptr && purse.tally->trim_note();
+        purse.narrowed = purse.narrowed || has_trimmed;
+        if (has_trimmed || (purse.counts() && purse.tally->loose() > 0)) {
             make_due(AccountId{index});
             settle(AccountId{index}, purse);
         }
@@ -424,7 +430,9 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .weight_granted = purse.weight_granted,
             .weight = purse.tally ? purse.tally->weight() : Weight{0},
             .recalled = std::exchange(purse.recalled, false),
-            .blocked = std::exchange(purse.blocked, false)};
+            .blocked = std::exchange(purse.blocked, false),
+            .slope_asked = purse.tally ? purse.tally->note().asked() : Total{},
+            .slope_returned = purse.tally ? purse.tally->note().returned() : Total{}};
 }
 
 void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {

@@ -37,8 +37,8 @@ public:
     // An order was refused for want of budget. Only if that is news for the ledger is it worth
     // working out its losses, for on_shortage().
     [[nodiscard]] bool on_refusal(AccountId account, Money charge, bool waiting);
-    void on_shortage(AccountId account, const model::RoughCells& losses,
-                     const model::CellMap& cells, bool waiting);
+    void on_shortage(AccountId account, const Prospect& order, const model::CellMap& cells,
+                     bool waiting);
     // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
     void on_fill(AccountId account, InstrumentId instrument, Money charge, Money held);
 

@@ -13,13 +13,24 @@ void ScenarioCheck::begin(const Order& order, Quantity filled, Money unit_charge
     const auto losses_of = [&](Money charge, Quantity lots) {
         return model::losses_of(risks, instrument.multiplier(), charge, static_cast<double>(lots));
     };
+    slope_ = {};
+    const auto add_slope = [&](Money charge, Quantity lots) {
+        const auto slope = model::slope_of(instrument.specification(), board_.mark_of(instrument),
+                                           order.side, instrument.multiplier(), charge);
+        for (const model::Way way : model::ways)
+            slope_[way] += to_double(slope[way]) * static_cast<double>(lots);
+    };
     const Replaced& old = order.replaces;
     if (old.token.serial == 0) {
         losses_ = losses_of(unit_charge, order.quantity);
+        add_slope(unit_charge, order.quantity);
         return;
     }
-    losses_ =
-        losses_of(std::max(unit_charge, replaced), std::max(order.quantity, old.quantity) - filled);
+    const Money dearer = std::max(unit_charge, replaced);
+    const Quantity lots = std::max(order.quantity, old.quantity) - filled;
+    losses_ = losses_of(dearer, lots);
+    add_slope(dearer, lots);
+    add_slope(replaced, filled - old.quantity);
     const model::RoughCells before = losses_of(replaced, old.quantity - filled);
     for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses_[cell] -= before[cell];
 }
@@ -40,7 +51,15 @@ std::optional<double> ScenarioCheck::cost(bool only_where_lent) {
             losses[scenario] - std::abs(gap) + (std::copysign(1.0F, gap) < 0 ? barred : 0);
         return losses[scenario] > 0 ? over : -HUGE_VALF;
     });
-    return cost < HUGE_VAL ? std::optional(cost) : std::nullopt;
+    if (cost == HUGE_VAL) return std::nullopt;
+    // Orders whose slope is not noted yet are paid for in full, and nothing may net with them. An
+    // order that pays in full needs no note itself.
+    double for_slope = -HUGE_VAL;
+    for (const model::Way way : model::ways) {
+        if (slope_[way] > 0 || gaps_.slopes[way] < 0)
+            for_slope = std::max(for_slope, slope_[way] - gaps_.slopes[way]);
+    }
+    return std::max(cost, std::min<double>(for_slope, losses_[model::worst_cell]));
 }
 
 bool ScenarioCheck::is_vain(AccountId account, Money charge) const {

@@ -35,6 +35,7 @@ private:
     const model::CellMap* cells_ = nullptr;
     const GapLine* line_ = nullptr;
     std::uint64_t version_ = 0;
+    model::ByWay<double> slope_{};
     model::RoughCells losses_{};
     Gaps gaps_;
 };

@@ -10,6 +10,7 @@ void Tally::set_counting(bool counts) {
 
 void Tally::clear() {
     overheld_ = 0;
+    slopes_ = {};
     if (std::exchange(error_, 0.0F) == 0) return;
     size_ = 0;
     use_.fill(0);
@@ -41,6 +42,47 @@ Money Tally::used(Money charges) const {
     if (!counts_ || charges == Money{}) return charges;
     const double most = std::clamp<double>(most_over_slack(use_), 0, 2 * to_double(money_max));
     return std::min(Money{static_cast<std::int64_t>(std::ceil(most * 1e6))}, charges);
+}
+
+model::ByWay<double> Tally::bare_slopes() const {
+    const double earmarked = has_earmark_ ? std::ranges::max(*earmark_) : 0;
+    const double slack = double{lent_step()} * steps_max_ + earmarked;
+    model::ByWay<double> bare{};
+    for (const model::Way way : model::ways)
+        bare[way] = static_cast<double>(slopes_[way]) / 1e6 - slack;
+    return bare;
+}
+
+// Slopes make no debt: the report that frees slack or money also asks for the note.
+Money Tally::work_out(Money charges, Money paid) {
+    const Money netted = used(charges);
+    const double steepest = std::ranges::max(bare_slopes());
+    note_.on_need(steepest - to_double(netted));
+    const double unnoted = steepest - note_.amount();
+    growth_ = loose_ = 0;
+    if (unnoted <= to_double(netted)) return netted;
+    loose_ = HUGE_VAL;
+    return std::max(netted, std::min({money_above(unnoted), charges, paid}));
+}
+
+void Tally::on_noted(Total noted) {
+    if (note_.on_noted(noted)) loose_ = HUGE_VAL;
+}
+
+void Tally::on_wish(const Prospect& order, const model::CellMap& cells, Money used) {
+    const double netted = std::max(used_with(order.losses, cells, used), 0.0);
+    const model::ByWay<double> bare = bare_slopes();
+    for (const model::Way way : model::ways) {
+        const double slope = bare[way] + order.slope[way] + (counts_ ? 0 : to_double(used));
+        if (slope - netted > float_error * (netted + order.slope[way]))
+            note_.on_wish(slope - netted);
+    }
+}
+
+bool Tally::trim_note() {
+    if (!note_.trim()) return false;
+    loose_ = HUGE_VAL;
+    return true;
 }
 
 Weight Tally::shed_weight(Weight keep) {
@@ -90,12 +132,17 @@ bool Tally::trim_earmark() {
     return true;
 }
 
-double Tally::cost_of(const model::RoughCells& losses, const model::CellMap& cells,
-                      Money used) const {
+double Tally::used_with(const model::RoughCells& losses, const model::CellMap& cells,
+                        Money used) const {
     model::RoughLosses use = use_;
     if (!counts_) use.fill(float_above(to_double(used)));
     model::add(use, losses, cells);
-    return std::max(0.0, most_over_slack(use) - to_double(used));
+    return most_over_slack(use);
+}
+
+double Tally::cost_of(const model::RoughCells& losses, const model::CellMap& cells,
+                      Money used) const {
+    return std::max(0.0, used_with(losses, cells, used) - to_double(used));
 }
 
 Probes Tally::use_in(const model::Model& model) const {
@@ -115,6 +162,9 @@ void Tally::fill_gaps(Money used, Gaps& gaps) const {
         const float gap = (level + lent) * (1 - 0x1p-21F) - use_[scenario];
         gaps[scenario] = std::copysign(gap > 0 ? gap : 0.0F, lent > 0 ? 1.0F : -1.0F);
     });
+    const double held = (counts_ ? to_double(used) : 0) + note_.amount();
+    const model::ByWay<double> bare = bare_slopes();
+    for (const model::Way way : model::ways) gaps.slopes[way] = float_below(held - bare[way]);
 }
 
 }  // namespace headroom::gateway

@@ -143,11 +143,13 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
         const bool is_pressing = leveller_.on_usage(now, seat, usage, is_first, state.allocation);
         // As for a fill: what it adds, and as much again for a move.
         const double added = to_double(books.account(usage.account).claimed - claimed);
+        const double noted = leveller_.note_slope(seat, usage, state.allocation);
         const std::uint32_t place = books.place_of(usage.account);
-        if (added > 0 && !lookout_.bears_debt(place, 2 * added) &&
+        if (((added > 0 && !lookout_.bears_debt(place, 2 * added)) || noted > 0) &&
             !std::exchange(state.safety.has_new_debt, true)) {
             debtors_.push_back(place);
         }
+        if (state.allocation.owes_notes) lookout_.make_due(place);
         if (has_earmarked || (!is_first && (is_pressing || !state.safety.fit.is_open)))
             touch(now, usage.account);
     });
@@ -220,10 +222,13 @@ void Budgets::review(Instant now, AccountId id, Limits::Occasion occasion) {
 }
 
 void Budgets::finish_review(Instant now, AccountId id) {
-    Safety& safety = edit(id).safety;
+    auto& [safety, allocation] = edit(id);
     const Limits::Leeway leeway = limits_.set_allowance(now, id, edit(id));
+    if (allocation.owes_notes && limits_.do_terms_allow_for_notes(id, safety))
+        leveller_.answer_notes(id, allocation);
     lookout_.on_reviewed(office_.books.place_of(id), safety.room.gauge(), leeway);
-    if (Limits::is_waiting(safety)) lookout_.make_due(office_.books.place_of(id));
+    if (Limits::is_waiting(safety) || allocation.owes_notes)
+        lookout_.make_due(office_.books.place_of(id));
     office_.append_if_large(now);
 }
 

@@ -133,6 +133,31 @@ LotQuote option_quote(const Specification& option, Mark mark, Side side, RiskArr
     return {at.values[still] - sign * unsure, loss};
 }
 
+// How fast one unit's loss can grow in any cell, for each unit that its underlying moves. A value
+// is convex. So a buyer's is steepest where it begins to lose, and a seller's at the far end.
+double steepest_loss(const Specification& option, Mark mark, Side side, double charge) {
+    const int dearer = option.kind == InstrumentKind::put ? -1 : 1;
+    const Valued at(option, mark, dearer);
+    float steepest = 0;
+    if (side == Side::sell) {
+        const double distance = std::max(staleness_move_max * std::abs(mark.underlying), 1e-9);
+        mark.underlying += static_cast<float>(dearer * distance);
+        const Valued far(option, mark, dearer);
+        for (int cell = 0; cell < cell_count; ++cell)
+            steepest = std::max(steepest, far.values[cell] - at.values[cell]);
+        return 1.001 * steepest / distance;
+    }
+    const double paid = at.values[cell_of({-dearer * price_level_max, -1})] + charge;
+    for (int cell = 0; cell < cell_count; ++cell) {
+        Shock worse = shock_of(cell);
+        worse.price_level =
+            std::clamp(worse.price_level - dearer, -price_level_max, price_level_max);
+        if (at.values[cell_of(worse)] <= paid)
+            steepest = std::max(steepest, std::abs(at.slopes[cell]) + at.bends[cell]);
+    }
+    return steepest;
+}
+
 }  // namespace
 
 Specification::Specification(const Contract& contract)
@@ -186,6 +211,24 @@ RoughCells losses_of(const RiskArray& risks, double multiplier, Money unit_charg
         }
     });
     return losses;
+}
+
+ByWay<Money> slope_of(const Specification& specification, Mark mark, Side side, double multiplier,
+                      Money unit_charge) {
+    const bool is_put = specification.kind == InstrumentKind::put;
+    const Way way = (side == Side::buy) != is_put ? fall : rise;
+    ByWay<Money> slope{};
+    slope[way] = unit_charge;
+    if (!specification.is_option()) return slope;
+    const double steepest = vectorised([&] {
+        return steepest_loss(specification, mark, side, to_double(unit_charge) / multiplier);
+    });
+    const double stride = std::max(std::abs(mark.underlying), specification.floor) /
+                          staleness(specification.scan_range);
+    const Money steep = money_above(std::min(steepest * stride * multiplier, to_double(money_max)));
+    slope[way] = std::max(unit_charge, steep);
+    slope[swing] = unit_charge;
+    return slope;
 }
 
 // A stock's scan range follows the size of its price. Beyond the order's own price it also locks in

@@ -96,6 +96,17 @@ Money unit_charge(const Contract& contract, Price underlying_price, Side side, P
 // are negative give the same with its sign turned.
 RoughCells losses_of(const RiskArray& risks, double multiplier, Money unit_charge, double lots);
 
+// What can hurt an order: a move of its underlying, or any change of its volatility.
+enum Way : std::uint8_t { fall, rise, swing };
+inline constexpr std::array ways{fall, rise, swing};
+template <class Amount>
+using ByWay = std::array<Amount, ways.size()>;
+
+// The most that a stretch of one adds to an open lot's loss, in any cell. It is the lot's charge,
+// or more for an option: a small move can take a bid from no loss to all that it pays.
+ByWay<Money> slope_of(const Specification& specification, Mark mark, Side side, double multiplier,
+                      Money unit_charge);
+
 // The most that open lots' loss, in any cell, has grown since they were quoted.
 struct Rise {
     float at = 0;     // The underlying's price then.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "model/lot.h"
 #include "model/model.h"
 
 namespace headroom::model {
@@ -46,6 +47,8 @@ public:
 
     // The largest stretch from those prices to the present ones.
     [[nodiscard]] double stretch_since(std::span<const float> earlier) const;
+    // The same among the names that have fallen, or risen.
+    [[nodiscard]] double stretch_since(std::span<const float> earlier, Way way) const;
     // How far the market as a whole has stretched. Rises and falls cancel.
     [[nodiscard]] double mean_stretch_since(std::span<const float> earlier) const;
     [[nodiscard]] const Snapshot& snapshot() const { return prices_; }
@@ -74,6 +77,7 @@ public:
 
 private:
     void add_underlying(InstrumentId id, const Contract& contract, Price price);
+    [[nodiscard]] float stretch_of(std::size_t slot, float earlier, float distance) const;
 
     const Model& model_;
     Extent extent_;

@@ -39,6 +39,8 @@ struct ScenarioSeat {
     bool must_earmark = false;  // That goes out with the recall.
     bool leans = false;         // Its open orders kept it from meeting the last recall.
     bool has_slack = false;     // It has been sent the present loan.
+    Total slope_asked;          // As in a Usage,
+    Total slope_noted;          // and in a Budget.
 };
 
 // The last split of an account, which stands until something has changed enough.
@@ -73,6 +75,7 @@ struct Allocation {
     std::vector<SeatState> seats;
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
     bool has_debts = false;
+    bool owes_notes = false;     // Some gateway has asked for slope, and has had no answer.
     bool is_earmarking = false;  // No weight is granted until all of it is back.
     Instant refused_at;          // When a gateway was last short.
     Instant weighed_at;

@@ -244,6 +244,26 @@ std::optional<AccountId> Leveller::take_due(Instant now) {
     return place ? std::optional(office_.books.account_at(*place)) : std::nullopt;
 }
 
+double Leveller::note_slope(Seat seat, const Usage& usage, Allocation& allocation) {
+    if (usage.slope_asked == Total{} && usage.slope_returned == Total{}) return 0;
+    const Money before = office_.books.noted_slopes().of(usage.account, seat);
+    const Money amount = std::clamp(usage.slope_asked - usage.slope_returned, Money{}, money_max);
+    if (amount != before) office_.commit(records::SlopeNoted{usage.account, seat, amount});
+    ScenarioSeat& counted = scenario_seat(seat, allocation);
+    counted.slope_asked = usage.slope_asked;
+    allocation.owes_notes = allocation.owes_notes || counted.slope_asked != counted.slope_noted;
+    return std::max(to_double(amount - before), 0.0);
+}
+
+void Leveller::answer_notes(AccountId id, Allocation& allocation) {
+    allocation.owes_notes = false;
+    for (Seat seat = 0; seat < allocation.scenario_seats.size(); ++seat) {
+        ScenarioSeat& counted = allocation.scenario_seats[seat];
+        if (std::exchange(counted.slope_noted, counted.slope_asked) != counted.slope_asked)
+            mark_changed(seat, id, allocation);
+    }
+}
+
 void Leveller::mark_changed(Seat seat, AccountId id, Allocation& allocation) {
     SeatState& seated = allocation.seats[seat];
     if (!seated.changed) sessions_.all()[seat].changed_budgets.push_back(id);
@@ -271,6 +291,7 @@ void Leveller::add_budget(Seat seat, AccountId id, AccountState& state,
     if (seat >= allocation.scenario_seats.size()) return;
     ScenarioSeat& counted = allocation.scenario_seats[seat];
     budget.weight_granted = counted.granted;
+    budget.slope_noted = counted.slope_noted;
     budget.weight_keep = std::exchange(counted.keep, whole_weight);
     budget.earmarks = std::exchange(counted.must_earmark, false);
     if (counted.weight != 0 && !std::exchange(counted.has_slack, true)) {

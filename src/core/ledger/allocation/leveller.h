@@ -34,6 +34,10 @@ public:
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state);
     void on_loan(const Loan& loan, Allocation& allocation);
     void on_new_slack(AccountId id, Allocation& allocation);
+    // Call it just after on_usage(). It gives how much more slope the books have for that.
+    double note_slope(Seat seat, const Usage& usage, Allocation& allocation);
+    // Call it once all terms that a gateway may have allow for the slopes in the books.
+    void answer_notes(AccountId id, Allocation& allocation);
     // The free budget of dead gateways that wait for an exchange. Call it before a review.
     void write_off_stranded(Allocation& allocation) const;
     static void on_reclaimed(Seat seat, Allocation& allocation);

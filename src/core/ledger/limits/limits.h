@@ -56,6 +56,8 @@ public:
     };
     // Call it after a review and the grants that followed.
     Leeway set_allowance(Instant now, AccountId id, AccountState& state);
+    // Every gateway's, with the slopes that the books have noted. Call it after set_allowance().
+    [[nodiscard]] bool do_terms_allow_for_notes(AccountId id, const Safety& safety) const;
 
     // Call it between two reviews.
     void on_evidence(Instant now, AccountId id, AccountState& state,
@@ -111,6 +113,8 @@ private:
 
     // In limits_allowance.cpp.
     void set_amounts(const Case& each, double left);
+    [[nodiscard]] double beside_claims(AccountId id, const Safety& safety) const;
+    [[nodiscard]] Pledge kindest_terms(const Safety& safety) const;
     [[nodiscard]] double pledged(const Case& each) const;
     void tell(const Case& each);
 

@@ -44,14 +44,31 @@ void Limits::tell(const Case& each) {
     if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
 }
 
+// What gateways' open orders may stand on that is no money.
+double Limits::beside_claims(AccountId id, const Safety& safety) const {
+    return safety.lent() + office_.books.noted_slopes().sum(id);
+}
+
+Pledge Limits::kindest_terms(const Safety& safety) const {
+    Pledge pledge =
+        safety.pledge.version > sessions_.confirmed_version() ? safety.pledge : Pledge{};
+    if (safety.told.lets_trade()) pledge.include(safety.told);
+    return pledge;
+}
+
+// The last leader's terms are not known here, and may be out until this one's first are confirmed.
+bool Limits::do_terms_allow_for_notes(AccountId id, const Safety& safety) const {
+    const double unlisted = to_double(office_.books.account(id).claimed) +
+                            beside_claims(id, safety) + safety.listing.off;
+    return sessions_.confirmed_version() != 0 && unlisted <= kindest_terms(safety).unlisted;
+}
+
 // A gateway that hears no shard takes the allowance to be unleased, and all that it doesn't know of
 // to be within `unlisted`. So both stay true until every gateway has confirmed other terms.
 double Limits::pledged(const Case& each) const {
     const Safety& safety = each.safety;
-    Pledge pledge =
-        safety.pledge.version > sessions_.confirmed_version() ? safety.pledge : Pledge{};
-    if (safety.told.lets_trade()) pledge.include(safety.told);
-    const double claims_max = pledge.unlisted - safety.lent() - safety.listing.off;
+    const Pledge pledge = kindest_terms(safety);
+    const double claims_max = pledge.unlisted - beside_claims(each.id, safety) - safety.listing.off;
     return std::max(pledge.allowance, safety.fit.capacity - claims_max);
 }
 
@@ -62,7 +79,7 @@ void Limits::set_amounts(const Case& each, double left) {
     const double gross = safety.room.gross();
     const bool gives_all = std::exchange(safety.wants_pledge, false);
     const double unlisted = (gives_all ? left : 0) + std::max(each.claimed, safety.fit.leasable) +
-                            safety.lent() + safety.listing.off;
+                            beside_claims(each.id, safety) + safety.listing.off;
     if (safety.fit.is_open) left = std::min(left, left + each.claimed - safety.fit.leasable);
     if (gives_all) {
         left = 0;
@@ -104,7 +121,8 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     const Case each{now, id, book, safety, state.allocation, claimed_of(id, state)};
     const bool is_open = safety.terms.stop == Reason::none;
     const double lent = safety.lent();
-    const bool trades = is_open || (safety.terms.reduces != 0 && lent > 0);
+    const double beside = beside_claims(id, safety);
+    const bool trades = is_open || (safety.terms.reduces != 0 && beside > 0);
     const double unused = !trades   ? 0
                           : is_open ? each.left(safety.capacities.now)
                                     : each.left_where_lent(safety.capacities.now);
@@ -134,7 +152,7 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     safety.leeway_class = Marks::class_for(leeway.stretch);
     leeway.unseen = unseen.held;
     leeway.blindness = leeway_for_blindness * unlooked;
-    leeway.stake = each.claimed + lent;
+    leeway.stake = each.claimed + beside;
     leeway.fills = leeway_for_fills * unlooked;
     return leeway;
 }

@@ -24,11 +24,12 @@ void BlindSpots::Range::include(const Range& other) {
     volatility_changes = std::min(volatility_changes, other.volatility_changes);
 }
 
-double BlindSpots::stretch_since(const Range& range) const {
+// Bids and offers share what a gateway holds, so for them a fall and a rise add up.
+double BlindSpots::stretch_since(const Range& range, bool are_netted) const {
     const model::Underlyings& underlyings = marks_.underlyings();
-    return volatility_notes_.stretch_with(
-        std::max(underlyings.stretch_since(range.lows), underlyings.stretch_since(range.highs)),
-        range.volatility_changes);
+    const auto [less, more] = std::minmax({underlyings.stretch_since(range.highs, model::fall),
+                                           underlyings.stretch_since(range.lows, model::rise)});
+    return (are_netted ? less : 0) + volatility_notes_.stretch_with(more, range.volatility_changes);
 }
 
 // A leader's first prices take in what the last leader noted.
@@ -38,7 +39,8 @@ void BlindSpots::follow_prices(Instant now, bool moved) {
         const NotedMarks& noted = office_.books.noted_marks();
         inherited_ = {noted.lows, noted.highs,
                       marks_.volatility_changes() - volatility_notes_.inherit()};
-        awaits_reports_ = stretch_since(inherited_) <= tuning::stretch_awaiting_reports_max;
+        awaits_reports_ =
+            stretch_since(inherited_, /*are_netted=*/true) <= tuning::stretch_awaiting_reports_max;
         inherited_.include(prices);
         newer_.volatility_changes = marks_.volatility_changes();
         began_at_ = newer_at_ = now;
@@ -256,10 +258,11 @@ BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
         const Spot* last = nullptr;
         for (Spot& spot : gateways_) {
             const bool shares = last != nullptr && last->since == spot.since;
-            spot.stretch = shares ? last->stretch : stretch_since(*spot.since);
+            spot.stretch = shares ? last->stretch : stretch_since(*spot.since, /*are_netted=*/true);
             last = &spot;
         }
-        if (exchanges_.since) exchanges_.stretch = stretch_since(*exchanges_.since);
+        if (exchanges_.since)
+            exchanges_.stretch = stretch_since(*exchanges_.since, /*are_netted=*/false);
     }
 
     stretch_max_ = exchanges_.stretch;
@@ -296,10 +299,11 @@ BlindSpots::Unseen BlindSpots::of(AccountId id, const Allocation& allocation) co
     if (gateways_.empty() && !exchanges_.since) return {};
     const AccountBook& book = office_.books.account(id);
     const Earmarks& earmarks = office_.books.earmarks();
+    const NotedSlopes& slopes = office_.books.noted_slopes();
     const double lent = book.slack_lent.step * Slack::steps_max;
     // So many are a sign of overload, which a pass over them for each account would make worse.
     if (gateways_.size() > tuning::blind_spots_apart_max) {
-        const double all = to_double(book.claimed) + lent + earmarks.largest(id);
+        const double all = to_double(book.claimed) + lent + earmarks.largest(id) + slopes.sum(id);
         return {all, all > 0 ? all * stretch_max_ : 0};
     }
     Unseen unseen;
@@ -312,7 +316,7 @@ BlindSpots::Unseen BlindSpots::of(AccountId id, const Allocation& allocation) co
         const std::optional<double> weight = allocation.weight_of(spot.seat);
         if (!weight && (unheard == nullptr || spot.stretch > unheard->stretch)) unheard = &spot;
         add(spot, to_double(book.stake_of(spot.seat).claim()) + weight.value_or(0) * lent +
-                      earmarks.largest(id, spot.seat));
+                      earmarks.largest(id, spot.seat) + to_double(slopes.of(id, spot.seat)));
     }
     // Those that this leader has never heard from may hold all the weight that the others don't.
     if (unheard != nullptr) add(*unheard, unknown_weight(allocation) * lent);

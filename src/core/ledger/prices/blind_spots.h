@@ -1,9 +1,9 @@
 // Allows for open orders and fills that the leader can't see.
 //
 // A gateway re-marks its own orders and reports a debt at once. One that hasn't done so within
-// `price_grace` of a move may hold anything. So all its budget and slack are taken to be in the
-// worst mover since its last report. The same goes for fills on their way from an exchange that is
-// silent or behind.
+// `price_grace` of a move may hold anything. So all its budget, slack and noted slope are taken to
+// be in the worst faller since its last report, and also in the worst riser. Fills on their way
+// from an exchange that is silent or behind don't net, and are taken to be in the worst mover.
 //
 // Either may stay silent for longer than its leader lives, so the books keep the prices and
 // volatilities that the rise is counted from.
@@ -77,7 +77,7 @@ private:
     bool add_spots(Instant now);
     bool follow_fills(Instant now, Instant fills_known);
     void settle(Instant now);
-    [[nodiscard]] double stretch_since(const Range& range) const;
+    [[nodiscard]] double stretch_since(const Range& range, bool are_netted) const;
     void note_marks(Instant now);
 
     Office& office_;

@@ -1,0 +1,172 @@
+// Open orders that are counted by scenario hold less than their charges. A move adds a part of
+// their slopes, also while their gateway is not heard. The audit judges every approval.
+#include "scenario.h"
+#include "venue/script.h"
+
+namespace headroom::sim {
+namespace {
+
+constexpr InstrumentId bravo{1};  // In ALFA's sector.
+
+// Gateway 0 has the orders, and gateway 1 can't see them.
+enum class Blindness : std::uint8_t {
+    paused,
+    paused_under_new_leader,
+    killed_with_leader,
+    other_is_cut_off,
+};
+
+class UnseenOrders : public Scenario {
+protected:
+    UnseenOrders() { blueprint.settings.topology.gateways = 2; }
+
+    InstrumentId list_last_day(InstrumentKind kind, InstrumentId name) {
+        Instrument option = blueprint.firm.instruments()[raw(name)];
+        option.symbol += kind == InstrumentKind::call ? "-C" : "-P";
+        option.contract = {.underlying = name,
+                           .kind = kind,
+                           .multiplier = 10,
+                           .scan_range = option.contract.scan_range,
+                           .strike = to_double(option.contract.opening_price),
+                           .expiry_days = 1,
+                           .volatility = 0.3};
+        return blueprint.firm.add(option).value();
+    }
+    void set(InstrumentId name, double price) { cluster().market().set(name, price_near(price)); }
+    void settle_at(double price) {
+        set(alfa, price);
+        world().run_for(2s);
+    }
+    void draw_budget_to_the_other_gateway() {
+        Order brief = order(writer, 300);
+        brief.venue_data = venue::fill_after(1000, 0);
+        for (int turn = 0; turn < 300; ++turn, world().run_for(10ms)) ask(1, brief);
+        brief.venue_data = venue::fill_after(100'000, 0);
+        for (brief.quantity = 800; brief.quantity > 0 && !ask(1, brief, 20ms).approved();)
+            brief.quantity -= 40;
+    }
+    void blind(Blindness how) {
+        draw_budget_to_the_other_gateway();
+        const Topology& topology = blueprint.settings.topology;
+        const NodeId leader{Role::ledger, topology.ledger_of(topology.shard_of(writer), 0)};
+        const auto apply = [&](Fault fault, NodeId node, Fault undo) {
+            cluster().apply(fault, node);
+            undone_.emplace_back(undo, node);
+        };
+        if (how == Blindness::other_is_cut_off) {
+            for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
+                world().cut({Role::ledger, index}, gateway_node(1));
+                world().cut(gateway_node(1), {Role::ledger, index});
+            }
+            cluster().record(Fault::cut, gateway_node(1));
+            undone_.emplace_back(Fault::heal, gateway_node(1));
+        } else if (how == Blindness::killed_with_leader) {
+            apply(Fault::kill, gateway_node(0), Fault::start);
+        } else {
+            apply(Fault::pause, gateway_node(0), Fault::resume);
+        }
+        if (how == Blindness::paused_under_new_leader || how == Blindness::killed_with_leader)
+            apply(Fault::kill, leader, Fault::start);
+        world().run_for(how == Blindness::killed_with_leader ? 1ms : 150ms);
+    }
+    // Gateway 1 sends so many, from when the move must be known.
+    Quantity lots_approved(int orders, const std::function<Order()>& next) {
+        Quantity lots = 0;
+        world().run_for(70ms);
+        for (; orders > 0; --orders, world().run_for(2ms)) {
+            const Order sent = next();
+            lots += ask(1, sent).approved() ? sent.quantity : 0;
+        }
+        for (const auto& [undo, node] : undone_) cluster().apply(undo, node);
+        return lots;
+    }
+    Quantity shares_bought() {
+        return lots_approved(250, [&] { return order(writer, 10); });
+    }
+
+    AccountId writer = add_account(blueprint.firm, 10'000);
+
+private:
+    std::vector<std::pair<Fault, NodeId>> undone_;
+};
+
+class BlindToOrders : public UnseenOrders, public testing::WithParamInterface<Blindness> {};
+INSTANTIATE_TEST_SUITE_P(Each, BlindToOrders,
+                         testing::Values(Blindness::paused, Blindness::paused_under_new_leader,
+                                         Blindness::killed_with_leader,
+                                         Blindness::other_is_cut_off));
+
+TEST_P(BlindToOrders, FarPutsLeaveNoRoomAfterAFall) {
+    start();
+    settle_at(115);
+    for (int each = 0; each < 15; ++each) ASSERT_TRUE(insist(0, sale(writer, 10, alfa_put), 1s));
+    blind(GetParam());
+    set(alfa, 103);
+    EXPECT_LE(shares_bought(), 50);
+}
+
+TEST_P(BlindToOrders, BidsAndOffersBothLoseWhenTheirNamesPart) {
+    start();
+    for (int each = 0; each < 10; ++each) {
+        ASSERT_TRUE(insist(0, order(writer, 20), 1s));
+        ASSERT_TRUE(insist(0, sale(writer, 40, bravo), 1s));
+    }
+    blind(GetParam());
+    set(alfa, 80);
+    set(bravo, 50);
+    // If both fall by half a range they lose 7,460, and a share 4.80.
+    EXPECT_LE(shares_bought(), 530);
+}
+
+// They never lose in the same scenario, until a small move leaves both worthless.
+TEST_P(BlindToOrders, BidsForLastDayOptionsBothLoseAfterASmallMove) {
+    const InstrumentId call = list_last_day(InstrumentKind::call, alfa);
+    const InstrumentId put = list_last_day(InstrumentKind::put, bravo);
+    start();
+    for (int each = 0; each < 10; ++each) {
+        ASSERT_TRUE(insist(0, order(writer, 70, call), 1s));
+        ASSERT_TRUE(insist(0, order(writer, 175, put), 1s));
+    }
+    blind(GetParam());
+    set(alfa, 98);
+    set(bravo, 40.8);
+    EXPECT_EQ(shares_bought(), 0);
+}
+
+TEST_F(UnseenOrders, FarPutsTakeOnlyWhatTheyLoseWhileTheirGatewayIsHeard) {
+    start();
+    settle_at(122);
+    double charges = 0;
+    for (int each = 0; each < 30; ++each) {
+        const Ticket* ticket = insist(0, sale(writer, 40, alfa_put), 100ms);
+        ASSERT_TRUE(ticket) << each;
+        charges += to_double(ticket->answer.value_or(Answer{}).charge);
+    }
+    EXPECT_GT(charges, 30'000);
+}
+
+class AnyUnseenOrders : public UnseenOrders, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyUnseenOrders, testing::Range(0, 24));
+
+// Odd seeds have no options.
+TEST_P(AnyUnseenOrders, LetNothingPassOverTheTrueLimit) {
+    Random random(GetParam());
+    const auto any_order = [&](Quantity most) {
+        const InstrumentId id{static_cast<std::uint32_t>(random.below(GetParam() % 2 ? 4 : 6))};
+        const Quantity lots = 1 + random.below(most);
+        return random.chance(0.5) ? order(writer, lots, id) : sale(writer, lots, id);
+    };
+    start();
+    settle_at(random.between(82.0, 120.0));
+    for (int left = 4 + random.below(20); left > 0; --left) ask(0, any_order(60), 20ms);
+    blind(static_cast<Blindness>(random.below(4)));
+    const double size = random.between(0.1, 1.5);
+    for (const InstrumentId id : cluster().market().underlyings()) {
+        const double ranges = (random.chance(0.5) ? size : -size) * random.between(0.7, 1.0);
+        cluster().market().move({id}, 1 + ranges * cluster().firm().contract(id).scan_range);
+    }
+    lots_approved(200, [&] { return any_order(20); });
+}
+
+}  // namespace
+}  // namespace headroom::sim
