@@ -152,8 +152,9 @@ TEST_F(BrokerTest, EachFillSaysWhichHolderOfThePlaceItIsFor) {
     ask(order(1, 10));
     fill("1", "a", 10);
     hear({.news = News::bust, .id = "1", .trade = "b", .undoes = "a"});
-    ASSERT_EQ(drops_[0].size(), 2);
-    EXPECT_EQ(drops_[0].back().generation(), 0);
+    ASSERT_EQ(new_drops(), (Lines{"fill 1 x10", "fill 0 x10"}));
+    for (const DropEvent& each : drops_[0])
+        EXPECT_TRUE(only_tells(each.kind) || each.generation() == 0);
     link(successor());
     link(Reported{{.quantity = 1,
                    .trade = "c",
@@ -199,9 +200,9 @@ TEST_F(BrokerTest, TheVenuesResendsDoNotMakeOldBooksLookWhole) {
 }
 
 TEST_F(BrokerTest, EmptyOrOlderBooksDoNotPassForOnesThatHaveSentAnOrder) {
-    link(InUse{});
+    ask(order(1, 10));
     const Buffer older = exchange_->save(now_);
-    link(InUse{});
+    ask(order(2, 10));
     for (const int count : {1, 2}) {
         exchange_ = make_broker(*this, settings_, self, reference_, *this);
         if (count == 2) {

@@ -1,115 +1,10 @@
 // FIX 4.4's order state matrices and their kin, from a venue's words to the drop copy.
-#include "broker/broker_fixture.h"
-#include "broker/control.h"
-#include "broker/saved.h"
+#include "broker/matrices_fixture.h"
 #include "broker/tickets.h"
 #include "broker/trades.h"
-#include "fix/codec.h"
-#include "fix_venue/reports.h"
-#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
-
-using testing::Contains;
-using testing::ElementsAre;
-using testing::HasSubstr;
-
-// Most reports are about a purchase of 10 S at 100, which the venue has taken as V.
-class Matrices : public BrokerTest {
-protected:
-    Matrices() {
-        ask(order(1, 10));
-        says("150=0|39=0|151=10");
-        new_requests();
-    }
-
-    // Of a tag's values the first counts, and an empty one leaves it out. @ begins our own ids.
-    void says(std::string fields, const fix_venue::Sent& refused = {}) {
-        fields += "|35=8|11=@1|37=V|1=A|55=S|54=1|17=E" + std::to_string(++reports_given_) + "|";
-        fix::Incoming message;
-        for (std::size_t end = 0; (end = fields.find('|')) != std::string::npos;
-             fields.erase(0, end + 1)) {
-            const std::size_t value = fields.find('=') + 1;
-            std::string text = fields.substr(value, end - value);
-            if (text.starts_with('@')) text = books_ + text.substr(1);
-            message.fields.push_back({std::stoi(fields), text});
-        }
-        for (const Event& event : is_copy_ ? fix_venue::events_in_copy(message)
-                                           : fix_venue::events_in(message, refused)) {
-            const Price stop = fix_venue::stop_price_in(message);
-            stop == no_stop ? tell(self, Reported{event}) : tell(self, ReportedStop{event, stop});
-        }
-        step();
-    }
-    void outside(const std::string& fields) { says(fields + "|11=|37=W|150=F|39=2|31=100"); }
-
-    Quantity position(std::uint32_t instrument = 0) {
-        for (const venue::NetFill& each : control().net_fills) {
-            if (raw(each.instrument) == instrument) return each.quantity;
-        }
-        return 0;
-    }
-    bool is_stopped() {
-        return std::ranges::count(drops_[0], DropKind::doubted, &DropEvent::kind) >
-               std::ranges::count(drops_[0], DropKind::cleared, &DropEvent::kind);
-    }
-    bool is_at_rest() { return control().open_orders + control().drop_backlog == 0; }
-    VenueAnswer command(VenueAction action, const std::string& target = {}) {
-        tell({Role::tool, 1},
-             VenueCommand{static_cast<std::uint64_t>(++reports_given_), action, target});
-        VenueAnswer answer = wire::decode<VenueAnswer>(tool_got_).value();
-        step();
-        return answer;
-    }
-    void expect_held(const std::string& cause) {
-        EXPECT_TRUE(is_stopped());
-        EXPECT_THAT(command(VenueAction::list).held, ElementsAre(HasSubstr(cause)));
-        EXPECT_EQ(command(VenueAction::dismiss_account, "A").count, 1);
-        EXPECT_FALSE(is_stopped());
-    }
-    void open_day(const char* date, std::vector<Revised> contracts = {}) {
-        listed_.take({listed_.edition() + 1, parse_date(date).value(), std::move(contracts)});
-        link(Learned{listed_.since(listed_.extent()), listed_.revised_since(0)});
-    }
-
-    // Serial 2 is a stop to buy 10, and later ones amend it. With no limit it has a collar of 1%.
-    void place_stop(std::uint64_t serial, double stop, double limit = 0) {
-        OrderRequest one = serial == 2 ? order(2, 10) : amend(serial, 2, 10);
-        one.price = price_near(limit != 0 ? limit : stop * 1.01);
-        one.flags = limit != 0 ? 0 : OrderRequest::market;
-        place(one, {.stop_price = price_near(stop)});
-    }
-    // The tool finds rest while the venue is away, and the books change at 10:00:00.
-    void load_unheard(std::uint64_t query = 1) {
-        says("150=4|39=4");
-        link(ReferenceHeard{.day_closed = true});
-        link(StateChanged{State::cancels_only});
-        tell({Role::tool, 1}, RestQuery{query});
-        step();
-        link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
-    }
-
-    // The same, for a venue that is in step.
-    void load_in_step() {
-        link(ReferenceHeard{.day_closed = true});
-        tell({Role::tool, 1}, RestQuery{1});
-        open_day("2027-01-22");
-        link(StatementLoaded{});
-        link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
-    }
-    // In its place, order 2 to buy 10 is good till cancelled.
-    void rest_overnight() {
-        says("150=4|39=4");
-        place(order(2, 10), {.time_in_force = TimeInForce::good_till_cancelled});
-        says("11=@2|150=0|39=0|151=10");
-        new_reports();
-        new_requests();
-    }
-
-    int reports_given_ = 0;
-    bool is_copy_ = false;  // The reports come on the drop copy.
-};
 
 TEST_F(Matrices, OlderBustsCorrectionsAndStatusesAreNoFills) {
     says("17=a|20=0|150=2|39=2|32=10|31=100|14=10");
@@ -632,115 +527,6 @@ TEST_F(Matrices, AGapIsNotSettledByAFillThatMayBeLater) {
     EXPECT_FALSE(is_stopped());
 }
 
-TEST_F(Matrices, ATradeFromBeforeALoadThatComesAfterItIsHeld) {
-    outside("17=a|32=1|60=20270121-08:00:00");
-    load_unheard();
-    outside("17=a|32=1|60=20270121-08:00:00");
-    outside("32=2|60=20270121-10:00:01");
-    EXPECT_FALSE(is_stopped());
-    outside("32=4");
-    expect_held("may have it already");
-    outside("32=8|60=20270121-09:59:59");
-    link(StateChanged{State::up});
-    outside("32=16");
-    open_day("2027-01-22");
-    expect_held("may have it already");
-    EXPECT_EQ(position(), 19);
-}
-
-TEST_F(Matrices, ButNotOneFromBeforeAPlainNewDay) {
-    load_unheard(0);
-    outside("32=8|60=20270121-09:59:59");
-    EXPECT_EQ(position(), 8);
-}
-
-TEST_F(Matrices, ATradeFromBeforeALoadIsHeldThoughTheVenueIsInStep) {
-    says("150=4|39=4");
-    load_in_step();
-    for (const char* old : {"60=20270121-09:59:59", "75=20270121", "97=Y"}) {
-        outside(std::string(old) + "|32=100");
-        expect_held("may have it already");
-    }
-    outside("32=1|60=20270121-10:00:00|75=20270121");
-    outside("32=1|75=20270122|97=Y");
-    outside("32=1");
-    link(ReferenceHeard{});
-    ask(order(2, 10));
-    says("11=@2|150=F|39=1|32=1|31=100|14=1|151=9|60=20270121-09:00:00");
-    EXPECT_EQ(position(), 4);
-    EXPECT_FALSE(is_stopped());
-}
-
-TEST_F(Matrices, AnotherRevisionWhileALoadWaitsDoesNotHideIt) {
-    says("150=4|39=4");
-    link(ReferenceHeard{.day_closed = true});
-    tell({Role::tool, 1}, RestQuery{1});
-    link(RevisedAt{1});
-    link(StatementLoaded{});
-    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
-    outside("32=1|60=20270121-09:59:59");
-    expect_held("may have it already");
-}
-
-TEST_F(Matrices, NorDoesADayThatIsOpenedBeforeTheLoadIsLearned) {
-    says("150=4|39=4");
-    link(ReferenceHeard{.day_closed = true});
-    tell({Role::tool, 1}, RestQuery{1});
-    open_day("2027-01-22");
-    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
-    outside("32=1|60=20270121-09:59:59");
-    expect_held("may have it already");
-}
-
-// To the adapter, such a night is the same as one with an expiry.
-TEST_F(Matrices, ABustIsHeldAfterALoadThatTheAdapterNeverSaw) {
-    says("150=4|39=4");
-    outside("17=a|32=5");
-    link(ReferenceHeard{.day_closed = true});
-    tell({Role::tool, 1}, RestQuery{1});
-    open_day("2027-01-22");
-    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
-    outside("19=a|150=H|60=20270121-09:59:59");
-    support::known_issue("bust-after-unseen-load", [&] { EXPECT_EQ(position(), 5); });
-}
-
-TEST_F(Matrices, ASplitHoldsOnlyTheLateTradesOfItsStock) {
-    says("150=4|39=4");
-    list({"T", "all", {.scan_range = 0.1}});
-    open_day("2027-01-21");
-    link(ReferenceHeard{.day_closed = true});
-    tell({Role::tool, 1}, RestQuery{1});
-    Contract split = listed_.contract(InstrumentId{0});
-    split.opening_price = price_near(50);
-    open_day("2027-01-21", {{InstrumentId{0}, 1, split}});
-    link(RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
-    outside("55=T|32=1|60=20270121-09:59:59");
-    outside("32=1|60=20270121-10:00:00");
-    EXPECT_FALSE(is_stopped());
-    for (const char* symbol : {"55=S", "55=S C90"}) {
-        outside(std::string(symbol) + "|32=1|60=20270121-09:59:59");
-        expect_held("may have it already");
-    }
-}
-
-// They hold the same, but for what version 5 has added at their end.
-TEST_F(Matrices, TheInputsThatFollowBooksOfVersion4AreBookedAsTheyWere) {
-    says("150=4|39=4");
-    Buffer books = wire::encode(std::pair{saved_magic, std::uint32_t{4}});
-    const Buffer latest = exchange_->save(now_);
-    books.insert(books.end(), latest.begin() + std::ssize(books),
-                 latest.end() - std::ssize(wire::encode(std::pair{SavedSince5{}, SavedSince6{}})));
-    exchange_ = make_broker(*this, settings_, self, reference_, *this);
-    ASSERT_TRUE(exchange_->restore(now_, books));
-    tell({Role::tool, 1}, RestQuery{1});
-    tell(self, StatementLoaded{});
-    tell(self, RevisedAt{fix::parse_timestamp("20270121-10:00:00").value() / 1'000'000});
-    outside("32=7|60=20270121-09:59:59");
-    EXPECT_EQ(position(), 7);
-    outside("32=1|60=20270121-09:59:59");
-    expect_held("may have it already");
-}
-
 TEST_F(Matrices, WithNoBusinessDateAFutureHasNoExpiryToCompare) {
     list({"VXH27",
           "all",
@@ -754,13 +540,14 @@ TEST_F(Matrices, WithNoBusinessDateAFutureHasNoExpiryToCompare) {
 
 TEST_F(Matrices, ADismissedFillOfARestingOrderCountsForIt) {
     rest_overnight();
-    load_in_step();
+    load();
     const std::string night = "11=@2|17=a|150=F|39=1|32=2|31=100|14=2|151=8|60=20270121-09:00:00";
     says(night);
     step(2s);
     expect_held("may have it already");
     says(night);
     EXPECT_EQ(position(), 0);
+    says("11=@2|150=I|39=1|14=2|151=8");
     says("11=@2|150=F|39=2|32=8|31=100|14=10|151=0");
     EXPECT_EQ(new_reports(), (Lines{"fill 2 x2", "fill 2 x8"}));
     EXPECT_EQ(position(), 8);
@@ -784,11 +571,11 @@ TEST_F(Matrices, ADismissedFillWithNoPriceCountsOnceAndIsNotTold) {
 TEST_F(Matrices, TheFillsThatFollowADismissedBustAreBooked) {
     rest_overnight();
     says("11=@2|17=a|150=F|39=1|32=4|31=100|14=4|151=6");
-    load_in_step();
+    load();
     says("11=@2|19=a|150=H|39=0|14=0|151=6");
-    says("11=@2|150=F|39=1|32=1|31=100|14=1|151=5");
+    says("11=@2|150=F|39=1|32=1|31=100|14=1|151=5|75=20270122");
     EXPECT_EQ(command(VenueAction::dismiss, "1").count, 1);
-    says("11=@2|150=F|39=1|32=2|31=100|14=3|151=3");
+    says("11=@2|150=F|39=1|32=2|31=100|14=3|151=3|75=20270122");
     step(2s);
     EXPECT_EQ(new_reports(), (Lines{"fill 2 x4", "busted 2 x4", "fill 2 x1", "fill 2 x2"}));
     EXPECT_EQ(position(), 7);
@@ -901,7 +688,8 @@ TEST_F(NamelessFillOfALostAnswer, ReachesItsOrderThoughAnAmendHasChangedItsOrder
     says("11=@2-1|37=X|150=I|39=1|14=4|151=8");
     step(5s);
     EXPECT_EQ(position(), 4);
-    support::known_issue("former-order-id", [&] { EXPECT_FALSE(is_stopped()); });
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(new_reports(), (Lines{"fill 2 x4", "amended 3 x12"}));
 }
 
 TEST_F(NamelessFillOfALostAnswer, ReachesAnOrderThatAStatusHasEndedAheadOfABust) {
@@ -915,7 +703,8 @@ TEST_F(NamelessFillOfALostAnswer, ReachesAnOrderThatAStatusHasEndedAheadOfABust)
     says("150=I|39=4|14=2|151=0");
     step(5s);
     EXPECT_EQ(position(), 2);
-    support::known_issue("nameless-fill-after-end", [&] { EXPECT_FALSE(is_stopped()); });
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x8", "cancelled 1 x2", "fill 1 x2", "busted 1 x8"}));
 }
 
 TEST_F(NamelessFillOfALostAnswer, IsNotTakenByALaterOrderWithThatOrderId) {
@@ -1118,8 +907,9 @@ TEST_F(Matrices, ABustOrLateFillOfAnOptionIsHeldAfterALoad) {
     says("11=@2|37=W|55=S C90|150=4|39=4|14=4");
     Contract loaded = listed_.contract(InstrumentId{0});
     loaded.opening_price = price_near(100.5);
-    open_day("2027-01-21", {{InstrumentId{0}, 1, loaded}});
-    says("11=@2|37=W|55=S C90|150=F|39=4|32=1|31=10|14=5");
+    find_rest();
+    state({.contracts = {{InstrumentId{0}, 1, loaded}}}, true, "2027-01-21");
+    says("11=@2|37=W|55=S C90|150=F|39=4|32=1|31=10|14=5|75=20270121");
     EXPECT_THAT(command(VenueAction::list).held, ElementsAre(HasSubstr("loaded")));
     says("11=@2|37=W|55=S C90|19=a|150=H|39=4|14=0");
     EXPECT_EQ(command(VenueAction::list).count, 2);
@@ -1128,10 +918,10 @@ TEST_F(Matrices, ABustOrLateFillOfAnOptionIsHeldAfterALoad) {
 
 TEST_F(Matrices, ABustIsHeldAfterALoadAtTheSamePrice) {
     outside("17=a|32=10");
-    link(StatementLoaded{});
+    load();
     outside("19=a|150=H");
     expect_held("loaded");
-    outside("17=b|32=5");
+    outside("17=b|32=5|75=20270122");
     outside("19=b|150=H");
     EXPECT_EQ(position(), 10);
     EXPECT_FALSE(is_stopped());
@@ -1503,8 +1293,8 @@ TEST_F(Matrices, ANamelessLastFillAcceptsAnAmendThatItShows) {
             return fmt::format("{} {} x{}", kind, serial + 1, each.quantity);
         };
         EXPECT_EQ(new_reports(), (each.accepts ? Lines{line("amended"), line("fill")}
-                                               : Lines{fmt::format("fill {} x10", serial),
-                                                       line("amend_rejected")}));
+                                               : Lines{line("amend_rejected"),
+                                                       fmt::format("fill {} x10", serial)}));
     }
     EXPECT_EQ(control().open_orders, 1);
     EXPECT_EQ(alerts_, 0);

@@ -93,11 +93,14 @@ protected:
                                    "mass_cancelled", "busted",         "corrected"};
         return describe(reports_, reports_seen_, kinds);
     }
+    // Those that a ledger books.
     Lines new_drops(std::uint32_t shard = 0) {
         constexpr std::array kinds{"fill",         "unsaved",  "resting",
                                    "login_closed", "released", "resting_sum",
                                    "sums_ended",   "doubted",  "cleared"};
-        return describe(drops_[shard], drops_seen_[shard], kinds);
+        std::vector<DropEvent> booked = drops_[shard];
+        std::erase_if(booked, [](const DropEvent& each) { return only_tells(each.kind); });
+        return describe(booked, drops_seen_[shard], kinds);
     }
 
     Settings settings_;

@@ -23,8 +23,6 @@ namespace {
 
 constexpr Duration poll_interval_max = 10ms;
 constexpr Duration reference_interval = 100ms;
-constexpr Duration notice_interval = 250ms;
-constexpr Duration reference_silence_max = 500ms;
 
 config::ClusterFile load_for(const Options& options) {
     config::ClusterFile file = or_throw(config::load(options.cluster_file));
@@ -123,11 +121,9 @@ public:
             const auto is_known = [&] {
                 return view.extent == known.extent() && view.edition.number <= known.edition();
             };
-            if (!is_known() && view.query == reference_query()) {
-                const bool is_revised = view.edition.number > known.edition();
-                tell(broker::Learned{view.additions, view.edition, view.restated});
-                if (is_revised && view.day_is_dated != 0) tell(broker::StatementLoaded{});
-                if (is_revised) tell(broker::RevisedAt{runtime::wall_ns() / 1'000'000'000});
+            if (view.query == reference_query()) {
+                if (view.cutoffs != broker_->cutoffs()) tell(broker::CutoffsStated{view.cutoffs});
+                if (!is_known()) tell(broker::Learned{view.additions, view.edition, view.restated});
             }
             if (!is_known()) return;
             reference_heard_at_ = now;
@@ -141,14 +137,9 @@ public:
 
     Instant on_tick(Instant now) override {
         link_->poll();
-        if (now - reference_heard_at_ > reference_silence_max) {
+        if (now - reference_heard_at_ > broker::reference_silence_max) {
             hear_of_reference(
                 {.is_current = false, .day_closed = broker_->reference_heard().day_closed});
-        }
-        if (has_new_orders_ && now >= notice_due_) {
-            has_new_orders_ = false;
-            notice_due_ = now + notice_interval;
-            tell(broker::InUse{});
         }
         const Instant next = books_->on_tick(runtime::now());
         if (!requests_.empty()) save();
@@ -185,7 +176,6 @@ private:
     }
 
     void send(Request request, std::uint32_t expires) override {
-        has_new_orders_ = has_new_orders_ || request.ask <= Ask::amend;
         requests_.emplace_back(std::move(request), expires);
     }
     // The venue's resends may by now have made the books look whole, so the refusal is kept.
@@ -214,8 +204,6 @@ private:
     State state_ = State::down;
     std::vector<std::pair<Request, std::uint32_t>> requests_;
     bool has_news_ = false;
-    bool has_new_orders_ = false;  // Since the last InUse.
-    Instant notice_due_;
     Instant reference_heard_at_;
     Instant reference_due_;
 };

@@ -25,11 +25,15 @@ std::uint32_t terms_in(const Event& event) {
     return has_terms && event.price != Price{} ? hash_terms(event.quantity, event.price) : 0;
 }
 
+std::string_view exec_id_in(const Event& event, std::string_view name) {
+    if (name.starts_with(event.venue_id + "/")) name.remove_prefix(event.venue_id.size() + 1);
+    return name;
+}
+
 // Some venues give an order a new name with each amend, or another on the drop copy.
 std::uint64_t key_within(const Ticket* ticket, const Event& event, std::string_view name) {
     if (ticket == nullptr || !event.is_verbatim) return 0;
-    if (name.starts_with(event.venue_id + "/")) name.remove_prefix(event.venue_id.size() + 1);
-    return Trades::key_of(name, ticket->number);
+    return Trades::key_of(exec_id_in(event, name), ticket->number);
 }
 
 std::uint64_t key_of_legs(const Event& event) {
@@ -87,6 +91,7 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     const Event& event = arrival.event;
     if (event.news == News::missed) return tl::unexpected(event.cause);
     const Tickets::Named order = orders_.find(event);
+    name_fills_after(event, order.ticket);
     if (order.ticket == nullptr) {
         const Result<bool> is_theirs = is_for_sibling(event);
         if (!is_theirs && !is_dismissed(arrival)) return tl::unexpected(is_theirs.error());
@@ -119,6 +124,14 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     }
     if (event.news != News::fill) return undo(now, arrival, order.ticket);
     return event.quantity == 0 ? Result<>{} : book_fill(now, arrival, order);
+}
+
+void Bookings::name_fills_after(const Event& event, const Ticket* ticket) {
+    const bool is_nameless = event.id.empty() && ticket != nullptr;
+    const std::string& own = has_its_trades_name(event) ? event.undoes : event.trade;
+    clearing_.name_fills({is_nameless ? Tickets::id_of(*ticket, ticket->terms.version) : event.id,
+                          event.venue_id, std::string(exec_id_in(event, own)),
+                          std::string(exec_id_in(event, event.undoes))});
 }
 
 Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
@@ -232,14 +245,18 @@ bool Bookings::has_leg(const Arrival& summary) {
            trades_[legs.front()].business_date == summary.business_date;
 }
 
+// An order's own history may prove more than the venue's clock.
+Result<> Bookings::check_not_late(const Arrival& arrival, const Ticket* ticket) const {
+    const bool is_proved = !follows_v4_ && ticket != nullptr && !orders_.may_owe_old_fills(*ticket);
+    if (arrival.edition != Arrival::before_the_night || is_proved) return {};
+    return failure(
+        "it may be from before a split, its account's arrival, or a load, which may have it "
+        "already");
+}
+
 Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named order) {
     const Event& event = arrival.event;
-    // No day order is open during the night's work, whatever the venue's clock says.
-    const bool is_of_today = !follows_v4_ && order.ticket != nullptr && order.ticket->is_open() &&
-                             !order.ticket->terms.handling.outlives_the_day();
-    if (arrival.edition == Arrival::before_the_night && !is_of_today) {
-        return failure("it may be from before a load, split or expiry, which may have it already");
-    }
+    if (auto checked = check_not_late(arrival, order.ticket); !checked) return checked;
     Trade trade = record_of(arrival, order.ticket);
     trade.price = event.price;
     trade.quantity = static_cast<std::int32_t>(event.quantity);
@@ -313,6 +330,7 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
             !read_terms(event, stated)) {
             return tl::unexpected(found.error());
         }
+        if (auto checked = check_not_late(arrival, named); !checked && !follows_v5_) return checked;
         post(now, stated, true);
         trades_.add(record);
         if (named != nullptr) orders_.on_put_back(now, named->number, event, true);
@@ -453,6 +471,7 @@ void Bookings::count_for_order(Instant now, const Arrival& arrival) {
         return;
     }
     const Tickets::Named order = orders_.find(event);
+    name_fills_after(event, order.ticket);
     if (!event.undoes.empty()) return count_undoing(now, event, order.ticket);
     if (order.ticket == nullptr || event.quantity == 0) return;
     Ticket& ticket = *order.ticket;

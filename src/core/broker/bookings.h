@@ -9,7 +9,7 @@ namespace headroom::broker {
 
 // A report, and the state of the reference data when it came.
 struct Arrival {
-    // In place of an edition. See UnheardNight.
+    // In place of an edition. See LateTrades.
     static constexpr std::uint32_t before_the_night = UINT32_MAX;
 
     adapter::Event event;
@@ -59,6 +59,8 @@ public:
 private:
     enum class Likeness : std::uint8_t { same, other, unclear };
 
+    void name_fills_after(const adapter::Event& event, const Ticket* ticket);
+    [[nodiscard]] Result<> check_not_late(const Arrival& arrival, const Ticket* ticket) const;
     Likeness compare(const Trade& trade, const Arrival& arrival, const Ticket* ticket);
     bool may_undo_again(Trades::Number earlier, const adapter::Event& event);
     bool would_change(const Trade& fill, const adapter::Event& event);

@@ -11,7 +11,7 @@ std::optional<Saved> decode_saved(std::uint32_t version, Bytes bytes, SavedSince
     if (version == 1) return v1::decode_saved(bytes);
     Saved saved;
     const auto take = [&](std::uint32_t since, auto& part) {
-        return version < since || (version <= 5 ? v5::take(bytes, part) : wire::take(bytes, part));
+        return version < since || (version <= 5 ? v5::read(bytes, part) : wire::take(bytes, part));
     };
     const bool is_whole = take(2, saved) && take(3, added) && take(4, later) && take(5, latest) &&
                           take(6, sixth) && bytes.empty();
@@ -32,7 +32,8 @@ public:
           orders_(settings, logins_, clearing_, observer_,
                   {host, self.index, reference_, securities_, stops_, outlet, circumstances_}),
           bookings_(reference_, securities_, orders_, clearing_, circumstances_),
-          held_(host, bookings_, stops_) {
+          held_(host, bookings_, stops_),
+          late_(reference_, securities_) {
         clearing_.name_holders_by(reference_);
         note_ends();
     }
@@ -40,6 +41,7 @@ public:
     [[nodiscard]] const Reference& reference() const override { return reference_; }
     [[nodiscard]] const std::string& bookmark() const override { return bookmark_; }
     [[nodiscard]] ReferenceHeard reference_heard() const override { return circumstances_.heard; }
+    [[nodiscard]] const Cutoffs& cutoffs() const override { return late_.cutoffs(); }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (follows_v1_) replay_v1(now, frame);
@@ -55,8 +57,10 @@ public:
         host_.dispatch<RestQuery>(frame, [&](const RestQuery& query) {
             circumstances_.heard.day_closed = true;
             if (query.id == 0 || !doubt().empty()) return;
-            load_.was_asked = true;
-            if (!orders_.is_up()) night_.has_answered = true;
+            late_.on_answered();
+            if (!follows_v5_) return;
+            v5_load_.was_asked = true;
+            if (!orders_.is_up()) v5_night_.has_answered = true;
         });
         host_.dispatch<venue::ExchangeControl>(frame, [&](const venue::ExchangeControl& control) {
             if (control.action > venue::ExchangeAction::cancel_all) return host_.reject_frame();
@@ -73,9 +77,11 @@ public:
     Instant on_tick(Instant now) override {
         circumstances_.closed_in_step =
             circumstances_.heard.day_closed && (circumstances_.closed_in_step || orders_.is_up());
-        if (orders_.is_up()) circumstances_.is_logged_out = false, night_ = {};
+        if (orders_.is_up()) circumstances_.is_logged_out = false, v5_night_ = {};
         orders_.on_tick(now);
         book_early_fills(now);
+        book_overtaking_fills(now, true);
+        late_.on_tick(now, circumstances_.heard);
         held_.on_tick(now);
         if (!follows_v1_) stops_.tell_ledgers();
         flush(now);
@@ -95,9 +101,10 @@ public:
                                circumstances_,
                                {unchecked_ends_.begin(), unchecked_ends_.end()}});
         wire::put(bytes, SavedSince3{orders_.uncounted(), bookings_.trades().forgotten().save()});
-        wire::put(bytes, SavedSince4{orders_.unasked(), night_});
-        wire::put(bytes, SavedSince5{load_, orders_.habits(), early_fills_, unclaimed_.save()});
-        wire::put(bytes, SavedSince6{});
+        wire::put(bytes, SavedSince4{orders_.unasked()});
+        wire::put(bytes, SavedSince5{{}, orders_.habits(), early_fills_, unclaimed_.save()});
+        wire::put(bytes, SavedSince6{orders_.order_ids(), late_trades_to_save(), overtaking_fills_,
+                                     names_to_save()});
         return bytes;
     }
 
@@ -133,8 +140,17 @@ public:
         circumstances_ = saved->circumstances;
         orders_.restore_unasked(later.unasked);
         orders_.restore_habits(latest.habits);
-        night_ = later.night;
-        load_ = latest.load;
+        v5_night_ = later.night;
+        v5_load_ = latest.load;
+        if (!follows_v5_) orders_.restore_order_ids(now, sixth.order_ids);
+        late_.restore(std::move(sixth.late_trades));
+        overtaking_fills_ = std::move(sixth.overtaking_fills);
+        if (sixth.names.size() > settings_.topology.shards)
+            return failure("the adapter's books are damaged");
+        for (std::uint32_t shard = 0; shard < sixth.names.size(); ++shard) {
+            const std::vector<NamedEvent>& names = sixth.names[shard];
+            clearing_.drop_copy(shard).names().assign(names.begin(), names.end());
+        }
         early_fills_ = std::move(latest.early_fills);
         unclaimed_.restore(latest.unclaimed_fills);
         for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
@@ -186,22 +202,31 @@ private:
         return trades;
     }
 
+    [[nodiscard]] LateTrades::Saved late_trades_to_save() const {
+        if (!follows_v5_) return late_.save();
+        return {.inherited = v5::cutoffs_of(v5_load_, v5_night_, reference_.date())};
+    }
+
+    [[nodiscard]] std::vector<std::vector<NamedEvent>> names_to_save() const {
+        std::vector<std::vector<NamedEvent>> all;
+        for (std::uint32_t shard = 0; shard < settings_.topology.shards; ++shard) {
+            const std::deque<NamedEvent>& names = clearing_.drop_copy(shard).names();
+            all.emplace_back(names.begin(), names.end());
+        }
+        return all;
+    }
+
+    void supersede_on(const std::set<InstrumentId>& underlyings) {
+        if (underlyings.empty()) return;
+        supersede_if([&](InstrumentId id) {
+            return reference_.is_listed(id) &&
+                   underlyings.contains(reference_.contract(id).underlying);
+        });
+    }
+
     void supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {
         bookings_.trades().supersede_if(is_loaded);
         orders_.supersede_if(is_loaded);
-    }
-
-    // For a night that this adapter has missed, the underlying's new price is the only sign.
-    [[nodiscard]] std::set<InstrumentId> repriced_by(const Edition& edition) const {
-        std::set<InstrumentId> underlyings;
-        if (follows_v2_ || edition.number <= reference_.edition()) return underlyings;
-        for (const auto& [id, number, contract] : edition.contracts) {
-            if (!contract.is_option() && reference_.is_listed(id) &&
-                reference_.contract(id).opening_price != contract.opening_price) {
-                underlyings.insert(id);
-            }
-        }
-        return underlyings;
     }
 
     bool learn(const Learned& news) {
@@ -217,24 +242,13 @@ private:
                                      [&](auto changed) { orders_.set_state(changed.state); });
         host_.dispatch<LossSuspected>(frame, [&](auto) { orders_.ask_about_all(now); });
         host_.dispatch<Restarted>(frame, [&](auto) { note_ends(), orders_.on_restart(now); });
-        host_.dispatch<InUse>(frame, [&](auto) {
-            clearing_.drop_copy(0).push({.account = any_account, .kind = DropKind::cleared});
-        });
         host_.dispatch<LoggedOut>(frame, [&](auto) { circumstances_.is_logged_out = true; });
-        host_.dispatch<StatementLoaded>(frame, [&](auto) {
-            supersede_if([](auto) { return true; });
-            load_.is_load = true;
-        });
-        host_.dispatch<RevisedAt>(frame, [&](RevisedAt at) {
-            night_.on_revised(at.time_s);
-            load_.on_revised({reference_.date(), at.time_s});
-        });
+        host_.dispatch<CutoffsStated>(frame, [&](const auto& stated) { on(now, stated.cutoffs); });
         host_.dispatch<Siblings>(frame,
                                  [&](Siblings now_are) { circumstances_.siblings = now_are; });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
-            if (std::exchange(circumstances_.heard, heard).may_miss_a_split()) {
-                held_.try_again(now);
-            }
+            const ReferenceHeard former = std::exchange(circumstances_.heard, heard);
+            if (former.may_miss_a_split()) held_.try_again(now);
         });
         host_.dispatch<Bookmarked>(frame, [&](const auto& set) { bookmark_ = set.bookmark; });
         host_.dispatch<Reported>(frame, [&](const Reported& reported) { on(now, reported); });
@@ -253,56 +267,120 @@ private:
     }
 
     void replay_v5(Instant now, Frame frame) {
+        if (frame.type == v5::in_use_type) {
+            clearing_.drop_copy(0).push({.account = any_account, .kind = DropKind::cleared});
+        }
+        host_.dispatch<v5::StatementLoaded>(frame, [&](auto) {
+            supersede_if([](auto) { return true; });
+            v5_load_.is_load = true;
+        });
+        host_.dispatch<v5::RevisedAt>(frame, [&](v5::RevisedAt at) {
+            v5_night_.on_revised(at.time_s);
+            v5_load_.on_revised({reference_.date(), at.time_s});
+        });
         if (frame.type != v5::reported_type && frame.type != v5::reported_stop_type) return;
         ReportedStop shown{.stop_price = no_stop};
-        const bool is_whole = frame.type == v5::reported_type ? v5::take(frame.body, shown.event)
-                                                              : v5::take(frame.body, shown);
+        const bool is_whole = frame.type == v5::reported_type ? v5::read(frame.body, shown.event)
+                                                              : v5::read(frame.body, shown);
         if (is_whole) on(now, Reported{shown.event}, shown.stop_price);
+    }
+
+    void replay_v5(std::set<InstrumentId> repriced, bool is_new_day) {
+        v5_load_.is_load = is_new_day;
+        supersede_on(repriced);
+        std::erase_if(repriced, [&](InstrumentId id) {
+            return !reference_.is_listed(id) || reference_.contract(id).retired != 0;
+        });
+        v5_load_.on_split(repriced);
     }
 
     void on(Instant now, const Reported& reported, Price stop_price = no_stop) {
         const adapter::Event& event = reported.event;
+        if (event.news == adapter::News::found) return held_.on_found(event);
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
             return on_trade(now, event);
         }
         orders_.on_event(now, event, stop_price);
         book_early_fills(now);
-        if (follows_v2_ || !orders_.lacks_fills(event)) return;
-        claim_fills(now, event);
+        book_overtaking_fills(now, false);
+        const bool lacks_fills = !follows_v2_ && orders_.lacks_fills(event);
+        if (lacks_fills || !follows_v5_) claim_fills(now, event, lacks_fills);
         // A fill that was held as a repeat may be among them.
-        held_.try_again(now);
+        if (lacks_fills) held_.try_again(now);
     }
 
-    void claim_fills(Instant now, const adapter::Event& state) {
+    // Under an amend, only the venue's count says that it is time to give them to their order.
+    void claim_fills(Instant now, const adapter::Event& state, bool lacks_fills) {
         const auto [ticket, version] = orders_.find(state);
-        if (!ticket->is_open()) return;
+        if (ticket == nullptr || (follows_v5_ && !ticket->is_open())) return;
+        if (ticket->is_amending() && !lacks_fills) return;
         const std::uint64_t number = ticket->number;
         const bool names_amend = ticket->is_amending() && version == ticket->amend.version;
-        for (Arrival& fill : unclaimed_.take(number, state.venue_id, reference_.date())) {
-            orders_.set_venue_id(number, state.venue_id);
+        const auto names =
+            follows_v5_ ? std::vector{state.venue_id} : orders_.venue_ids_of(*ticket);
+        for (Arrival& fill : unclaimed_.take(number, names, reference_.date())) {
+            if (follows_v5_) orders_.set_venue_id(number, state.venue_id);
             if (orders_.find(fill.event).ticket == nullptr) continue;
             // Its total says whether it is the amend's. A last fill would pass by the name alone.
             if (names_amend && fill.event.open != 0) fill.event.id = state.id;
-            held_.on_report(now, fill);
+            if (orders_.overtakes_an_answer(fill.event)) {
+                overtaking_fills_.push_back({fill, true});
+            } else {
+                held_.on_report(now, fill);
+            }
         }
     }
 
-    bool is_before_last_load(const adapter::Event& trade) {
-        if (follows_v4_) return false;
-        const auto id = load_.splits.empty() ? std::nullopt : securities_.find(trade.security);
+    bool may_be_late(const adapter::Event& trade) {
+        if (!follows_v5_) return late_.may_be_late(trade);
+        if (v5_night_.may_cover(trade)) return true;
+        const auto id = v5_load_.splits.empty() ? std::nullopt : securities_.find(trade.security);
         const auto underlying = id ? std::optional(reference_.contract(*id).underlying) : id;
-        return load_.may_cover(trade, underlying, reference_.date());
+        return !follows_v4_ && v5_load_.may_cover(trade, underlying, reference_.date());
     }
 
     void on_trade(Instant now, const adapter::Event& event) {
-        const bool is_old = night_.may_cover(event) || is_before_last_load(event);
-        const Arrival arrival{event, reference_.date(),
-                              is_old ? Arrival::before_the_night : reference_.edition()};
+        book_overtaking_fills(now, true);
+        const Arrival arrival{
+            event, reference_.date(),
+            may_be_late(event) ? Arrival::before_the_night : reference_.edition()};
         if (orders_.may_be_unanswered(event)) unclaimed_.add({arrival, orders_.last_ticket()});
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
+        } else if (orders_.overtakes_an_answer(event)) {
+            overtaking_fills_.push_back({arrival});
         } else {
-            held_.on_report(now, arrival);
+            book(now, arrival);
+        }
+    }
+
+    // Or holds it.
+    void book(Instant now, const Arrival& arrival) {
+        const std::uint64_t fills = clearing_.fills();
+        held_.on_report(now, arrival);
+        if (clearing_.fills() == fills) return;
+        adapter::Event trade = arrival.event;
+        const std::vector<AccountId> accounts = bookings_.accounts_of(trade);
+        if (accounts.size() == 1) trade.account = reference_.account(accounts.front()).name;
+        late_.on_booked(now, std::move(trade));
+    }
+
+    // One that has come the way that answers do is followed at once by its order's end, so it needs
+    // no stand-in.
+    void book_overtaking_fills(Instant now, bool with_stand_ins) {
+        for (OvertakingFill& fill : std::exchange(overtaking_fills_, {})) {
+            if (!orders_.overtakes_an_answer(fill.arrival.event)) {
+                book(now, fill.arrival);
+                continue;
+            }
+            if (with_stand_ins && !std::exchange(fill.is_booked, true)) {
+                Arrival stand_in = fill.arrival;
+                stand_in.event = orders_.as_outside_trade(stand_in.event);
+                if (!orders_.may_owe_old_fills(*orders_.find(fill.arrival.event).ticket))
+                    stand_in.edition = reference_.edition();
+                book(now, stand_in);
+            }
+            overtaking_fills_.push_back(std::move(fill));
         }
     }
 
@@ -311,8 +389,22 @@ private:
             if (orders_.may_yet_claim(fill.arrival.event, fill.last_ticket)) {
                 early_fills_.push_back(std::move(fill));
             } else {
-                held_.on_report(now, fill.arrival);
+                book(now, fill.arrival);
             }
+        }
+    }
+
+    void on(Instant now, const Cutoffs& cutoffs) {
+        const Cutoffs& known = late_.cutoffs();
+        if (cutoffs.load != known.load) orders_.on_load();
+        if (late_.is_new(cutoffs.load, &known.load)) supersede_if([](auto) { return true; });
+        std::set<InstrumentId> split;
+        for (const auto& [id, cutoff] : cutoffs.splits) {
+            if (late_.is_new(cutoff, known.split_of(id))) split.insert(id);
+        }
+        supersede_on(split);
+        for (const adapter::Event& notice : late_.on_stated(cutoffs)) {
+            held_.on_report(now, {notice, reference_.date(), reference_.edition()});
         }
     }
 
@@ -322,22 +414,16 @@ private:
         for (const RestatedAccount& each : news.restated) {
             if (each.generation > reference_.generation_at(each.id)) gone.insert(each.id);
         }
-        const std::set<InstrumentId> repriced = repriced_by(news.edition);
+        const auto repriced = follows_v5_ && !follows_v2_
+                                  ? v5::repriced_by(news.edition, reference_)
+                                  : std::set<InstrumentId>{};
         const Date former_date = reference_.date();
         if (!learn(news)) return host_.reject_frame();
-        // Once the day has been opened, shard 0 no longer says that it was loaded.
-        load_.is_load = reference_.date() != former_date;
-        if (!repriced.empty()) {
-            // A fill in a retired instrument is the ledger's to settle.
-            std::set<InstrumentId> split = repriced;
-            std::erase_if(split, [&](InstrumentId id) {
-                return !reference_.is_listed(id) || reference_.contract(id).retired != 0;
-            });
-            load_.on_split(split);
-            supersede_if([&](InstrumentId id) {
-                return reference_.is_listed(id) &&
-                       repriced.contains(reference_.contract(id).underlying);
-            });
+        const bool is_new_day = reference_.date() != former_date;
+        if (follows_v5_) {
+            replay_v5(repriced, is_new_day);
+        } else if (is_new_day) {
+            orders_.on_new_day();
         }
         if (!gone.empty()) orders_.forget(gone), bookings_.trades().dismiss_all_of(gone);
         held_.try_again(now);
@@ -371,8 +457,9 @@ private:
     Reference reference_;
     Outlet& outlet_;
     Circumstances circumstances_;
-    UnheardNight night_;
-    LastLoad load_;
+    v5::UnheardNight v5_night_;
+    v5::LastLoad v5_load_;
+    std::vector<OvertakingFill> overtaking_fills_;
     std::vector<EarlyFill> early_fills_;
     UnclaimedFills unclaimed_;
     SecurityIndex securities_;
@@ -380,6 +467,7 @@ private:
     PlacedOrders orders_;
     Bookings bookings_;
     HeldReports held_;
+    LateTrades late_;
     std::string bookmark_;
     VenueAnswer last_answer_;
     bool follows_v1_ = false;

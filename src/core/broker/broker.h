@@ -5,9 +5,13 @@
 #pragma once
 
 #include "headroom/adapter.h"
+#include "protocol/cutoffs.h"
 #include "venue/counter.h"
 
 namespace headroom::broker {
+
+// After this, an adapter no longer counts as hearing shard 0.
+inline constexpr Duration reference_silence_max = 500ms;
 
 // These come from the node itself. They are stored, so one that changes needs a new type: see v5.h.
 struct Reported {
@@ -44,22 +48,13 @@ struct ReferenceHeard {
     [[nodiscard]] bool may_miss_a_split() const { return !is_current && day_closed; }
     friend bool operator==(ReferenceHeard, ReferenceHeard) = default;
 };
-// Orders have been placed. A ledger must hear of that, or books that lack them would pass its
-// check.
-struct InUse {
-    static constexpr MessageType type = 480;
-};
 struct LoggedOut {
     static constexpr MessageType type = 482;
 };
-// The edition that it has just learned came with a statement, or after one on the same night.
-struct StatementLoaded {
-    static constexpr MessageType type = 483;
-};
-// When it learned the latest edition, in seconds since 1970.
-struct RevisedAt {
-    static constexpr MessageType type = 485;
-    std::int64_t time_s = 0;
+// What shard 0 says of them. It comes ahead of the edition that they came with.
+struct CutoffsStated {
+    static constexpr MessageType type = 488;
+    Cutoffs cutoffs;
 };
 struct Siblings {
     static constexpr MessageType type = 481;
@@ -89,6 +84,7 @@ public:
     [[nodiscard]] virtual const Reference& reference() const = 0;
     [[nodiscard]] virtual const std::string& bookmark() const = 0;
     [[nodiscard]] virtual ReferenceHeard reference_heard() const = 0;
+    [[nodiscard]] virtual const Cutoffs& cutoffs() const = 0;
 };
 
 std::unique_ptr<Broker> make_broker(Host& host, const Settings& settings, NodeId self,

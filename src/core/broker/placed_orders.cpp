@@ -1,6 +1,7 @@
 #include "broker/placed_orders.h"
 
 #include "broker/control.h"
+#include "broker/terms_shown.h"
 #include "protocol/labels.h"
 
 namespace headroom::broker {
@@ -16,87 +17,10 @@ using venue::OpenOrder;
 constexpr Duration amend_patience = 8s;   // The wait after the third question.
 constexpr Duration answer_patience = 1s;  // And before the first.
 
-// A price that is no whole number of millionths may come back rounded the other way.
-bool is_within(const adapter::Event& event, const OrderRequest& terms, Quantity undone) {
-    const std::int64_t beyond =
-        signed_quantity(terms.side, event.price.micros - terms.price.micros);
-    return event.quantity + event.open <= terms.quantity - undone &&
-           (event.price == Price{} || beyond <= 1);
-}
-
-enum class Shown : std::uint8_t { former, amend, either };
-
-// How far inside the limit of `terms` a venue's is, if it can be theirs. A link rounds a collar.
-std::int64_t slack_of(const Terms& terms, Price limit) {
-    const OrderRequest& order = terms.request;
-    const std::int64_t inside = signed_quantity(order.side, order.price.micros - limit.micros);
-    if (std::abs(inside) <= 1) return 0;
-    return inside > 0 && (order.flags & OrderRequest::market) != 0 ? inside : INT64_MAX;
-}
-
-// Zero if either has no stop price.
-std::int64_t off_stop(const Terms& terms, Price stop) {
-    if (stop == no_stop || !terms.handling.is_stop()) return 0;
-    return std::abs(stop.micros - terms.handling.stop_price.micros);
-}
-
-// A venue may put an amend's name on a report while it holds that amend, or has refused it. `limit`
-// is zero if the report has none.
-Shown terms_shown(const Ticket& ticket, Quantity filled, Quantity open, Price limit = {},
-                  Price stop = no_stop) {
-    const Terms& former = ticket.terms;
-    const Terms& amend = ticket.amend;
-    if (open == 0 || filled + open != former.request.quantity - ticket.undone) return Shown::amend;
-    const std::int64_t slack = limit == Price{} ? 0 : slack_of(former, limit);
-    if (!ticket.is_amending()) {
-        return slack != INT64_MAX && off_stop(former, stop) <= 1 ? Shown::former : Shown::amend;
-    }
-    if (amend.request.quantity != former.request.quantity) return Shown::former;
-    if (off_stop(former, stop) != off_stop(amend, stop)) {
-        return off_stop(former, stop) < off_stop(amend, stop) ? Shown::former : Shown::amend;
-    }
-    if (limit == Price{}) return Shown::either;
-    if (slack == INT64_MAX || slack > slack_of(amend, limit)) return Shown::amend;
-    return slack < slack_of(amend, limit) ? Shown::former : Shown::either;
-}
-
-// It has the terms of the unanswered amend, and not the former.
-bool has_amends_terms(const Ticket& ticket, Quantity total, Price limit, Price stop) {
-    const Terms& amend = ticket.amend;
-    return ticket.is_amending() && total == amend.request.quantity - ticket.undone &&
-           (limit == Price{} || slack_of(amend, limit) != INT64_MAX) &&
-           off_stop(amend, stop) <= 1 && terms_shown(ticket, 0, total, limit, stop) == Shown::amend;
-}
-
-// For terms that the venue has restated, before or after the amend.
-bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event) {
-    if (!is_within(event, ticket.amend.request, ticket.undone)) return false;
-    if (!is_within(event, ticket.terms.request, ticket.undone)) return true;
-    return event.price != Price{} &&
-           slack_of(ticket.amend, event.price) < slack_of(ticket.terms, event.price);
-}
-
-// With no name, only what can free no charge is believed: a larger total, or a last fill beyond the
-// former limit.
-bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill,
-                 bool follows_v4) {
-    const OrderRequest& terms = ticket.terms.request;
-    const Quantity wanted = ticket.amend.request.quantity;
-    const bool is_last = ticket.filled + fill.quantity >= terms.quantity;
-    const bool is_beyond = signed_quantity(terms.side, fill.price.micros - terms.price.micros) > 1;
-    if (version == ticket.amend.version) {
-        // A trade has no limit. Unless it can't wait, a new price is left to the order session.
-        if (fill.is_verbatim && wanted == terms.quantity) return is_last || is_beyond;
-        // A smaller total that is not the amend's may be from a restatement.
-        const Quantity total = fill.filled + fill.open + ticket.undone;
-        if (fill.is_verbatim && fill.open != 0 && !follows_v4) {
-            return total == wanted || total > terms.quantity;
-        }
-        return terms_shown(ticket, fill.filled, fill.open) != Shown::former;
-    }
-    if (RequestName::parse(fill.id)) return false;
-    if (wanted == terms.quantity) return is_last && is_beyond && !follows_v4;
-    return wanted > terms.quantity && fill.filled + fill.open == wanted - ticket.undone;
+// An order's end may be near the venue's midnight, after which its name may be another's.
+bool may_follow_its_end(const adapter::Event& event, const OrderRequest& terms) {
+    return event.id.empty() && adapter::is_trade(event.news) &&
+           is_within({.quantity = event.filled, .price = event.price}, terms, 0);
 }
 
 bool is_named_by_v1(const Ticket& ticket) {
@@ -150,6 +74,7 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
     numbers_[slot] = ticket.number;
     tickets_.await(now, ticket);
     send(Ask::order, ticket, ticket.terms, 0);
+    record_names(ticket, ticket.terms, {});
 }
 
 void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
@@ -161,10 +86,11 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
         return answer(now, logins_[ticket.login], request, EventKind::amend_rejected);
     }
     ticket.amend = {request, handling, ++ticket.last_version};
-    if (!labels_.empty()) ticket.labels = labels_;
+    if (!labels_.empty()) ticket.labels = after_amend(ticket.labels, labels_);
     ++amends_[ticket.login];
     tickets_.await(now, ticket);
     send(Ask::amend, ticket, ticket.amend, ticket.amend.version);
+    record_names(ticket, ticket.amend, {});
     look_again_at(slot);
 }
 
@@ -273,6 +199,29 @@ void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::
                  order.expires);
 }
 
+DropEvent PlacedOrders::drop_event_of(const Ticket& ticket, const Terms& terms, DropKind kind) {
+    const OrderRequest& order = terms.request;
+    return {.token = {logins_[ticket.login].id, order.serial, order.unit_charge},
+            .price = order.price,
+            .account = order.account,
+            .instrument = order.instrument,
+            .quantity = order.quantity,
+            .kind = kind,
+            .side = order.side};
+}
+
+// A ledger that has heard of an order also refuses books that lack it.
+void PlacedOrders::record_names(const Ticket& ticket, const Terms& terms,
+                                const std::string& venue_id) {
+    if (follows_v5_) return;
+    clearing_.name_order(drop_event_of(ticket, terms, DropKind::named),
+                         {Tickets::id_of(ticket, terms.version), venue_id});
+}
+
+void PlacedOrders::tell_ledger(const DropEvent& event) {
+    if (!follows_v5_) clearing_.drop_copy(topology_.shard_of(event.account)).push(event);
+}
+
 // The list of a login's orders must hold their last terms, or the ledger would free too much.
 bool PlacedOrders::may_close(const Login& login) {
     if (!amends_.contains(login.place)) return closing_.erase(login.place), true;
@@ -281,20 +230,31 @@ bool PlacedOrders::may_close(const Login& login) {
 }
 
 bool PlacedOrders::holds_up_a_close(const Ticket& ticket) const {
-    return !follows_v4_ && ticket.is_amending() && closing_.contains(ticket.login) &&
-           tickets_.wait_of(ticket) > amend_patience;
+    return !follows_v4_ && ticket.is_amending() && !ticket.amend_outlives_login &&
+           closing_.contains(ticket.login) && tickets_.wait_of(ticket) > amend_patience;
 }
 
-// A venue may hold an amend through a whole halt, and all of the login's clients would wait.
+// A venue may hold an amend through a whole halt, and all of the login's clients would wait. So the
+// login closes with the order on its former terms, and the amend stays the venue's to answer.
 void PlacedOrders::abandon_amend(Instant now, Ticket& ticket) {
     const OrderRequest& amend = ticket.amend.request;
     const bool is_covered =
         is_within({.price = amend.price, .open = amend.quantity}, ticket.terms.request, 0);
-    aliases_[ticket.number] = ticket.amend.version;
-    settle_amend(now, ticket, false);
+    if (follows_v5_) {
+        aliases_[ticket.number] = ticket.amend.version;
+        settle_amend(now, ticket, false);
+    } else {
+        stop_waiting_for_amend(ticket);
+        ticket.amend_outlives_login = true;
+        tell_ledger(drop_event_of(ticket, ticket.amend, DropKind::amend_pending));
+    }
     if (is_covered) return;
     give_up(now, ticket, "has an unanswered amend, whose gateway has ended");
     review(now, ticket);
+}
+
+void PlacedOrders::stop_waiting_for_amend(const Ticket& ticket) {
+    if (--amends_[ticket.login] == 0) amends_.erase(ticket.login);
 }
 
 void PlacedOrders::set_state(State state) {
@@ -316,8 +276,10 @@ void PlacedOrders::on_restart(Instant now) {
 }
 
 void PlacedOrders::on_tick(Instant now) {
+    tickets_.venue_ids().forget_ended(now, Tickets::ended_max);
     if (state_ == State::down) return;
     orphans_.on_tick(now);
+    ask_for_proofs();
     for (const std::uint64_t number : std::exchange(abandoned_, {})) {
         Ticket* ticket = tickets_.find(number);
         if (ticket == nullptr) continue;
@@ -350,6 +312,32 @@ void PlacedOrders::on_tick(Instant now) {
     }
 }
 
+void PlacedOrders::on_load() {
+    for (auto& [number, ticket] : tickets_.all()) {
+        if (ticket.is_open() && ticket.terms.handling.outlives_the_day()) want_proof(ticket);
+    }
+}
+
+void PlacedOrders::want_proof(Ticket& ticket) {
+    ticket.proof = Proof::unasked;
+    unproved_.insert(ticket.number);
+}
+
+// Nothing waits for the answers. Without one, a fill that has no time is held.
+void PlacedOrders::ask_for_proofs() {
+    for (int count = 0; count < questions_per_tick_max && is_up() && !unproved_.empty(); ++count) {
+        Ticket* ticket = tickets_.find(unproved_.extract(unproved_.begin()).value());
+        if (ticket == nullptr || !ticket->is_open()) continue;
+        ticket->proof = Proof::asked;
+        send(Ask::status, *ticket, ticket->terms, ticket->terms.version);
+    }
+}
+
+bool PlacedOrders::may_owe_old_fills(const Ticket& ticket) const {
+    if (follows_v5_) return !ticket.is_open() || ticket.terms.handling.outlives_the_day();
+    return ticket.proof != Proof::given || ticket.last_contract == superseded_contract;
+}
+
 Tickets::Named PlacedOrders::find(const adapter::Event& event) {
     Tickets::Named named = tickets_.find(event.id);
     if (!event.is_verbatim) {
@@ -364,6 +352,7 @@ Tickets::Named PlacedOrders::find(const adapter::Event& event) {
         tickets_.is_an_adapters(event.id) ? nullptr : tickets_.find_by_venue_id(event.venue_id);
     if (ticket == nullptr || !check_terms(event, *ticket)) return {};
     const OrderRequest& terms = ticket->terms.request;
+    if (!ticket->is_open() && !may_follow_its_end(event, terms)) return {};
     const bool is_ours = (event.account.empty() || reference_.find_account(event.account)) &&
                          securities_.find(event.security, terms.instrument) == terms.instrument;
     return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};
@@ -390,7 +379,37 @@ bool PlacedOrders::may_be_unanswered(const adapter::Event& fill) {
 }
 
 void PlacedOrders::set_venue_id(std::uint64_t number, const std::string& venue_id) {
-    if (Ticket* ticket = tickets_.find(number)) tickets_.set_venue_id(*ticket, venue_id);
+    Ticket* ticket = tickets_.find(number);
+    if (ticket == nullptr) return;
+    tickets_.set_venue_id(*ticket, venue_id);
+}
+
+void PlacedOrders::note_venue_id(Tickets::Named order, const std::string& venue_id) {
+    const auto [ticket, version] = order;
+    if (follows_v5_ || !tickets_.add_venue_id(*ticket, venue_id)) return;
+    const bool is_amends = ticket->is_amending() && version == ticket->amend.version;
+    record_names(*ticket, is_amends ? ticket->amend : ticket->terms, venue_id);
+}
+
+std::vector<std::string> PlacedOrders::venue_ids_of(const Ticket& ticket) const {
+    return tickets_.venue_ids().names_of(ticket.number);
+}
+
+bool PlacedOrders::overtakes_an_answer(const adapter::Event& fill) {
+    if (follows_v5_ || fill.news != News::fill || !fill.is_verbatim) return false;
+    const auto [ticket, version] = find(fill);
+    return ticket != nullptr && ticket->is_amending() && !ticket->has_ended &&
+           ticket->filled + fill.quantity >= ticket->terms.request.quantity &&
+           ticket->has_room_for(fill.quantity, fill.filled) && check_terms(fill, *ticket) &&
+           !shows_amend(*ticket, version, fill, follows_v4_);
+}
+
+adapter::Event PlacedOrders::as_outside_trade(adapter::Event fill) {
+    const OrderRequest& terms = find(fill).ticket->terms.request;
+    fill.id = fill.replaces = fill.venue_id = {};
+    fill.account = reference_.account(terms.account).name;
+    fill.security = security_of(reference_, terms.instrument);
+    return fill;
 }
 
 bool PlacedOrders::may_yet_claim(const adapter::Event& fill, std::uint64_t last_ticket) {
@@ -456,6 +475,18 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         const bool accepts = has_amends_terms(ticket, event.quantity, event.price, stop_price);
         if (accepts) settle_amend(now, ticket, true);
         return;
+    }
+    if (adapter::is_open(event.news) || event.news == News::ended)
+        note_venue_id({found, version}, event.venue_id);
+    const bool is_answer = event.is_latest || !event.is_verbatim;
+    if (adapter::is_open(event.news) && is_answer && ticket.proof == Proof::asked &&
+        event.quantity == ticket.booked()) {
+        ticket.proof = Proof::given;
+    }
+    // The amend's own answer was lost, and the order has filled since.
+    if (!follows_v5_ && event.news == News::ended && event.is_latest &&
+        has_amends_terms(ticket, event.quantity, event.price, stop_price)) {
+        settle_amend(now, ticket, true);
     }
     const std::uint64_t shown = version_shown(now, ticket, version, event, stop_price);
     ticket.last_version = std::max(ticket.last_version, version);
@@ -635,7 +666,7 @@ void PlacedOrders::on_ended(Instant now, Ticket& ticket) {
     --strays_;
     ticket.stage = Stage::ended;
     ticket.wants_cancel = ticket.is_uncharged = false;
-    tickets_.on_ended(ticket);
+    tickets_.on_ended(now, ticket);
 }
 
 void PlacedOrders::review(Instant now, Ticket& ticket) {
@@ -655,13 +686,20 @@ void PlacedOrders::review(Instant now, Ticket& ticket) {
 
 void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
     const Terms amend = std::exchange(ticket.amend, {});
-    if (--amends_[ticket.login] == 0) amends_.erase(ticket.login);
+    const bool was_left = std::exchange(ticket.amend_outlives_login, false);
+    if (!was_left) stop_waiting_for_amend(ticket);
     const Slot slot = ticket.is_open() ? slot_of(ticket) : venue::no_slot;
     // An amend to no more than has filled meanwhile is a cancel.
     const bool applies = accepted && book_[slot].filled < amend.request.quantity;
     answer(now, logins_[ticket.login], amend.request,
            applies ? EventKind::amended : EventKind::amend_rejected);
-    if (applies) {
+    if (was_left) {
+        tell_ledger(
+            drop_event_of(ticket, amend, applies ? DropKind::amended : DropKind::amend_rejected));
+    }
+    if (applies && was_left) {
+        ticket.terms.version = amend.version;  // The ledger has charged it by its former terms.
+    } else if (applies) {
         apply_amend(slot, amend.request, amend.handling);
         ticket.terms = amend;
     } else if (accepted) {
@@ -700,11 +738,13 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     ticket.last_contract = hash_contract(reference_, ticket.terms.request.instrument);
     ticket.wants_cancel = ticket.has_ended = ticket.is_uncharged = false;
     if (ticket.is_amending()) settle_amend(now, ticket, false);
-    tickets_.on_ended(ticket);
+    tickets_.on_ended(now, ticket);
 }
 
 void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Event& fill) {
     Ticket& ticket = *order.ticket;
+    note_venue_id(order, fill.venue_id);
+    if (ticket.proof == Proof::asked) want_proof(ticket);  // The counts may agree now.
     // The drop copy may be ahead of the answers.
     if (ticket.stage == Stage::sent) ticket.stage = Stage::accepted;
     const bool accepts = follows_v2_ ? order.version == ticket.amend.version
@@ -773,9 +813,22 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
         return said;
     };
     Login& login = logins_[ticket->login];
-    if (before.quantity > 0) report(login, word(ReportKind::busted, before.price, before.quantity));
+    // The gateway may have ended, and the client then hears of it from the ledger's records.
+    const auto tell = [&](const Report& said, DropKind kind) {
+        report(login, said);
+        DropEvent told = drop_event_of(*ticket, ticket->terms, kind);
+        told.price = said.price;
+        told.quantity = said.quantity;
+        tell_ledger(told);
+    };
+    if (before.quantity > 0) {
+        tell(word(ReportKind::busted, before.price, before.quantity),
+             replaces ? DropKind::superseded : DropKind::busted);
+    }
     if (added > 0) count_fill(now, *ticket, word(ReportKind::fill, after.price, added));
-    if (replaces) report(login, word(ReportKind::corrected, after.price, after.quantity - added));
+    if (replaces) {
+        tell(word(ReportKind::corrected, after.price, after.quantity - added), DropKind::corrected);
+    }
     const Quantity undone = before.quantity - (after.quantity - added);
     ticket->undone += undone;
     if (undone > 0 && event.is_verbatim) overtaken_.insert(number);
@@ -935,7 +988,7 @@ void PlacedOrders::restore_habits(const Habits& habits) {
 
 bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,
                              std::uint32_t version) {
-    tickets_.restore(now, std::move(kept.tickets), version <= 2);
+    tickets_.restore(now, std::move(kept.tickets), version);
     closing_ = {kept.closing.begin(), kept.closing.end()};
     state_ = kept.state;
     mass_cancels_ = {kept.mass_cancels.begin(), kept.mass_cancels.end()};
@@ -943,6 +996,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
     follows_v1_ = version == 1;
     follows_v2_ = version <= 2;
     follows_v4_ = version <= 4;
+    follows_v5_ = version <= 5;
     orphans_.restore(std::move(kept.orphans));
     for (auto& [number, ticket] : tickets_.all()) {
         if (ticket.login >= logins_.size()) return false;
@@ -953,8 +1007,9 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
             if (follows_v1_) ticket.filled = book_[slot].filled;
         }
         if (ticket.stops) stops_.count(ticket.terms.request.account, 1);
-        if (ticket.is_amending()) ++amends_[ticket.login];
+        if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
+        if (ticket.proof == Proof::unasked) unproved_.insert(number);
     }
     return numbers_.size() == open_orders();
 }

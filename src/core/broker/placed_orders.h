@@ -72,6 +72,15 @@ public:
     // Whether such a fill may be of an order or amend whose answer would give its OrderID.
     bool may_be_unanswered(const adapter::Event& fill);
     void set_venue_id(std::uint64_t number, const std::string& venue_id);
+    [[nodiscard]] std::vector<std::string> venue_ids_of(const Ticket& ticket) const;
+    // See OvertakingFill.
+    bool overtakes_an_answer(const adapter::Event& fill);
+    adapter::Event as_outside_trade(adapter::Event fill);
+    void on_new_day() { tickets_.on_new_day(); }
+    // See Proof.
+    void on_load();
+    // False if each fill of it that is still to come is later than every cutoff.
+    [[nodiscard]] bool may_owe_old_fills(const Ticket& ticket) const;
     // Fails if the event names another side, or another account or instrument that is known.
     Result<> check_terms(const adapter::Event& event, AccountId account, InstrumentId instrument,
                          Side side);
@@ -116,6 +125,10 @@ public:
     void restore_unasked(const Unasked& unasked);
     [[nodiscard]] Habits habits() const;
     void restore_habits(const Habits& habits);
+    [[nodiscard]] OrderIds::Saved order_ids() const { return tickets_.venue_ids().save(); }
+    void restore_order_ids(Instant now, const OrderIds::Saved& saved) {
+        tickets_.venue_ids().restore(now, saved);
+    }
     // After the orders themselves. False if they don't fit.
     [[nodiscard]] bool take_back(Instant now, Kept kept, std::span<const std::uint64_t> uncounted,
                                  std::uint32_t version);
@@ -156,6 +169,7 @@ private:
     Token token_of(const Ticket& ticket);
     [[nodiscard]] bool holds_up_a_close(const Ticket& ticket) const;
     void abandon_amend(Instant now, Ticket& ticket);
+    void stop_waiting_for_amend(const Ticket& ticket);
     void settle_amend(Instant now, Ticket& ticket, bool accepted);
     void finish(Instant now, Ticket& ticket, Stage stage);
     void count_for_mass_cancel(const Asker& asker, bool is_cancelled);
@@ -163,6 +177,12 @@ private:
     void send_cancel(Instant now, Ticket& ticket);
     void cancel_by_each_name(Ticket& ticket);
     void send(adapter::Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version);
+    void want_proof(Ticket& ticket);
+    void ask_for_proofs();
+    void note_venue_id(Tickets::Named order, const std::string& venue_id);
+    DropEvent drop_event_of(const Ticket& ticket, const Terms& terms, DropKind kind);
+    void record_names(const Ticket& ticket, const Terms& terms, const std::string& venue_id);
+    void tell_ledger(const DropEvent& event);
     void alert(const Ticket& ticket, std::string_view what);
     Ticket& ticket_in(Slot slot) { return tickets_.at(numbers_.at(slot)); }
     Slot slot_of(const Ticket& ticket);
@@ -191,9 +211,11 @@ private:
     std::map<std::uint64_t, std::uint64_t> aliases_;
     std::set<std::uint64_t> abandoned_;  // An operator ended these while no cancel could be sent.
     std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
+    std::set<std::uint64_t> unproved_;   // They have Proof::unasked.
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;
+    bool follows_v5_ = false;
     adapter::State state_ = adapter::State::down;
 };
 

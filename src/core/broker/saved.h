@@ -4,9 +4,9 @@
 #pragma once
 
 #include "broker/held_reports.h"
-#include "broker/last_load.h"
+#include "broker/late_trades.h"
 #include "broker/unclaimed_fills.h"
-#include "broker/unheard_night.h"
+#include "broker/v5_nights.h"
 
 namespace headroom::broker {
 
@@ -33,18 +33,21 @@ struct SavedSince3 {
 
 struct SavedSince4 {
     PlacedOrders::Unasked unasked;
-    UnheardNight night;
+    v5::UnheardNight night;
 };
 
 struct SavedSince5 {
-    LastLoad load;
+    v5::LastLoad load;
     PlacedOrders::Habits habits;
     std::vector<EarlyFill> early_fills;
     std::vector<EarlyFill> unclaimed_fills;
 };
 
 struct SavedSince6 {
-    std::vector<std::pair<std::string, std::uint64_t>> venue_ids;  // With their tickets.
+    OrderIds::Saved order_ids;
+    LateTrades::Saved late_trades;
+    std::vector<OvertakingFill> overtaking_fills;
+    std::vector<std::vector<NamedEvent>> names;  // By shard.
 };
 
 }  // namespace headroom::broker

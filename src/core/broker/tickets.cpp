@@ -81,25 +81,26 @@ Tickets::Named Tickets::find(std::string_view id) {
     return {ticket, name->version};
 }
 
-void Tickets::set_venue_id(Ticket& ticket, const std::string& venue_id) {
-    if (venue_id.empty() || venue_id == ticket.venue_id) return;
-    forget_venue_id(ticket);
+bool Tickets::set_venue_id(Ticket& ticket, const std::string& venue_id) {
+    if (venue_id.empty() || venue_id == ticket.venue_id) return false;
+    if (follows_v5_) ids_.forget(ticket.number);
     ticket.venue_id = venue_id;
-    if (ticket.is_open()) by_venue_id_[venue_id] = ticket.number;
+    return add_venue_id(ticket, venue_id);
 }
 
-void Tickets::forget_venue_id(const Ticket& ticket) {
-    if (find_by_venue_id(ticket.venue_id) == &ticket) by_venue_id_.erase(ticket.venue_id);
+bool Tickets::add_venue_id(const Ticket& ticket, const std::string& venue_id) {
+    // An ended order's names are due to be forgotten, and a later order may have this one.
+    return !venue_id.empty() && ticket.is_open() && ids_.add(ticket.number, venue_id);
 }
 
-Ticket* Tickets::find_by_venue_id(const std::string& venue_id) {
-    const auto found = by_venue_id_.find(venue_id);
-    return found == by_venue_id_.end() ? nullptr : find(found->second);
+void Tickets::on_new_day() {
+    ids_ = {};
+    for (const auto& [number, ticket] : tickets_) add_venue_id(ticket, ticket.venue_id);
 }
 
-void Tickets::on_ended(const Ticket& ticket) {
+void Tickets::on_ended(Instant now, const Ticket& ticket) {
     settle(ticket);
-    forget_venue_id(ticket);
+    follows_v5_ ? ids_.forget(ticket.number) : ids_.on_ended(now, ticket.number);
     ended_.push_back(ticket.number);
     if (ended_.size() <= ended_max) return;
     const Ticket* oldest = find(ended_.front());
@@ -154,8 +155,9 @@ Tickets::Saved Tickets::save() const {
     return saved;
 }
 
-void Tickets::restore(Instant now, Saved saved, bool follows_v2) {
-    follows_v2_ = follows_v2;
+void Tickets::restore(Instant now, Saved saved, std::uint32_t version) {
+    follows_v2_ = version <= 2;
+    follows_v5_ = version <= 5;
     for (const std::uint64_t number : saved.awaited) set(number, {now + wait_min, wait_min});
     books_ = std::move(saved.books);
     last_number_ = saved.last_number;
@@ -166,7 +168,7 @@ void Tickets::restore(Instant now, Saved saved, bool follows_v2) {
         if (!ticket.is_open() && !std::ranges::binary_search(saved.ended, number)) {
             filled_.push_back(number);
         }
-        if (ticket.is_open() && !ticket.venue_id.empty()) by_venue_id_[ticket.venue_id] = number;
+        add_venue_id(ticket, ticket.venue_id);
         tickets_.emplace_hint(tickets_.end(), number, std::move(ticket));
     }
 }

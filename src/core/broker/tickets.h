@@ -5,11 +5,11 @@
 // Its last two letters follow from the first four, which tells it from a name such as MANUAL-17.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <set>
 
+#include "broker/order_ids.h"
 #include "protocol/exchange.h"
 
 namespace headroom::broker {
@@ -31,6 +31,10 @@ enum class Stage : std::uint8_t {
     rejected,
     stray,  // Its gateway has been told that it is over, but the venue has it after all.
 };
+
+// Of an order that rested through a load, the venue may still owe a fill that the statement has. A
+// later count that agrees with the books shows that it doesn't.
+enum class Proof : std::uint8_t { given, unasked, asked };
 
 // Another login that waits to hear of its cancel.
 struct Asker {
@@ -60,6 +64,9 @@ struct Ticket {
     bool stops = false;         // It is among the causes of its account's stop.
 
     std::uint32_t last_contract = 0;  // hash_contract() at its end.
+
+    Proof proof = Proof::given;
+    bool amend_outlives_login = false;  // See DropKind::amend_pending.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
@@ -118,10 +125,15 @@ public:
     static std::string id_of(const Ticket& ticket, std::uint64_t version);
     // The version may be one that only the books which a backup has replaced gave out.
     Named find(std::string_view id);
-    void set_venue_id(Ticket& ticket, const std::string& venue_id);
-    // Only until it ends: the venue may give the name again on another day.
-    Ticket* find_by_venue_id(const std::string& venue_id);
-    void on_ended(const Ticket& ticket);
+    // The first is for the name by which requests go. Both are false if it had the name already.
+    bool set_venue_id(Ticket& ticket, const std::string& venue_id);
+    bool add_venue_id(const Ticket& ticket, const std::string& venue_id);
+    Ticket* find_by_venue_id(const std::string& venue_id) { return find(ids_.find(venue_id)); }
+    OrderIds& venue_ids() { return ids_; }
+    [[nodiscard]] const OrderIds& venue_ids() const { return ids_; }
+    // Only the latest names of open orders stay.
+    void on_new_day();
+    void on_ended(Instant now, const Ticket& ticket);
     void forget_ended(const std::set<AccountId>& accounts);
 
     // The ticket is due after a second, and then at ever longer intervals, until it is settled.
@@ -146,23 +158,23 @@ public:
     }
 
     [[nodiscard]] Saved save() const;
-    void restore(Instant now, Saved saved, bool follows_v2);
+    void restore(Instant now, Saved saved, std::uint32_t version);
 
 private:
     struct Wait {
         Instant until;
         Duration length{};
     };
-    void forget_venue_id(const Ticket& ticket);
     void set(std::uint64_t number, Wait wait);
 
     std::string books_;
     std::uint64_t last_number_ = 0;
     std::map<std::uint64_t, Ticket> tickets_;
-    boost::unordered_flat_map<std::string, std::uint64_t> by_venue_id_;
+    OrderIds ids_;
     std::deque<std::uint64_t> ended_;
     std::deque<std::uint64_t> filled_;  // They have left `ended_`.
     bool follows_v2_ = false;
+    bool follows_v5_ = false;  // An order then had only its latest name, and only until its end.
     std::map<std::uint64_t, Wait> waits_;
     std::set<std::pair<Instant, std::uint64_t>> due_;
 };

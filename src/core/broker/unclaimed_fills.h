@@ -1,7 +1,7 @@
 // A drop copy's fill may name its order only by an OrderID whose answer has yet to come, and is
 // then booked as an outside trade. The order session's copy gives it to its order, but a reset may
-// lose that along with the answer. So it is kept, to stand in for that copy once a status names the
-// order.
+// lose that along with the answer. So it is kept, to stand in for that copy once an answer names
+// the order.
 #pragma once
 
 #include <deque>
@@ -16,6 +16,14 @@ struct EarlyFill {
     std::uint64_t last_ticket = 0;  // When it came.
 };
 
+// The last fill of an order that has an unanswered amend, if it doesn't show which terms it was
+// made under. Given to the order, it would end it, and so reject an amend that the venue may have
+// taken. So it stands in the books as an outside trade until the venue has answered.
+struct OvertakingFill {
+    Arrival arrival;
+    bool is_booked = false;
+};
+
 class UnclaimedFills {
 public:
     static constexpr std::size_t fills_max = 4096;
@@ -25,9 +33,11 @@ public:
         if (fills_.size() > fills_max) fills_.pop_front();
     }
     // Oldest first. Venues use an OrderID again, but not within a day or for an earlier order.
-    std::vector<Arrival> take(std::uint64_t ticket, const std::string& venue_id, Date date) {
+    std::vector<Arrival> take(std::uint64_t ticket, std::span<const std::string> venue_ids,
+                              Date date) {
         const auto is_wanted = [&](const EarlyFill& fill) {
-            return fill.arrival.event.venue_id == venue_id && ticket <= fill.last_ticket &&
+            return ticket <= fill.last_ticket &&
+                   std::ranges::count(venue_ids, fill.arrival.event.venue_id) != 0 &&
                    fill.arrival.business_date == date;
         };
         std::vector<Arrival> taken;

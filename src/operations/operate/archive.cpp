@@ -14,6 +14,7 @@
 #include "operate/journals.h"
 #include "operate/late_reports.h"
 #include "operate/table.h"
+#include "operate/venue_names.h"
 #include "operate/words.h"
 #include "protocol/labels.h"
 #include "runtime/clock.h"
@@ -34,7 +35,8 @@ Header archive_columns() {
                    order_columns(),
                    {"short_sale"},
                    handling_columns(),
-                   {"cancelled_by", "why", "fix_fields"}});
+                   {"cancelled_by", "why", "fix_fields"},
+                   venue_columns()});
 }
 
 std::string_view event_name(const Record& record) {
@@ -99,7 +101,42 @@ Result<> write_records(Session& session, Incarnation writer, const std::vector<R
             write_event(out, *session.reference(), record, approvals.find(record.token),
                         cancellers);
         }
+        write_venue_ids(out, {});
         table.end_row();
+    }
+    return {};
+}
+
+// A trade from outside has no other row.
+void write_named(csv::Writer& out, const Reference& reference, const NamedEvent& named,
+                 std::int64_t wall_ns, const Record* approval) {
+    const DropEvent& event = named.event;
+    const bool has_token = event.token.incarnation != Incarnation{};
+    out.text(event.kind == DropKind::fill ? "venue_trade" : "venue_order").blank();
+    out.text(has_token ? client::text_of(event.token) : "");
+    out.text(approval != nullptr ? client::text_of(lookup::order_id_of(*approval)) : "");
+    out.text(time_text(wall_ns));
+    has_token ? out.integer(gateway_of(event.token.incarnation)) : out.blank();
+    out.text(recorded_name(reference, event.account)).text(symbol_of(reference, event.instrument));
+    out.text(side_name(event.side)).integer(event.quantity).price(event.price).blank().blank();
+    out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
+    write_handling(out, approval);
+    out.blank().blank().text(fix_fields_of(approval));
+    write_venue_ids(out, named.ids);
+}
+
+Result<> write_names(Session& session, const std::vector<records::VenueNamed>& all, Table& table) {
+    Approvals approvals;
+    for (const records::VenueNamed& record : all) {
+        for (const NamedEvent& named : record.names) approvals.want(named.event.token);
+    }
+    if (auto found = approvals.search(session); !found) return found;
+    for (const records::VenueNamed& record : all) {
+        for (const NamedEvent& named : record.names) {
+            write_named(table.out, *session.reference(), named, record.wall_ns,
+                        approvals.find(named.event.token));
+            table.end_row();
+        }
     }
     return {};
 }
@@ -175,9 +212,13 @@ Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
             if (read.last == 0) break;
             wanted.first = late->is_cut_short ? read.last + 1 : wanted.last + 1;
             read.last = late->last_timed.index;
-            if (late->reports.empty() && read.last < read.first + entries_worth_a_file) continue;
+            if (late->reports.empty() && late->names.empty() &&
+                read.last < read.first + entries_worth_a_file)
+                continue;
             auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
-                return write_records(session, Incarnation{}, late->reports, table);
+                return write_records(session, Incarnation{}, late->reports, table).and_then([&] {
+                    return write_names(session, late->names, table);
+                });
             });
             if (!rows) return rows;
             const bool follows = std::exchange(kept, read.last) + 1 == read.first;

@@ -7,6 +7,7 @@
 #include "operate/journals.h"
 #include "operate/reassignments.h"
 #include "operate/table.h"
+#include "operate/venue_names.h"
 #include "operate/words.h"
 
 namespace headroom::operate {
@@ -55,11 +56,13 @@ struct Strays {
     std::set<Key> voided;
     std::set<Key> listed;                          // By an exchange, as beyond what was saved.
     std::map<Incarnation, std::uint64_t> decided;  // The last serial that its journal had settled.
+    bool has_venue = false;                        // Some order has gone to a real one.
 };
 
 Result<Strays> find_strays(Session& session, const std::vector<journal::JournalInfo>& journals) {
     Strays strays;
     auto read = read_drop_copies(session, [&](const auto&, const DropEvent& event) {
+        strays.has_venue = strays.has_venue || event.kind == DropKind::named;
         if (event.kind != DropKind::unsaved) return;
         strays.approvals[Strays::key_of(event.token)] = {lookup::approval_of(event), "exchange"};
         strays.listed.insert(Strays::key_of(event.token));
@@ -80,13 +83,18 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
                          Strays strays, Table& table) {
     std::vector<std::pair<Record, std::string_view>> batch;
     const auto write = [&] {
-        return learn_new_names(session).map([&] {
+        VenueNames names;
+        for (const auto& [record, source] : batch) {
+            if (strays.has_venue) names.want(record.token);
+        }
+        return names.search(session).and_then([&] { return learn_new_names(session); }).map([&] {
             for (auto [record, source] : std::exchange(batch, {})) {
                 if (strays.voided.contains(Strays::key_of(record.token))) source = "voided";
                 write_order(table.out, *session.reference(), record);
                 table.out.text(source).text(short_sale_name(record.short_sale));
                 write_handling(table.out, &record);
                 table.out.text(fix_fields_of(&record));
+                write_venue_ids(table.out, names.of(record.token), 2);
                 table.end_row();
             }
         });
@@ -115,7 +123,23 @@ struct Fill {
     std::uint32_t exchange = 0;
     std::int64_t wall_ns = 0;
     DropEvent event;
+    VenueIds ids;
 };
+
+// For the fills of this entry, which has their names too.
+Result<> add_names(Bytes entry, std::span<Fill> fills) {
+    std::map<std::pair<std::uint32_t, std::uint64_t>, VenueIds> names;
+    const auto collect = [&](const records::VenueNamed& record) {
+        for (const auto& [place, event, ids] : record.names)
+            names[{record.exchange, event.id}] = ids;
+    };
+    return for_each<records::VenueNamed>(entry, collect).map([&] {
+        for (Fill& fill : fills) {
+            const auto found = names.find({fill.exchange, fill.event.id});
+            if (found != names.end()) fill.ids = std::move(found->second);
+        }
+    });
+}
 
 Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& table) {
     if (auto named = learn_new_names(session); !named) return named;
@@ -123,7 +147,7 @@ Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& ta
     for (const Fill& fill : fills) approvals.want(fill.event.token);
     if (auto found = approvals.search(session); !found) return found;
     const Reference& reference = *session.reference();
-    for (const auto& [shard, exchange, wall_ns, event] : fills) {
+    for (const auto& [shard, exchange, wall_ns, event, ids] : fills) {
         table.out.text(fmt::format("{}-{}-{}", exchange, shard, event.id)).integer(exchange);
         table.out.text(recorded_name(reference, event.account));
         table.out.text(symbol_of(reference, event.instrument)).text(side_name(event.side));
@@ -134,6 +158,7 @@ Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& ta
         table.out.text(wall_ns == 0 ? "" : time_text(wall_ns));
         const Record* approval = approvals.find(event.token);
         table.out.text(approval != nullptr ? client::text_of(lookup::order_id_of(*approval)) : "");
+        write_venue_ids(table.out, ids);
         table.end_row();
     }
     return {};
@@ -165,8 +190,11 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
     const auto journals =
         session.learn_every_name().and_then([&] { return list_gateway_journals(session); });
     if (!journals) return tl::unexpected(journals.error());
-    const Header header =
-        joined({order_columns(), {"source", "short_sale"}, handling_columns(), {"fix_fields"}});
+    const Header header = joined({order_columns(),
+                                  {"source", "short_sale"},
+                                  handling_columns(),
+                                  {"fix_fields"},
+                                  venue_columns(2)});
     return write_export(session, file, header, [&](Table& table) {
         return find_strays(session, *journals).and_then([&](Strays strays) {
             return write_approvals(session, *journals, std::move(strays), table);
@@ -177,8 +205,9 @@ Result<std::uint64_t> export_approvals(Session& session, const config::Path& fil
 Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
     if (auto known = session.learn_every_name(); !known) return tl::unexpected(known.error());
     std::map<std::pair<std::uint32_t, std::uint32_t>, ledger::DropCursor> seen;
-    const Header header{"fill",  "exchange", "account",    "symbol", "side", "quantity",
-                        "price", "token",    "short_sale", "time",   "order"};
+    const Header header = joined({{"fill", "exchange", "account", "symbol", "side", "quantity",
+                                   "price", "token", "short_sale", "time", "order"},
+                                  venue_columns()});
     return write_export(session, file, header, [&](Table& table) -> Result<> {
         for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
             std::vector<Fill> fills;
@@ -192,7 +221,10 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
             auto written = read_in_batches(
                 session, journal::journal_of_shard(shard), 1,
                 [&](const journal::Entry& entry) {
-                    return visit_drops(entry.bytes, generations, collect);
+                    const std::size_t before = fills.size();
+                    return visit_drops(entry.bytes, generations, collect).and_then([&] {
+                        return add_names(entry.bytes, std::span(fills).subspan(before));
+                    });
                 },
                 [&] { return fills.size() >= Approvals::batch_rows; },
                 [&] { return write_fills(session, std::exchange(fills, {}), table); });

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "archive/topics.h"
+#include "operate/approvals.h"
 #include "operate/journals.h"
 
 namespace headroom::operate {
@@ -99,12 +100,20 @@ private:
     Result<> find_lives(Stretch wanted) {
         Stretch& read = late_.entries;
         bool& has_ended = late_.is_cut_short;
+        std::size_t names = 0;
+        const auto keep_names = [&](const records::VenueNamed& record) {
+            names += record.names.size();
+            late_.names.push_back(record);
+        };
         const auto visit = [&](const journal::Entry& entry) -> Result<> {
-            has_ended =
-                entry.index > wanted.last || (read.last != 0 && entry.index != read.last + 1);
+            has_ended = entry.index > wanted.last ||
+                        (read.last != 0 && entry.index != read.last + 1) ||
+                        names >= Approvals::batch_rows;
             if (has_ended) return {};
             read = {read.last == 0 ? entry.index : read.first, entry.index};
             if (has_a_time(entry)) late_.last_timed = {entry.index, digest_of(entry)};
+            if (auto kept = for_each<records::VenueNamed>(entry.bytes, keep_names); !kept)
+                return kept;
             return for_each_event(entry, [&](Index, const Dropped&, const DropEvent& event) {
                 lives_.insert(event.token.incarnation);
             });

@@ -8,6 +8,7 @@
 #include "operate/archive_folder.h"
 #include "operate/session.h"
 #include "records/codec.h"
+#include "records/shard_records.h"
 
 namespace headroom::operate {
 
@@ -16,8 +17,9 @@ struct LateReports {
     // The last of them with a drop copy's events or a command. Its time tells it from any other
     // history's, and no report follows it.
     Witness last_timed;
-    bool is_cut_short = false;             // More entries follow them.
-    std::vector<records::Record> reports;  // With the times at which they were booked.
+    bool is_cut_short = false;               // More entries follow them.
+    std::vector<records::Record> reports;    // With the times at which they were booked.
+    std::vector<records::VenueNamed> names;  // No gateway hears of these.
 };
 
 // Those that are known to be late by the first unbroken run of entries in `wanted`, and not before.

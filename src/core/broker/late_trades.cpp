@@ -1,0 +1,99 @@
+#include "broker/late_trades.h"
+
+namespace headroom::broker {
+namespace {
+
+using adapter::Event;
+
+// An adapter that still counts as hearing shard 0 has by then heard of any change.
+constexpr Duration heard_within = 2 * reference_silence_max;
+
+bool may_precede(const Event& trade, const Cutoff* cutoff) {
+    if (cutoff == nullptr || cutoff->time_s == 0) return false;
+    if (trade.time_s != 0) return trade.time_s < cutoff->time_s;
+    return cutoff->first_later_date == Date::unknown || date_of(trade) < cutoff->first_later_date;
+}
+
+// It names no order and has no lots, so that dismissing it changes nothing.
+Event notice_of(const Event& trade, std::string_view change) {
+    return {.news = adapter::News::unreadable,
+            .trade = trade.trade + "/booked",
+            .account = trade.account,
+            .security = trade.security,
+            .side = trade.side,
+            .cause = fmt::format("its {} lots at {} were passed on while {}", trade.quantity,
+                                 to_double(trade.price), change)};
+}
+
+}  // namespace
+
+Date date_of(const Event& trade) {
+    const std::string text = fmt::format("{:04}-{:02}-{:02}", trade.day / 10'000,
+                                         trade.day / 100 % 100, trade.day % 100);
+    return parse_date(text).value_or(Date::unknown);
+}
+
+bool LateTrades::may_be_late(const Event& trade) {
+    const bool has_splits = !stated_.splits.empty() || !inherited_.splits.empty();
+    const auto id = has_splits ? securities_.find(trade.security) : std::nullopt;
+    return std::ranges::any_of(std::array{&stated_, &inherited_}, [&](const Cutoffs* cutoffs) {
+        return may_precede(trade, &cutoffs->load) ||
+               may_precede(trade, cutoffs->departure_of(trade.account)) ||
+               (id && may_precede(trade, cutoffs->split_of(reference_.contract(*id).underlying)));
+    });
+}
+
+bool LateTrades::is_new(const Cutoff& cutoff, const Cutoff* known) const {
+    return cutoff.edition > reference_.edition() &&
+           (known == nullptr || known->edition != cutoff.edition);
+}
+
+// The ledgers themselves hold a fill that comes between a split and the stock's next price.
+std::vector<Event> LateTrades::on_stated(const Cutoffs& cutoffs) {
+    const bool is_loaded = is_new(cutoffs.load, &stated_.load);
+    if (is_loaded) inherited_ = {};
+    std::vector<Event> notices;
+    for (const auto& [at, trade] : unconfirmed_) {
+        const Cutoff* departure = cutoffs.departure_of(trade.account);
+        if (departure != nullptr && is_new(*departure, stated_.departure_of(trade.account))) {
+            notices.push_back(notice_of(trade, "its account was replaced, and may be unbooked"));
+        } else if (is_loaded && may_precede(trade, &cutoffs.load)) {
+            notices.push_back(notice_of(trade, "a statement was loaded, and may count twice"));
+        }
+    }
+    if (is_loaded) unconfirmed_.clear();
+    stated_ = cutoffs;
+    return notices;
+}
+
+void LateTrades::on_booked(Instant now, Event trade) {
+    unconfirmed_.push_back({now, std::move(trade)});
+}
+
+void LateTrades::on_answered() {
+    has_answered_ = true;
+    unconfirmed_.clear();
+}
+
+void LateTrades::on_tick(Instant now, ReferenceHeard heard) {
+    if (!heard.is_current) return;
+    has_answered_ = has_answered_ && heard.day_closed;
+    // A time from before the last boot may be any.
+    const auto is_old = [&](Instant at) { return at > now || now - at > heard_within; };
+    while (!has_answered_ && !unconfirmed_.empty() && is_old(unconfirmed_.front().at)) {
+        unconfirmed_.pop_front();
+    }
+}
+
+LateTrades::Saved LateTrades::save() const {
+    return {stated_, inherited_, {unconfirmed_.begin(), unconfirmed_.end()}, has_answered_};
+}
+
+void LateTrades::restore(Saved saved) {
+    stated_ = std::move(saved.stated);
+    inherited_ = std::move(saved.inherited);
+    unconfirmed_.assign(saved.unconfirmed.begin(), saved.unconfirmed.end());
+    has_answered_ = saved.has_answered;
+}
+
+}  // namespace headroom::broker

@@ -1,0 +1,59 @@
+// Tells the trades that may be from before one of shard 0's cutoffs. Only the venue's own time or
+// date proves that one is later.
+//
+// An adapter hears of a cutoff a moment after the ledgers have taken it, and a load is worked out
+// from books that were read earlier still. So it keeps what it has booked meanwhile, and looks at
+// that again.
+#pragma once
+
+#include <deque>
+
+#include "broker/bookings.h"
+#include "protocol/cutoffs.h"
+
+namespace headroom::broker {
+
+class LateTrades {
+public:
+    struct Booked {
+        Instant at;
+        adapter::Event event;  // With its order's account, if it has an order.
+    };
+    struct Saved {
+        Cutoffs stated;
+        Cutoffs inherited;  // What the books of an earlier version had worked out, until a load.
+        std::vector<Booked> unconfirmed;
+        bool has_answered = false;
+    };
+
+    LateTrades(const Reference& reference, SecurityIndex& securities)
+        : reference_(reference), securities_(securities) {}
+
+    [[nodiscard]] bool may_be_late(const adapter::Event& trade);
+    [[nodiscard]] const Cutoffs& cutoffs() const { return stated_; }
+    // It has come with an edition that this adapter has yet to learn, and is not `known`.
+    [[nodiscard]] bool is_new(const Cutoff& cutoff, const Cutoff* known) const;
+    // Gives a report to be held for each trade that has been booked and should not have been.
+    std::vector<adapter::Event> on_stated(const Cutoffs& cutoffs);
+
+    void on_booked(Instant now, adapter::Event trade);
+    // A tool has been told that nothing is unsettled. It reads the books after that.
+    void on_answered();
+    void on_tick(Instant now, ReferenceHeard heard);
+
+    [[nodiscard]] Saved save() const;
+    void restore(Saved saved);
+
+private:
+    const Reference& reference_;
+    SecurityIndex& securities_;
+    Cutoffs stated_;
+    Cutoffs inherited_;
+    std::deque<Booked> unconfirmed_;
+    bool has_answered_ = false;  // On this night.
+};
+
+// The day of a trade. It is unknown if the venue doesn't say.
+Date date_of(const adapter::Event& trade);
+
+}  // namespace headroom::broker

@@ -1,0 +1,45 @@
+#include "operate/venue_names.h"
+
+#include "archive/topics.h"
+#include "operate/journals.h"
+
+namespace headroom::operate {
+
+Header venue_columns(std::size_t count) {
+    Header all{"venue_cl_ord_id", "venue_order_id", "venue_exec_id", "venue_exec_ref_id"};
+    all.resize(count);
+    return all;
+}
+
+void write_venue_ids(csv::Writer& out, const VenueIds& ids, std::size_t count) {
+    boost::pfr::for_each_field(ids, [&](const std::string& id, std::size_t place) {
+        if (place < count) out.text(id);
+    });
+}
+
+Result<> VenueNames::search(Session& session) {
+    journal::Sieve sieve;
+    for (const auto& [key, ids] : wanted_) {
+        sieve.push_back(archive::about_serials(key.first, key.second, key.second));
+    }
+    const auto visit = [&](Bytes entry) {
+        return for_each<records::VenueNamed>(entry, [&](const records::VenueNamed& record) {
+            for (const auto& [place, event, ids] : record.names) {
+                const auto found = wanted_.find({event.token.incarnation, event.token.serial});
+                if (found != wanted_.end() && event.kind == DropKind::named) found->second = ids;
+            }
+        });
+    };
+    for (std::uint32_t shard = 0; shard < session.shards() && !sieve.empty(); ++shard) {
+        auto read = read_entries(session, journal::journal_of_shard(shard), visit, sieve);
+        if (!read) return read;
+    }
+    return {};
+}
+
+VenueIds VenueNames::of(const Token& token) const {
+    const auto found = wanted_.find({token.incarnation, token.serial});
+    return found != wanted_.end() ? found->second : VenueIds{};
+}
+
+}  // namespace headroom::operate

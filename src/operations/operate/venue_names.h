@@ -1,0 +1,28 @@
+// What real venues call orders and trades. The shards' journals have it, beside their drop copies.
+#pragma once
+
+#include <map>
+
+#include "operate/session.h"
+#include "operate/table.h"
+#include "protocol/exchange.h"
+
+namespace headroom::operate {
+
+// The first two are for an order.
+Header venue_columns(std::size_t count = 4);
+void write_venue_ids(csv::Writer& out, const VenueIds& ids, std::size_t count = 4);
+
+// Finds the ClOrdIDs under which orders were sent, and their latest OrderIDs.
+class VenueNames {
+public:
+    void want(const Token& token) { wanted_.try_emplace({token.incarnation, token.serial}); }
+    Result<> search(Session& session);
+    // They are empty for an order that no adapter has sent.
+    [[nodiscard]] VenueIds of(const Token& token) const;
+
+private:
+    std::map<std::pair<Incarnation, std::uint64_t>, VenueIds> wanted_;
+};
+
+}  // namespace headroom::operate

@@ -1,0 +1,161 @@
+// The names that a venue gives to orders and trades, and the amends that only it may reject.
+#include "broker/matrices_fixture.h"
+#include "broker/order_ids.h"
+
+namespace headroom::broker {
+namespace {
+
+class VenueNames : public Matrices {
+protected:
+    void copy_says(const std::string& fields) {
+        is_copy_ = true;
+        says(fields + "|11=|150=F|31=100");
+        is_copy_ = false;
+    }
+    // Each once, as "serial ClOrdID OrderID ExecID ExecRefID".
+    Lines recorded() {
+        std::map<std::uint64_t, std::string> lines;
+        for (const auto& [to, batch] : drop_batches_) {
+            for (const auto& [place, event, ids] : batch.names) {
+                EXPECT_EQ(drops_[0].at(place).id, event.id);
+                const std::string name = ids.cl_ord_id.substr(ids.cl_ord_id.empty() ? 0 : 7);
+                lines[place] = fmt::format("{} {}|{}|{}|{}", event.token.serial, name, ids.order_id,
+                                           ids.exec_id, ids.exec_ref_id);
+            }
+        }
+        Lines all;
+        for (const auto& [place, line] : lines) all.push_back(line);
+        return all;
+    }
+    // What only tells an order's owner, as "kind serial xquantity".
+    Lines told_by_ledger() {
+        constexpr std::array kinds{"busted",        "superseded", "corrected",
+                                   "amend_pending", "amended",    "amend_rejected"};
+        Lines lines;
+        for (const DropEvent& each : drops_[0]) {
+            if (!only_tells(each.kind) || each.kind == DropKind::named) continue;
+            lines.push_back(fmt::format("{} {} x{}",
+                                        kinds.at(raw(each.kind) - raw(DropKind::busted)),
+                                        each.token.serial, each.quantity));
+        }
+        return lines;
+    }
+    void amend_price() {
+        OrderRequest change = amend(2, 1, 10);
+        change.price = price_near(101);
+        ask(change);
+    }
+    void close_under_a_held_amend() {
+        ask(amend(2, 1, 6));
+        close_login();
+        run_for(16s);
+        close_login();
+        EXPECT_THAT(new_drops(), Contains("resting 1 x10"));
+        EXPECT_EQ(told_by_ledger(), Lines{"amend_pending 2 x6"});
+        EXPECT_EQ(new_reports(), Lines{});
+    }
+};
+
+TEST_F(VenueNames, GoOnTheDropCopyWithEachOrderAmendAndTrade) {
+    ask(amend(2, 1, 20));
+    says("11=@1-1|37=W|150=5|39=0|151=20");
+    copy_says("37=W|17=a|39=1|32=4|14=4|151=16");
+    says("11=@1-1|37=W|17=b|19=a|150=H|39=0|151=16");
+    says("11=|37=X|17=c|150=F|39=2|32=1|31=100");
+    EXPECT_EQ(recorded(), (Lines{"1 1|||", "1 1|V||", "2 1-1|||", "2 1-1|W||", "2 1-1|W|a|",
+                                 "0 1-1|W|b|a", "0 |X|c|"}));
+}
+
+TEST_F(VenueNames, AreKeptUntilALedgerHasSavedThem) {
+    tell(self, Reported{{.id = books_ + "1", .quantity = 1, .trade = "a"}});
+    const Buffer books = exchange_->save(now_);
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    ASSERT_TRUE(exchange_->restore(now_, books));
+    tell(venue::ledger, DropConfirm{0, 2, drops_[0].size()});
+    step();
+    EXPECT_THAT(recorded(), Contains("1 1||a|"));
+}
+
+TEST_F(VenueNames, ABustOrCorrectionIsAlsoToldThroughTheLedger) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    close_login();
+    says("17=b|19=a|150=G|39=1|32=3|31=100|14=3|151=6");
+    says("19=b|150=H|39=0|14=0|151=6");
+    EXPECT_EQ(told_by_ledger(), (Lines{"superseded 1 x4", "corrected 1 x3", "busted 1 x3"}));
+}
+
+TEST_F(VenueNames, AFillAndItsBustFindTheirOrderUnderAnyOfThem) {
+    ask(amend(2, 1, 20));
+    says("11=@1-1|37=W|150=5|39=0|151=20");
+    copy_says("37=V|17=a|39=1|32=4|14=4|151=6");
+    is_copy_ = true;
+    says("11=|37=W|19=a|150=H|39=0|151=16");
+    EXPECT_EQ(new_reports(), (Lines{"amended 2 x20", "fill 2 x4", "busted 2 x4"}));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(VenueNames, AnEndedOrderLosesThemWithTheDay) {
+    says("150=4|39=4");
+    new_reports();
+    copy_says("17=a|39=1|32=1|14=1|151=9");
+    EXPECT_EQ(new_reports(), Lines{"fill 1 x1"});
+    open_day("2027-01-22");
+    copy_says("17=b|39=1|32=2|14=3|151=7");
+    EXPECT_EQ(new_reports(), Lines{});
+    EXPECT_EQ(position(), 3);
+}
+
+TEST_F(VenueNames, OrAfterHalfADayWhereNoneIsClosed) {
+    says("150=4|39=4");
+    new_reports();
+    now_ += OrderIds::day_length;
+    step(1s);
+    copy_says("17=a|39=1|32=1|14=1|151=9");
+    EXPECT_EQ(new_reports(), Lines{});
+}
+
+TEST_F(VenueNames, ALastFillThatOvertakesAReplacedIsBookedAtOnceAndToldAfterIt) {
+    amend_price();
+    copy_says("17=a|39=2|32=10|14=10|151=0");
+    EXPECT_EQ(position(), 10);
+    EXPECT_EQ(new_reports(), Lines{});
+    says("11=@1-1|150=5|39=0|151=10|44=101");
+    says("11=@1-1|17=a|150=F|39=2|32=10|31=100|14=10|151=0");
+    EXPECT_EQ(new_reports(), (Lines{"amended 2 x10", "fill 2 x10"}));
+    EXPECT_EQ(position(), 10);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(VenueNames, OrAfterTheRejectionIfThatIsTheAnswer) {
+    amend_price();
+    copy_says("17=a|39=2|32=10|14=10|151=0");
+    says("35=9|11=@1-1|41=@1|434=2|39=2");
+    EXPECT_EQ(new_reports(), (Lines{"amend_rejected 2 x10", "fill 1 x10"}));
+    EXPECT_EQ(position(), 10);
+}
+
+TEST_F(VenueNames, OrAfterAStatusIfTheAnswerIsLost) {
+    amend_price();
+    copy_says("17=a|39=2|32=10|14=10|151=0");
+    says("11=@1-1|150=I|39=2|14=10|151=0|44=101");
+    EXPECT_EQ(new_reports(), (Lines{"amended 2 x10", "fill 2 x10"}));
+    EXPECT_EQ(control().open_orders, 0);
+}
+
+TEST_F(VenueNames, AnAmendThatOutlivesItsLoginIsToldAsTheVenueTakesIt) {
+    close_under_a_held_amend();
+    says("11=@1-1|41=@1|150=5|39=0|14=0|151=6|44=100");
+    EXPECT_EQ(told_by_ledger(), (Lines{"amend_pending 2 x6", "amended 2 x6"}));
+    says("11=@1-1|150=F|39=2|32=6|31=100|14=6|151=0");
+    EXPECT_EQ(new_drops(), (Lines{"fill 1 x6", "released 1 x4"}));
+}
+
+TEST_F(VenueNames, OrAsItRefusesIt) {
+    close_under_a_held_amend();
+    says("35=9|11=@1-1|41=@1|434=2|39=0");
+    EXPECT_EQ(told_by_ledger(), (Lines{"amend_pending 2 x6", "amend_rejected 2 x6"}));
+    EXPECT_EQ(control().open_orders, 1);
+}
+
+}  // namespace
+}  // namespace headroom::broker
