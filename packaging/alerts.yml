@@ -91,6 +91,10 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Over a tenth of the accounts still await a run after a price move"}
+      - alert: RecordsLost
+        expr: headroom_keeper_awaits_consent == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} refuses to count, as records may be lost: see headroom status"}
       - alert: DiskLow
         expr: headroom_disk_free_bytes / headroom_disk_size_bytes < 0.1
         labels: {severity: page}

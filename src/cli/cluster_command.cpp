@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cluster/keepers.h"
 #include "cluster/lifecycle.h"
 #include "cluster/probes.h"
 #include "cluster/sample.h"
@@ -121,6 +122,17 @@ Result<int> run_status(const Arguments& arguments) {
     });
 }
 
+Result<int> run_accept_loss(const Arguments& arguments) {
+    std::signal(SIGPIPE, SIG_IGN);
+    return config::load(arguments.path()).and_then(cluster::accept_loss).map([](bool was_needed) {
+        fmt::print("{}\n", was_needed
+                               ? "the keepers go on with what they have left; check the books, and "
+                                 "repeat the commands that `headroom actions` lacks"
+                               : "no keeper has found a loss; nothing was changed");
+        return 0;
+    });
+}
+
 Result<int> run_node(const Arguments& arguments) {
     return config::load(arguments.path())
         .and_then([&](const auto& file) { return node::run(file, arguments.node); })
@@ -141,13 +153,16 @@ void add_cluster_commands(Commands& commands) {
         add("down", "Stop a cluster's nodes on this machine, keeping their data", run_down);
     CLI::App* init =
         add("init", "Write a cluster file and a secret, where they are missing", run_init);
+    CLI::App* accept =
+        add("accept-loss", "Go on without the records that two or more keepers have lost",
+            run_accept_loss);
     CLI::App* node = add("node", "Run one node in the foreground", run_node);
 
     node->add_option("name", arguments->node, "Such as ledger:0")->required();
     up->add_option("--timeout", arguments->timeout_s, "Seconds to wait until it is ready")
         ->check(CLI::Range(1, 86'400))
         ->capture_default_str();
-    for (CLI::App* command : {up, status, down, init, node}) {
+    for (CLI::App* command : {up, status, down, init, accept, node}) {
         command->add_option("file", arguments->file, "The cluster file")
             ->default_str(default_cluster_file);
     }

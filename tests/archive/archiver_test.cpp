@@ -96,6 +96,37 @@ protected:
         return outcome;
     }
 
+    // Gives the alerts, and then puts the folders back.
+    std::string lose_all_disks_but(NodeId spared) {
+        std::string alerts;
+        std::map<NodeId, journal::MemoryDisk::Snapshot> folders;
+        const auto on_log = world().on_log;
+        world().on_log = [&](NodeId, Severity severity, std::string_view text) {
+            if (severity == Severity::alert) alerts += text;
+        };
+        std::vector<NodeId> nodes = world().nodes();
+        std::erase_if(nodes, [](NodeId node) {
+            return node.role != Role::keeper && node.role != Role::ledger &&
+                   node.role != Role::archiver && node.role != Role::gateway;
+        });
+        for (const NodeId node : nodes) {
+            if (node.role != Role::gateway) folders[node] = cluster().disk(node).snapshot();
+            if (node.role == Role::archiver) {
+                restart(node, node == spared ? packs() : journal::MemoryDisk::Snapshot{});
+            } else {
+                cluster().apply(node == spared ? Fault::kill : Fault::wipe, node);
+            }
+        }
+        for (const NodeId node : nodes) {
+            if (node.role != Role::archiver) cluster().apply(Fault::start, node);
+        }
+        world().run_for(5s);
+        EXPECT_FALSE(cluster().gateway(0).ready());
+        world().on_log = on_log;
+        for (const auto& [node, files] : folders) restart(node, files);
+        return alerts;
+    }
+
     void replace_gateway() {
         cluster().apply(Fault::kill, gateway_node(0));
         cluster().apply(Fault::start, gateway_node(0));
@@ -316,6 +347,18 @@ TEST_F(Archiving, PacksThatWereAllMovedAwayLoseNothingWhenTheyArePutBack) {
     }
     world().run_for(5s);
     EXPECT_EQ(position(roomy), held);
+}
+
+TEST_F(Archiving, EmptyKeepersDoNotBeginAfreshBesideAnArchive) {
+    start();
+    trade(3s);
+    EXPECT_NE(lose_all_disks_but(archiver).find("which archiver:0 knows"), std::string::npos);
+}
+
+TEST_F(Archiving, EmptyKeepersDoNotBeginAfreshBesideAGatewayThatHadNoOrders) {
+    start();
+    world().run_for(1s);
+    EXPECT_NE(lose_all_disks_but(gateway_node(0)).find("which gateway:0 knows"), std::string::npos);
 }
 
 TEST_F(Archiving, AKeeperThatHasBeenAwayDoesNotHideThePacksAfterAGap) {

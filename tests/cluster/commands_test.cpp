@@ -46,6 +46,22 @@ protected:
     config::Path home_ = folder_.path();  // Where commands run.
 };
 
+TEST_F(Commands, TwoEmptyKeepersWaitForConsent) {
+    allow_stalls();
+    ASSERT_THAT(run("up"), succeeds());
+    EXPECT_THAT(run("accept-loss"), HasSubstr("nothing was changed"));
+    ASSERT_THAT(run("down"), succeeds());
+    // The last keeper may lack what the others had only just saved.
+    for (const char* lost :
+         {"keeper-0", "keeper-2", "ledger-0", "ledger-1", "ledger-2", "archiver-0", "archiver-1"}) {
+        std::filesystem::remove_all(home_ / "data" / lost);
+    }
+    EXPECT_THAT(run("up"), HasSubstr("run `headroom accept-loss`"));
+    EXPECT_THAT(run("status"), testing::EndsWith("status 3"));
+    EXPECT_THAT(run("accept-loss"), HasSubstr("the keepers go on"));
+    EXPECT_THAT(run("up"), succeeds());
+}
+
 TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
     ASSERT_THAT(run("up"), succeeds());
     EXPECT_TRUE(eventually([&] {

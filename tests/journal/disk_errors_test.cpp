@@ -158,7 +158,10 @@ TEST_F(Checkpointed, OneThatIsAheadOfTheKeepersForAMomentRaisesNoAlert) {
 TEST_F(Checkpointed, AnotherClustersIsIgnored) {
     site.disk(ledger(1)).wipe();
     site.disk(ledger(1)).set_cluster(1);
-    for (const std::uint32_t index : {0, 1}) world.start(ledger(index));
+    // It must follow, as a leader takes no checkpoints.
+    world.start(ledger(0));
+    ASSERT_TRUE(site.advances(journal_of_shard(0), 2s));
+    world.start(ledger(1));
     world.run_for(3s);
     for (std::uint32_t index = 0; index < 3; ++index) world.cut(ledger(1), keeper(index));
     site.crash(ledger(0));

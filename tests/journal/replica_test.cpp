@@ -202,7 +202,7 @@ TEST_F(Replicas, ADeposedLeadersUnsavedTailIsDropped) {
 }
 
 TEST_F(Replicas, AWipedNodeStartsFromAPeersCheckpoint) {
-    world.run_for(8s);
+    world.run_for(40s);  // One checkpoint in 16 is large, and the next then comes after 4 s.
     site.crash(ledger(2));
     site.disk(ledger(2)).wipe();
     world.start(ledger(2));
@@ -213,7 +213,12 @@ TEST_F(Replicas, AWipedNodeStartsFromAPeersCheckpoint) {
 
 TEST_F(Replicas, NobodyLeadsFromACheckpointThatTheKeepersKnowNothingOf) {
     for (const NodeId node : world.nodes()) site.crash(node);
-    for (std::uint32_t index = 0; index < 3; ++index) site.disk(keeper(index)).wipe();
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        site.disk(keeper(index)).wipe();
+        auto files = site.disk(ledger(index)).snapshot();
+        std::erase_if(files, [](const auto& file) { return !file.first.ends_with("checkpoint"); });
+        site.disk(ledger(index)).rollback(files);
+    }
     for (const NodeId node : world.nodes()) world.start(node);
     world.run_for(5s);
     EXPECT_EQ(site.leader(0), std::nullopt);

@@ -4,6 +4,7 @@
 
 #include "archive/recalls.h"
 #include "archive/trimmer.h"
+#include "journal/attestation.h"
 #include "journal/cursor.h"
 
 namespace headroom::archive {
@@ -117,6 +118,11 @@ private:
         for (std::uint32_t keeper = 0; keeper < settings_.topology.keepers; ++keeper) {
             host_.send({Role::keeper, keeper}, journal::List{client_, in_full});
         }
+        for (std::uint32_t shard = 0; shard < settings_.topology.shards; ++shard) {
+            const JournalId id = journal::journal_of_shard(shard);
+            journal::attest(host_, settings_.topology, id,
+                            shelves_.catalog(id).last_before_gap(journal::index_max));
+        }
     }
 
     void on_listing(const journal::Listing& listing) {
@@ -132,6 +138,7 @@ private:
     }
 
     bool open_source(const journal::ListedJournal& row) {
+        if (journal::is_session(row.journal)) return false;
         if (row.saved == 0 || !journal::Placement(settings_.topology, row.journal).valid()) {
             return false;
         }

@@ -1,5 +1,6 @@
 #include "gateway/recorder.h"
 
+#include "journal/attestation.h"
 #include "protocol/labels.h"
 
 namespace headroom::gateway {
@@ -11,7 +12,9 @@ constexpr std::size_t awaiting_max = 1 << 16;
 
 Recorder::Recorder(Host& host, const Settings& settings, Incarnation incarnation, Ring& ring,
                    Board& board, GatewayView& counts)
-    : incarnation_(incarnation),
+    : host_(host),
+      topology_(settings.topology),
+      incarnation_(incarnation),
       ring_(ring),
       board_(board),
       counts_(counts),
@@ -148,7 +151,8 @@ void Recorder::flush(Instant now, std::uint64_t serial) {
     // While an entry is on its way the next one grows, so busy keepers get fewer and larger ones.
     const bool due = unsaved_.empty() || now - unsaved_.back().appended >= gather_max_ ||
                      entry_.size() > entry_bytes_enough;
-    if (due && (serial > appended_serial_ || entry_.size() > sizeof(records::EntryHeader))) {
+    if (due && (serial > appended_serial_ || entry_.size() > sizeof(records::EntryHeader) ||
+                owes_first_entry())) {
         const Bytes bytes = entry_.finish(held_.empty() ? serial : *held_.begin() - 1,
                                           (nanos(now) + wall_offset_ns_) / 1000);
         counts_.journal_bytes += bytes.size();
@@ -157,6 +161,21 @@ void Recorder::flush(Instant now, std::uint64_t serial) {
         entry_.begin(incarnation_);
     }
     writer_->on_tick(now);
+    if (ring_.last_saver() != incarnation_) attest_predecessor(now);
+}
+
+// Even with no orders, so that the ring has a saved entry to attest. Only a shard that has leased
+// to this incarnation would ever seal its journal.
+bool Recorder::owes_first_entry() const {
+    return ring_.last_saver() != incarnation_ && unsaved_.empty() &&
+           board_.shards.front().lease_until.load(std::memory_order_relaxed) != Instant{};
+}
+
+void Recorder::attest_predecessor(Instant now) {
+    if (now < attest_at_ || ring_.last_saver() == Incarnation{}) return;
+    attest_at_ = now + journal::attest_interval;
+    journal::attest(host_, topology_, journal::journal_of(ring_.last_saver()),
+                    {journal::first_epoch, 1});
 }
 
 void Recorder::note_progress(Instant now) {
@@ -167,6 +186,7 @@ void Recorder::note_progress(Instant now) {
     for (; !unsaved_.empty() && unsaved_.front().index <= writer_->saved(); unsaved_.pop_front()) {
         count_duration(counts_.saved_ns, now - unsaved_.front().appended);
         ring_.set_tail(unsaved_.front().serial);
+        if (unsaved_.front().index == 1) ring_.set_last_saver(incarnation_);
     }
 }
 

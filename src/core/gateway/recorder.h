@@ -52,13 +52,18 @@ private:
     std::string take_labels(const RingRecord& answer);
     [[nodiscard]] std::optional<Price> price_for(const RingRecord& answer) const;
     void note_progress(Instant now);
+    [[nodiscard]] bool owes_first_entry() const;
+    void attest_predecessor(Instant now);
 
+    Host& host_;
+    const Topology& topology_;
     Incarnation incarnation_;
     Ring& ring_;
     Board& board_;
     GatewayView& counts_;
     std::unique_ptr<journal::Writer> writer_;
     Instant flushed_at_;
+    Instant attest_at_;
     records::EntryWriter entry_;
     std::deque<Unsaved> unsaved_;
     std::set<std::uint64_t> held_;  // Approvals that are neither released nor withdrawn yet.

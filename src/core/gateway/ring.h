@@ -1,7 +1,7 @@
 // The queue from the check thread to the agent thread, which is also the record of an answer until
 // it is saved. It lives in shared memory, so the next process finds what a crashed one left.
 //
-//   | header: format, incarnation | head | tail | record 0 | record 1 | ... | record capacity-1 |
+//   | header: format, incarnations | head | tail | record 0 | record 1 | ... | record capacity-1 |
 //
 // A record's serial is its position plus one. The check thread writes at the head. The agent moves
 // the tail only past records that are saved, so the tail is also the last acknowledged serial.
@@ -138,6 +138,9 @@ public:
     void set_tail(std::uint64_t position) {
         header_->tail.store(position, std::memory_order_release);
     }
+    // The last incarnation that had an entry saved, or none.
+    [[nodiscard]] Incarnation last_saver() const { return header_->last_saver; }
+    void set_last_saver(Incarnation incarnation) { header_->last_saver = incarnation; }
     // Returns the incarnation that had the ring before.
     Incarnation hand_to(Incarnation next) { return std::exchange(header_->incarnation, next); }
 
@@ -148,6 +151,7 @@ private:
     struct Header {
         alignas(64) std::uint64_t format;
         Incarnation incarnation;
+        Incarnation last_saver;
         alignas(64) std::atomic<std::uint64_t> head;
         alignas(64) std::atomic<std::uint64_t> tail;
     };

@@ -118,6 +118,9 @@ void Checkpoints::widen_search(const Topology& topology, std::uint32_t node) {
 
 void Checkpoints::on_tick(Instant now) {
     finish_reading(now);
+    if (stage_ != Stage::reading) {
+        for (const auto& [asker, query] : std::exchange(early_queries_, {})) answer(asker, query);
+    }
     if (job_ && job_->done()) {
         const Job job = std::move(job_);
         saved_at_ = now;
@@ -163,6 +166,8 @@ bool Checkpoints::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Checkpoints::answer(NodeId from, const CheckpointQuery& query) {
+    // "None" would let the asker go on as if this node had none.
+    if (stage_ == Stage::reading) return void(early_queries_[from] = query);
     CheckpointPart part{query.client, index_, record().size(), query.offset, on_disk_};
     if (query.index == index_ && query.offset < record().size()) {
         const Bytes rest = record().subspan(query.offset);

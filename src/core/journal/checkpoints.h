@@ -1,6 +1,8 @@
 // A replica's newest checkpoint: kept in memory and on its disk, and shared with its peers.
 #pragma once
 
+#include <map>
+
 #include "journal/disk.h"
 #include "journal/journal.h"
 #include "journal/messages.h"
@@ -58,6 +60,7 @@ private:
     std::uint32_t shard_;
     std::string file_;
     std::vector<NodeId> peers_;
+    std::map<NodeId, CheckpointQuery> early_queries_;
     ClientId client_ = 0;
     std::shared_ptr<Buffer> record_;  // It may lie inside the job that read or saves it.
     Index index_ = 0;

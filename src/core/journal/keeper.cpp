@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "journal/fetches.h"
+#include "journal/keeper_view.h"
 #include "journal/loader.h"
 #include "journal/repair.h"
 
@@ -61,12 +62,19 @@ public:
           }) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
-        if (loader_ || is_unproven_) return void(peers_.on_message(now, from, frame));
+        const auto query = [&](const KeeperQuery& got) { on_query(now, from, got); };
         const auto if_held = [&](JournalId journal) {
             const bool held = holds(journal);
             if (!held) host_.reject_frame();
             return held;
         };
+        const auto attest = [&](const Attest& got) {
+            if (if_held(got.journal)) peers_.losses().on_attested(now, from, got);
+        };
+        if (host_.dispatch<KeeperQuery>(frame, query) || host_.dispatch<Attest>(frame, attest)) {
+            return;
+        }
+        if (loader_ || is_unproven_) return void(peers_.on_message(now, from, frame));
         const auto append = [&](const Append& got) {
             if (if_held(got.header.journal)) on_append(now, from, got);
         };
@@ -148,7 +156,7 @@ private:
         Users& users = users_[header.journal];
         users.writer = writer;
         if (header.deaf == 0) users.heard_at = now;
-        if (!peers_.may_acknowledge(header.journal) ||
+        if (!follows_on(now, from, header, copy) || !peers_.may_acknowledge(header.journal) ||
             store_.backlogged(home_log(header.journal))) {
             // The writer learns of the gap once this keeper can take entries again.
             if (append.entries.empty()) acknowledge(writer, copy);
@@ -165,6 +173,14 @@ private:
         if (merged != Merged::written || append.entries.empty() || header.wants_receipt != 0) {
             acknowledge(writer, copy, merged == Merged::gap ? header.pass : 0);
         }
+    }
+
+    // An empty copy would skip what a gateway says is saved, and hide that no keeper has any of it.
+    bool follows_on(Instant now, NodeId from, const AppendHeader& header, const Copy& copy) {
+        if (copy.state.lineage.last != 0 || header.epoch != first_epoch || header.saved == 0) {
+            return true;
+        }
+        return peers_.losses().on_attested(now, from, {header.journal, {first_epoch, 1}});
     }
 
     Merged merge(Copy& copy, const Append& append) {
@@ -220,15 +236,21 @@ private:
     void on_drop(Instant now, NodeId from, const Drop& drop) {
         Copy& copy = store_.copy(drop.journal);
         const bool keeps_last =
-            !is_shard(drop.journal) && !(drop.wholly != 0 && copy.state.sealed());
+            has_one_writer(drop.journal) && !(drop.wholly != 0 && copy.state.sealed());
         store_.drop(copy, keeps_last ? std::min(drop.last, copy.state.droppable()) : drop.last);
         vote(now, {from, drop.client}, copy);
     }
 
+    void on_query(Instant now, NodeId from, const KeeperQuery& query) {
+        if (query.accepts_loss != 0) peers_.losses().accept(now);
+        const bool is_sure = peers_.all_reported() && !peers_.losses().awaits_reports();
+        host_.send(from, KeeperView{is_sure, store_.can_save(), peers_.losses().describe()});
+    }
+
     void on_list(NodeId from, const List& list) {
-        Listing listing{list.client, peers_.all_reported()};
+        Listing listing{list.client, peers_.all_reported() && !peers_.losses().bars_counting()};
         for (const auto& [journal, copy] : store_.copies()) {
-            const bool sealed = !is_shard(journal) && copy.state.sealed();
+            const bool sealed = has_one_writer(journal) && copy.state.sealed();
             const ListedJournal row{
                 journal, copy.state.dropped, copy.state.lineage.last, copy.bytes,
                 sealed,  copy.state.saved};

@@ -112,6 +112,11 @@ bool Loader::load_summary(const Segment& segment, Bytes file) {
         for (const Run& run : row.runs) copy.runs.add(run);
     }
     for (auto& [journal, state] : summary->states) store_.copy(journal).state = std::move(state);
+    for (auto more = record; (more = find_record(file, more->offset + more->size()));) {
+        if (more->header.kind == RecordKind::holdings && belongs_(more->header.journal)) {
+            replay(*more);
+        }
+    }
     store_.log(segment.log).add_summarized(segment.number, *summary);
     return true;
 }
@@ -154,6 +159,8 @@ void Loader::replay(const Record& record) {
             return refuse(unknown_layout);
         }
         state = std::move(*newer);
+    } else if (header.kind == RecordKind::holdings) {
+        store_.copy(header.journal).holdings = wire::decode<Holdings>(record.payload);
     } else if (header.kind == RecordKind::entry && header.epoch == state.lineage.end().epoch) {
         state.lineage.last = std::max(state.lineage.last, header.index);
         state.saved = std::max(state.saved, header.saved);
@@ -188,6 +195,12 @@ void Loader::finish() {
         // A copy must not vote for an unsaved entry that it can't produce.
         if (const auto hole = find_hole(copy, state.saved + 1)) {
             state.lineage.truncate(hole->first - 1);
+        }
+        // With no memory of its peers, it takes it that each had the shard's first entry.
+        if (!copy.holdings && is_shard(journal) && state.saved != 0) {
+            for (std::size_t peer = 0; peer < copy_count; ++peer) {
+                store_.note_holding(copy, peer, 1);
+            }
         }
         copy.fenced = state.promised;
         copy.synced = state.lineage.end();

@@ -12,6 +12,7 @@ namespace headroom::journal {
 namespace {
 
 constexpr Duration retry_interval = 100ms;
+constexpr Duration idle_after = 100ms;
 constexpr Duration slow_write = 20ms;
 constexpr Duration alarming_write = 1s;
 constexpr Duration warning_interval = 10s;
@@ -71,7 +72,10 @@ void Log::add_summarized(std::uint32_t number, const SegmentSummary& summary) {
 }
 
 void Log::add_scanned(SegmentImage image, States states) {
-    closed_.push_back({std::move(image), {.states = std::move(states)}, Stage::synced});
+    closed_.push_back({std::move(image),
+                       {.states = std::move(states.of_copies)},
+                       std::move(states.of_peers),
+                       Stage::synced});
 }
 
 void Log::open(std::uint32_t number) {
@@ -92,6 +96,10 @@ std::optional<Run> Log::append(const RecordHeader& header, Bytes payload) {
 // The segment grows past its size rather than wait for the next one's file.
 bool Log::full() const {
     return open_.bytes.size() >= sizes_.segment_bytes && (!reserving_ || reserving_->done());
+}
+
+bool Log::is_idle(Instant now) const {
+    return !write_.busy() && now - write_began_at_ >= idle_after + 10 * last_write_took_;
 }
 
 // A sync after a write to fresh blocks must commit the file system's journal too, which takes
@@ -129,7 +137,8 @@ void Log::write(Instant now) {
 void Log::close_segment(States states) {
     INVARIANT(unwritten() == 0);
     const std::uint32_t next = open_.number + 1;
-    closed_.push_back({std::move(open_), {.states = std::move(states)}});
+    closed_.push_back(
+        {std::move(open_), {.states = std::move(states.of_copies)}, std::move(states.of_peers)});
     reserving_.reset();
     open(next);
 }
@@ -198,6 +207,10 @@ void Log::summarize(Instant now, Closed& closed) {
         DiskRequest request{.action = DiskAction::replace, .file = summary_file(number)};
         put_record(request.data, {.kind = RecordKind::summary, .index = number},
                    wire::encode(closed.summary));
+        for (const auto& [journal, holdings] : closed.holdings) {
+            put_record(request.data, {.kind = RecordKind::holdings, .journal = journal},
+                       wire::encode(holdings));
+        }
         summarizing_.start(std::move(request));
         closed.stage = Stage::summarizing;
     } else if (closed.stage == Stage::summarizing && summarizing_.finish(now)) {

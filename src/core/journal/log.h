@@ -6,6 +6,7 @@
 #include <set>
 
 #include "journal/keeper.h"
+#include "journal/quorum.h"
 #include "journal/segment.h"
 
 namespace headroom::journal {
@@ -33,7 +34,11 @@ private:
 
 class Log {
 public:
-    using States = std::vector<std::pair<JournalId, CopyState>>;
+    // As a segment leaves them.
+    struct States {
+        std::vector<std::pair<JournalId, CopyState>> of_copies;
+        std::vector<std::pair<JournalId, Holdings>> of_peers;
+    };
 
     Log(Host& host, Disk& disk, std::uint32_t id, KeeperSizes sizes);
 
@@ -53,6 +58,9 @@ public:
 
     [[nodiscard]] bool can_write() const { return !write_.busy() && unwritten() > 0; }
     [[nodiscard]] bool full() const;
+    [[nodiscard]] bool is_failing() const { return write_.failing(); }
+    // A write that nobody waits for is unlikely to hold up one that somebody does.
+    [[nodiscard]] bool is_idle(Instant now) const;
     // Starts to write all that has been appended.
     void write(Instant now);
     // Follows a write() that left the segment full().
@@ -74,6 +82,7 @@ private:
     struct Closed {
         SegmentImage image;
         SegmentSummary summary;
+        std::vector<std::pair<JournalId, Holdings>> holdings;
         Stage stage = Stage::syncing;
     };
 

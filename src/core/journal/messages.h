@@ -87,14 +87,28 @@ struct Survey {
     Boot asked = 0;  // If this is out of date, or `since` is zero, the report is of everything.
     std::uint64_t since = 0;
 };
+struct ReportedCopy {
+    JournalId journal{};
+    CopyState state;
+    Index on_disk = 0;  // Saved, and synced by the sender.
+    Holdings remembered{};
+};
 struct Report {
     static constexpr MessageType type = 207;
     std::uint64_t nonce = 0;
     Boot asker = 0;  // As far as the sender knows.
     Boot asked = 0;
     std::uint64_t changes = 0;
-    std::vector<std::pair<JournalId, CopyState>> copies;
+    std::vector<ReportedCopy> copies;
 };
+
+// To a journal's keepers, from a node that knows this entry to be saved.
+struct Attest {
+    static constexpr MessageType type = 216;
+    JournalId journal{};
+    Stamp saved;
+};
+inline constexpr Duration attest_interval = 100ms;
 
 struct List {
     static constexpr MessageType type = 208;

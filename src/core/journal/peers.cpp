@@ -15,7 +15,8 @@ Peers::Peers(Host& host, Store& store, const Topology& topology, std::uint32_t i
       store_(store),
       topology_(topology),
       self_{Role::keeper, index},
-      boot_(host.random() | 1) {
+      boot_(host.random() | 1),
+      losses_(host, store, *this, topology, self_) {
     for (std::uint32_t other = 0; other < topology.keepers; ++other) {
         if (other != index) peer(other);
     }
@@ -29,6 +30,26 @@ Peers::Peer& Peers::peer(std::uint32_t index) {
 }
 
 std::array<Boot, copy_count> Peers::boots(JournalId journal) {
+    return losses_.bars_counting() ? std::array<Boot, copy_count>{} : known_boots(journal);
+}
+
+std::array<std::uint64_t, copy_count> Peers::reports(JournalId journal) {
+    const Placement placement(topology_, journal);
+    std::array<std::uint64_t, copy_count> counts{};
+    for (std::size_t copy = 0; copy < copy_count; ++copy) {
+        const NodeId keeper = placement.keeper(copy);
+        if (keeper != self_) counts[copy] = peer(keeper.index).reports;
+    }
+    return counts;
+}
+
+void Peers::forgive_own_loss() {
+    for (auto& [journal, views] : views_) {
+        if (const auto own = Placement(topology_, journal).copy_on(self_)) views[*own].owed = 0;
+    }
+}
+
+std::array<Boot, copy_count> Peers::known_boots(JournalId journal) {
     const Placement placement(topology_, journal);
     std::array<Boot, copy_count> boots{};
     for (std::size_t copy = 0; copy < copy_count; ++copy) {
@@ -81,6 +102,9 @@ void Peers::on_tick(Instant now) {
             other.early_report.reset();
             on_report(now, {Role::keeper, index}, report);
         }
+        if (losses_.awaits_reports()) {
+            other.ask_at = std::min(other.ask_at, now + first_survey_interval);
+        }
         if (now < other.ask_at || other.early_report) continue;
         other.ask_at = now + (other.reported ? survey_interval : first_survey_interval);
         host_.send({Role::keeper, index}, Survey{other.nonce, boot_, other.boot, other.changes});
@@ -111,7 +135,7 @@ void Peers::on_survey(Instant now, NodeId from, const Survey& survey) {
         const std::uint64_t since = survey.asked == boot_ ? survey.since : 0;
         for (const auto& [journal, copy] : store_.copies()) {
             if (copy.changed < since || !shared_copy(journal, from)) continue;
-            report.copies.emplace_back(journal, copy.state);
+            report.copies.push_back({journal, copy.state, copy.saved_on_disk(), copy.remembered()});
         }
     }
     host_.send(from, report);
@@ -119,8 +143,8 @@ void Peers::on_survey(Instant now, NodeId from, const Survey& survey) {
 
 // A shard's first saved entry has an epoch with 32 random bits, which all copies keep for good.
 bool Peers::is_from_stranger(NodeId from, const Report& report) {
-    const auto begins_otherwise = [&](const std::pair<JournalId, CopyState>& theirs) {
-        const auto& [journal, state] = theirs;
+    const auto begins_otherwise = [&](const ReportedCopy& theirs) {
+        const auto& [journal, state, on_disk, remembered] = theirs;
         const Copy* own = is_shard(journal) ? store_.find(journal) : nullptr;
         return own != nullptr && own->state.saved != 0 && state.saved != 0 &&
                own->state.lineage.epoch_at(1) != state.lineage.epoch_at(1);
@@ -138,8 +162,8 @@ bool Peers::is_from_stranger(NodeId from, const Report& report) {
 void Peers::on_report(Instant now, NodeId from, Report& report) {
     Peer& other = peer(from.index);
     if (report.nonce != other.nonce) return;
-    for (const auto& [journal, state] : report.copies) {
-        if (!state.valid() || !shared_copy(journal, from)) return host_.reject_frame();
+    for (const ReportedCopy& copy : report.copies) {
+        if (!copy.state.valid() || !shared_copy(copy.journal, from)) return host_.reject_frame();
     }
     if (!loaded_ && report.asker == boot_) return void(other.early_report = std::move(report));
     ++other.nonce;
@@ -159,9 +183,7 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
             if (const auto copy = shared_copy(journal, from)) views[*copy].state = {};
         }
     }
-    for (auto& [journal, state] : report.copies) {
-        learn(journal, *shared_copy(journal, from), std::move(state));
-    }
+    for (ReportedCopy& copy : report.copies) take_copy(from, copy);
     // A peer only ever drops entries that were not saved, so the floor may fall with its copy.
     for (auto& [journal, views] : views_) {
         const auto copy = shared_copy(journal, from);
@@ -170,10 +192,26 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
         const Stamp end = view.state.lineage.end();
         view.floor = other.reported ? std::min(view.floor, end) : end;
     }
-    if (other.reported) return;
-    other.reported = true;
-    joined_at_ = now;
-    if (all_reported()) host_.log(Severity::info, "Every other keeper has reported; now counting");
+    ++other.reports;
+    if (!std::exchange(other.reported, true)) joined_at_ = now;
+    losses_.review();
+    const bool counts = all_reported() && !losses_.bars_counting();
+    if (!std::exchange(counts_, counts) && counts) {
+        joined_at_ = now;
+        host_.log(Severity::info, "Every other keeper has reported; now counting");
+    }
+}
+
+// Later reports remember more than this keeper has yet seen of the third, which proves nothing.
+void Peers::take_copy(NodeId from, ReportedCopy& copy) {
+    const std::size_t sender = *shared_copy(copy.journal, from);
+    learn(copy.journal, sender, std::move(copy.state));
+    store_.note_holding(store_.copy(copy.journal), sender, copy.on_disk);
+    if (peer(from.index).reported) return;
+    for (std::size_t place = 0; place < copy_count; ++place) {
+        Index& owed = views_[copy.journal][place].owed;
+        if (place != sender) owed = std::max(owed, copy.remembered[place]);
+    }
 }
 
 void Peers::learn(JournalId journal, std::size_t copy, CopyState state) {

@@ -9,6 +9,7 @@
 // slow network might have. So a second keeper may fail at once, not only after the reading.
 #pragma once
 
+#include "journal/losses.h"
 #include "journal/messages.h"
 #include "journal/store.h"
 
@@ -19,7 +20,8 @@ public:
     // Another keeper's copy of a journal.
     struct View {
         CopyState state;
-        Stamp floor;  // This keeper may have vouched for entries up to here in an earlier run.
+        Stamp floor;     // This keeper may have vouched for entries up to here in an earlier run.
+        Index owed = 0;  // When this keeper joined, another remembered that copy having this much.
     };
     using Views = std::array<View, copy_count>;
 
@@ -33,6 +35,10 @@ public:
 
     // The ids for a Standing: zero for a peer that has not yet reported.
     std::array<Boot, copy_count> boots(JournalId journal);
+    // The same, but with this keeper's own even while a loss bars it from counting.
+    std::array<Boot, copy_count> known_boots(JournalId journal);
+    // How often each has reported.
+    std::array<std::uint64_t, copy_count> reports(JournalId journal);
     bool may_acknowledge(JournalId journal);
     bool may_vote(JournalId journal);
     [[nodiscard]] bool all_reported() const;
@@ -42,6 +48,9 @@ public:
     [[nodiscard]] Instant joined_at() const { return joined_at_; }
 
     Views& views(JournalId journal) { return views_[journal]; }
+    [[nodiscard]] const std::map<JournalId, Views>& all_views() const { return views_; }
+    [[nodiscard]] Losses& losses() { return losses_; }
+    void forgive_own_loss();
     // Takes in a peer's promise and saved mark.
     void learn(JournalId journal, std::size_t copy, CopyState state);
 
@@ -52,6 +61,7 @@ private:
         bool is_stranger = false;
         std::uint64_t nonce = 0;
         std::uint64_t changes = 0;
+        std::uint64_t reports = 0;
         Instant ask_at;
         std::optional<Report> early_report;
     };
@@ -59,6 +69,7 @@ private:
     Peer& peer(std::uint32_t index);
     void on_survey(Instant now, NodeId from, const Survey& survey);
     void on_report(Instant now, NodeId from, Report& report);
+    void take_copy(NodeId from, ReportedCopy& copy);
     bool is_from_stranger(NodeId from, const Report& report);
     [[nodiscard]] std::optional<std::size_t> shared_copy(JournalId journal, NodeId other) const;
 
@@ -69,9 +80,11 @@ private:
     Boot boot_;
     std::map<std::uint32_t, Peer> peers_;
     std::map<JournalId, Views> views_;
+    Losses losses_;
     Instant joined_at_;
     std::uint64_t tails_lost_ = 0;
     bool loaded_ = false;
+    bool counts_ = false;
 };
 
 }  // namespace headroom::journal

@@ -14,6 +14,9 @@ namespace headroom::journal {
 
 using Boot = std::uint64_t;
 
+// For each copy of a journal, a saved entry that it has had on its disk.
+using Holdings = std::array<Index, copy_count>;
+
 // What a keeper has made durable for a journal.
 struct Standing {
     std::array<Boot, copy_count> boots{};  // Zero for a peer that it has yet to catch up with.

@@ -5,8 +5,7 @@
 //
 // The checksum is XXH3 of all that follows it, seeded with the record's offset in its file, so a
 // record that has strayed, or that is quoted inside another, does not pass. The first 16 bytes keep
-// their meaning in every version. In a checkpoint and in a pack's contents, `saved` is the id of
-// the cluster, or zero.
+// their meaning in every version. In kinds 4, 7 and 9, `saved` is the id of the cluster, or zero.
 #pragma once
 
 #include "journal/lineage.h"
@@ -19,12 +18,14 @@ inline constexpr std::uint8_t format_version = 1;
 enum class RecordKind : std::uint8_t {
     entry = 1,
     state = 2,       // A CopyState, which replaces all earlier ones.
-    summary = 3,     // A SegmentSummary, alone in its file.
+    summary = 3,     // A SegmentSummary, first in its file.
     checkpoint = 4,  // A state machine's bytes as of `index`, alone in its file.
     // In the archive's packs.
     block_marks = 5,
     block_entries = 6,
     pack_contents = 7,
+    holdings = 8,  // A Holdings, which replaces the journal's earlier ones.
+    seen = 9,      // A saved entry that a ledger knows of, alone in its file.
 };
 
 struct RecordHeader {

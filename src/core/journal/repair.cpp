@@ -69,7 +69,10 @@ bool Repair::Errand::due(Instant now) {
 
 void Repair::ask_for_tail(Instant now, Copy& copy) {
     const Lineage& own = copy.state.lineage;
-    if (copy.state.sealed() && !is_shard(copy.journal) && peers_.may_vote(copy.journal)) return;
+    if (copy.state.sealed() && has_one_writer(copy.journal) && peers_.may_vote(copy.journal))
+        return;
+    // Catching up sooner would hide from the third keeper that this one has lost data too.
+    if (!peers_.may_acknowledge(copy.journal)) return;
     if (store_.backlogged(home_log(copy.journal)) || has_writer_(now, copy.journal)) return;
     Errand& errand = errands_[copy.journal].tail;
     if (!errand.due(now)) return;

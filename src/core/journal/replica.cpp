@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "journal/attestation.h"
 #include "journal/checkpoints.h"
 #include "journal/takeover.h"
 #include "journal/unrest.h"
@@ -57,6 +58,7 @@ public:
           rank_(rank_of(settings.topology, node, shard)),
           state_(state),
           checkpoints_(host, disk, settings.topology, node, shard),
+          attestation_(host, disk, settings.topology, shard),
           unrest_(settings.leader_timeout) {}
 
     bool on_message(Instant now, NodeId from, Frame frame) override {
@@ -68,6 +70,8 @@ public:
 
     void on_tick(Instant now) override {
         if (started_at_ == Instant{}) started_at_ = now;
+        if (leading_) attestation_.advance(takeover_->appender().lineage(), takeover_->saved());
+        attestation_.on_tick(now);
         checkpoints_.on_tick(now);
         if (settings_.archivers != 0 && now - checkpoints_.saved_at() >= checkpoint_age_max()) {
             checkpoints_.save_next();
@@ -215,6 +219,9 @@ private:
         }
         if (is_leaderless()) ballot_->hurry(now);
         ballot_->on_tick(now);
+        for (const Vote& vote : ballot_->votes()) {
+            attestation_.advance(vote.state.lineage, vote.state.saved);
+        }
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
         unrest_.on_promise(now, promised, saved);
@@ -225,7 +232,7 @@ private:
         }
         if (applied_ <= saved) ahead_.end();
         if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
-            if (now >= bids_from_ && !ahead_of_keepers(now) &&
+            if (now >= bids_from_ && !ahead_of_keepers(now) && keepers_have_all_it_has_seen() &&
                 (promised != 0 || had_time_to_found(now))) {
                 bid(now, Succession::after_silence);
             }
@@ -257,6 +264,12 @@ private:
                                   raw(journal_), applied_, last));
         }
         return true;
+    }
+
+    [[nodiscard]] bool keepers_have_all_it_has_seen() const {
+        return std::ranges::any_of(ballot_->votes(), [&](const Vote& vote) {
+            return attestation_.allows(vote.state.lineage);
+        });
     }
 
     [[nodiscard]] Duration patience(Instant now, Epoch promised) const {
@@ -340,6 +353,7 @@ private:
     StateMachine& state_;
     std::unique_ptr<Replayer> second_state_;  // Only while it leads with no standby.
     Checkpoints checkpoints_;
+    Attestation attestation_;
     Unrest unrest_;
     std::optional<Cursor> cursor_;  // Present while the state is the journal up to `applied_`.
     std::optional<Ballot> ballot_;

@@ -1,7 +1,7 @@
 // One file of a keeper's log, in which the records of many journals are interleaved.
 //
 //   NAME-NUMBER.log       | records ... | zeros to a block | a table of Ranges for each journal |
-//   NAME-NUMBER.summary   one record: a SegmentSummary
+//   NAME-NUMBER.summary   a SegmentSummary, and then a record of Holdings for each journal
 //
 // The tables and then the summary are written once the segment is full. A restart reads only the
 // summaries, and the segments that have none.

@@ -23,6 +23,12 @@ std::optional<Hole> find_hole(const Copy& copy, Index from) {
     return std::nullopt;
 }
 
+Holdings Copy::remembered() const {
+    Holdings most = holdings.value_or(Holdings{});
+    for (Index& each : most) each = std::min(each, state.saved);
+    return most;
+}
+
 Store::Store(Host& host, Disk& disk, KeeperSizes sizes)
     : sizes_(sizes), logs_{Log(host, disk, ledger_log, sizes), Log(host, disk, bulk_log, sizes)} {}
 
@@ -53,7 +59,24 @@ void Store::mark_saved(Copy& copy, Index saved) {
     INVARIANT(saved <= copy.state.lineage.last);
     copy.state.saved = saved;
     copy.changed = ++changes_;
-    if (!is_shard(copy.journal) && copy.state.sealed()) put_state(copy);
+    if (has_one_writer(copy.journal) && copy.state.sealed()) put_state(copy);
+}
+
+void Store::note_holding(Copy& copy, std::size_t peer, Index on_disk) {
+    if (copy.holdings && on_disk <= (*copy.holdings)[peer]) return;
+    if (!copy.holdings) copy.holdings.emplace();
+    (*copy.holdings)[peer] = on_disk;
+    unwritten_holdings_[home_log(copy.journal)].insert(copy.journal);
+}
+
+// They go with a write that is due anyway, if there is one.
+void Store::put_holdings(Instant now, std::uint32_t id) {
+    if (!logs_[id].can_write() && !logs_[id].is_idle(now)) return;
+    for (const JournalId journal : std::exchange(unwritten_holdings_[id], {})) {
+        Copy& own = copy(journal);
+        put(own, id, {.kind = RecordKind::holdings, .journal = journal},
+            wire::encode(own.holdings.value_or(Holdings{})));
+    }
 }
 
 Merged Store::merge(Copy& copy, const Lineage& source, Index saved,
@@ -153,11 +176,14 @@ void Store::retire_segments(std::uint32_t id) {
         }
     }
     for (const JournalId journal : logs_[id].retire_segments(needed)) {
-        if (home_log(journal) == id) put_state(copy(journal));
+        if (home_log(journal) != id) continue;
+        put_state(copy(journal));
+        unwritten_holdings_[id].insert(journal);
     }
 }
 
 void Store::put_state(Copy& copy) {
+    if (!copy.holdings) note_holding(copy, 0, 0);
     put(copy, home_log(copy.journal), {.kind = RecordKind::state, .journal = copy.journal},
         wire::encode(copy.state));
     await_write(copy);
@@ -183,10 +209,12 @@ const std::vector<Copy*>& Store::on_tick(Instant now) {
             for (const Writing& written : writing_[id]) {
                 written.copy->fenced = written.promised;
                 written.copy->synced = written.end;
+                written.copy->changed = ++changes_;
                 synced_.push_back(written.copy);
             }
             writing_[id].clear();
         }
+        put_holdings(now, id);
         if (logs_[id].can_write()) write(now, id);
         logs_[id].tend_segments(now);
     }
@@ -207,7 +235,10 @@ void Store::write(Instant now, std::uint32_t id) {
 Log::States Store::states_in(const SegmentImage& segment) const {
     Log::States states;
     for (const auto& [journal, table] : segment.tables) {
-        if (home_log(journal) == segment.log) states.emplace_back(journal, find(journal)->state);
+        if (home_log(journal) != segment.log) continue;
+        const Copy& copy = *find(journal);
+        states.of_copies.emplace_back(journal, copy.state);
+        if (copy.holdings) states.of_peers.emplace_back(journal, *copy.holdings);
     }
     return states;
 }

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "journal/log.h"
+#include "journal/quorum.h"
 
 namespace headroom::journal {
 
@@ -20,6 +21,14 @@ struct Copy {
     std::uint64_t bytes = 0;
     std::uint64_t changed = 0;  // The store's count of changes, when the state last changed.
     bool unwritten = false;
+    // What the peers have reported. Empty in a copy that an earlier release left.
+    std::optional<Holdings> holdings;
+
+    [[nodiscard]] Index saved_on_disk() const {
+        return state.lineage.contains(synced) ? std::min(state.saved, synced.index) : 0;
+    }
+    // No more than this copy has itself, so a peer that has caught up with it owes nothing.
+    [[nodiscard]] Holdings remembered() const;
 };
 
 struct Hole {
@@ -47,10 +56,13 @@ public:
     [[nodiscard]] std::uint64_t changes() const { return changes_; }
     // How often forget() has shortened a copy, which is as bad as a restart from an older disk.
     [[nodiscard]] std::uint64_t tails_lost() const { return tails_lost_; }
+    [[nodiscard]] bool can_save() const { return std::ranges::none_of(logs_, &Log::is_failing); }
     [[nodiscard]] bool backlogged(std::uint32_t log) const;
 
     void promise(Copy& copy, Epoch epoch);
     void mark_saved(Copy& copy, Index saved);
+    // A peer has had the saved entries up to here on its disk.
+    void note_holding(Copy& copy, std::size_t peer, Index on_disk);
     // Makes the copy follow `source`, whose last entries are given, dropping any that differ. The
     // caller has checked that the source is the current writer's, or ends later than the copy.
     Merged merge(Copy& copy, const Lineage& source, Index saved, std::span<const Buffer> entries);
@@ -78,6 +90,7 @@ private:
     };
 
     void put_state(Copy& copy);
+    void put_holdings(Instant now, std::uint32_t id);
     void put(Copy& copy, std::uint32_t log, const RecordHeader& header, Bytes payload);
     void await_write(Copy& copy);
     void write(Instant now, std::uint32_t id);
@@ -89,6 +102,7 @@ private:
     std::map<JournalId, Copy> copies_;
     std::array<std::vector<Copy*>, log_count> unwritten_;
     std::array<std::vector<Writing>, log_count> writing_;
+    std::array<std::set<JournalId>, log_count> unwritten_holdings_;
     std::vector<Copy*> synced_;
     std::uint64_t changes_ = 1;
     std::uint64_t tails_lost_ = 0;

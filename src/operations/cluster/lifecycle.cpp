@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "cluster/children.h"
+#include "cluster/keepers.h"
 #include "cluster/node_lock.h"
 #include "cluster/probes.h"
 #include "cluster/provision.h"
@@ -62,9 +63,10 @@ Result<> start_missing(const config::ClusterFile& file, Names names, Children& s
     return {};
 }
 
-// A part of a cluster can't open by itself, so then it is enough that its nodes answer.
+// A part of a cluster can't open by itself, so then it is enough that its nodes answer. It stops
+// waiting if the keepers find a loss, and puts that in `loss`.
 Result<> wait_ready(const config::ClusterFile& file, const Names& names, Children& started,
-                    Duration timeout) {
+                    Duration timeout, Result<>& loss) {
     std::vector<NodeId> nodes, gateways;
     for (const std::string& name : names) {
         const auto node = runtime::parse_node(name);
@@ -90,6 +92,7 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
         if (!answering)
             return start_missing(file, names, started).and_then([&] { return answering; });
         if (!is_whole) return answering;
+        if (loss = check_no_loss(*client, file); !loss) return Result<>{};
         if (auto open = check_taking_clients(file, started); !open) return open;
         return check_opened(*client, file).and_then([&] {
             // A firm's feed can start only once the cluster is founded. The caller tells of it.
@@ -164,10 +167,13 @@ Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Du
     const auto port_claim = provision(file);
     if (!port_claim) return tl::unexpected(port_claim.error());
     Children started;
-    const Result<> ready = start_missing(file, *names, started)
-                               .and_then([&] { return wait_ready(file, *names, started, timeout); })
-                               .and_then([&] { return check_model(file, started, timeout); });
+    Result<> loss;
+    const Result<> ready =
+        start_missing(file, *names, started)
+            .and_then([&] { return wait_ready(file, *names, started, timeout, loss); })
+            .and_then([&] { return check_model(file, started, timeout); });
     for (auto& [name, child] : started) ready ? child.release() : child.stop(stop_patience);
+    if (ready && !loss) return failure("the nodes are running, but {}", loss.error());
     return ready.map([&] { return started.size(); });
 }
 

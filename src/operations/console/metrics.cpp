@@ -179,6 +179,10 @@ std::string metrics_text(const Snapshot& snapshot) {
             out.gauge("certificate_end_seconds", "The Unix time at which its certificate expires.",
                       static_cast<double>(node.certificate_end_s), {{"node", node.name}});
         }
+        if (node.awaits_consent) {
+            out.gauge("keeper_awaits_consent", "It refuses to count, as records may be lost.",
+                      *node.awaits_consent, {{"node", node.name}});
+        }
         if (node.disk.size_bytes == 0) continue;
         out.gauge("disk_free_bytes", "On the node's disk, besides a keeper's reserve.",
                   static_cast<double>(node.disk.free_bytes), {{"node", node.name}});

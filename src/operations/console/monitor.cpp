@@ -1,5 +1,6 @@
 #include "console/monitor.h"
 
+#include "journal/keeper_view.h"
 #include "runtime/clock.h"
 #include "runtime/ping.h"
 
@@ -48,13 +49,19 @@ void Monitor::look_at_nodes(Snapshot& snapshot) {
     runtime::Client& client = session_.client();
     const auto pongs =
         client.ask_each<runtime::Pong>({nodes_.begin(), nodes_.end()}, runtime::Ping{}, patience);
-    std::vector<NodeId> gateways;
+    std::vector<NodeId> gateways, keepers;
+    for (const auto& [node, pong] : pongs) {
+        if (node.role == Role::keeper) keepers.push_back(node);
+    }
+    const auto kept =
+        client.ask_each<journal::KeeperView>(keepers, journal::KeeperQuery{}, patience);
     for (const NodeId node : nodes_) {
         const auto pong = pongs.find(node);
         const bool up = pong != pongs.end();
         const runtime::Pong said = up ? pong->second : runtime::Pong{};
         snapshot.nodes.push_back(
             {node_name(node), up, said.uptime, said.disk, said.certificate_end_s});
+        if (kept.contains(node)) snapshot.nodes.back().awaits_consent = !kept.at(node).loss.empty();
         if (node.role != Role::gateway) continue;
         snapshot.gateways[node.index] = std::nullopt;
         if (up) gateways.push_back(node);

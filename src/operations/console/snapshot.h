@@ -43,6 +43,7 @@ struct NodeHealth {
     Duration uptime{};
     runtime::DiskSpace disk;
     std::int64_t certificate_end_s = 0;  // As in a Pong.
+    std::optional<bool> awaits_consent;  // For a keeper: it has found that records may be lost.
 };
 
 struct Action {

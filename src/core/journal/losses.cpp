@@ -1,0 +1,146 @@
+#include "journal/losses.h"
+
+#include <fmt/core.h>
+
+#include <functional>
+
+#include "journal/peers.h"
+#include "protocol/names.h"
+
+namespace headroom::journal {
+
+namespace {
+
+// The first may answer a question that was already on its way.
+constexpr std::uint64_t reports_for_certainty = 2;
+constexpr Duration witness_gone_after = 10 * attest_interval;
+
+std::string journal_name(JournalId journal) {
+    return is_shard(journal) ? fmt::format("shard {}", raw(journal))
+                             : fmt::format("journal {:x}", raw(journal));
+}
+
+}  // namespace
+
+bool Losses::is_held(JournalId journal, Stamp stamp) const {
+    const auto has_it = [&](const Peers::View& view) { return view.state.lineage.contains(stamp); };
+    const Copy* own = store_.find(journal);
+    if (own != nullptr && own->state.lineage.contains(stamp)) return true;
+    const auto views = peers_.all_views().find(journal);
+    return views != peers_.all_views().end() && std::ranges::any_of(views->second, has_it);
+}
+
+Losses::Moment Losses::moment(JournalId journal) const {
+    return {peers_.known_boots(journal), peers_.reports(journal)};
+}
+
+bool Losses::has_news_since(JournalId journal, Moment& since) const {
+    const Moment now = moment(journal);
+    if (now.boots != since.boots) since = now;
+    const auto own = Placement(topology_, journal).copy_on(self_);
+    for (std::size_t copy = 0; copy < copy_count; ++copy) {
+        if (copy != own && now.reports[copy] < since.reports[copy] + reports_for_certainty) {
+            return false;
+        }
+    }
+    return true;
+}
+
+bool Losses::on_attested(Instant now, NodeId witness, const Attest& attest) {
+    if (is_held(attest.journal, attest.saved) || given_up_.contains(attest.journal)) return true;
+    const std::pair key{witness, attest.journal};
+    Testimonies& list = contradictions_.contains(key) ? contradictions_ : suspicions_;
+    const Moment since = moment(attest.journal);
+    const bool is_early = std::ranges::count(since.boots, 0) != 0;
+    list.try_emplace(key, Testimony{attest.saved, since, now, is_early}).first->second.heard_at =
+        now;
+    return false;
+}
+
+std::optional<Losses::Shortfall> Losses::find_shortfall() const {
+    for (const auto& [journal, views] : peers_.all_views()) {
+        const auto own = Placement(topology_, journal).copy_on(self_);
+        const Copy* copy = store_.find(journal);
+        if (!own || copy == nullptr || copy->state.lineage.last >= views[*own].owed) continue;
+        const auto boots = peers_.known_boots(journal);
+        for (std::size_t other = 0; other < copy_count; ++other) {
+            const Index owed = std::max(views[other].owed, copy->remembered()[other]);
+            if (other != own && boots[other] != 0 && views[other].state.lineage.last < owed) {
+                return Shortfall{journal, other, moment(journal)};
+            }
+        }
+    }
+    return std::nullopt;
+}
+
+void Losses::review() {
+    const auto found = find_shortfall();
+    if (!found || !shortfall_ || found->journal != shortfall_->journal) shortfall_ = found;
+    if (shortfall_ && has_news_since(shortfall_->journal, shortfall_->since)) {
+        shortfall_->is_certain = true;
+    }
+    const auto is_upheld = [&](const Testimonies::value_type& each) {
+        return is_held(each.first.second, each.second.stamp);
+    };
+    std::erase_if(contradictions_, is_upheld);
+    std::erase_if(suspicions_, is_upheld);
+    for (auto at = suspicions_.begin(); at != suspicions_.end();) {
+        const auto each = at++;
+        if (has_news_since(each->first.second, each->second.since)) {
+            contradictions_.insert(suspicions_.extract(each));
+        }
+    }
+    has_early_suspicion_ = std::ranges::any_of(suspicions_, [this](const auto& each) {
+        return each.second.is_early &&
+               std::ranges::count(peers_.known_boots(each.first.second), 0) == 0;
+    });
+    std::string text = describe();
+    if (!text.empty() && told_.empty()) host_.log(Severity::alert, "Refusing to count: " + text);
+    told_ = std::move(text);
+}
+
+void Losses::accept(Instant now) {
+    const auto is_present = [&](const Testimonies::value_type& each) {
+        return is_shard(each.first.second) && now - each.second.heard_at < witness_gone_after;
+    };
+    if (told_.empty()) return;
+    if (std::ranges::any_of(contradictions_, is_present)) {
+        std::erase_if(contradictions_, std::not_fn(is_present));
+        return review();
+    }
+    for (const auto& [key, testimony] : std::exchange(contradictions_, {})) {
+        if (!is_shard(key.second)) given_up_.insert(key.second);
+    }
+    peers_.forgive_own_loss();
+    host_.log(Severity::warning, "An operator has accepted the loss; going on with what is left");
+    review();
+}
+
+std::string Losses::describe() const {
+    std::string cause;
+    std::set<std::string> holders;
+    if (shortfall_ && shortfall_->is_certain) {
+        cause =
+            fmt::format("keeper:{} and keeper:{} have both lost entries of {}", self_.index,
+                        Placement(topology_, shortfall_->journal).keeper(shortfall_->other).index,
+                        journal_name(shortfall_->journal));
+    }
+    for (const auto& [key, testimony] : contradictions_) {
+        const auto& [witness, journal] = key;
+        if (is_shard(journal)) holders.insert(node_name(witness));
+        if (!cause.empty()) continue;
+        cause = fmt::format("no keeper has entry {} of {}, which {} knows to be saved",
+                            testimony.stamp.index, journal_name(journal), node_name(witness));
+    }
+    if (cause.empty()) return {};
+    std::string first;
+    for (const std::string& holder : holders) first += (first.empty() ? "stop " : ", ") + holder;
+    if (!first.empty())
+        first += " and move aside the data, which is newer than the keepers', then ";
+    return fmt::format(
+        "{}, so confirmed commands and fills may be missing. Put the keepers' folders back, or "
+        "restore a backup. To go on without what is lost, {}run `headroom accept-loss`",
+        cause, first);
+}
+
+}  // namespace headroom::journal

@@ -1,0 +1,85 @@
+// Finds out that saved entries may be lost for good, which stops a keeper until an operator
+// decides.
+//
+// One lost disk loses nothing, so it is rebuilt without a word. With two, the third may lack what
+// only they had, and the journal would go on from an older state as if nothing had happened. There
+// are two kinds of evidence:
+//
+//   - Keepers remember how much each peer has had on its disk. One that starts with less has lost
+//     data. It counts, and copies from its peers, only if neither of them has less too.
+//   - Other nodes attest entries that they know to be saved. No copy may lack all trace of one.
+//
+// Either can be an illusion, since what a keeper knows of a peer is a little old. So neither is
+// certain until the peers have answered questions that were asked afterwards.
+#pragma once
+
+#include "journal/messages.h"
+#include "journal/store.h"
+
+namespace headroom::journal {
+
+class Peers;
+
+class Losses {
+public:
+    Losses(Host& host, Store& store, Peers& peers, const Topology& topology, NodeId self)
+        : host_(host), store_(store), peers_(peers), topology_(topology), self_(self) {}
+
+    // True if some copy is known to have the entry.
+    bool on_attested(Instant now, NodeId witness, const Attest& attest);
+    // After each report from a peer.
+    void review();
+    // The operator's consent. It has no effect while a ledger or an archiver holds what is lost,
+    // as that node would go on from another history than the rest.
+    void accept(Instant now);
+
+    [[nodiscard]] bool bars_counting() const {
+        return shortfall_ || !contradictions_.empty() || has_early_suspicion_;
+    }
+    [[nodiscard]] bool awaits_reports() const {
+        return !suspicions_.empty() || (shortfall_ && !shortfall_->is_certain);
+    }
+    // Empty until a loss is certain.
+    [[nodiscard]] std::string describe() const;
+
+private:
+    // How often each of a journal's keepers had reported, and in which of its runs.
+    struct Moment {
+        std::array<Boot, copy_count> boots{};
+        std::array<std::uint64_t, copy_count> reports{};
+    };
+    struct Shortfall {
+        JournalId journal{};
+        std::size_t other = 0;  // The copy that is short besides this keeper's.
+        Moment since;
+        bool is_certain = false;
+    };
+    struct Testimony {
+        Stamp stamp;
+        Moment since;
+        Instant heard_at;
+        bool is_early = false;
+    };
+    using Testimonies = std::map<std::pair<NodeId, JournalId>, Testimony>;
+
+    [[nodiscard]] std::optional<Shortfall> find_shortfall() const;
+    [[nodiscard]] bool is_held(JournalId journal, Stamp stamp) const;
+    [[nodiscard]] Moment moment(JournalId journal) const;
+    // Both peers have answered a later question. Starts afresh if one has restarted.
+    bool has_news_since(JournalId journal, Moment& since) const;
+
+    Host& host_;
+    Store& store_;
+    Peers& peers_;
+    Topology topology_;
+    NodeId self_;
+    std::optional<Shortfall> shortfall_;
+    Testimonies suspicions_;
+    // One from before the peers had reported. It is settled first, or a new history could begin.
+    bool has_early_suspicion_ = false;
+    Testimonies contradictions_;
+    std::set<JournalId> given_up_;  // Gateways' journals, by the operator.
+    std::string told_;
+};
+
+}  // namespace headroom::journal

@@ -1,0 +1,19 @@
+// Keepers that refuse to count, as saved entries may be lost, and the operator's consent to that.
+#pragma once
+
+#include "config/cluster_file.h"
+#include "journal/keeper_view.h"
+#include "runtime/client.h"
+
+namespace headroom::cluster {
+
+// Of those that answer at once.
+std::map<NodeId, journal::KeeperView> ask_keepers(runtime::Client& client,
+                                                  const config::ClusterFile& file);
+// Fails with the first refusing keeper's own words.
+Result<> check_no_loss(runtime::Client& client, const config::ClusterFile& file);
+
+// Has the keepers go on with what they have left. False if none had refused.
+Result<bool> accept_loss(const config::ClusterFile& file);
+
+}  // namespace headroom::cluster

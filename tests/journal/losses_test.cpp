@@ -1,0 +1,211 @@
+// More disks are lost than three copies allow.
+#include "journal/keeper_view.h"
+#include "journal/site.h"
+
+namespace headroom::journal {
+namespace {
+
+// Asks every keeper once.
+class Operator {
+public:
+    Operator(Host& host, KeeperQuery query) : host_(host), query_(query) {}
+
+    bool on_message(Instant /*now*/, NodeId from, Frame frame) {
+        return host_.dispatch<KeeperView>(frame,
+                                          [&](const KeeperView& view) { views[from] = view; });
+    }
+    void on_tick(Instant /*now*/) {
+        if (std::exchange(has_asked_, true)) return;
+        for (const std::uint32_t index : {0, 1, 2}) host_.send(keeper(index), query_);
+    }
+
+    std::map<NodeId, KeeperView> views;
+
+private:
+    Host& host_;
+    KeeperQuery query_;
+    bool has_asked_ = false;
+};
+
+enum class Harm : std::uint8_t { emptied, rolled_back, zeroed };
+
+class LostDisks : public testing::Test {
+protected:
+    LostDisks() {
+        world.run_for(1s);
+        for (const NodeId node : world.nodes()) early[node] = site.disk(node).snapshot();
+        world.run_for(2s);
+    }
+
+    void stop_all() {
+        for (const NodeId node : world.nodes()) site.crash(node);
+    }
+    void start_all() {
+        for (const NodeId node : nodes) world.start(node);
+    }
+    void harm(NodeId node, Harm how) {
+        MemoryDisk::Snapshot files;
+        if (how == Harm::rolled_back) files = early[node];
+        if (how == Harm::zeroed) files = site.disk(node).snapshot();
+        for (auto& [name, file] : files) {
+            if (how == Harm::zeroed) std::ranges::fill(file.written, 0);
+        }
+        site.disk(node).rollback(files);
+    }
+    // Keeper 1 misses a second, and then nothing else is left of it.
+    void lose_all_but_a_stale_keeper(Harm first, Harm second) {
+        site.crash(keeper(1));
+        world.run_for(1s);
+        stop_all();
+        harm(keeper(0), first);
+        harm(keeper(2), second);
+        for (const std::uint32_t index : {0, 1, 2}) site.disk(ledger(index)).wipe();
+    }
+    std::map<NodeId, KeeperView> ask(KeeperQuery query = {}) {
+        const auto& asking =
+            site.run_tool([&](Host& host) { return std::make_unique<Operator>(host, query); });
+        world.run_for(50ms);
+        auto views = asking.views;
+        world.kill(site.last_tool());
+        return views;
+    }
+    bool finds_a_leader() {
+        return world.run_until([&] { return site.leader(0).has_value(); }, 5s);
+    }
+    // What is saved from now on may differ from what was.
+    void accept_loss() {
+        site.load.running = false;
+        site.witness = {};
+        ask({.accepts_loss = 1});
+    }
+
+    Site site{1, {.gateways = 0, .shards = 1}};
+    sim::World& world = site.world;
+    std::vector<NodeId> nodes = world.nodes();
+    JournalId shard = journal_of_shard(0);
+    std::map<NodeId, MemoryDisk::Snapshot> early;
+};
+
+class TwoLostDisks : public LostDisks,
+                     public testing::WithParamInterface<std::tuple<Harm, Harm>> {};
+
+TEST_P(TwoLostDisks, CountOnlyWithConsent) {
+    lose_all_but_a_stale_keeper(std::get<0>(GetParam()), std::get<1>(GetParam()));
+    start_all();
+    ASSERT_FALSE(finds_a_leader());
+    EXPECT_TRUE(site.logged("keeper:0 and keeper:2 have both lost entries of shard 0"));
+    EXPECT_NE(ask()[keeper(2)].loss.find("headroom accept-loss"), std::string::npos);
+
+    stop_all();
+    start_all();
+    ASSERT_FALSE(finds_a_leader()) << "a restart is no consent";
+
+    accept_loss();
+    EXPECT_TRUE(finds_a_leader());
+    for (const auto& [node, view] : ask()) EXPECT_EQ(view.loss, "");
+    stop_all();
+    start_all();
+    EXPECT_TRUE(finds_a_leader()) << "it is not asked for twice";
+}
+
+const auto harms = testing::Values(Harm::emptied, Harm::rolled_back, Harm::zeroed);
+INSTANTIATE_TEST_SUITE_P(InAnyMix, TwoLostDisks, testing::Combine(harms, harms));
+
+TEST_F(LostDisks, TheFirstToReturnDoesNotHideItsLossByCatchingUp) {
+    lose_all_but_a_stale_keeper(Harm::emptied, Harm::emptied);
+    world.start(keeper(0));
+    world.start(keeper(1));
+    world.run_for(2s);
+    site.restart(keeper(0));
+    start_all();
+    EXPECT_FALSE(finds_a_leader());
+}
+
+TEST_F(LostDisks, ConsentThatIsGivenBeforehandIsVoid) {
+    lose_all_but_a_stale_keeper(Harm::emptied, Harm::emptied);
+    world.start(keeper(0));
+    world.start(keeper(1));
+    world.run_for(1s);
+    ask({.accepts_loss = 1});
+    start_all();
+    EXPECT_FALSE(finds_a_leader());
+}
+
+TEST_F(LostDisks, OneFolderPutBackNeedsNoConsent) {
+    site.crash(keeper(1));
+    world.run_for(1s);
+    stop_all();
+    const auto whole = site.disk(keeper(2)).snapshot();
+    for (const std::uint32_t index : {0, 2}) site.disk(keeper(index)).wipe();
+    start_all();
+    ASSERT_FALSE(finds_a_leader());
+    site.crash(keeper(2));
+    site.disk(keeper(2)).rollback(whole);
+    world.start(keeper(2));
+    EXPECT_TRUE(site.advances(shard, 5s));
+    EXPECT_TRUE(site.reads_back(shard));
+}
+
+TEST_F(LostDisks, OneBesideAKeeperThatIsOnlyBehindIsNoLoss) {
+    site.crash(keeper(1));
+    world.run_for(1s);
+    stop_all();
+    site.disk(keeper(0)).wipe();
+    start_all();
+    EXPECT_TRUE(site.advances(shard, 5s));
+    EXPECT_FALSE(site.logged("Refusing to count"));
+}
+
+class ThreeLostDisks : public LostDisks, public testing::WithParamInterface<Harm> {};
+
+TEST_P(ThreeLostDisks, AreNoticedByALedgerThatHasNoCheckpoint) {
+    stop_all();
+    for (const std::uint32_t index : {0, 1, 2}) harm(keeper(index), GetParam());
+    for (const std::uint32_t index : {0, 1}) site.disk(ledger(index)).wipe();
+    auto files = site.disk(ledger(2)).snapshot();
+    files.erase("shard-0.checkpoint");
+    site.disk(ledger(2)).rollback(files);
+    start_all();
+    ASSERT_FALSE(finds_a_leader());
+    EXPECT_TRUE(site.logged("which ledger:2 knows to be saved"));
+    site.witness = {};
+
+    ask({.accepts_loss = 1});
+    EXPECT_NE(ask()[keeper(0)].loss.find("stop ledger:2"), std::string::npos);
+    site.crash(ledger(2));
+    site.disk(ledger(2)).wipe();
+    world.start(ledger(2));
+    EXPECT_FALSE(site.advances(shard, 2s));
+    ask({.accepts_loss = 1});
+    EXPECT_TRUE(site.advances(shard, 5s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Alike, ThreeLostDisks, harms);
+
+TEST(LostDisksOfAGateway, AreNoticedByItsWriter) {
+    Site site{1, {.gateways = 1, .ledgers = 1, .shards = 0}};
+    site.world.run_for(1s);
+    for (const std::uint32_t index : {0, 1, 2}) site.crash(keeper(index));
+    site.world.run_for(10ms);
+    for (const std::uint32_t index : {0, 1, 2}) {
+        site.disk(keeper(index)).wipe();
+        site.world.start(keeper(index));
+    }
+    EXPECT_FALSE(site.advances(site.incarnations.front(), 2s));
+    EXPECT_TRUE(site.logged("which gateway:0 knows to be saved"));
+    site.run_tool([](Host& host) {
+        return std::make_unique<Operator>(host, KeeperQuery{.accepts_loss = 1});
+    });
+    EXPECT_TRUE(site.advances(site.incarnations.front(), 2s));
+}
+
+TEST_F(LostDisks, FullOnesSaySo) {
+    site.disk(keeper(1)).set_full(true);
+    world.run_for(1s);
+    auto views = ask();
+    EXPECT_EQ(views[keeper(0)].can_save, 1);
+    EXPECT_EQ(views[keeper(1)].can_save, 0);
+}
+
+}  // namespace
+}  // namespace headroom::journal
