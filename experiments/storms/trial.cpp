@@ -101,6 +101,21 @@ void plan_faults(sim::Cluster& cluster, Duration shock) {
     plan(shock + 50ms, Fault::kill, Fault::start, cluster.leader(0));
 }
 
+// A hostile workload's, which all hit gateways.
+void plan_own_faults(sim::Cluster& cluster, const workload::Recipe& recipe) {
+    using Fault = sim::Cluster::Fault;
+    using enum workload::Action;
+    const std::map<workload::Action, Fault> simulated{
+        {kill, Fault::kill},     {start, Fault::start}, {pause, Fault::pause},
+        {resume, Fault::resume}, {cut, Fault::cut},     {heal, Fault::heal}};
+    for (const workload::Fault& each : workload::draw_faults(recipe)) {
+        const auto index = std::stoul(each.node.substr(each.role().size() + 1));
+        const NodeId node{Role::gateway, static_cast<std::uint32_t>(index)};
+        cluster.world().after(each.time_us * 1us, [&cluster, fault = simulated.at(each.action),
+                                                   node] { cluster.apply(fault, node); });
+    }
+}
+
 // These are not recorded as faults, so the audit excuses nothing.
 void plan_stalls(sim::Cluster& cluster, const Trial& trial) {
     sim::World& world = cluster.world();
@@ -120,7 +135,7 @@ void plan_stalls(sim::Cluster& cluster, const Trial& trial) {
         plan({Role::ledger, index}, trial.ledger_stall);
     }
     for (std::uint32_t index = 0; index < trial.recipe.gateways; ++index) {
-        cluster.gateway(index).set_agent_only_pause(true);
+        cluster.gateway(index).set_agent_only_pause(trial.agent_stall != Duration{});
         plan({Role::gateway, index}, trial.agent_stall);
     }
 }
@@ -189,6 +204,7 @@ Result<Observed> play(const Trial& trial) {
     sim::Cluster cluster(recipe.seed, blueprint_for(trial, firm, stopwatch));
     if (const auto ready = cluster.wait_until_ready(); !ready) return tl::unexpected(ready.error());
     if (trial.faults) plan_faults(cluster, recipe.shock_us() * 1us);
+    if (recipe.kind == workload::Kind::hostile) plan_own_faults(cluster, recipe);
     plan_stalls(cluster, trial);
     count_chatter(cluster.world(), chatter);
     stopwatch.spent = {};

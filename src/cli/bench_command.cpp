@@ -19,7 +19,8 @@ CLI::Option* add_choice(CLI::App& command, const std::string& flag, Target& targ
         ->check(CLI::IsMember(names));
 }
 
-constexpr std::string_view workload_names = "peak, tight, fragmentation, shock, chaos, day, full";
+constexpr std::string_view workload_names =
+    "peak, tight, fragmentation, shock, chaos, day, full, hostile";
 
 // The flags that say which workload.
 class SourceFlags {
@@ -54,9 +55,9 @@ public:
         bench::Source source = source_;
         const auto kind = workload::kinds_by_name().find(source.name);
         // These are likely names for a folder of one's own, which then comes first.
-        const bool is_own =
-            (source.name == "day" || source.name == "tight" || source.name == "full") &&
-            std::filesystem::is_directory(source.name);
+        const bool is_own = (source.name == "day" || source.name == "tight" ||
+                             source.name == "full" || source.name == "hostile") &&
+                            std::filesystem::is_directory(source.name);
         if (kind != workload::kinds_by_name().end() && !is_own) {
             workload::Recipe& recipe = source.recipe.emplace(recipe_);
             recipe.kind = kind->second;

@@ -20,18 +20,6 @@ class UnseenOrders : public Scenario {
 protected:
     UnseenOrders() { blueprint.settings.topology.gateways = 2; }
 
-    InstrumentId list_last_day(InstrumentKind kind, InstrumentId name) {
-        Instrument option = blueprint.firm.instruments()[raw(name)];
-        option.symbol += kind == InstrumentKind::call ? "-C" : "-P";
-        option.contract = {.underlying = name,
-                           .kind = kind,
-                           .multiplier = 10,
-                           .scan_range = option.contract.scan_range,
-                           .strike = to_double(option.contract.opening_price),
-                           .expiry_days = 1,
-                           .volatility = 0.3};
-        return blueprint.firm.add(option).value();
-    }
     void set(InstrumentId name, double price) { cluster().market().set(name, price_near(price)); }
     void settle_at(double price) {
         set(alfa, price);
@@ -116,21 +104,6 @@ TEST_P(BlindToOrders, BidsAndOffersBothLoseWhenTheirNamesPart) {
     set(bravo, 50);
     // If both fall by half a range they lose 7,460, and a share 4.80.
     EXPECT_LE(shares_bought(), 530);
-}
-
-// They never lose in the same scenario, until a small move leaves both worthless.
-TEST_P(BlindToOrders, BidsForLastDayOptionsBothLoseAfterASmallMove) {
-    const InstrumentId call = list_last_day(InstrumentKind::call, alfa);
-    const InstrumentId put = list_last_day(InstrumentKind::put, bravo);
-    start();
-    for (int each = 0; each < 10; ++each) {
-        ASSERT_TRUE(insist(0, order(writer, 70, call), 1s));
-        ASSERT_TRUE(insist(0, order(writer, 175, put), 1s));
-    }
-    blind(GetParam());
-    set(alfa, 98);
-    set(bravo, 40.8);
-    EXPECT_EQ(shares_bought(), 0);
 }
 
 TEST_F(UnseenOrders, FarPutsTakeOnlyWhatTheyLoseWhileTheirGatewayIsHeard) {

@@ -69,6 +69,26 @@ TEST_F(Folder, ReadsBackWhatWasGenerated) {
     EXPECT_THAT(write_folder(chaos, folder_, Contents::plain).error(), HasSubstr("exists already"));
 }
 
+TEST_F(Folder, HoldsVolatilitiesInAColumnOfTheirOwn) {
+    Recipe hostile = chaos;
+    hostile.kind = Kind::hostile;
+    hostile.seed = 3;
+    const Generator generator(hostile);
+    const Reference& firm = generator.reference();
+    ASSERT_TRUE(write_folder(hostile, folder_, Contents::plain));
+    std::vector<ScheduledTick> made, read;
+    generator.ticks([&](const ScheduledTick& tick) { made.push_back(tick); });
+    const auto keep = [&](const ScheduledTick& tick) { read.push_back(tick); };
+    ASSERT_TRUE(read_ticks(folder_, firm, keep));
+    EXPECT_TRUE(made == read);
+    EXPECT_TRUE(std::ranges::any_of(read, [&](const ScheduledTick& tick) {
+        return firm.contract(tick.underlying).is_option();
+    }));
+
+    std::ofstream(folder_ / "ticks.csv") << "time_us,symbol,price\n0,S0000-P20,2.5\n";
+    EXPECT_THAT(read_ticks(folder_, firm, keep).error(), HasSubstr("not a stock or a future"));
+}
+
 TEST_F(Folder, CanHoldTheReferenceFilesAlone) {
     ASSERT_TRUE(write_folder(chaos, folder_, Contents::reference_only));
     const auto reference = csv::load_reference(folder_);

@@ -6,6 +6,7 @@
 
 #include "workload/dice.h"
 #include "workload/faults.h"
+#include "workload/hostile.h"
 
 namespace headroom::workload {
 namespace {
@@ -33,11 +34,6 @@ std::vector<Lane> lanes() {
 }
 
 bool loses_disk(Action action) { return action == Action::wipe || action == Action::rollback; }
-
-Action undo_of(Action action) {
-    if (action == Action::kill || loses_disk(action)) return Action::start;
-    return action == Action::pause ? Action::resume : Action::heal;
-}
 
 double draw_amount(Dice& dice, Action action) {
     if (action == Action::drift) return std::round(dice.between(-20'000, 20'000));
@@ -77,7 +73,13 @@ void draw_lane(Dice& dice, const Recipe& recipe, const Lane& lane, std::vector<F
 
 }  // namespace
 
+Action undo_of(Action action) {
+    if (action == Action::kill || loses_disk(action)) return Action::start;
+    return action == Action::pause ? Action::resume : Action::heal;
+}
+
 std::vector<Fault> draw_faults(const Recipe& recipe) {
+    if (recipe.kind == Kind::hostile) return Hostile::faults(recipe);
     std::vector<Fault> faults;
     if (recipe.kind != Kind::chaos) return faults;
     Dice dice(recipe.seed, Stream::faults);

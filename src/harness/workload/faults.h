@@ -28,6 +28,7 @@ enum class Action : std::uint8_t {
 };
 
 std::string_view name_of(Action action);
+Action undo_of(Action action);
 
 struct Fault {
     std::int64_t time_us = 0;
@@ -44,8 +45,8 @@ struct Fault {
 Result<std::vector<Fault>> read_faults(const std::filesystem::path& file);
 Result<> write_faults(const std::vector<Fault>& faults, const std::filesystem::path& file);
 
-// Empty unless the recipe is for chaos. Each role has one faulty node at a time, and only one
-// keeper and one etcd member ever lose their disks, so no saved record loses two copies.
+// Empty unless the recipe is chaos or hostile. Each role has one faulty node at a time, and only
+// one keeper and one etcd member ever lose their disks, so no saved record loses two copies.
 std::vector<Fault> draw_faults(const Recipe& recipe);
 
 }  // namespace headroom::workload

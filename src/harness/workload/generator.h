@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "workload/day.h"
+#include "workload/hostile.h"
 #include "workload/peak.h"
 
 namespace headroom::workload {
@@ -25,7 +26,7 @@ public:
 private:
     Recipe recipe_;
     Reference reference_;
-    std::variant<Peak, Day> flow_;
+    std::variant<Peak, Day, Hostile> flow_;
 };
 
 }  // namespace headroom::workload

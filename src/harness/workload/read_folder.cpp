@@ -103,16 +103,20 @@ Result<> read_ticks(const std::filesystem::path& folder, const Reference& refere
                     const TickSink& sink) {
     const auto file = csv::find_table(folder, "ticks");
     if (!file) return {};
-    enum : std::size_t { time, symbol, price };
-    csv::Reader rows(*file, {{"time_us"}, {"symbol"}, {"price"}});
+    enum : std::size_t { time, symbol, price, volatility };
+    csv::Reader rows(*file, {{"time_us"}, {"symbol"}, {"price"}, {"volatility", false}});
     std::int64_t last_us = 0;
     while (rows.next()) {
-        ScheduledTick tick{.time_us = read_time(rows, time, last_us),
-                           .price = {rows.micros(price)}};
         const auto underlying = reference.find_instrument(rows.text(symbol));
-        if (!underlying || reference.contract(*underlying).is_option()) {
+        const bool is_option = underlying && reference.contract(*underlying).is_option();
+        const bool is_volatility = is_option && !rows.empty(volatility);
+        ScheduledTick tick{.time_us = read_time(rows, time, last_us),
+                           .price = {rows.micros(is_volatility ? volatility : price)}};
+        if (!underlying || is_option != is_volatility) {
             rows.fail(symbol, fmt::format("'{}' is not a stock or a future of instruments.csv",
                                           rows.text(symbol)));
+        } else if (is_volatility && tick.price <= Price{}) {
+            rows.fail(volatility, "must be above zero");
         } else if (rows.ok()) {
             tick.underlying = *underlying;
             sink(tick);

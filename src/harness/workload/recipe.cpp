@@ -9,7 +9,7 @@ const std::map<std::string, Kind>& kinds_by_name() {
         {"peak", Kind::peak},   {"fragmentation", Kind::fragmentation},
         {"shock", Kind::shock}, {"chaos", Kind::chaos},
         {"day", Kind::day},     {"tight", Kind::tight},
-        {"full", Kind::full}};
+        {"full", Kind::full},   {"hostile", Kind::hostile}};
     return kinds;
 }
 

@@ -9,7 +9,7 @@
 
 namespace headroom::workload {
 
-enum class Kind : std::uint8_t { peak, fragmentation, shock, chaos, day, tight, full };
+enum class Kind : std::uint8_t { peak, fragmentation, shock, chaos, day, tight, full, hostile };
 
 enum class ShockShape : std::uint8_t {
     market,      // All prices fall within 100 ms.

@@ -30,7 +30,7 @@ static_assert(sizeof(ScheduledOrder) == 40);
 struct ScheduledTick {
     std::int64_t time_us = 0;
     Price price;
-    InstrumentId underlying{};
+    InstrumentId underlying{};  // Or an option, whose price is its volatility.
     std::uint32_t padding = 0;
 
     friend bool operator==(const ScheduledTick&, const ScheduledTick&) = default;

@@ -57,10 +57,17 @@ Result<> write_orders(const Generator& generator, const std::filesystem::path& f
 
 Result<> write_ticks(const Generator& generator, const std::filesystem::path& file) {
     const std::vector<Instrument>& instruments = generator.reference().instruments();
-    csv::Writer rows(file, {"time_us", "symbol", "price"});
+    std::vector<std::string_view> columns{"time_us", "symbol", "price"};
+    const bool has_volatilities = generator.recipe().kind == Kind::hostile;
+    if (has_volatilities) columns.emplace_back("volatility");
+    csv::Writer rows(file, columns);
     generator.ticks([&](const ScheduledTick& tick) {
         rows.integer(tick.time_us).text(instruments[raw(tick.underlying)].symbol);
-        rows.micros(tick.price.micros).end_row();
+        const bool is_option = instruments[raw(tick.underlying)].contract.is_option();
+        if (is_option) rows.blank();
+        rows.micros(tick.price.micros);
+        if (has_volatilities && !is_option) rows.blank();
+        rows.end_row();
     });
     return rows.finish();
 }
