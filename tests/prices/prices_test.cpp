@@ -43,7 +43,7 @@ protected:
             first_name_.push_back({world_.now(), 100});
             played_.clear();
             auto source = walking_ ? venue::make_random_walk(reference_, 1, 20'000) : nullptr;
-            return venue::make_feed(host, settings_, reference_, std::move(source), this);
+            return venue::make_feed(host, settings_, reference_, std::move(source), this, moves_);
         });
         for (const NodeId relay : {relay_a, relay_b}) {
             world_.add(relay, [this](Host& host) { return make_relay(host, settings_); });
@@ -111,6 +111,7 @@ protected:
     Settings settings_;
     Reference reference_;
     bool walking_ = false;
+    venue::LastingMoves moves_;
     std::vector<Played> first_name_;
     std::vector<Tick> played_;  // By this life of the feed, after its opening.
     std::uint64_t move_id_ = 0;
@@ -366,6 +367,20 @@ TEST_F(Prices, AShockByHandLastsAndARepeatOfItDoesNothing) {
     world_.run_for(1s);
     EXPECT_NEAR(price(1), 95, 0.6);
     EXPECT_NEAR(price(0), 100, 0.6);
+}
+
+TEST_F(Prices, AMoveByHandOutlastsRestartsOfAFeedThatKeepsIt) {
+    moves_.keep = [this](const std::vector<Tick>& all) { moves_.earlier = all; };
+    start_walking();
+    for (const std::uint32_t id : {1, 2}) {
+        set(80, id);
+        world_.run_for(10ms);
+        restart(feed);
+        world_.run_for(1s);
+    }
+    EXPECT_NEAR(price(0), 100, 0.6);
+    EXPECT_NEAR(price(1), 80, 0.6);
+    EXPECT_NEAR(price(2), 80, 0.6);
 }
 
 TEST_F(Prices, MalformedAndMisplacedFramesAreRejected) {

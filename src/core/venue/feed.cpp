@@ -1,5 +1,6 @@
 #include "venue/feed.h"
 
+#include <map>
 #include <set>
 
 #include "prices/publisher.h"
@@ -16,11 +17,12 @@ Price scaled(Price price, double factor) {
 class Feed final : public Node {
 public:
     Feed(Host& host, const Settings& settings, const Reference& reference,
-         std::unique_ptr<TickSource> source, FeedObserver* observer)
+         std::unique_ptr<TickSource> source, FeedObserver* observer, LastingMoves moves)
         : host_(host),
           tick_(settings.tick),
           source_(std::move(source)),
           observer_(observer),
+          keep_(std::move(moves.keep)),
           tape_(host.random() | 1),
           publisher_(host, tape_),
           factors_(reference.instruments().size() + settings.additions_max, 1.0) {
@@ -31,6 +33,9 @@ public:
             opening.push_back({contract.underlying, 0, contract.opening_price});
         }
         tape_.open(opening);
+        std::erase_if(moves.earlier, [&](const Tick& tick) { return !is_listed(tick.underlying); });
+        make_lasting(moves.earlier);
+        tape_.append(moves.earlier);
     }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
@@ -78,18 +83,24 @@ private:
             return !chosen.empty() && !chosen.contains(tick.underlying);
         });
         for (Tick& tick : moved) tick.price = scaled(tick.price, move.factor);
-        play_lasting(now, moved);
-        play_lasting(now, move.set);
+        for (const std::vector<Tick>& ticks : {moved, move.set}) {
+            make_lasting(ticks);
+            play(now, ticks);
+        }
+        if (!keep_) return;
+        moved.clear();
+        for (const auto& [index, tick] : moved_) moved.push_back(tick);
+        keep_(moved);
     }
 
-    void play_lasting(Instant now, std::span<const Tick> ticks) {
+    void make_lasting(std::span<const Tick> ticks) {
         for (const Tick& tick : ticks) {
+            moved_[index_of(tick.underlying)] = tick;
             const double ratio =
                 to_double(tick.price) / to_double(tape_.price_at(index_of(tick.underlying)));
             // A move to, from or across zero has no factor, so it lasts only until the next tick.
             if (std::isfinite(ratio) && ratio > 0) factors_[index_of(tick.underlying)] *= ratio;
         }
-        play(now, ticks);
     }
 
     void play(Instant now, std::span<const Tick> ticks) {
@@ -103,6 +114,8 @@ private:
     Duration tick_;
     std::unique_ptr<TickSource> source_;
     FeedObserver* observer_;
+    decltype(LastingMoves::keep) keep_;
+    std::map<std::uint32_t, Tick> moved_;  // By index.
     prices::Tape tape_;
     prices::Publisher publisher_;
     std::vector<double> factors_;  // What moves by hand have done to each underlying.
@@ -114,8 +127,10 @@ private:
 }  // namespace
 
 std::unique_ptr<Node> make_feed(Host& host, const Settings& settings, const Reference& reference,
-                                std::unique_ptr<TickSource> source, FeedObserver* observer) {
-    return std::make_unique<Feed>(host, settings, reference, std::move(source), observer);
+                                std::unique_ptr<TickSource> source, FeedObserver* observer,
+                                LastingMoves moves) {
+    return std::make_unique<Feed>(host, settings, reference, std::move(source), observer,
+                                  std::move(moves));
 }
 
 }  // namespace headroom::venue

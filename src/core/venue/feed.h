@@ -1,6 +1,7 @@
 // The simulated price feed. It plays a source of ticks to every relay that pings it.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -24,9 +25,16 @@ public:
 std::unique_ptr<TickSource> make_random_walk(const Reference& reference, std::uint64_t seed,
                                              std::uint32_t ticks_per_s = 1000);
 
+// The prices that moves by hand have given. A feed that forgot them would undo a split's new price
+// or a crash whenever it restarted.
+struct LastingMoves {
+    std::vector<prices::Tick> earlier;
+    std::function<void(const std::vector<prices::Tick>&)> keep;  // It gets all, after each move.
+};
+
 // Without a source, prices move only by hand. `observer` may be null.
 std::unique_ptr<Node> make_feed(Host& host, const Settings& settings, const Reference& reference,
                                 std::unique_ptr<TickSource> source,
-                                FeedObserver* observer = nullptr);
+                                FeedObserver* observer = nullptr, LastingMoves moves = {});
 
 }  // namespace headroom::venue

@@ -13,6 +13,7 @@
 #include "node/leader_cores.h"
 #include "node/lender_thread.h"
 #include "node/model_program.h"
+#include "node/moved_prices.h"
 #include "node/node_disk.h"
 #include "node/venue_role.h"
 #include "prices/relay.h"
@@ -111,10 +112,13 @@ Result<> run_relay(const Stage& stage) {
 }
 
 Result<> run_feed(const Stage& stage) {
+    auto moves = open_moved_prices(stage.file, stage.loop);
+    if (!moves) return tl::unexpected(moves.error());
     return stage.reference().map([&](const Reference& reference) {
         auto ticks =
             venue::make_random_walk(reference, stage.loop.random(), stage.file.ticks_per_s);
-        stage.loop.run(*venue::make_feed(stage.loop, stage.settings, reference, std::move(ticks)));
+        stage.loop.run(*venue::make_feed(stage.loop, stage.settings, reference, std::move(ticks),
+                                         nullptr, std::move(*moves)));
     });
 }
 
