@@ -6,8 +6,10 @@
 
 **Cause.** The ledger took a price at the old close to mean that the feed had not heard of the load, unless it had seen a trade itself.
 
-**Fix.** It also notes when the feed has given the stated price, which shows that it has heard.
+**Fix.** It also notes when the feed has given the stated price, which shows that it has heard. That left the ledger that saw neither, as when the relays are paused from before the load until the stock
+is back at its close: relays keep only the latest price. So the feed now tells the ledgers, twice a second, which superseded prices the market has left and come back to.
+An edition in every price message would also do, but would change both hops of the busiest protocol for a rare case.
 
-**Test.** `RevisedJump.NoHolderWaitsForAFeedThatHasHeardOfTheDividend`.
+**Test.** `RevisedJump.NoHolderWaitsForAFeedThatHasHeardOfTheDividend`, `Quiet.TheFeedsWordEndsAWaitForTicksThatTheLedgerMissed`.
 
-**Cost.** One figure in the journal for each dividend. A ledger that saw neither that price nor the trade still waits until the stock moves.
+**Cost.** One figure in the journal for each dividend.

@@ -8,7 +8,7 @@ ones, which FIX could then not find by their terms.
 **Cause.** A load matched instruments by symbol alone, and nothing could change a symbol.
 
 **Fix.** A load knows an option by its terms and a stock by its holders, and renames it. So does the new command `rename`. The instrument keeps its
-id, and with it its positions, orders and rules.
+id, and with it its positions, orders and rules. Holders proved too weak a sign, so a stock's rename now [needs the files' or an operator's word](../new-names.md).
 
 **Test.** `Night.RenamedInstrumentsKeepTheirIdsThoughSymbolsChangeHands`, `Days.RenamesAndMovesKeepRulesAndOrdersAndTakeTheNewDesksControls`.
 

@@ -8,6 +8,10 @@
 
 **Fix.** The load marks the old close as superseded, as it does for a dividend. So it does where the contract keeps its id and gets a later expiry.
 
-**Test.** `Night.ALaterMonthDoesNotTakeTheCloseThatTheSourceRepeats`.
+**It came back on the second day.** The mark ended with its day, on the guess that everything trades daily. A far month may not, and the source then still repeats 70: a short of ten
+went from 100,000 to 160,000. A dividend did the same. Now each day's start carries the mark on until the books have it as outlived, and a second roll supersedes what the source repeats.
+The command carries it and not the ageing, so that old journals give the books that they did. The code that carried it over a holiday forgot to age a future, which is mended too.
 
-**Cost.** If the new month's first trade is near the old close, the stated price counts until one is further off, or the day ends.
+**Test.** `Night.ALaterMonthDoesNotTakeTheCloseThatTheSourceRepeats`, `Quiet.ARolledFutureTakesNoOldCloseUntilItTrades`, `Quiet.ADividendCountsOnceUntilItsStockTrades`.
+
+**Cost.** If the new month's first trade is near the old close, the stated price counts until one is further off. Each load states it anew.

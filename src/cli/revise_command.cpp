@@ -156,6 +156,9 @@ void add_revise_commands(Commands& commands) {
     add("delist", "End a stock or future, and its options")
         .needs("symbol")
         .needs("--price", "Positions are paid out at it");
+    add("expire", "Pay out what expired at this morning's prices")
+        .needs("symbol", "The underlying, or one option")
+        .needs("--price", "The underlying's settlement price");
     add("correct", "Add lots to a position, or take some").needs("account").trades();
     add("move-position", "Move lots between two accounts").needs("from").needs("to").trades();
     add("exercise", "Book an option's early exercise")

@@ -361,6 +361,37 @@ TEST_F(Decisions, AnExchangeThatHasHadNoCancelHasNotConfirmedIt) {
         [&] { return who_has_not_cancelled(*session_, {.scope = Scope::desk}).empty(); }));
 }
 
+TEST_F(Decisions, AnOrderWhoseLastDayWasAHolidayEndsBeforeTheNextDayOpens) {
+    const Date friday = parse_date("2027-03-19").value_or(Date{});
+    act("close-day");
+    order("open-day --date " + date_text(friday));
+    for (const int days : {3, 4, 5}) {
+        const Handling dated{.time_in_force = TimeInForce::good_till_date,
+                             .last_day = static_cast<std::uint16_t>(friday + days - Date{})};
+        ASSERT_EQ(reason({.handling = dated}), "none");
+    }
+    ASSERT_TRUE(open_orders_become(3));
+    act("close-day");
+    order("open-day --date " + date_text(friday + 4));
+    EXPECT_EQ(exchanges().open_orders, 2);
+}
+
+TEST_F(Decisions, AHolderOfWhatSettlesAtTheOpenWaitsUntilItsPriceIsGiven) {
+    write("more.csv",
+          "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,volatility,"
+          "settlement_time\nAM,ACME,,call,100,,,150,0,0.3,open\n");
+    order("import --instruments more.csv");
+    order("correct A002 AM -1 --price 0");
+    const double before = cash("A002");
+    act("close-day");
+    act("open-day");
+    EXPECT_EQ(reason({.account = "A001"}), "none");
+    EXPECT_EQ(send({.account = "A002", .patience = 500ms}).verdict, Verdict::refuse_unavailable);
+    order("expire ACME --price 151");
+    EXPECT_EQ(reason({.account = "A002"}), "none");
+    EXPECT_NEAR(cash("A002"), before - 100, 1e-6);
+}
+
 TEST_F(Decisions, NoCommandTakesAnAbsentExchangesOrdersForCancelled) {
     ASSERT_EQ(reason({}), "none");
     ASSERT_EQ(reason({.account = "A002", .handling = lasting}), "none");

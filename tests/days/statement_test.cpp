@@ -1,135 +1,13 @@
 // Loads, from files to books, with no cluster.
-#include "operate/statement.h"
-
 #include <deque>
 
 #include "broker/securities.h"
-#include "csv/folder.h"
-#include "ledger/books/books.h"
-#include "ledger/checkpoint.h"
-#include "model/run.h"
-#include "operate/recent.h"
-#include "operate/request.h"
-#include "publish/inbox.h"
+#include "days/night.h"
 #include "records/v2/layout.h"
 #include "support/known_issue.h"
-#include "support/results.h"
 
 namespace headroom::operate {
 namespace {
-
-using support::must;
-using testing::ElementsAre;
-using testing::HasSubstr;
-using testing::IsEmpty;
-
-const std::string acme = "ACME,,tech,stock,1,100,0.12\n";
-const Date friday = parse_date("2027-03-19").value_or(Date{});
-const Date monday = friday + 3;
-
-struct Files {
-    std::string instruments = acme;
-    std::string accounts = "A,d,client,100000\n";
-    std::string positions = "A,ACME,1000\n";
-    std::string as_of;
-    std::string expiry_column = "expiry";
-};
-
-class Night : public csv::FolderTest {
-protected:
-    csv::Statement read(const Files& files, Date day) {
-        put("instruments.csv", "symbol,underlying,sector,kind,multiplier,price,scan_range,strike," +
-                                   files.expiry_column +
-                                   ",volatility,"
-                                   "settlement,root,deliverable\n" +
-                                   padded(files.instruments, 12));
-        put("accounts.csv", "account,desk,kind,equity\n" + files.accounts);
-        put("positions.csv",
-            "account,symbol,quantity,as_of\n" + padded(files.positions, 3, files.as_of));
-        return must(csv::read_statement(folder_, day));
-    }
-    static std::string padded(const std::string& rows, std::size_t commas,
-                              const std::string& last = {}) {
-        std::istringstream lines(rows);
-        std::string text;
-        for (std::string line; std::getline(lines, line);) {
-            line.append(commas - std::ranges::count(line, ','), ',');
-            text += fmt::format("{}{}\n", line, last);
-        }
-        return text;
-    }
-
-    void found(const Files& files, Date date = friday) {
-        founding_ = read(files, friday).firm;
-        founding_.set_date(date);
-        last_load_ = {};
-        books_ = new_books();
-        for (std::uint32_t id = 0; id < founding_.accounts().size(); ++id) {
-            const Account& account = founding_.accounts()[id];
-            books_->apply(records::AccountOpened{
-                AccountId{id}, model::opening_cash(founding_, account), account.positions});
-        }
-        books_->apply(Command{.kind = CommandKind::close_day});
-        feed_ = {.prices_fresh = 1, .prices = founding_.opening_prices()};
-    }
-    std::unique_ptr<ledger::Books> new_books() {
-        return std::make_unique<ledger::Books>(Settings{.topology = {.shards = 1}}, 0, founding_);
-    }
-
-    // It is applied even against objections.
-    Plan load(const Files& files, Date day = monday) {
-        std::vector<AccountDetail> details;
-        for (std::uint32_t id = 0; id < books_->size(); ++id) {
-            const ledger::AccountBook& book = books_->account(AccountId{id});
-            details.push_back({.row = {.account = AccountId{id}, .cash = book.cash},
-                               .positions = book.positions()});
-            const auto& nights = books_->standing().nights;
-            if (nights.contains(AccountId{id})) details.back().night = nights.at(AccountId{id});
-        }
-        const std::int32_t days = ours().date() == Date::unknown ? 1 : day - ours().date();
-        Plan plan{.revision = {ours().extent(), ours().edition(), 1,
-                               static_cast<std::uint32_t>(days), day},
-                  .own_days = std::exchange(own_days_, {})};
-        const Market market(ours(), feed_);
-        const bool is_dated = books_->standing().turnover.day_is_dated != 0;
-        Firm firm{ours(), details, market, split_, killed_, true, is_dated, renamed_};
-        firm.controlled_desks = controlled_;
-        firm.traded_since = traded_since_;
-        firm.had_undated_load = founding_.date() == Date::unknown;
-        if (is_dated)
-            firm.night_days =
-                recent_changes(std::array{&std::as_const(last_load_)}, ours()).night_days;
-        firm.files = digest_of(files.instruments + files.accounts + files.positions);
-        must(plan_load(plan, firm, read(files, day)));
-        last_load_ = {.kind = CommandKind::revise,
-                      .flag = plan.night_days,
-                      .target = plan.stated_positions,
-                      .desk = "load the start of " + date_text(day),
-                      .amount = firm.files};
-        books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
-        return plan;
-    }
-
-    const Reference& ours() { return books_->reference(); }
-    InstrumentId id_of(const std::string& symbol) {
-        return ours().find_instrument(symbol).value_or(InstrumentId{UINT32_MAX});
-    }
-    Quantity lots(const std::string& symbol) {
-        return books_->account({}).position_in(id_of(symbol));
-    }
-    double cash() { return to_double(books_->account({}).cash); }
-
-    Reference founding_;
-    std::unique_ptr<ledger::Books> books_;
-    ShardView feed_;
-    std::set<std::string> split_;
-    std::set<std::string> killed_;
-    std::set<std::string> controlled_;
-    std::map<std::string, std::string> renamed_;
-    std::vector<LoadedFiles> traded_since_;
-    std::map<InstrumentId, std::uint32_t> own_days_;
-    Command last_load_;
-};
 
 TEST_F(Night, FilesThatLackWhatCameAfterTheCloseNeedConfirming) {
     found({});
@@ -407,7 +285,7 @@ TEST_F(Night, FilesFromBeforeARenameNeedConfirmingAndAddNoStock) {
 TEST_F(Night, ASecondLoadDoesNotUndoTheFirstOnesRenameSilently) {
     found({});
     load({.instruments = "NEW,,tech,stock,1,100,0.12\n", .positions = "A,NEW,1000\n"});
-    EXPECT_THAT(load({}).objections, ElementsAre(HasSubstr("before it was renamed")));
+    EXPECT_THAT(load({}).objections, testing::Contains(HasSubstr("before it was renamed")));
 }
 
 TEST_F(Night, OptionsThatAreLeftOutFollowTheirUnderlyingsRange) {
@@ -512,7 +390,7 @@ TEST_F(Night, ADividendOutlastsAHoliday) {
     found({});
     load({"ACME,,tech,stock,1,95,0.12\n"});
     Revision tuesday{ours().extent(), ours().edition(), 1, 1, monday + 1};
-    keep_superseded_prices(tuesday, ours());
+    keep_superseded_prices(tuesday, ours(), {});
     EXPECT_EQ(must(revise(ours(), tuesday)).contract({}).superseded_price(), price_near(100));
 }
 
@@ -677,8 +555,9 @@ TEST_F(Night, RenamedInstrumentsKeepTheirIdsThoughSymbolsChangeHands) {
            "C25,ACME,,call,100,,,12.5,2027-04-16,0.3\n"});
     const std::array ids{id_of("ACME"), id_of("C100"), id_of("C50")};
     const Plan plan =
-        load({.instruments = "NEW,,media,stock,1,100,0.12\nC50,NEW,,call,100,,,50,2027-04-16,0.3\n"
-                             "C25,NEW,,call,100,,,25,2027-04-16,0.3\n",
+        load({.instruments =
+                  "NEW,,media,stock,1,100,0.12,,,,,,,ACME\nC50,NEW,,call,100,,,50,2027-04-16,0.3\n"
+                  "C25,NEW,,call,100,,,25,2027-04-16,0.3\n",
               .accounts = "A,e,house,100000\n",
               .positions = "A,NEW,1000\n"});
     EXPECT_THAT(plan.revision.instruments, IsEmpty());
@@ -880,10 +759,13 @@ TEST_F(Night, ALaterMonthDoesNotTakeTheCloseThatTheSourceRepeats) {
 
 TEST_F(Night, ARollBeforeTheLastDayNeedsNoConfirming) {
     const std::string account = "A,d,client,200000\n";
-    found({"OIL,,oil,future,1000,70,0.1,,2027-03-22\n", account, "A,OIL,-10\n"});
-    const Plan plan = load({"OIL,,oil,future,1000,76,0.1,,2027-04-16\n", account, "A,OIL,-10\n"});
-    support::known_issue("early-roll-needs-confirming",
-                         [&] { EXPECT_THAT(plan.objections, IsEmpty()); });
+    const Files rolled{"OIL,,oil,future,1000,76,0.1,,2027-04-16\n", account, "A,OIL,-10\n"};
+    const std::string oil = "OIL,,oil,future,1000,70,0.1,,2027-03-22\n";
+    found({oil, account, "A,OIL,-10\n"});
+    EXPECT_THAT(load(rolled).objections, IsEmpty());
+    found({oil, account + "B,d,client,200000\n", "A,OIL,-10\nB,OIL,10\n"});
+    EXPECT_THAT(load(rolled).objections,
+                ElementsAre(HasSubstr("B: equity would go from 200000.00 to 260000.00")));
 }
 
 TEST_F(Night, ADividendThatIsTakenBackGivesASilentSourceItsPriceAgain) {

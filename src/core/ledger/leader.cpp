@@ -1,5 +1,7 @@
 #include "ledger/leader.h"
 
+#include "ledger/revisited_prices.h"
+
 #include "ledger/tuning.h"
 
 namespace headroom::ledger {
@@ -36,13 +38,17 @@ bool Leader::take(Instant now, NodeId from, Frame frame, Handler<Message> handle
 }
 
 bool Leader::on_message(Instant now, NodeId from, Frame frame) {
-    // A risk worker's messages are for every shard on the node.
+    // A risk worker's messages, and the feed's, are for every shard on the node.
     Host& host = office_.host;
     host.dispatch<WorkerStatus>(frame, [&](const WorkerStatus& status) {
         const bool fresh = now < prices_.fresh_until();
         runs_.on_status(now, from, status, fresh ? prices_.prices() : std::span<const Price>{});
     });
     host.dispatch<RunReply>(frame, [&](const RunReply& reply) { runs_.on_reply(now, reply); });
+    host.dispatch<PricesRevisited>(frame, [&](const PricesRevisited& word) {
+        const auto news = news_in(word, office_.books);
+        if (!news.outlived.empty()) office_.commit(news);
+    });
 
     return take(now, from, frame, &Leader::on_report) ||
            take(now, from, frame, &Leader::on_drop_batch) ||
@@ -138,6 +144,7 @@ Instant Leader::on_tick(Instant now) {
         left_out_.on_tick(now);
         revisions_.on_tick(now);
         editions_.on_tick(now);
+        unsettled_.on_tick();
         if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
         const bool opening = runs_.on_tick(now);
         const bool behind = budgets_.work(now, drop_copies_.all_heard_at());

@@ -10,6 +10,7 @@
 #include "ledger/left_out.h"
 #include "ledger/limits/runs.h"
 #include "ledger/revisions.h"
+#include "ledger/unsettled_alert.h"
 #include "ledger/views.h"
 #include "prices/client.h"
 
@@ -67,6 +68,7 @@ private:
     Commands commands_;
     Revisions revisions_;
     EditionTeller editions_{office_};
+    UnsettledAlert unsettled_{office_};
     Views views_;
     std::deque<Views::Pass> passes_;
     std::optional<std::uint32_t> unannounced_node_;

@@ -78,10 +78,14 @@ Result<> restate(Reference& reference, std::vector<RestatedAccount> accounts) {
             return failure("account {} or its kind is unknown", raw(each.id));
         }
         each.edition = reference.edition();
-        each.name = reference.account(each.id).name;
+        if (each.name.empty()) {
+            each.name = reference.account(each.id).name;
+        } else if (auto valid = reference.check_new({each.name, each.desk}); !valid) {
+            return valid;
+        }
         each.generation = reference.generation_at(each.id);
+        reference.take({each});
     }
-    reference.take(accounts);
     return {};
 }
 

@@ -79,8 +79,8 @@ struct Revision {
     std::vector<Label> labels;            // A new sector needs an entry in `contracts` too.
     std::vector<Instrument> instruments;  // New ones.
     std::vector<Revised> contracts;
-    std::vector<Account> accounts;  // New ones.
-    std::vector<RestatedAccount> restated;
+    std::vector<Account> accounts;          // New ones.
+    std::vector<RestatedAccount> restated;  // Those with no name keep theirs.
     std::vector<Reassignment> reassignments;
     std::uint64_t commands_seen = 0;  // With those: shard 0's count when their books were read.
     std::vector<Split> splits;
@@ -119,6 +119,12 @@ inline constexpr std::uint8_t long_retired = 2;
 // An option, or a future with a last day, trades through its last day, on which it has no days
 // left.
 Contract aged(Contract contract, std::uint32_t days);
+
+// It has ended, at a price that is fixed the next morning. Positions in it stay until an operator
+// or a statement ends them.
+[[nodiscard]] inline bool awaits_settlement(const Contract& contract) {
+    return contract.retired != 0 && contract.settles_at_open;
+}
 
 // From a list that is ascending.
 [[nodiscard]] std::optional<Price> price_among(std::span<const UnderlyingPrice> prices,

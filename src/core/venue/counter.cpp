@@ -1,5 +1,7 @@
 #include "venue/counter.h"
 
+#include "protocol/day_start.h"
+
 #include "protocol/fills_behind.h"
 
 namespace headroom::venue {
@@ -60,6 +62,10 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
         orders().guard_reduce_only(now);
     });
     host_.dispatch<EditionInUse>(frame, [&](auto used) { orders().on_edition(used.edition); });
+    host_.dispatch<DayStarts>(frame, [&](const DayStarts& day) {
+        orders().end_days_before(now, day.date);
+        host_.send(from, EarlierDaysEnded{day.date});
+    });
     host_.dispatch<RestQuery>(frame, [&](const auto& query) { on_rest_query(now, from, query); });
     on_cancel(now, Instant::max(), frame);  // The books of earlier releases hold them undated.
 }

@@ -272,6 +272,15 @@ void Orders::cancel_on_disconnect(Instant now, const Login& login) {
     for (const Slot slot : slots) cancel_because(now, slot, CancelCause::gateway_lost);
 }
 
+void Orders::end_days_before(Instant now, Date date) {
+    std::vector<Slot> slots;
+    for (const auto& [slot, each] : handlings_.all()) {
+        if (each.handling.last_day != 0 && Date{each.handling.last_day} < date)
+            slots.push_back(slot);
+    }
+    for (const Slot slot : slots) cancel_because(now, slot, CancelCause::date_passed);
+}
+
 std::uint64_t Orders::keep_lasting(Instant now, std::span<const InstrumentId> ending) {
     std::vector<Slot> slots;
     std::uint64_t kept = 0;

@@ -42,6 +42,7 @@ public:
     // Cancels the reduce-only orders that changes since the last call have left nothing to close.
     void guard_reduce_only(Instant now);
     void cancel_on_disconnect(Instant now, const Login& login);
+    void end_days_before(Instant now, Date date);
     // Of the orders that outlive a day, cancels those in `ending` and counts the others.
     std::uint64_t keep_lasting(Instant now, std::span<const InstrumentId> ending);
     // Puts the answer to a CloseLogin on the shard's drop copy. After sums, the list itself is left

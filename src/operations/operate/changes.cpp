@@ -110,6 +110,13 @@ Change delist(Given& given) {
             [=](Planner& planner) { return planner.delist(symbol, price.first); }};
 }
 
+Change settle(Given& given) {
+    const std::string symbol = given.fields.text("symbol");
+    const auto price = given.price();
+    return {fmt::format("expire what waits on {} at {}", symbol, price.second),
+            [=](Planner& planner) { return planner.settle(symbol, price.first); }};
+}
+
 Change correct(Given& given) {
     const std::string account = given.fields.text("account");
     const std::string symbol = given.fields.text("symbol");
@@ -151,6 +158,7 @@ const std::map<std::string_view, Change (*)(Given&)> revisions{
     {"split", split},
     {"rename", rename_symbol},
     {"delist", delist},
+    {"expire", settle},
     {"correct", correct},
     {"move-position", move_position},
     {"exercise", exercise},

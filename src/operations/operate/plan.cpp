@@ -22,6 +22,7 @@ Market::Market(const Reference& reference, const ShardView& view)
     : heard(view.prices),
       closes(reference.opening_prices()),
       jumped_closes(view.doubted_closes.begin(), view.doubted_closes.end()),
+      outlived(view.outlived.begin(), view.outlived.end()),
       before_jumps(view.before_jumps),
       is_fresh(view.prices_fresh != 0),
       has_closes(view.has_closes != 0) {
@@ -117,6 +118,11 @@ void expire(Plan& plan, const Reference& before, const Reference& after,
     for (const InstrumentId id : before.ids_beyond({})) {
         if (before.contract(id).retired != 0 || after.contract(id).retired == 0) continue;
         const InstrumentId underlying = after.contract(id).underlying;
+        if (awaits_settlement(after.contract(id))) {
+            plan.differences.push_back(fmt::format("{}: expires, and its holders wait for `expire`",
+                                                   after.instrument(id).symbol));
+            continue;
+        }
         underlyings.insert(underlying);
         plan.differences.push_back(
             fmt::format("{}: expires with {} at {}", after.instrument(id).symbol,
@@ -158,15 +164,19 @@ void mark_split_settlements(Revision& revision, const Reference& reference,
     }
 }
 
-void keep_superseded_prices(Revision& revision, const Reference& reference) {
+void keep_superseded_prices(Revision& revision, const Reference& reference,
+                            const std::set<InstrumentId>& outlived) {
     std::set<InstrumentId> revised;
     for (const Revised& each : revision.contracts) revised.insert(each.instrument);
     for (const InstrumentId id : reference.ids_beyond({})) {
-        const Contract& contract = reference.contract(id);
-        if (revision.days != 0 && contract.superseded_price() != Price{} && contract.retired == 0 &&
-            !revised.contains(id)) {
-            revision.contracts.push_back({.instrument = id, .contract = contract});
+        const Contract& last = reference.contract(id);
+        Contract next = aged(last, revision.days);
+        if (next.superseded_price() == last.superseded_price() || next.retired != 0 ||
+            outlived.contains(id) || revised.contains(id)) {
+            continue;
         }
+        next.strike = last.strike;
+        revision.contracts.push_back({.instrument = id, .contract = next});
     }
 }
 
@@ -221,6 +231,7 @@ Result<> check_unseen_closes(std::span<const Position> positions, const Referenc
         if (!before.is_listed(each.instrument)) continue;
         const Contract& contract = before.contract(each.instrument);
         if (contract.retired != 0 || after.contract(each.instrument).retired == 0 ||
+            awaits_settlement(after.contract(each.instrument)) ||
             !market.unseen_closes.contains(contract.underlying)) {
             continue;
         }
@@ -264,10 +275,14 @@ void check_held_fills(Plan& plan, const Reference& reference,
     }
 }
 
-void check_jump(Plan& plan, const std::string& account, Worth before, double change) {
+bool is_jump(Worth before, double change) {
     const double usual =
         part_of_equity * std::abs(before.equity) + part_of_gross * before.gross + small_amount;
-    if (std::abs(change) <= usual) return;
+    return !(std::abs(change) <= usual);
+}
+
+void check_jump(Plan& plan, const std::string& account, Worth before, double change) {
+    if (!is_jump(before, change)) return;
     plan.objections.push_back(
         fmt::format("{}: equity would go from {:.2f} to {:.2f}, which no trade, deposit or price "
                     "explains",

@@ -13,6 +13,15 @@ namespace headroom::operate {
 // An expiry that moves so far is another series. Undated files can be out by a long weekend.
 inline constexpr double roll_days_min = 5;
 
+// A feed's last trade and an official close differ by about this part on any night.
+inline constexpr double close_noise = 0.001;
+
+// Of two contracts on the same day.
+inline bool is_later_month(const Contract& last, const Contract& next) {
+    return (last.is_option() || last.has_last_day) &&
+           next.expiry_days - last.expiry_days >= roll_days_min;
+}
+
 struct Plan {
     Revision revision;
     std::vector<std::string> differences;  // For people, a line each.
@@ -53,6 +62,7 @@ struct Market {
     std::set<InstrumentId> jumped_closes;  // Underlyings whose close may be a bad print.
     // Those whose close no leader saw. `closes` has an older price, or the feed's first since.
     std::set<InstrumentId> unseen_closes;
+    std::set<InstrumentId> outlived;  // Those that have traded away from their superseded prices.
     std::vector<UnderlyingPrice> before_jumps;
     bool is_fresh = false;
     bool has_closes = false;  // They are of the day that is now closed.
@@ -73,6 +83,9 @@ struct Firm {
     std::vector<LoadedFiles> traded_since;  // See Recent.
     Money files;                            // The digest of those that are now given.
     std::set<std::string> controlled_desks;
+    std::set<AccountId> ruled_accounts;  // They are killed, or have controls of their own.
+    std::set<InstrumentId> ruled;        // They are restricted, or have controls of their own.
+    std::set<InstrumentId> barred;       // An operator has restricted every order in them.
 };
 
 // Adds the line that tells how a contract changes, and the change itself, if there is any.
@@ -95,8 +108,10 @@ void age_by_own_days(Plan& plan, const Reference& reference);
 void mark_split_settlements(Revision& revision, const Reference& reference,
                             const std::set<std::string>& split_tonight);
 
-// A dividend's price goes on replacing the feed's until a day has been traded, whatever its date.
-void keep_superseded_prices(Revision& revision, const Reference& reference);
+// A source repeats its last close until there is a trade, for however many days. So a stated price
+// goes on replacing that until it is outlived.
+void keep_superseded_prices(Revision& revision, const Reference& reference,
+                            const std::set<InstrumentId>& outlived);
 
 // For an import: an underlying's price at the last close, or an option's tick.
 Result<Price> closing_figure(InstrumentId id, const Reference& all, const ShardView& view,
@@ -136,7 +151,9 @@ Worth worth_of(Money cash, std::span<const Position> positions, const Value& val
     return worth;
 }
 
-// Objects, unless the unexplained change is as small as fees, interest and late trades make.
+// It is larger than fees, interest and late trades make.
+bool is_jump(Worth before, double change);
+// Objects if the unexplained change is one.
 void check_jump(Plan& plan, const std::string& account, Worth before, double change);
 
 }  // namespace headroom::operate

@@ -4,7 +4,8 @@
 
 #include "client/names.h"
 #include "csv/reader.h"
-#include "operate/recent.h"
+#include "operate/calendar.h"
+#include "operate/morning.h"
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -29,8 +30,6 @@ Result<> check_price(const std::string& symbol, const Contract& contract, Price 
     if (price >= Price{} || contract.kind == InstrumentKind::future) return {};
     return failure("'{}' is not a future, so its price can't be negative", symbol);
 }
-
-Date date_at(std::int64_t wall_ns) { return Date{} + wall_ns * 1ns / std::chrono::days(1); }
 
 // For a cluster's first date. An import's that is far from it was a slip, or this one is.
 std::map<InstrumentId, std::uint32_t> days_of_imports(const Session& session,
@@ -62,6 +61,12 @@ Result<Plan> Planner::begin() {
     halts_ = reply->message.halts;
     own_controls_ = reply->message.own_controls;
     day_is_dated_ = reply->message.day_is_dated != 0;
+    // The view lists a symbol once for an operator's restriction, and once for a wait.
+    std::multiset restricted(reply->message.restricted.begin(), reply->message.restricted.end());
+    for (const AwaitedPrice& each : reply->message.awaited) restricted.extract(each.underlying);
+    restricted_ = {restricted.begin(), restricted.end()};
+    closable_ = {reply->message.closable.begin(), reply->message.closable.end()};
+    outlived_ = {reply->message.outlived.begin(), reply->message.outlived.end()};
     return Plan{.revision = {.extent = reference_->extent(),
                              .edition = reference_->edition(),
                              .commands_seen = reply->message.span.count}};
@@ -199,7 +204,7 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
     auto plan = begin();
     if (!plan) return plan;
     const auto after = begin_day(*plan, date).and_then([&] {
-        if (day_is_dated_) keep_superseded_prices(plan->revision, *reference_);
+        keep_superseded_prices(plan->revision, *reference_, outlived_);
         age_by_own_days(*plan, *reference_);
         return revise(*reference_, plan->revision);
     });
@@ -218,27 +223,40 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
             const Recent recent = recent_changes(session_.shared_actions(), *reference_);
             mark_split_settlements(plan->revision, *reference_, recent.split_tonight);
             return check_settlements(*plan, *reference_, prices).and_then([&] {
-                return check_holders_closes(*after, prices);
+                return check_holders_closes(*plan, *after, prices);
             });
         })
         .map([&] { return std::move(*plan); });
 }
 
-Result<> Planner::check_holders_closes(const Reference& after, const Market& market) {
-    if (market.unseen_closes.empty()) return {};
+Result<> Planner::check_holders_closes(Plan& plan, const Reference& after, const Market& market) {
+    const auto may_settle_later = [&](InstrumentId id) {
+        const std::uint32_t index = index_of(after.contract(id).underlying);
+        return may_settle_at_open(after, id) && market.heard[index] != market.closes[index];
+    };
+    if (market.unseen_closes.empty() &&
+        std::ranges::none_of(after.ids_beyond({}), may_settle_later))
+        return {};
     return books().and_then([&](const std::vector<AccountDetail>& all) {
         Result<> known;
         for (auto each = all.begin(); known && each != all.end(); ++each)
             known = check_unseen_closes(each->positions, *reference_, after, market);
+        check_settlement_times(plan, {*reference_, all, market}, after);
         return known;
     });
+}
+
+Result<> Planner::check_unnamed_day(Date next) const {
+    return operate::check_unnamed_day(reference_->date(), next,
+                                      recent_changes(session_.shared_actions(), *reference_),
+                                      runtime::wall_ns());
 }
 
 // The feed hears of a load within a poll. One that is off hears of it before its first price.
 void Planner::wait_for_superseded_prices() {
     std::vector<InstrumentId> stocks = reference_->ids_beyond({});
     std::erase_if(stocks, [&](InstrumentId id) {
-        return reference_->contract(id).superseded_price() == Price{};
+        return reference_->contract(id).superseded_price() == Price{} || outlived_.contains(id);
     });
     for (const Instant deadline = runtime::now() + feed_patience;
          !stocks.empty() && runtime::now() < deadline;) {
@@ -257,8 +275,16 @@ Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> d
     if (auto begun = planner.begin(); !begun) return tl::unexpected(begun.error());
     if (planner.day_is_dated_) planner.wait_for_superseded_prices();
     const bool is_today = !date || *date == planner.reference_->date();
+    if (!date && planner.day_closed_) {
+        const Date today = planner.reference_->date();
+        const bool stays = planner.day_is_dated_ || today == Date::unknown;
+        if (auto sure = planner.check_unnamed_day(stays ? today : next_weekday(today)); !sure)
+            return sure;
+    }
     if (is_today && (!planner.day_closed_ || planner.day_is_dated_)) return {};
-    return planner.next_day(date).and_then([&](Plan plan) {
+    return planner.next_day(date).and_then([&](Plan plan) -> Result<> {
+        if (!plan.objections.empty() && rest != Rest::none)
+            return failure("{} in a load, or add --confirm", plan.objections.front());
         open_day.revision = {std::move(plan.revision)};
         return planner.end_outdated_orders(open_day);
     });
@@ -420,6 +446,7 @@ Result<Plan> Planner::delist(const std::string& symbol, Price price) {
     for_each_on(*reference_, *id, [&](InstrumentId each, const Contract& old) {
         Contract contract = old;
         contract.retired = 1;
+        contract.settles_at_open = false;
         change_contract(*plan, reference_->instrument(each).symbol, each, old, contract);
     });
     plan->revision.settlements = {{.underlying = *id, .price = price}};
@@ -495,6 +522,19 @@ Result<Plan> Planner::exercise(const std::string& account, const std::string& sy
                                      reference_->instrument(terms.underlying).symbol, delivered,
                                      client::decimal_of(cash.micros))};
     return plan;
+}
+
+Result<Plan> Planner::settle(const std::string& symbol, Price price) {
+    auto plan = begin();
+    if (!plan) return plan;
+    const auto id = reference_->find_instrument(symbol);
+    if (!id) return failure("there is no symbol '{}'", symbol);
+    const auto prices = believable_market();
+    const auto ours = prices.and_then([&](const Market&) { return books(); });
+    if (!ours) return tl::unexpected(ours.error());
+    return plan_settlement(*plan, {*reference_, *ours, *prices}, *id, price).map([&] {
+        return std::move(*plan);
+    });
 }
 
 Result<Plan> Planner::set_closed(const std::string& account, bool closed) {

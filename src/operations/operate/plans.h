@@ -32,6 +32,8 @@ public:
                        const std::string& symbol, Quantity lots, Price price);
     // Early exercise of so many lots, or their assignment if they are negative.
     Result<Plan> exercise(const std::string& account, const std::string& symbol, Quantity lots);
+    // See morning.h.
+    Result<Plan> settle(const std::string& symbol, Price price);
     Result<Plan> set_closed(const std::string& account, bool closed);
 
     // In plans_load.cpp. A snapshot is in the form of a load, at present prices.
@@ -45,7 +47,7 @@ public:
 
     // In plans_rest.cpp. Call it just before the command with the last plan is given. Unless
     // that would be rejected, it cancels the good-till-cancelled orders in instruments that the
-    // plan retires, splits or reprices.
+    // plan retires, splits or reprices, and those whose last day it passes.
     Result<> end_outdated_orders(const Command& command, std::set<InstrumentId> repriced = {});
 
 private:
@@ -54,12 +56,14 @@ private:
     Result<> begin_loaded_day(Plan& plan, Date date);
     Result<> wait_for_rest(const std::vector<InstrumentId>& ending = {});
     Result<> wait_for_close(Instant deadline);
+    Result<> end_days_before(Date date);
     // What is in the way, or nothing.
     std::string unrest_at_exchanges(const std::vector<InstrumentId>& ending, Rest rest);
     // It waits until `has` is set in it, if that is given.
     Result<Market> market(bool Market::*has = nullptr);
     Result<Market> believable_market();
     Result<std::vector<AccountDetail>> books();
+    Result<> add_rules(Firm& firm);
     Result<AccountDetail> book_of(AccountId id);
     Result<InstrumentId> live_instrument(const std::string& symbol) const;
     Result<AccountId> account_named(const std::string& name) const;
@@ -68,7 +72,8 @@ private:
     // Objects if this change of the account's equity is a jump.
     void check_holder(Plan& plan, const AccountDetail& book, const Market& market,
                       double change) const;
-    Result<> check_holders_closes(const Reference& after, const Market& market);
+    Result<> check_holders_closes(Plan& plan, const Reference& after, const Market& market);
+    Result<> check_unnamed_day(Date next) const;
     void split_options(Plan& plan, InstrumentId stock, std::uint32_t after, std::uint32_t before,
                        Price price) const;
     void wait_for_superseded_prices();
@@ -79,6 +84,9 @@ private:
     std::shared_ptr<const Reference> reference_;
     std::vector<HaltRow> halts_;  // Of all but single accounts.
     std::vector<OwnControls> own_controls_;
+    std::set<InstrumentId> restricted_;  // By an operator,
+    std::set<InstrumentId> closable_;    // and those of them that may still be closed.
+    std::set<InstrumentId> outlived_;    // See Market.
     bool day_closed_ = false;
     bool day_is_dated_ = false;
     bool has_no_order_on_its_way_ = false;

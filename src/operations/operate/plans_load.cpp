@@ -36,6 +36,30 @@ Result<std::vector<AccountDetail>> Planner::books() {
     return all;
 }
 
+Result<> Planner::add_rules(Firm& firm) {
+    for (const HaltRow& halt : halts_) {
+        if (halt.scope == Scope::desk) firm.killed_desks.insert(halt.desk);
+    }
+    for (const OwnControls& each : own_controls_) {
+        if (each.is_off()) continue;
+        if (each.scope == Scope::desk) firm.controlled_desks.insert(each.desk);
+        if (each.scope == Scope::account) firm.ruled_accounts.insert(AccountId{each.target});
+        if (each.scope == Scope::instrument) firm.ruled.insert(InstrumentId{each.target});
+    }
+    firm.ruled.insert(restricted_.begin(), restricted_.end());
+    std::ranges::set_difference(restricted_, closable_,
+                                std::inserter(firm.barred, firm.barred.end()));
+    for (std::uint32_t shard = 0; shard < session_.shards(); ++shard) {
+        const auto reply = session_.look({.shard = shard}, timeout_);
+        if (!reply) return tl::unexpected(reply.error());
+        for (const HaltRow& halt : reply->message.halts) {
+            if (halt.scope == Scope::account)
+                firm.ruled_accounts.insert(without_generation(AccountId{halt.target}));
+        }
+    }
+    return {};
+}
+
 Result<Plan> Planner::load(const config::Path& folder, Date date) {
     const auto statement = csv::read_statement(folder, date, session_.file().reference_folder);
     auto plan = statement.and_then([&](const csv::Statement&) { return begin(); });
@@ -56,12 +80,7 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     firm.renamed = std::move(recent.renamed);
     firm.has_own_feed = session_.file().feeds == 0;
     firm.day_is_dated = day_is_dated_;
-    for (const HaltRow& halt : halts_) {
-        if (halt.scope == Scope::desk) firm.killed_desks.insert(halt.desk);
-    }
-    for (const OwnControls& each : own_controls_) {
-        if (each.scope == Scope::desk && !each.is_off()) firm.controlled_desks.insert(each.desk);
-    }
+    if (auto known = add_rules(firm); !known) return tl::unexpected(known.error());
     return plan_load(*plan, firm, *statement)
         .and_then(
             [&] { return find_places(session_, plan->revision, *ours, statement->firm, timeout_); })

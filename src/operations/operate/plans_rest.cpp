@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "operate/plans.h"
+#include "protocol/day_start.h"
 #include "protocol/exchange.h"
 #include "runtime/clock.h"
 
@@ -87,6 +88,22 @@ Result<> Planner::wait_for_rest(const std::vector<InstrumentId>& ending) {
     }
 }
 
+Result<> Planner::end_days_before(Date date) {
+    std::vector<NodeId> left = session_.file().nodes(Role::exchange);
+    for (const Instant deadline = runtime::now() + timeout_;;) {
+        for (const auto& [exchange, answer] : session_.client().ask_each<EarlierDaysEnded>(
+                 left, DayStarts{date}, exchange_patience)) {
+            if (answer.date == date) std::erase(left, exchange);
+        }
+        if (left.empty() || rest_ == Rest::none) return {};
+        if (runtime::now() >= deadline) {
+            return failure("{} has not confirmed that orders end whose last day is before {}",
+                           node_name(left.front()), date_text(date));
+        }
+        std::this_thread::sleep_for(rest_asked_every);
+    }
+}
+
 Result<> Planner::end_outdated_orders(const Command& command, std::set<InstrumentId> repriced) {
     const Revision& revision = command.revision.front();
     if (!revision.needs_closed_day()) return {};
@@ -107,12 +124,14 @@ Result<> Planner::end_outdated_orders(const Command& command, std::set<Instrumen
         }
     }
     std::ranges::sort(ending);
-    if (ending.empty()) return {};
+    if (ending.empty() && revision.date == Date::unknown) return {};
     return session_.try_out(command, timeout_).and_then([&](bool passes) {
         if (!passes) return Result<>{};  // It will be rejected when it is given.
-        return wait_for_rest(ending).map_error([](const std::string& cause) {
-            return cause + "; orders in what was to change may have been cancelled";
-        });
+        return (revision.date == Date::unknown ? Result<>{} : end_days_before(revision.date))
+            .and_then([&] { return ending.empty() ? Result<>{} : wait_for_rest(ending); })
+            .map_error([](const std::string& cause) {
+                return cause + "; orders in what was to change may have been cancelled";
+            });
     });
 }
 

@@ -59,11 +59,14 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
     Recent recent;
     if (!actions.empty()) recent.dated_wall_ns = actions.front()->wall_ns;
     std::vector<LoadedFiles> tonight;
+    // An `open-day` changes nothing while the day is open. The oldest commands may be gone.
+    bool is_closed = !actions.empty() && actions.front()->number != 0;
     for (const Command* each : actions) {
         const std::string& words = each->desk;
+        is_closed = is_closed || each->kind == CommandKind::close_day;
         if (each->kind == CommandKind::add_instruments && each->amount != Money{})
             recent.imports.push_back(import_in(*each, reference));
-        if (each->kind == CommandKind::open_day) {
+        if (each->kind == CommandKind::open_day && std::exchange(is_closed, false)) {
             recent.dated_wall_ns = each->wall_ns;
             note_opened(recent, std::exchange(tonight, {}));
             // By now, files that have such a symbol mean its new holder.
@@ -73,6 +76,7 @@ Recent recent_changes(std::span<const Command* const> actions, const Reference& 
         }
         if (each->kind != CommandKind::revise) continue;
         if (words.starts_with(load_verb)) {
+            is_closed = true;
             recent.night_days = each->flag;
             recent.had_undated_load = recent.had_undated_load || each->flag == 0;
             tonight.push_back({each->amount, each->target});

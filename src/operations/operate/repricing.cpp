@@ -5,8 +5,6 @@
 namespace headroom::operate {
 namespace {
 
-// A feed's last trade and an official close differ by about this much on any night.
-constexpr double dividend_min = 0.001;
 // Of the cash that a hidden dividend is to explain, this part may remain.
 constexpr double misfit_max = 0.2;
 // The price that an operator gives for a split is the close, or near it.
@@ -76,14 +74,17 @@ public:
             if (is_far(stated(id), believed(id)) &&
                 is_far(stated(id), to_double(contract.opening_price)))
                 plan_.repriced.insert(id);
-            if (contract.kind != InstrumentKind::stock) continue;
+            if (contract.kind != InstrumentKind::stock) {
+                find_roll(id);
+                continue;
+            }
             if (std::min(stated(id), believed(id)) <= 0) {
                 find_write_down(id);
                 continue;
             }
             const bool has_split = find_split(id);
             check_tonights_split(id, has_split);
-            if (!has_split && closed_at(id) > stated(id) * (1 + dividend_min)) fallen.push_back(id);
+            if (!has_split && closed_at(id) > stated(id) * (1 + close_noise)) fallen.push_back(id);
         }
         std::vector<double> unexplained(firm_.books.size());
         for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
@@ -262,6 +263,15 @@ private:
                         "a price near {}, or for `unrestrict`",
                         symbol(id), client::decimal_of(price.micros)));
         return true;
+    }
+
+    // The old books hold the old month, and the new month's stated price displaces the feed's.
+    void find_roll(InstrumentId id) {
+        const Contract last = aged(firm_.reference.contract(id), plan_.revision.days);
+        const Contract& next = loaded_.reference.contract(id);
+        if (!is_later_month(last, next) || next.superseded_price() == Price{}) return;
+        for_old_books_[index_of(id)] = firm_.market.at_close()[index_of(id)];
+        in_force_[index_of(id)] = next.opening_price;
     }
 
     // No feed gives a stock a price of 0, so its last one would count for ever. The same goes for

@@ -4,7 +4,9 @@
 #include "csv/dates.h"
 #include "model/implied.h"
 #include "model/run.h"
+#include "operate/former_names.h"
 #include "operate/matching.h"
+#include "operate/morning.h"
 #include "operate/repricing.h"
 #include "operate/request.h"
 
@@ -105,14 +107,16 @@ Result<csv::Statement> with_days_passed(csv::Statement statement, std::uint32_t 
 
 class Load {
 public:
-    Load(Plan& plan, const Firm& firm, const csv::Statement& statement)
+    Load(Plan& plan, const Firm& firm, const csv::Statement& statement,
+         std::map<AccountId, std::string> new_names)
         : plan_(plan),
           firm_(firm),
           ours_(firm.reference),
           statement_(statement),
           stated_(statement.firm),
           ids_(match_instruments(firm, statement, plan)),
-          listed_(ours_) {
+          listed_(ours_),
+          new_names_(std::move(new_names)) {
         for (const Account& account : ours_.accounts()) desks_.insert(account.desk);
         for (const Account& account : stated_.accounts()) {
             for (const Position& each : account.positions) held_.insert(each.instrument);
@@ -140,6 +144,7 @@ public:
             if (stated_.find_account(known.name)) continue;
             plan_.differences.push_back(left_out_line(known.name));
         }
+        check_new_accounts(plan_, firm_, statement_);
         check_day_is_new();
         check_files_are_new();
         check_positions_are_whole(*after);
@@ -164,8 +169,9 @@ public:
             !done) {
             return done;
         }
-        if (firm_.day_is_dated) keep_superseded_prices(plan_.revision, ours_);
+        keep_superseded_prices(plan_.revision, ours_, firm_.market.outlived);
         settle(*after, books, closes);
+        check_settlement_times(plan_, {ours_, books, firm_.market}, *after);
         return check_settlements(plan_, ours_, unstated);
     }
 
@@ -353,9 +359,27 @@ private:
         return {};
     }
 
+    // What the feed's source still gives, where an earlier load has put a price in its place.
+    [[nodiscard]] std::optional<Price> repeated_close(InstrumentId own) const {
+        const Price superseded = ours_.contract(own).superseded_price();
+        if (superseded == Price{} || firm_.market.outlived.contains(own)) return std::nullopt;
+        return superseded;
+    }
+
+    // Files that are sent again still have the dividend, unless they take the fall back.
+    [[nodiscard]] bool still_supersedes(InstrumentId own, const Contract& stated) const {
+        const Contract& known = ours_.contract(own);
+        const Price price = stated.opening_price;
+        if (!firm_.day_is_dated && !repeated_close(own)) return false;
+        if (stated.kind == InstrumentKind::future) return price != known.superseded_price();
+        return price > Price{} && price < known.superseded_price() &&
+               (!firm_.day_is_dated || is_near(price, known.opening_price));
+    }
+
     // The feed repeats a symbol's close until there is a trade, but that was another month's.
     void supersede_last_month(const std::string& symbol, InstrumentId former, Contract& next) {
-        const Price close = firm_.market.at_close()[index_of(former)];
+        const Price close =
+            repeated_close(former).value_or(firm_.market.at_close()[index_of(former)]);
         if (!firm_.has_own_feed || next.kind != InstrumentKind::future ||
             ours_.contract(former).kind != next.kind || close == next.opening_price) {
             return;
@@ -387,11 +411,24 @@ private:
         }
     }
 
+    // Of one that expires with this load.
+    void take_settlement_time(InstrumentId own, const Contract& before, const Contract& stated) {
+        if (ours_.contract(own).retired != 0 || stated.settles_at_open == stated.settles_at_close)
+            return;
+        Contract next = before;
+        next.settles_at_open = stated.settles_at_open;
+        next.settles_at_close = stated.settles_at_close;
+        change_contract(plan_, listed_.instrument(own).symbol, own, before, next);
+    }
+
     Result<> restate(InstrumentId id, InstrumentId own, Contract contract) {
         const std::string& symbol = stated_.instrument(id).symbol;
         const Contract before = aged(ours_.contract(own), plan_.revision.days);
         // The underlying's symbol may have passed to a later month.
-        if (contract.kind == before.kind && contract.retired != 0 && before.retired != 0) return {};
+        if (contract.kind == before.kind && contract.retired != 0 && before.retired != 0) {
+            take_settlement_time(own, before, contract);
+            return {};
+        }
         if (contract.kind != before.kind || contract.underlying != before.underlying) {
             return failure("the kind and underlying of '{}' can't change", symbol);
         }
@@ -413,8 +450,7 @@ private:
             contract.settles_at_open = before.settles_at_open;
             contract.settles_at_close = before.settles_at_close;
         }
-        // A later month under the same symbol is not named for ours.
-        if (!contract.named_month() && contract.expiry_days - before.expiry_days < roll_days_min)
+        if (!contract.named_month() && !is_later_month(before, contract))
             contract.month_number = before.month_number;
         if (!statement_.with_settlement.contains(symbol)) contract.pays_cash = before.pays_cash;
         if (contract.is_option()) {
@@ -432,15 +468,8 @@ private:
         } else {
             contract.sector = listed_.number_sector(stated_.instrument(id).sector);
             if (contract.opening_price == before.opening_price) contract.strike = before.strike;
-            // Files that are sent again still have the dividend, unless they take the fall back.
-            const Price superseded = ours_.contract(own).superseded_price();
-            const bool stands = contract.kind == InstrumentKind::future
-                                    ? contract.opening_price != superseded
-                                    : contract.opening_price < superseded &&
-                                          is_near(contract.opening_price, before.opening_price);
-            if (firm_.day_is_dated && stands) contract.strike = ours_.contract(own).strike;
-            if (before.has_last_day && contract.expiry_days - before.expiry_days >= roll_days_min)
-                supersede_last_month(symbol, own, contract);
+            if (still_supersedes(own, contract)) contract.strike = ours_.contract(own).strike;
+            if (is_later_month(before, contract)) supersede_last_month(symbol, own, contract);
         }
         const std::size_t changes = plan_.revision.contracts.size();
         change_contract(plan_, symbol, own, before, contract);
@@ -537,11 +566,15 @@ private:
         const bool cancels = statement_.with_cancel_on_deficit.contains(account.name)
                                  ? account.cancel_on_deficit
                                  : known.cancel_on_deficit;
-        if (account.desk == known.desk && account.kind == known.kind &&
+        const auto renamed = new_names_.find(id);
+        const std::string name = renamed != new_names_.end() ? renamed->second : "";
+        if (name.empty() && account.desk == known.desk && account.kind == known.kind &&
             cancels == known.cancel_on_deficit) {
             return;
         }
-        plan_.revision.restated.push_back({id, 0, account.desk, account.kind, cancels});
+        plan_.revision.restated.push_back({id, 0, account.desk, account.kind, cancels, name});
+        if (!name.empty())
+            plan_.differences.push_back(fmt::format("{}: is now {}", known.name, name));
         plan_.differences.push_back(fmt::format(
             "{}: desk {}, kind {}, cancel_on_deficit {}", account.name, account.desk,
             account.kind == AccountKind::house ? "house" : "client", cancels ? "yes" : "no"));
@@ -565,8 +598,8 @@ private:
         std::set<InstrumentId> ended;
         const auto note_ended = [&](std::span<const Position> positions) {
             for (const Position& each : positions) {
-                if (after.contract(each.instrument).retired == 1)
-                    ended.insert(after.contract(each.instrument).underlying);
+                const Contract& held = after.contract(each.instrument);
+                if (held.retired == 1 && !awaits_settlement(held)) ended.insert(held.underlying);
             }
         };
         for (const AccountDetail& book : books) note_ended(book.positions);
@@ -587,6 +620,7 @@ private:
     std::vector<InstrumentId> left_out_options_;    // That trade.
     Reference listed_;                              // Ours, with the new names and instruments.
     std::map<InstrumentId, std::string> roots_;     // For options that it adjusts, by underlying.
+    std::map<AccountId, std::string> new_names_;    // The statement has our names for these.
 };
 
 }  // namespace
@@ -595,17 +629,19 @@ std::string left_out_line(const std::string& account) {
     return account + ": not in the files, and left as it is";
 }
 
-Result<> plan_load(Plan& plan, const Firm& firm, const csv::Statement& statement) {
+Result<> plan_load(Plan& plan, const Firm& firm, csv::Statement statement) {
+    const auto names = take_former_accounts(firm, statement);
+    if (!names) return tl::unexpected(names.error());
     if (firm.reference.date() != Date::unknown) {
         plan.night_days =
             static_cast<std::uint8_t>(std::clamp(days_since_last_day(plan, firm), 0, UINT8_MAX));
     }
     const std::int32_t days = days_uncounted(plan, firm, statement);
-    if (days == 0) return Load(plan, firm, statement).plan();
+    if (days == 0) return Load(plan, firm, statement, *names).plan();
     plan.differences.push_back("expiry_days: the files count them from " +
                                date_text(plan.revision.date + -days));
-    return with_days_passed(statement, days).and_then([&](const csv::Statement& today) {
-        return Load(plan, firm, today).plan();
+    return with_days_passed(std::move(statement), days).and_then([&](const csv::Statement& today) {
+        return Load(plan, firm, today, *names).plan();
     });
 }
 

@@ -7,7 +7,7 @@
 namespace headroom::operate {
 
 // The plan's revision already starts the statement's day. It gets all but the departures.
-Result<> plan_load(Plan& plan, const Firm& firm, const csv::Statement& statement);
+Result<> plan_load(Plan& plan, const Firm& firm, csv::Statement statement);
 // The difference that it lists for an account that the statement lacks.
 std::string left_out_line(const std::string& account);
 

@@ -1,16 +1,20 @@
 #include "publish/tick_server.h"
 
+#include "protocol/day_start.h"
+
 namespace headroom::publish {
 namespace {
 
 constexpr Duration first_warning = 2s;
 constexpr Duration warning_interval = 10s;
 constexpr std::size_t symbols_named_max = 5;
+constexpr Duration revisited_interval = 500ms;
 
 }  // namespace
 
-TickServer::TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick)
-    : host_(host), inbox_(inbox), checks_(checks), tick_(tick) {
+TickServer::TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick,
+                       std::uint32_t ledgers)
+    : host_(host), inbox_(inbox), checks_(checks), tick_(tick), ledgers_(ledgers) {
     begin_tape();
 }
 
@@ -44,7 +48,15 @@ Instant TickServer::on_tick(Instant now) {
     complete_at_ = taken.alive_at;
     tape_.append(ticks_);
     if (is_whole_ && publisher_) publisher_->publish(now, {now, complete_at_});
+    if (now >= tell_at_) tell_revisited(now);
     return publish_at_ = now + tick_;
+}
+
+void TickServer::tell_revisited(Instant now) {
+    tell_at_ = now + revisited_interval;
+    const PricesRevisited word{inbox_.revisited()};
+    for (std::uint32_t index = 0; index < ledgers_ && !word.superseded.empty(); ++index)
+        host_.send({Role::ledger, index}, word);
 }
 
 // An answer vouches for every price. For one that this feed has not given, a node would use what

@@ -17,7 +17,8 @@ struct NameChecks {
 
 class TickServer final : public Node {
 public:
-    TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick);
+    TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick,
+               std::uint32_t ledgers = 0);
 
     void on_message(Instant now, NodeId from, Frame frame) override;
     Instant on_tick(Instant now) override;
@@ -30,11 +31,13 @@ private:
 
     void begin_tape();
     void check_whole(Instant now);
+    void tell_revisited(Instant now);
 
     Host& host_;
     Inbox& inbox_;
     NameChecks& checks_;
     Duration tick_;
+    std::uint32_t ledgers_;
     std::uint64_t checked_ = 0;  // The tape is as of this check.
     std::map<NodeId, Relay> relays_;
     prices::Tape tape_;
@@ -46,6 +49,7 @@ private:
     bool is_whole_ = false;
     Instant check_at_;
     Instant warn_at_;
+    Instant tell_at_;
 };
 
 }  // namespace headroom::publish

@@ -7,6 +7,7 @@
 #include "csv/reader.h"
 #include "csv/table_files.h"
 #include "csv/writer.h"
+#include "protocol/revision.h"
 
 namespace headroom::csv {
 namespace {
@@ -81,7 +82,8 @@ enum : std::uint8_t {
     root_column,
     deliverable_column,
     month_column,
-    time_column
+    time_column,
+    former_column
 };
 
 std::optional<Date> date_in(std::string_view text, Reading reading) {
@@ -283,7 +285,8 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"root", false},
                    {"deliverable", false},
                    {"contract_month", false},
-                   {"settlement_time", false}},
+                   {"settlement_time", false},
+                   {"former_symbol", false}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -296,6 +299,10 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
         read_business_date(reader, reference, first_date, reading);
         rows.push_back(read_instrument(reader, reference.date(), reading));
         rows.back().rank = read_rank(reader, rank_column, reading);
+        if (reading.statement != nullptr && !reader.empty(former_column)) {
+            reading.statement->former_symbols[rows.back().instrument.symbol] =
+                reader.text(former_column);
+        }
         if (rows.size() > instruments_max) {
             reader.fail_row(reader.line(),
                             fmt::format("a cluster holds at most {} instruments", instruments_max));
@@ -320,14 +327,15 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
 
 // Returns the accounts with no positions yet, each checked as if it were added to `reference`.
 Result<Reference> read_accounts(Reference reference, const fs::path& file, Reading reading) {
-    enum { name, desk, kind, equity, cancel, rank };
+    enum { name, desk, kind, equity, cancel, rank, former };
     Reader reader(file,
                   {{"account"},
                    {"desk"},
                    {"kind"},
                    {"equity"},
                    {"cancel_on_deficit", false},
-                   {"founding_order", false}},
+                   {"founding_order", false},
+                   {"former_account", false}},
                   reading.scrutiny, reading.currency);
     std::vector<AccountRow> rows;
     while (reader.next()) {
@@ -339,6 +347,9 @@ Result<Reference> read_accounts(Reference reference, const fs::path& file, Readi
             reader.choice(cancel, {"yes", "no", "true", "false", "y", "n", "1", "0"}) % 2 == 0;
         if (reading.statement != nullptr && !reader.empty(cancel)) {
             reading.statement->with_cancel_on_deficit.insert(account.name);
+        }
+        if (reading.statement != nullptr && !reader.empty(former)) {
+            reading.statement->former_accounts[account.name] = reader.text(former);
         }
         rows.push_back({reader.line(), read_rank(reader, rank, reading), std::move(account)});
     }
@@ -469,6 +480,8 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
     std::int64_t rank = 0;
     for (const Instrument& instrument : reference.instruments()) {
         const Contract& contract = instrument.contract;
+        // A load must not take it for one that trades for another day.
+        const bool has_ended = awaits_settlement(contract) && today != Date::unknown;
         writer.text(instrument.symbol)
             .text(reference.instrument(contract.underlying).symbol)
             .text(contract.has_own_root ? "" : instrument.sector)
@@ -476,7 +489,9 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
             .number(contract.multiplier);
         if (contract.is_option()) {
             writer.blank().number(contract.scan_range);
-            writer.number(contract.strike).number(contract.expiry_days).number(contract.volatility);
+            writer.number(contract.strike);
+            has_ended ? writer.blank() : writer.number(contract.expiry_days);
+            writer.number(contract.volatility);
         } else {
             writer.micros(contract.opening_price.micros).number(contract.scan_range);
             writer.blank().blank().blank();
@@ -485,7 +500,8 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
             const auto days = static_cast<std::int32_t>(contract.expiry_days);
             const bool is_dated =
                 (contract.is_option() || contract.has_last_day) && days == contract.expiry_days;
-            writer.text(is_dated ? date_text(today + days) : "").text(date_text(today));
+            writer.text(is_dated ? date_text(today + (has_ended ? -1 : days)) : "")
+                .text(date_text(today));
         }
         if (ranked) writer.integer(rank++);
         if (has_exchanges) {

@@ -50,7 +50,10 @@ struct Statement {
     std::set<std::string> with_root;
     std::set<std::string> with_bare_days;  // They have `expiry_days`, and no date to count from.
     std::set<std::string> with_cancel_on_deficit;  // Accounts.
-    std::set<std::string> dates;                   // That the files say they are of, as written.
+    // What rows were called before, by their names. One that gives its own has had no other.
+    std::map<std::string, std::string> former_symbols;
+    std::map<std::string, std::string> former_accounts;
+    std::set<std::string> dates;  // That the files say they are of, as written.
 };
 Result<Statement> read_statement(const std::filesystem::path& folder, Date day,
                                  const std::filesystem::path& founding_folder = {});

@@ -31,8 +31,8 @@ bool is_exercised(const Contract& option, double gain, const Revision& revision)
 }
 
 std::optional<Price> settlement_of(const Revision& revision, const Contract& contract) {
-    return contract.retired != 0 ? price_among(revision.settlements, contract.underlying)
-                                 : std::nullopt;
+    if (contract.retired == 0 || awaits_settlement(contract)) return std::nullopt;
+    return price_among(revision.settlements, contract.underlying);
 }
 
 // Ascending.
@@ -439,9 +439,11 @@ bool Books::is_awaited(InstrumentId underlying) const {
 }
 
 bool Books::awaits_price(AccountId id) const {
-    return !standing_.turnover.awaited.empty() &&
-           holds_any_on(account(id), reference_,
-                        [&](InstrumentId each) { return is_awaited(each); });
+    return std::ranges::any_of(account(id).holdings, [&](const Holding& each) {
+        const Contract& contract = reference_.contract(each.instrument);
+        return each.quantity != 0 &&
+               (awaits_settlement(contract) || is_awaited(contract.underlying));
+    });
 }
 
 bool Books::would_count_a_dividend_twice(AccountId id, std::span<const Price> prices) const {
