@@ -382,8 +382,8 @@ TEST_F(Night, ADividendThatAnEarlierReleaseLoadedCountsOnce) {
     inbox.put_price({}, "ACME", price_near(100));
     std::vector<prices::Tick> ticks;
     inbox.take_ticks(ticks);
-    support::known_issue("old_load_marks_no_dividend",
-                         [&] { EXPECT_EQ(ticks.at(0).price, price_near(90)); });
+    support::known_issue("old_load_marks_no_dividend", to_double(ticks.at(0).price),
+                         {.right = 90, .wrong = 100});
 }
 
 TEST_F(Night, ADividendOutlastsAHoliday) {
