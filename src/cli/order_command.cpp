@@ -52,6 +52,8 @@ public:
     void on_answer(const Order& order, const Answer& answer) override {
         fmt::print("order         {}\n", text_of(order.id));
         print(answer);
+        if (answer.verdict == Verdict::approve && order.price == market_price)
+            fmt::print("limit         {}\n", decimal_of(answer.worst_price));
         if (const auto room = client->room_left(order.id))
             fmt::print("room left     {}\n", decimal_of(room->micros));
         if (answer.verdict != Verdict::approve) status = exit_code_of(answer.verdict);

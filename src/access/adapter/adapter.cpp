@@ -122,7 +122,9 @@ public:
                 return view.extent == known.extent() && view.edition.number <= known.edition();
             };
             if (view.query == reference_query()) {
-                if (view.cutoffs != broker_->cutoffs()) tell(broker::CutoffsStated{view.cutoffs});
+                // A leader that has been deposed may be behind.
+                if (view.edition.number >= known.edition() && view.cutoffs != broker_->cutoffs())
+                    tell(broker::CutoffsStated{view.cutoffs});
                 if (!is_known()) tell(broker::Learned{view.additions, view.edition, view.restated});
             }
             if (!is_known()) return;
