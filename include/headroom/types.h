@@ -62,6 +62,8 @@ struct ListedOption {
     std::string symbol;
     bool is_call = false;
     std::optional<std::chrono::sys_days> last_day;  // Empty until the business date is known.
+    // The one that it is named for, which for an option on a future may not be known.
+    std::optional<std::chrono::year_month> month;
 };
 
 // One life of one gateway. Zero is none.

@@ -180,7 +180,7 @@ const std::string dictionary =
 void list_a_call(FixRig& rig) {
     rig.backend->instruments.emplace_back("C", "call");
     rig.backend->options[{InstrumentId{0}, Price{9'000'000}}] = {
-        {"C", true, std::chrono::year{2027} / 3 / 19}};
+        {"C", true, std::chrono::year{2027} / 3 / 19, std::chrono::year{2027} / 3}};
 }
 
 TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {

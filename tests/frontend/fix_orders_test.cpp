@@ -26,9 +26,10 @@ protected:
         backend->instruments = {{"XYZ", "stock"},   {"C1", "call"},  {"C2", "call"},
                                 {"P1", "put"},      {"ES", "stock"}, {"ESH7", "future"},
                                 {"CLZ27", "future"}};
-        backend->options[{InstrumentId{0}, Price{100'500'000}}] = {{"C1", true, 2027y / 3 / 19},
-                                                                   {"C2", true, 2027y / 3 / 26},
-                                                                   {"P1", false, 2027y / 3 / 19}};
+        backend->options[{InstrumentId{0}, Price{100'500'000}}] = {
+            {"C1", true, 2027y / 3 / 19, 2027y / 3},
+            {"C2", true, 2027y / 3 / 26, 2027y / 3},
+            {"P1", false, 2027y / 3 / 19, 2027y / 3}};
     }
     // The order that was checked, or else what the client was told.
     std::string traded(const std::string& instrument) {
@@ -117,6 +118,19 @@ TEST_F(FixOrders, AnOptionIsFoundByItsTerms) {
     EXPECT_EQ(traded("55=XYZ|461=OCXXXX|202=100.50|200=20270319|"), "C1");
     EXPECT_EQ(traded("55=XYZ|201=0|202=100.5|200=202703|"), "P1");
     EXPECT_EQ(traded("55=P1|167=OPT|201=0|"), "P1");
+}
+
+TEST_F(FixOrders, AnOptionsMonthIsNotThatOfItsLastDay) {
+    auto& options = backend->options.at({InstrumentId{0}, Price{100'500'000}});
+    options = {{"C1", true, 2027y / 4 / 23}, {"C2", true, 2027y / 5 / 21}};
+    const std::string call = "55=XYZ|201=1|202=100.5|";
+    EXPECT_THAT(traded(call + "200=202705|"), HasSubstr("no listed contract_month"));
+    EXPECT_EQ(traded(call + "541=20270423|"), "C1");
+    options[0].month = 2027y / 5;
+    options[1].month = 2027y / 6;
+    EXPECT_EQ(traded(call + "200=202705|"), "C1");
+    EXPECT_EQ(traded(call + "200=202706|541=20270521|"), "C2");
+    EXPECT_THAT(traded(call + "200=202705|541=20270521|"), HasSubstr("disagree"));
 }
 
 TEST_F(FixOrders, AFutureIsFoundByItsRootAndMonth) {

@@ -22,9 +22,14 @@ struct Description {
     std::string type;  // CS, FUT or OPT, or empty.
     std::optional<bool> is_call;
     std::optional<Price> strike;
-    std::optional<std::chrono::year_month> month;
-    std::optional<sys_days> day;
+    std::optional<std::chrono::year_month> month;  // The one that it is named for.
+    std::optional<sys_days> day;                   // Its last.
+
+    [[nodiscard]] bool has_maturity() const { return month || day; }
 };
+
+constexpr std::string_view maturities_disagree =
+    "MaturityMonthYear(200) and MaturityDate(541) disagree";
 
 Result<> read_maturity(const std::string& text, bool may_be_month, Description& wanted) {
     if (text.empty()) return {};
@@ -38,12 +43,12 @@ Result<> read_maturity(const std::string& text, bool may_be_month, Description& 
                                           : "MaturityDate(541) must be YYYYMMDD");
     }
     const year_month_day day(day_of(*date));
-    if (wanted.month.value_or(day.year() / day.month()) != day.year() / day.month() ||
-        wanted.day.value_or(day) != sys_days(day)) {
-        return failure("MaturityMonthYear(200) and MaturityDate(541) disagree");
+    if (is_month) {
+        wanted.month = day.year() / day.month();
+        return {};
     }
-    wanted.month = day.year() / day.month();
-    if (!is_month) wanted.day = day;
+    if (wanted.day.value_or(day) != sys_days(day)) return failure("{}", maturities_disagree);
+    wanted.day = day;
     return {};
 }
 
@@ -103,28 +108,39 @@ Result<std::string> check_kind(const std::string& symbol, const Description& wan
     return symbol;
 }
 
+// Fails if that can't be told.
+Result<bool> has_maturity(const ListedOption& option, const Description& wanted) {
+    if (!option.last_day) return failure("no maturity is known until the business date is");
+    if (wanted.day && wanted.day != option.last_day) return false;
+    if (!wanted.month || option.month) return !wanted.month || wanted.month == option.month;
+    // Beside the day that names it, that day's month says no more.
+    const year_month_day last(*option.last_day);
+    if (wanted.day && wanted.month == last.year() / last.month()) return true;
+    return failure("{} has no listed contract_month; give MaturityDate(541) alone, or its Symbol",
+                   option.symbol);
+}
+
 Result<std::string> find_option(const std::string& root, const Description& wanted,
                                 Backend& backend) {
     const auto underlying = backend.find_instrument(root);
     if (!underlying) return root;
     const std::string_view kind = backend.kind_of(*underlying);
     const bool is_option = kind == "call" || kind == "put";
-    if (!wanted.strike || (!is_option && (!wanted.is_call || !wanted.month))) {
+    if (!wanted.strike || (!is_option && (!wanted.is_call || !wanted.has_maturity()))) {
         return failure(
             "an option needs PutOrCall(201) or CFICode(461), StrikePrice(202) and a maturity");
     }
     std::vector<std::string> symbols;
+    bool has_its_day = false;
     for (const ListedOption& option : backend.find_options(*underlying, *wanted.strike)) {
         if (wanted.is_call.value_or(option.is_call) != option.is_call) continue;
-        if (wanted.month) {
-            if (!option.last_day) return failure("no maturity is known until the business date is");
-            const year_month_day last(*option.last_day);
-            if (wanted.month != last.year() / last.month()) continue;
-            if (wanted.day && wanted.day != option.last_day) continue;
-        }
-        symbols.push_back(option.symbol);
+        const Result<bool> fits = wanted.has_maturity() ? has_maturity(option, wanted) : true;
+        if (!fits) return tl::unexpected(fits.error());
+        if (*fits) symbols.push_back(option.symbol);
+        has_its_day = has_its_day || (wanted.day && wanted.day == option.last_day);
     }
     if (symbols.size() == 1) return symbols.front();
+    if (symbols.empty() && has_its_day) return failure("{}", maturities_disagree);
     if (symbols.empty()) return failure("{} has no option with these terms", root);
     return failure("{} and {} both have these terms; give MaturityDate(541) or the option's Symbol",
                    symbols[0], symbols[1]);
@@ -151,15 +167,17 @@ Result<std::string> find_symbol(const std::string& root, const Incoming& naming,
                                 std::int64_t now_us, Backend& backend) {
     const auto wanted = describe(naming);
     if (!wanted) return tl::unexpected(wanted.error());
-    if (!wanted->strike && !wanted->month) return check_kind(root, *wanted, backend);
+    if (!wanted->strike && !wanted->has_maturity()) return check_kind(root, *wanted, backend);
     const bool has_option_terms = wanted->strike || wanted->is_call;
     if (wanted->type == "OPT" || (wanted->type.empty() && has_option_terms)) {
         return find_option(root, *wanted, backend);
     }
-    if ((wanted->type != "FUT" && !wanted->type.empty()) || has_option_terms || !wanted->month) {
+    if ((wanted->type != "FUT" && !wanted->type.empty()) || has_option_terms ||
+        !wanted->has_maturity()) {
         return failure("a strike or a maturity doesn't go with SecurityType(167) {}", wanted->type);
     }
-    if (wanted->day) return failure("name a future by its month alone, in MaturityMonthYear(200)");
+    if (wanted->day || !wanted->month)
+        return failure("name a future by its month alone, in MaturityMonthYear(200)");
     return find_future(root, *wanted->month, now_us, backend);
 }
 

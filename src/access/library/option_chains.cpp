@@ -1,5 +1,7 @@
 #include "library/option_chains.h"
 
+#include "protocol/contract_month.h"
+
 namespace headroom::library {
 
 std::vector<ListedOption> OptionChains::find(const std::shared_ptr<const Reference>& reference,
@@ -23,6 +25,7 @@ std::vector<ListedOption> OptionChains::find(const std::shared_ptr<const Referen
         ListedOption& option = found.emplace_back();
         option.symbol = reference->instrument(id).symbol;
         option.is_call = contract.kind == InstrumentKind::call;
+        option.month = contract_month(*reference, id);
         if (reference->date() == Date::unknown) return;
         option.last_day = day_of(reference->date() + static_cast<int>(contract.expiry_days));
     };
