@@ -32,8 +32,9 @@ protected:
             if (text.starts_with('@')) text = books_ + text.substr(1);
             message.fields.push_back({std::stoi(fields), text});
         }
-        for (const Event& event : is_copy_ ? fix_venue::events_in_copy(message)
-                                           : fix_venue::events_in(message, refused)) {
+        for (Event& event : is_copy_ ? fix_venue::events_in_copy(message)
+                                     : fix_venue::events_in(message, refused)) {
+            fix_venue::read_units(message, "USD", event);
             const Price stop = fix_venue::stop_price_in(message);
             stop == no_stop ? tell(self, Reported{event}) : tell(self, ReportedStop{event, stop});
         }

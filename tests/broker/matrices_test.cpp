@@ -91,7 +91,7 @@ TEST_F(Matrices, AStoppedAccountsOrdersAreRejectedUntilABetterCopyComes) {
 TEST_F(Matrices, ASpreadIsBookedByItsLegsWhicheverComesFirst) {
     outside("17=s|442=3|167=MLEG|32=5");
     EXPECT_TRUE(is_stopped());
-    outside("17=s|442=2|55=S C90|32=5");
+    outside("17=s|442=2|55=S C90|32=5|31=12");
     outside("17=s|442=2|54=2|32=50");
     outside("17=t|442=3|32=5");
     EXPECT_FALSE(is_stopped());
@@ -427,7 +427,7 @@ TEST_F(Matrices, ATradeInAnotherAdaptersInstrumentIsNotBookedTwice) {
     EXPECT_EQ(position(1), 0);
     EXPECT_EQ(position(0), 2);
     link(Siblings{0b10, adapter::DropCopy::own});
-    outside("55=S C90|32=7");
+    outside("55=S C90|32=7|31=12");
     EXPECT_EQ(position(1), 7);
 }
 
@@ -445,7 +445,7 @@ TEST_F(Matrices, OnlyTheFirstAdapterBooksATradeInASimulatedExchangesInstrument) 
 
 TEST_F(Matrices, AnAdapterThatMayHaveMissedASplitSendsNoOrderAndHoldsOptionsByStrike) {
     open_day("2027-03-01");
-    const std::string call = "167=OPT|201=1|202=90|541=20270301|32=1";
+    const std::string call = "167=OPT|201=1|202=90|541=20270301|32=1|31=12";
     link(ReferenceHeard{.is_current = false});
     ask(order(2, 1));
     outside(call);
@@ -535,7 +535,8 @@ TEST_F(Matrices, WithNoBusinessDateAFutureHasNoExpiryToCompare) {
            .scan_range = 0.1,
            .expiry_days = 70}});
     outside("55=VX|167=FUT|200=202703|541=20270317|32=3");
-    EXPECT_EQ(position(raw(listed_.find_instrument("VXH27").value())), 3);
+    EXPECT_EQ(position(raw(listed_.find_instrument("VXH27").value())), 0);
+    expect_held("no expiry to compare");
 }
 
 TEST_F(Matrices, ADismissedFillOfARestingOrderCountsForIt) {
@@ -1095,14 +1096,15 @@ TEST_F(Matrices, AFuturesDayMustBeThatOfItsMonthsContract) {
     terms.has_last_day = true;
     terms.expiry_days = 16;
     list({"VXH27", "all", terms});
-    for (const char* maturity : {"200=20270310", "200=20270318", "200=202703|541=20270324",
-                                 "200=202703|541=20270316", "200=20270407"}) {
+    for (const char* maturity :
+         {"200=20270310", "200=20270318", "200=202703|541=20270324", "200=202703|541=20270316",
+          "200=20270407", "200=202704|541=20270407"}) {
         SCOPED_TRACE(maturity);
         outside(std::string(maturity) + "|55=VX|167=FUT|32=100");
         expect_held("expiry");
     }
     for (const char* maturity : {"200=20270317", "200=202703|541=20270317", "200=20270300",
-                                 "200=202703|541=20270318", "200=202704|541=20270421"}) {
+                                 "200=202703|541=20270318", "200=202704"}) {
         outside(std::string(maturity) + "|55=VX|167=FUT|32=1");
     }
     EXPECT_FALSE(is_stopped());

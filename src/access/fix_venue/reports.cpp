@@ -25,10 +25,15 @@ constexpr int security_id = 48;
 constexpr int transact_time = 60;
 constexpr int symbol_sfx = 65;
 constexpr int trade_date = 75;
+constexpr int factor = 228;
+constexpr int contract_multiplier = 231;
+constexpr int price_type = 423;
 constexpr int multi_leg_reporting_type = 442;
+constexpr int quantity_type = 465;
 constexpr int trade_report_trans_type = 487;
 constexpr int trade_report_id = 571;
 constexpr int mass_status_req_id = 584;
+constexpr int qty_type = 854;
 constexpr int trade_report_type = 856;
 }  // namespace tag
 
@@ -104,12 +109,15 @@ adapter::Security security_in(const fix::Incoming& message) {
     const SecurityKind right = is_put ? SecurityKind::put : SecurityKind::call;
     const SecurityKind kind = is_option ? right : SecurityKind::future;
     const std::string& date = month.size() == 8 || !is_option ? month : day;
-    if (date.size() < (is_option ? 8 : 6) || (is_option && is_put == is_call)) {
+    const bool is_unclear = is_put == is_call || (!day.empty() && day != date);
+    const bool is_monthly = is_option && month.size() == 6;
+    const std::string named = is_monthly ? month.substr(0, 4) + "-" + month.substr(4) : "";
+    if (date.size() < (is_option ? 8 : 6) || (is_option && is_unclear)) {
         const std::string& own = message.field(tag::security_id);
         const bool has_own = !own.empty() && message.field(tag::security_id_source) == "8";
-        return {has_own ? own : symbol, kind};
+        return {.symbol = has_own ? own : symbol, .kind = kind, .month = named};
     }
-    return {"", kind, symbol, strike, is_option ? dashed(date) : futures_expiry(month, day)};
+    return {"", kind, symbol, strike, is_option ? dashed(date) : futures_expiry(month, day), named};
 }
 
 Part part_in(const fix::Incoming& message) {
@@ -144,6 +152,38 @@ Result<> read_trade(const fix::Incoming& message, Event& trade) {
     if (!trade.is_verbatim) return failure("its Side(54) is no buy or sale");
     if (message.field(tag::last_px).empty()) return failure("it has no LastPx(31)");
     if (message.field(tag::last_qty).empty()) return failure("it has no LastQty(32)");
+    return {};
+}
+
+// The units in one of its quantity. Zero if it doesn't say.
+Result<double> multiplier_in(const fix::Incoming& message) {
+    const std::string& type = message.field(tag::qty_type);
+    const std::string& older_type = message.field(tag::quantity_type);
+    if (!type.empty() && type != "0" && type != "1")
+        return failure("its QtyType(854) is {:?}", type);
+    if (!older_type.empty() && older_type != "1" && older_type != "6") {
+        return failure("its QuantityType(465) is {:?}", older_type);
+    }
+    if (type == "0" || older_type == "1") return 1;
+    const std::string& text = message.field(tag::contract_multiplier);
+    const auto multiplier = text.empty() ? 0 : parse_number<double>(text);
+    if (multiplier && *multiplier >= 0) return *multiplier;
+    return failure("its ContractMultiplier(231) is {:?}", text);
+}
+
+// Letter case counts: GBp is a hundredth of GBP.
+Result<> check_price_unit(const fix::Incoming& message, std::string_view currency) {
+    if (const std::string& stated = message.field(tag::currency);
+        !stated.empty() && stated != currency) {
+        return failure("it is in {:?}, and the books in {}", stated, currency);
+    }
+    if (const std::string& type = message.field(tag::price_type); !type.empty() && type != "2") {
+        return failure("its PriceType(423) is {:?}, which is no price per unit", type);
+    }
+    if (const std::string& factor = message.field(tag::factor);
+        !factor.empty() && parse_number<double>(factor) != 1) {
+        return failure("its Factor(228) is {:?}", factor);
+    }
     return {};
 }
 
@@ -330,6 +370,18 @@ std::vector<Event> events_in_copy(const fix::Incoming& message) {
         events.push_back(std::move(event));
     }
     return events;
+}
+
+// Its new name keeps it apart from a copy on the other session that says nothing of its units.
+void read_units(const fix::Incoming& message, std::string_view currency, Event& trade) {
+    if (!is_trade(trade.news) || trade.news == News::bust) return;
+    const auto multiplier =
+        check_price_unit(message, currency).and_then([&] { return multiplier_in(message); });
+    trade.multiplier = multiplier.value_or(0);
+    if (multiplier) return;
+    trade.news = News::unreadable;
+    trade.trade += "/units";
+    trade.cause = multiplier.error();
 }
 
 Price stop_price_in(const fix::Incoming& message) {

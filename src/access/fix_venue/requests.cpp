@@ -29,12 +29,14 @@ Fields fields_of(const adapter::Security& security) {
     if (security.kind == SecurityKind::stock) return {{tag::symbol, security.symbol}};
     const bool is_future = security.kind == SecurityKind::future;
     std::string date = security.expiry;
+    std::string month = is_future ? date : security.month;
     std::erase(date, '-');
+    std::erase(month, '-');
     Fields fields{{tag::symbol, date.empty() ? security.symbol : security.underlying},
                   {tag::security_id, security.symbol},
                   {tag::security_id_source, "8"},
                   {tag::security_type, is_future ? "FUT" : "OPT"},
-                  {tag::maturity_month_year, date.substr(0, 6)}};
+                  {tag::maturity_month_year, month}};
     if (is_future) return fields;
     const bool is_call = security.kind == SecurityKind::call;
     fields.insert(fields.end(), {{tag::cfi_code, is_call ? "OCXXXX" : "OPXXXX"},

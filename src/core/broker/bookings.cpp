@@ -1,5 +1,7 @@
 #include "broker/bookings.h"
 
+#include "broker/units.h"
+
 namespace headroom::broker {
 namespace {
 
@@ -107,6 +109,11 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
             return failure("{}", may_have_come_round);
         }
         if (likeness == Likeness::same) {
+            // Often only the drop copy states a contract's size.
+            if (!follows_v5_ && trades_[number].is_dismissed == 0 && event.news != News::bust) {
+                auto checked = check_stated_contract(reference_, trades_[number].instrument, event);
+                if (!checked) return checked;
+            }
             if (!follows_v4_) trades_.give_second_key(number, second_key);
             return adopt(now, trades_[number], event, order);
         }
@@ -139,19 +146,24 @@ Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
     const Event& event = arrival.event;
     if (!event.is_verbatim) return Likeness::same;
     if (is_of_another_day(trade, event) || !may_belong(trade, ticket)) return Likeness::other;
-    const std::uint32_t terms = terms_in(event);
+    // One that is never booked, such as a line of the venue's list, is still compared.
+    const bool is_listed = !follows_v5_ && event.news == News::unreadable && event.quantity > 0 &&
+                           event.price != Price{};
+    const std::uint32_t terms =
+        is_listed ? hash_terms(event.quantity, event.price) : terms_in(event);
     bool agrees = terms == 0 || trade.first_terms == 0 || terms == trade.first_terms;
     if (trade.is_dismissed != 0) return agrees ? Likeness::same : Likeness::other;
     const bool undoes = event.news == News::bust || event.news == News::correction;
     if (event.news != News::unreadable && undoes != (trade.fill_back != 0)) agrees = false;
-    if (trade.origin != Origin::ours && event.news != News::unreadable) {
+    if (trade.origin != Origin::ours && (event.news != News::unreadable || is_listed)) {
         const bool is_elsewhere =
             securities_.find(event.security, trade.instrument).value_or(trade.instrument) !=
             trade.instrument;
         if (is_elsewhere && event.part == Part::leg) return Likeness::other;
-        if (ticket == nullptr && event.news == News::fill && trade.is_corrected == 0) {
+        if (ticket == nullptr && (event.news == News::fill || is_listed) &&
+            trade.is_corrected == 0) {
             agrees =
-                agrees && !is_elsewhere && trade.side == event.side &&
+                agrees && !is_elsewhere && (is_listed || trade.side == event.side) &&
                 reference_.find_account(event.account).value_or(trade.account) == trade.account;
         }
     }
@@ -225,6 +237,12 @@ bool Bookings::may_be_forgotten(const Arrival& arrival) const {
 // spread's leg or at an order's own limit, and a future a lower one.
 Result<> Bookings::check_price(const Event& event, InstrumentId instrument,
                                const Ticket* ticket) const {
+    if (!follows_v5_) {
+        auto checked = check_stated_contract(reference_, instrument, event).and_then([&] {
+            return check_scale(reference_, instrument, event, ticket);
+        });
+        if (!checked) return checked;
+    }
     if (follows_v1_ || !event.is_verbatim || event.price > Price{} || event.quantity == 0 ||
         !reference_.is_listed(instrument)) {
         return {};
@@ -427,7 +445,8 @@ Result<> Bookings::read_terms(const Event& event, Trade& trade) {
     }
     const auto instrument = securities_.find(event.security);
     if (!instrument) return failure("its instrument is not imported, or not named in full");
-    if (auto checked = check_last_day(reference_, *instrument, event.security); !checked) {
+    if (auto checked = check_last_day(reference_, *instrument, event.security, follows_v5_);
+        !checked) {
         return checked;
     }
     trade.account = *account;
