@@ -16,8 +16,7 @@ our own orders have come.
 Two ways to get the trades come first. A report that came ahead of a gap is booked even if the gap fill covers it. And
 with `reset_on_logon`, a drop copy tries its old numbers before it resets.
 
-What is left can't be told in FIX: a venue that drops a trade among the heartbeats of a long cut, and keeps older ones
-or has sent none. That logs a warning (`KnownGaps.AGapFilledTradeAmongHeartbeatsStopsTrading`).
+The allowance for heartbeats could hide a trade, and [has gone](../proving-the-drop-copy.md).
 
 **Test.** `DropCopyGaps.*`, `Matrices.AGapIsSettledByAsManyOverdueFills`, `Matrices.AGapInTheDropCopyStopsTradingUntilItIsDismissed`,
 `VenueTest.AGapThatNothingExplainsStopsEveryAccountUntilItIsDismissed`.

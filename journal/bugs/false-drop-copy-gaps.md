@@ -11,9 +11,6 @@ And the time that the adapter was off was counted from its last connection, and 
 **Fix.** A broken call explains its answers unless the venue's ResendRequest shows that it was never read. A refusal may follow the last
 one. Each try counts. A reset after an orderly stop or an upgrade raises only an alert, unless the venue shows that it has numbered more.
 
-**Test.** `DropCopyGaps.ACallThatBrokeExplainsItsAnswerOnlyIfTheVenueReadIt`, `DropCopyGaps.ANightOfRefusalsIsNoLoss`,
-`DropCopyGaps.ARestartWhileTheVenuesPortIsShutIsNoLoss`, `DropCopyGaps.AResetAfterItsOwnStopIsALossOnlyIfTheVenueHasNumberedMore`,
-`DropCopyGaps.AResetDuringAnUpgradeRaisesOnlyAnAlert`.
+**Test.** `DropCopyGaps.ACallThatBrokeExplainsOneAnswerAndOnlyIfTheVenueReadIt`, `DropCopyGaps.ANightOfRefusalsThatKeepsItsNumbersIsNoLoss`.
 
-**Cost.** An outside trade that such a reset wipes is lost with only that alert. Stopping for it was tried, and stopped every firm that
-turns its adapter off at night (`KnownGaps.ATradeThatAResetWipesWhileTheAdapterIsOffStopsTrading`).
+**Cost.** An outside trade that such a reset wiped was lost with only that alert. So every reset is a gap again, and [other proofs](../proving-the-drop-copy.md) keep the night free of operators.

@@ -139,14 +139,16 @@ TEST(VenueFile, TlsIsTheDefaultBeyondLoopbackAndMistakesAreNamed) {
     const VenueFile file = must(load("reset_at = '22:30'"));
     EXPECT_TRUE(file.orders.tls);
     EXPECT_FALSE(file.drop_copy.tls);
-    const auto times_of_day = [](const VenueFile& each) {
-        std::set<std::int64_t> minutes;
-        for (const std::int64_t moment : each.orders.resets_s) minutes.insert(moment / 60 % 1440);
-        return minutes;
+    const auto resets_at = [](const VenueFile& each, const char* time) {
+        const std::int64_t time_s = fix::parse_timestamp(time).value() / 1'000'000;
+        return each.orders.hours.has_reset_between(time_s - 1, time_s);
     };
-    EXPECT_THAT(times_of_day(file), testing::ElementsAre(22 * 60 + 30));
-    EXPECT_THAT(times_of_day(must(load("reset_at = '17:00'\ntime_zone = 'America/New_York'"))),
-                testing::ElementsAre(21 * 60, 22 * 60));
+    EXPECT_TRUE(resets_at(file, "20270115-22:30:00"));
+    const VenueFile weekly = must(load("reset_at = 'Sun 17:00'\ntime_zone = 'America/New_York'"));
+    EXPECT_TRUE(resets_at(weekly, "20270117-22:00:00"));
+    EXPECT_TRUE(resets_at(weekly, "20270718-21:00:00"));
+    EXPECT_FALSE(resets_at(weekly, "20270118-22:00:00"));
+    EXPECT_THAT(error_of(load("quiet_hours = ['17:00 to 07:00']")), HasSubstr("unknown key"));
     EXPECT_THAT(error_of(load("reset_at = '17:00'\ntime_zone = 'America'")),
                 HasSubstr(":10: time_zone must be a zone"));
     EXPECT_FALSE(must(load("tls = false")).orders.tls);

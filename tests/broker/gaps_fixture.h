@@ -7,9 +7,11 @@ namespace headroom::fix_venue {
 
 class DropCopyGaps : public VenueSession {
 protected:
+    static constexpr std::int64_t start_s = reset_s - 1000;
+
     DropCopyGaps() {
         settings_.is_drop_copy = true;
-        wall_s_ = reset_s - 1000;
+        wall_s_ = start_s;
         get_in_step();
     }
 
@@ -22,12 +24,11 @@ protected:
     void ask_again(const std::string& first) {
         say(next_++, {'2', {{tag::begin_seq_no, first}, {tag::end_seq_no, "0"}}});
     }
-    // It answers each TestRequest, and gives `on_resend` each ResendRequest.
-    void settle(const std::function<void()>& on_resend = [] {}) {
+    // It answers each TestRequest.
+    void settle() {
         ASSERT_TRUE(poll_until([&] {
             const auto message = take_message();
             const std::string type = message ? message->field(tag::msg_type) : "";
-            if (type == "2") on_resend();
             if (type == "1")
                 say(next_++, {'0', {{tag::test_req_id, message->field(tag::test_req_id)}}});
             return session_->is_in_step();
@@ -45,13 +46,25 @@ protected:
         log_on(next_++);
         next("2");
         // After a stall, the poll that finds the line ended also probes it. Nobody has read that.
-        if (probes.size() > sent) ask_again(std::to_string(probes.back()));
+        if (probes.size() > sent + 1) ask_again(std::to_string(probes[sent]));
         before_filling();
         fill_gap(first, next_);
     }
-    void report() {
-        say(next_++, {'8'});
-        ASSERT_TRUE(poll_until([&] { return reports_ == 1; }));
+    void log_out() {
+        say(next_++, {'5'});
+        ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    }
+    // The next Logon asks for a reset, and gets it.
+    void agree_to_reset() {
+        ASSERT_TRUE(resets(next_logon()));
+        log_on(1, "Y");
+        next_ = 2;
+        settle();
+    }
+    void expect_gap(std::int64_t from_s, std::int64_t to_s) {
+        ASSERT_EQ(gaps_.size(), 1);
+        EXPECT_EQ(gaps_[0].from_ms, from_s * 1000);
+        EXPECT_EQ(gaps_[0].to_ms, to_s * 1000);
     }
     void restart() { session_.emplace(settings_, saved_.first, listener(), saved_.second); }
     void stop_and_start() {

@@ -1,7 +1,8 @@
-// Which gaps of a drop copy pass for heartbeats, and which are reported as a loss.
+// Which breaks of a drop copy its numbers prove complete, and from when to when the rest are gaps.
 #include <netinet/tcp.h>
 
 #include "broker/gaps_fixture.h"
+#include "fix_venue/bookmark.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -52,141 +53,131 @@ TEST_F(DropCopyGaps, AReportThatCameAheadOfTheGapIsTaken) {
     EXPECT_EQ(losses_, "");
 }
 
-TEST_F(DropCopyGaps, TheHeartbeatsOfALongCutAreNoLoss) {
-    next("1");
-    next("1");
+TEST_F(DropCopyGaps, ALongBreakInWhichTheVenueOnlyAnsweredIsNoLoss) {
+    constexpr int answers = 2;
+    for (int count = 0; count < answers; ++count) next("1");
     wall_s_ += 100;
-    reconnect(6);
+    reconnect(answers);
     settle();
     EXPECT_EQ(losses_, "");
 }
 
-TEST_F(DropCopyGaps, AVenueThatSawTheLineEndHasSentNoHeartbeats) {
+TEST_F(DropCopyGaps, AGapFilledTradeAmongHeartbeatsStopsTrading) {
+    constexpr int answers = 2;
+    constexpr int heartbeats = 3;
+    for (int count = 0; count < answers; ++count) next("1");
     wall_s_ += 100;
+    reconnect(answers + heartbeats + 1);
+    settle();
+    expect_gap(start_s, start_s + 100);
+}
+
+TEST_F(DropCopyGaps, ATradeThatAResetWipesWhileTheAdapterIsOffStopsTrading) {
+    stop_and_start();
+    wall_s_ += 500;
+    next_logon();
+    log_on(1, "Y");
+    next("1");
+    expect_gap(start_s, start_s + 500);
+}
+
+TEST_F(DropCopyGaps, ATradeBetweenTheDailyLogoutAndItsResetStopsTrading) {
+    wall_s_ = reset_s - 1;
+    answer_test(next_++);
+    ASSERT_TRUE(poll_until([&] { return session_->place().next_incoming == next_; }));
+    wall_s_ = reset_s + 10;
+    next("5");
+    say(next_++, {'5'});
+    agree_to_reset();
+    expect_gap(reset_s - 1, reset_s + 10);
+}
+
+TEST_F(DropCopyGaps, AnOrderlyStopThatKeepsItsNumbersIsNoLoss) {
+    stop_and_start();
+    wall_s_ += 500;
+    next_logon();
+    log_on(next_++);
+    settle();
+    EXPECT_EQ(losses_, "");
+}
+
+TEST_F(DropCopyGaps, ALogoutThatGotNoAnswerExplainsNothing) {
+    session_->log_out();
+    next("5");
+    listener().save_places();
+    restart();
     reconnect(1);
     settle();
     EXPECT_THAT(losses_, HasSubstr("skipped 1 of"));
 }
 
-TEST_F(DropCopyGaps, WhatTimersMayExplainPassesIfAnEarlierReportIsResent) {
-    report();
-    wall_s_ += 100;
-    reconnect(3);
-    settle([&] {
-        say(52, {'8', {{tag::poss_dup_flag, "Y"}, {tag::orig_sending_time, "20270101-00:00:00"}}});
-    });
-    EXPECT_EQ(losses_, "");
-    EXPECT_EQ(reports_, 1);
+TEST_F(DropCopyGaps, AGapBeginsWhenItsLastMessageWasSentAndNotWhenThatWasRead) {
+    wall_s_ += 5;
+    say(next_++, {'0'});
+    wall_s_ += 60;
+    ASSERT_TRUE(poll_until([&] { return session_->place().next_incoming == next_; }));
+    say(next_, {'4', {{tag::new_seq_no, std::to_string(next_ + 9)}}});
+    next_ += 9;
+    ASSERT_TRUE(poll_until([&] { return !session_->is_in_step(); }));
+    settle();
+    expect_gap(start_s + 5, start_s + 65);
 }
 
-TEST_F(DropCopyGaps, AndIsALossIfThatIsNot) {
-    report();
-    wall_s_ += 100;
-    reconnect(3);
-    settle([&] { fill_gap(52, 53); });
-    EXPECT_THAT(losses_, HasSubstr("skipped 3 of"));
-}
-
-TEST_F(DropCopyGaps, AResetAfterTheVenuesLogoutIsALossOnlyIfItHasNumberedMore) {
-    for (const int first_of_the_day : {1, 2}) {
-        say(next_, {'5'});
-        ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
-        listener().save_places();
-        settings_.reset_on_logon = true;
-        restart();
-        ASSERT_FALSE(resets(next_logon()));
-        log_on(first_of_the_day);
-        ASSERT_TRUE(resets(next_logon()));
-        log_on(1, "Y");
-        next_ = 2;
-        settle();
-        EXPECT_EQ(losses_.empty(), first_of_the_day == 1);
-    }
-}
-
-TEST_F(DropCopyGaps, AResetAfterItsOwnStopIsALossOnlyIfTheVenueHasNumberedMore) {
-    settings_.reset_on_logon = true;
-    for (const int missed : {0, 1}) {
-        stop_and_start();
-        ASSERT_FALSE(resets(next_logon()));
-        say(next_ + missed, {'5', {{tag::text, "reset, please"}}});
-        ASSERT_TRUE(resets(next_logon()));
-        log_on(1, "Y");
-        next_ = 2;
-        settle();
-        EXPECT_EQ(losses_.empty(), missed == 0);
-        EXPECT_THAT(alerts_, HasSubstr("while the adapter was off"));
-    }
-}
-
-TEST_F(DropCopyGaps, AVenueThatBeginsItsDayAheadOfTheResetTimeIsFollowedAtOnce) {
-    say(next_, {'5'});
-    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
-    wall_s_ = reset_s - 10;
-    ASSERT_FALSE(resets(next_logon()));
-    log_on(1);
-    ASSERT_TRUE(resets(next_logon()));
-    log_on(1, "Y");
+TEST_F(DropCopyGaps, AResetWithinASessionLosesNothing) {
+    say(1,
+        {'A',
+         {{tag::encrypt_method, "0"}, {tag::heart_bt_int, "30"}, {tag::reset_seq_num_flag, "Y"}}});
+    next("A");
     next_ = 2;
     settle();
     EXPECT_EQ(losses_, "");
 }
 
-TEST_F(DropCopyGaps, ButNotOneThatBeginsAgainAtAnotherHour) {
-    say(next_, {'5'});
-    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
-    ASSERT_FALSE(resets(next_logon()));
-    log_on(1);
-    EXPECT_FALSE(resets(next_logon()));
+TEST_F(DropCopyGaps, AVenueThatBeginsANewWeekIsFollowedWithNoResetTime) {
+    settings_.hours = {};
+    for (const int first_of_the_week : {1, 3}) {
+        gaps_.clear();
+        const std::int64_t friday_s = wall_s_;
+        stop_and_start();
+        next_logon();
+        log_on(next_++);
+        settle();
+        log_out();
+        wall_s_ += 2 * 86'400;
+        ASSERT_FALSE(resets(next_logon()));
+        log_on(first_of_the_week);
+        agree_to_reset();
+        expect_gap(friday_s, wall_s_);
+    }
 }
 
-TEST_F(DropCopyGaps, ATradeBehindTheFirstLogonOfTheVenuesDayIsTakenAndItsResetIsALoss) {
-    say(next_, {'5'});
-    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
-    wall_s_ = reset_s + 10;
+TEST_F(DropCopyGaps, AndStillIfItRefusesTheFirstReset) {
+    link_ = {};
+    ASSERT_FALSE(resets(next_logon()));
+    log_on(1);
+    ASSERT_TRUE(resets(next_logon()));
+    link_ = {};
+    ASSERT_FALSE(resets(next_logon()));
+    log_on(3);
+    agree_to_reset();
+    EXPECT_THAT(losses_, HasSubstr("were reset"));
+}
+
+TEST_F(DropCopyGaps, ATradeBehindTheFirstLogonOfTheVenuesDayIsTaken) {
+    log_out();
     ASSERT_FALSE(resets(next_logon()));
     const int no_delay = 1;
     setsockopt(link_.get(), IPPROTO_TCP, TCP_NODELAY, &no_delay, sizeof no_delay);
     log_on(1);
     say(2, {'8'});
-    ASSERT_TRUE(resets(next_logon()));
-    log_on(1, "Y");
-    next("1");
+    agree_to_reset();
     EXPECT_EQ(reports_, 1);
     EXPECT_THAT(losses_, HasSubstr("were reset"));
-}
-
-TEST_F(DropCopyGaps, AGreetingBehindTheFirstLogonOfTheVenuesDayIsNoLoss) {
-    say(next_, {'5'});
-    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
-    wall_s_ = reset_s + 10;
-    ASSERT_FALSE(resets(next_logon()));
-    const int no_delay = 1;
-    setsockopt(link_.get(), IPPROTO_TCP, TCP_NODELAY, &no_delay, sizeof no_delay);
-    log_on(1);
-    say(2, {'h'});
-    ASSERT_TRUE(resets(next_logon()));
-    log_on(1, "Y");
-    next_ = 2;
-    settle();
-    EXPECT_EQ(losses_, "");
 }
 
 TEST_F(DropCopyGaps, AResetAfterABreakIsALoss) {
     link_ = {};
     next_logon();
-    log_on(1, "Y");
-    next("1");
-    EXPECT_THAT(losses_, HasSubstr("were reset"));
-}
-
-TEST_F(DropCopyGaps, AnUnansweredLogoutExcusesNoReset) {
-    wall_s_ = reset_s + 10;
-    next("5");
-    const Descriptor silent = std::move(link_);
-    ASSERT_FALSE(resets(next_logon()));
-    log_on(1);
-    ASSERT_TRUE(resets(next_logon()));
     log_on(1, "Y");
     next("1");
     EXPECT_THAT(losses_, HasSubstr("were reset"));
@@ -201,10 +192,8 @@ TEST_F(DropCopyGaps, AVenueThatAnswersNoLogoutGetsItsResetAtTheSecond) {
     answer_test(next_++);
     next("5");
     silent = std::move(link_);
-    ASSERT_TRUE(resets(next_logon()));
-    log_on(1, "Y");
-    next("1");
-    EXPECT_EQ(losses_, "");
+    agree_to_reset();
+    expect_gap(wall_s_, wall_s_);
 }
 
 TEST_F(DropCopyGaps, AVenueMayAnswerALogoutByHangingUp) {
@@ -212,93 +201,79 @@ TEST_F(DropCopyGaps, AVenueMayAnswerALogoutByHangingUp) {
     next("5");
     shutdown(link_.get(), SHUT_WR);
     const Descriptor ended = std::move(link_);
-    ASSERT_TRUE(resets(next_logon()));
-    log_on(1, "Y");
-    next("1");
-    EXPECT_EQ(losses_, "");
+    agree_to_reset();
+    expect_gap(start_s, wall_s_);
 }
 
 TEST_F(DropCopyGaps, AVenueThatIsShutGetsNoResetUntilItHasBeenSeenOpen) {
-    say(next_++, {'5'});
-    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
+    log_out();
     wall_s_ = reset_s + 10;
     for (int count = 0; count < 4; ++count) {
         session_->set_venue_open(count == 3);
         ASSERT_FALSE(resets(next_logon()));
         link_ = {};
     }
-    ASSERT_TRUE(resets(next_logon()));
-    log_on(1, "Y");
-    next("1");
-    EXPECT_THAT(alerts_, HasSubstr("compare the positions"));
-}
-
-TEST_F(DropCopyGaps, AResetDuringAnUpgradeRaisesOnlyAnAlert) {
-    saved_ = {session_->place(), GapNotes::unrecorded(next_)};
-    restart();
-    next_logon();
-    log_on(1, "Y");
-    next("1");
-    EXPECT_EQ(losses_, "");
-    EXPECT_THAT(alerts_, HasSubstr("while the adapter was off"));
+    agree_to_reset();
+    expect_gap(start_s, wall_s_);
 }
 
 TEST_F(DropCopyGaps, NumbersThatWentBackAreALossThoughTheyFitAgain) {
     link_ = {};
     next_logon();
     log_on(next_ - 1);
-    next_logon();
+    ASSERT_FALSE(resets(next_logon()));
     log_on(next_++);
     settle();
     EXPECT_THAT(losses_, HasSubstr("went back"));
 }
 
-TEST_F(DropCopyGaps, AResendRequestThatACrashJustAfterALogonMissedIsNoLoss) {
-    link_ = {};
+TEST_F(DropCopyGaps, ACallThatBrokeExplainsOneAnswerAndOnlyIfTheVenueReadIt) {
+    for (const auto& [was_read, missed] : {std::pair{true, 1}, {false, 1}, {true, 2}}) {
+        losses_.clear();
+        link_ = {};
+        const std::string call = next_logon().field(tag::msg_seq_num);
+        reconnect(missed, [&, is_unread = !was_read] {
+            if (is_unread) ask_again(call);
+        });
+        settle();
+        EXPECT_EQ(losses_.empty(), was_read && missed == 1);
+    }
+}
+
+TEST_F(DropCopyGaps, ANightOfRefusalsThatKeepsItsNumbersIsNoLoss) {
+    log_out();
+    for (int count = 0; count < 2; ++count) {
+        next_logon();
+        say(next_++, {'5'});
+    }
     next_logon();
     log_on(next_++);
-    const std::string unread = next("1").field(tag::msg_seq_num);
-    restart();
-    reconnect(1, [&] { ask_again(unread); });
     settle();
     EXPECT_EQ(losses_, "");
 }
 
-TEST_F(DropCopyGaps, ACallThatBrokeExplainsItsAnswerOnlyIfTheVenueReadIt) {
-    for (const bool was_read : {true, false}) {
-        link_ = {};
-        const std::string call = next_logon().field(tag::msg_seq_num);
-        reconnect(1, [&] {
-            if (!was_read) say(next_++, {'2', {{tag::begin_seq_no, call}, {tag::end_seq_no, "0"}}});
-        });
-        settle();
-        EXPECT_EQ(losses_.empty(), was_read);
-    }
-}
+TEST(Bookmark, ThoseOfEarlierReleasesOpen) {
+    const Place orders{5, 6, 700};
+    const Place drop_copy{8, 9, 800};
+    const auto parse = [](const Buffer& bytes) {
+        return Bookmark::parse({bytes.begin(), bytes.end()}).value();
+    };
+    Buffer bytes = wire::encode(std::pair{orders, drop_copy});
+    EXPECT_EQ(parse(bytes).gaps.complete_ms, 800'000);
 
-TEST_F(DropCopyGaps, ANightOfRefusalsIsNoLoss) {
-    say(next_++, {'5'});
-    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
-    wall_s_ = reset_s + 10;
-    for (const bool is_reset : {false, true, false}) {
-        ASSERT_EQ(resets(next_logon()), is_reset);
-        say(next_++, {'5'});
-    }
-    ASSERT_TRUE(resets(next_logon()));
-    log_on(1, "Y");
-    next("1");
-    EXPECT_EQ(losses_, "");
-}
-
-TEST_F(DropCopyGaps, ARestartWhileTheVenuesPortIsShutIsNoLoss) {
-    say(next_, {'5'});
-    ASSERT_TRUE(poll_until([&] { return session_->was_logged_out(); }));
-    listener_ = {};
-    wall_s_ += 2 * 86'400;
-    ASSERT_TRUE(poll_until([&] { return session_->gap_notes().called_ms == wall_s_ * 1000; }));
-    listener().save_places();
-    restart();
-    EXPECT_TRUE(session_->gap_notes().left_in_step);
+    // The notes of bcb2ba6, field by field.
+    const auto put = [&](const auto&... fields) { (wire::put(bytes, fields), ...); };
+    put(std::vector{7}, std::vector{8}, std::vector{std::pair{10, 11}}, std::int64_t{3}, 1, 1, 1, 1,
+        std::int64_t{900'000}, std::int64_t{1}, std::uint64_t{1}, false, false, true, false, false);
+    const Bookmark read = Bookmark::parse(parse(bytes).text()).value();
+    EXPECT_EQ(read.orders.unused_from, 6);
+    EXPECT_EQ(read.drop_copy.next_incoming, 8);
+    EXPECT_EQ(read.gaps.awaited, (std::vector{7, 8}));
+    EXPECT_EQ(read.gaps.seen.size(), 1);
+    EXPECT_EQ(read.gaps.skipped, 3);
+    EXPECT_EQ(read.gaps.complete_ms, 900'000);
+    EXPECT_TRUE(read.gaps.went_back);
+    EXPECT_FALSE(Bookmark::parse("another adapter's"));
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ using support::eventually;
 using testing::HasSubstr;
 namespace tag = fix::tag;
 
-inline constexpr std::int64_t reset_s = 1'800'000'000;
+inline constexpr std::int64_t reset_s = 1'800'000'000;  // 08:00 UTC on a Friday.
 
 class VenueSession : public testing::Test, Session::Listener {
 protected:
@@ -84,14 +84,16 @@ protected:
 
     Descriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0)};
     Descriptor link_;
-    SessionSettings settings_{
-        .name = "test", .sender = "FIRM", .target = "VENUE", .resets_s = {reset_s}};
+    SessionSettings settings_{.name = "test",
+                              .sender = "FIRM",
+                              .target = "VENUE",
+                              .hours = {.reset = Moment::parse("08:00")}};
     std::optional<Session> session_;
     std::int64_t wall_s_ = reset_s - 10;
     int reports_ = 0;
     int socket_ = -1;  // The session's.
     std::string losses_;
-    std::string alerts_;
+    std::vector<Gap> gaps_;
     std::pair<Place, GapNotes> saved_;
 
 private:
@@ -99,11 +101,9 @@ private:
         ++reports_;
     }
     void save_places() override { saved_ = {session_->place(), session_->gap_notes()}; }
-    void on_loss(const std::string& cause, std::int64_t /*count*/) override { losses_ += cause; }
+    void on_gap(Gap gap) override { losses_ += gap.cause, gaps_.push_back(gap); }
     void watch(int descriptor) override { socket_ = descriptor; }
-    void log(adapter::Level level, std::string_view text) override {
-        if (level == adapter::Level::alert) alerts_ += text;
-    }
+    void log(adapter::Level /*level*/, std::string_view /*text*/) override {}
     std::int64_t wall_us() override { return wall_s_ * 1'000'000; }
 
     fix::Framer framer_;

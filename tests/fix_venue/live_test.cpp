@@ -233,6 +233,24 @@ TEST_F(VenueTest, AGapThatNothingExplainsStopsEveryAccountUntilItIsDismissed) {
     expect_agreement();
 }
 
+TEST_F(VenueTest, TheVenuesListProvesAResetAndShowsTheTradeThatItWiped) {
+    const auto held = [&](std::uint32_t id) {
+        const auto shard = session.file().settings.topology.shard_of(AccountId{id});
+        return must(session.details(shard, {AccountId{id}}, 30s)).at(0).row.held_fills;
+    };
+    expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
+    venue("list");
+    venue("refuse drop_copy");
+    venue("outside 7 1=A002|55=BOLT|54=1|44=42");
+    venue("forget drop_copy");
+    venue("admit drop_copy");
+    EXPECT_TRUE(wait([&] { return log().find("the venue has listed") != std::string::npos; }));
+    EXPECT_TRUE(wait([&] { return held(1) == 1 && held(0) == 0; }));
+    expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
+    EXPECT_TRUE(wait([&] { return booked() == "A001,EMBR,4;"; }));
+    EXPECT_EQ(venue("faults"), "0");
+}
+
 TEST_F(VenueTest, TlsTakesOnlyACertificateThatNamesTheVenue) {
     const auto holder = config::p256_holder("venue", {1});
     const auto certificate_for = [&](const std::string& host) {

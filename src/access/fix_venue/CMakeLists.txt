@@ -1,1 +1,2 @@
-headroom_module(fix_venue hr_adapter hr_fix hr_history)
+find_library(LIBCCTZ cctz REQUIRED)
+headroom_module(fix_venue hr_adapter hr_fix ${LIBCCTZ})

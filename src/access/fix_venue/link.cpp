@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "fix/tags.h"
+#include "fix_venue/bookmark.h"
 #include "fix_venue/reports.h"
 #include "fix_venue/requests.h"
-#include "fix_venue/session.h"
 #include "runtime/clock.h"
 
 namespace headroom::fix_venue {
@@ -16,24 +16,6 @@ using adapter::News;
 using adapter::State;
 namespace tag = fix::tag;
 
-// The bookmark.
-struct Places {
-    Place orders;
-    Place drop_copy;
-    GapNotes gaps;  // The drop copy's. Earlier releases have none.
-};
-
-Places places_in(const std::string& bookmark) {
-    if (bookmark.empty()) return {};
-    const Bytes bytes{reinterpret_cast<const std::uint8_t*>(bookmark.data()), bookmark.size()};
-    if (const auto two = wire::decode<std::pair<Place, Place>>(bytes)) {
-        return {two->first, two->second, GapNotes::unrecorded(two->second.next_incoming)};
-    }
-    const auto places = wire::decode<Places>(bytes);
-    if (!places) throw std::runtime_error("the node's books belong to another kind of adapter");
-    return *places;
-}
-
 std::string text_of(const fix::Incoming& message) {
     std::string text;
     for (const fix::Field& field : message.fields) {
@@ -42,14 +24,17 @@ std::string text_of(const fix::Incoming& message) {
     return text;
 }
 
-class FixLink final : public adapter::Link, private Session::Listener {
+class FixLink final : public adapter::Link, private Session::Listener, private GapInquiry::Owner {
 public:
-    FixLink(adapter::Adapter& adapter, const VenueFile& file, Places places)
+    FixLink(adapter::Adapter& adapter, const VenueFile& file, Bookmark places)
         : adapter_(adapter),
           price_step_(file.price_step),
+          currency_(file.currency),
           whole_symbols_(file.whole_symbols),
           orders_(file.orders, places.orders, *this),
-          drop_copy_(file.drop_copy, places.drop_copy, *this, std::move(places.gaps)) {
+          drop_copy_(file.drop_copy, places.drop_copy, *this, std::move(places.gaps)),
+          inquiry_(*this, file.drop_copy.hours, file.asks_for_trades, std::move(places.inquiry),
+                   runtime::now()) {
         // These books may be a backup's. The venue's list shows the orders that they lack.
         if (file.asks_for_open_orders) orders_.begin_with(mass_status_request(runtime::wall_ns()));
     }
@@ -69,6 +54,7 @@ public:
         orders_.poll();
         drop_copy_.set_venue_open(orders_.is_logged_on());
         drop_copy_.poll();
+        inquiry_.poll(runtime::now(), drop_copy_.is_in_step(), wall_us() / 1000);
         for (Session* session : {&orders_, &drop_copy_}) {
             if (session->take_suspicion()) adapter_.suspect_loss();
         }
@@ -96,16 +82,17 @@ private:
     // Without the drop copy, a position could change unseen.
     void tell_state() {
         State state = orders_.is_in_step() ? State::cancels_only : State::down;
-        if (orders_.is_prompt() && drop_copy_.is_prompt()) state = State::up;
+        if (orders_.is_prompt() && drop_copy_.is_prompt() && !inquiry_.is_waiting())
+            state = State::up;
         adapter_.set_state(state);
         const bool is_out = orders_.was_logged_out() && drop_copy_.was_logged_out();
         if (std::exchange(is_logged_out_, is_out) != is_out && is_out) adapter_.note_logout();
     }
 
     void mark_places() {
-        const Buffer bytes =
-            wire::encode(Places{orders_.place(), drop_copy_.place(), drop_copy_.gap_notes()});
-        adapter_.set_bookmark({bytes.begin(), bytes.end()});
+        const Bookmark places{orders_.place(), drop_copy_.place(), drop_copy_.gap_notes(),
+                              inquiry_.notes()};
+        adapter_.set_bookmark(places.text());
     }
 
     void save_places() override {
@@ -113,11 +100,11 @@ private:
         adapter_.save();
     }
 
-    void on_loss(const std::string& cause, std::int64_t count) override {
-        adapter_.report({.news = News::missed,
-                         .quantity = count,
-                         .time_s = wall_us() / 1'000'000,
-                         .cause = cause});
+    void on_gap(Gap gap) override { inquiry_.on_gap(runtime::now(), std::move(gap)); }
+    void report(const adapter::Event& event) override { adapter_.report(event); }
+    void ask(const fix::Outgoing& question) override {
+        save_places();
+        drop_copy_.send(question, /*is_order=*/false);
     }
 
     void watch(int descriptor) override { adapter_.watch(descriptor); }
@@ -129,18 +116,20 @@ private:
         const std::string& type = message.field(tag::msg_type);
         const bool is_refusal = type == "9" || message.field(tag::exec_type) == "8";
         if (is_refusal && &from == &orders_) note_refusal(message);
-        if (type != "8" && type != "9") {
-            adapter_.log(type == "3" || type == "j" ? Level::alert : Level::info,
-                         fmt::format("{}: the venue says {:?}", from.name(), text_of(message)));
-        }
-        for (const adapter::Event& event : &from == &orders_
-                                               ? events_in(message, from.refused_by(message))
-                                               : events_in_copy(message)) {
+        for (adapter::Event& event : &from == &orders_
+                                         ? events_in(message, from.refused_by(message))
+                                         : events_in_copy(message)) {
+            read_units(message, currency_, event);
             if (event.news == News::unreadable && type == "8") {
                 adapter_.log(Level::alert,
                              fmt::format("{}: can't book {:?}", from.name(), text_of(message)));
             }
             adapter_.report(event, stop_price_in(message));
+        }
+        const bool is_listed = &from == &drop_copy_ && inquiry_.on_message(message);
+        if (type != "8" && type != "9" && !is_listed) {
+            adapter_.log(type == "3" || type == "j" ? Level::alert : Level::info,
+                         fmt::format("{}: the venue says {:?}", from.name(), text_of(message)));
         }
     }
 
@@ -155,9 +144,11 @@ private:
 
     adapter::Adapter& adapter_;
     Price price_step_;
+    std::string currency_;
     std::vector<std::string> whole_symbols_;
     Session orders_;
     Session drop_copy_;
+    GapInquiry inquiry_;
     Instant quiet_until_;
     bool is_logged_out_ = false;
 };
@@ -165,7 +156,9 @@ private:
 }  // namespace
 
 void run_link(adapter::Adapter& adapter, const VenueFile& file) {
-    FixLink link(adapter, file, places_in(adapter.bookmark()));
+    const auto places = Bookmark::parse(adapter.bookmark());
+    if (!places) throw std::runtime_error("the node's books belong to another kind of adapter");
+    FixLink link(adapter, file, *places);
     adapter.run(link);
     link.close();
 }

@@ -3,7 +3,6 @@
 #include "base/parse.h"
 #include "fix/dictionary.h"
 #include "fix/messages.h"
-#include "history/clock_id.h"
 #include "runtime/clock.h"
 
 namespace headroom::fix_venue {
@@ -21,7 +20,6 @@ constexpr Duration answer_patience = 500ms;
 constexpr Duration probe_after = 750ms;
 constexpr Duration gap_patience = 2s;
 constexpr Duration gap_patience_before_reset = 10s;
-constexpr Duration early_reset_max = 5min;  // Any earlier is no new day, but a venue's fault.
 constexpr Duration queue_patience = 250ms;  // For what a venue sends behind its Logon.
 constexpr Duration write_patience = 100ms;
 // An outgoing number must be on disk before it is used. Setting many aside saves a sync for each,
@@ -48,7 +46,7 @@ Session::Session(SessionSettings settings, Place place, Listener& listener, GapN
       place_(place),
       engine_(settings_.sender, settings_.target, numbers_, *this,
               [&listener] { return listener.wall_us(); }),
-      gaps_(std::move(notes), settings_.heartbeat, history::this_machine_clock().id, wall_ms()) {
+      gaps_(std::move(notes)) {
     numbers_.next_incoming = place.next_incoming;
     numbers_.next_outgoing = place.unused_from;
 }
@@ -73,24 +71,17 @@ void Session::poll() {
     }
 }
 
-bool Session::is_reset_due(Duration within) const {
-    const auto next = std::ranges::upper_bound(settings_.resets_s, place_.logon_s);
-    return next != settings_.resets_s.end() &&
-           *next <= listener_.wall_us() / 1'000'000 + within / 1s;
+bool Session::is_reset_due() const {
+    return settings_.hours.has_reset_between(place_.logon_s, wall_ms() / 1000);
 }
 
 // A drop copy may have been cut a while ago, and only an answer shows that nothing is missing. With
 // none, the next call has the old numbers. That one has only just got in step, and needs no answer.
 void Session::leave_for_reset() {
-    if (!settings_.is_drop_copy || called_after_reset_time_) allow_reset();
-    send_logout("the daily reset");
+    if (!settings_.is_drop_copy || called_after_reset_time_) may_reset_ = true;
+    engine_.log_out("the reset of the numbers");
     leaves_for_reset_ = true;
     is_in_step_ = false;
-}
-
-void Session::allow_reset() {
-    may_reset_ = true;
-    gaps_.on_leaving_in_step();
 }
 
 void Session::dial(Instant now) {
@@ -98,7 +89,6 @@ void Session::dial(Instant now) {
     if (!line_) {
         line_.emplace(settings_, [this](int descriptor) { listener_.watch(descriptor); });
         dial_at_ = now;
-        gaps_.on_dial(wall_ms());
     }
     const auto connected = line_->connect();
     if (!connected) return on_disconnect(connected.error());
@@ -108,16 +98,15 @@ void Session::dial(Instant now) {
     called_while_open_ = is_venue_open_;
     const bool may_reset = std::exchange(may_reset_, false) || place_.logon_s == 0;
     // A drop copy's old numbers may still bring the trades that were missed.
-    const bool is_wanted = std::exchange(follows_venues_reset_, false) || wants_reset();
     const bool resets =
-        (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && is_wanted);
+        (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && wants_reset());
     if (resets) {
         before_reset_ = {numbers_.next_incoming, numbers_.next_outgoing, place_.logon_s};
         place_ = {.logon_s = place_.logon_s};
         saved_unused_from_ = 0;
         sent_.clear();
     }
-    gaps_.on_call(resets ? 1 : numbers_.next_outgoing);
+    if (settings_.is_drop_copy && !resets) gaps_.on_call(numbers_.next_outgoing);
     if (settings_.is_drop_copy) saved_unused_from_ = 0;
     engine_.call(now, settings_.heartbeat, resets,
                  {{username_tag, settings_.username}, {tag::password, settings_.password}});
@@ -143,7 +132,7 @@ void Session::read(Instant now) {
         engine_.receive(now, *std::exchange(low_logon_, std::nullopt));
     }
     if (leaves_for_reset_ && line_->has_ended() && !broken_ && !has_gap() && input_.empty()) {
-        allow_reset();
+        may_reset_ = true;
     }
     if (!status) on_disconnect(status.error());
 }
@@ -163,36 +152,26 @@ void Session::receive(Instant now, fix::Incoming message) {
             return;
         }
     } else if (type == "A" && message.field(tag::reset_seq_num_flag) == "Y") {
-        if (is_in_step_ && !has_gap()) gaps_.on_leaving_in_step();
-        note_reset();
+        note_reset(/*is_seamless=*/is_in_step_ && !has_gap());
         sent_.clear();
         begin_round();
     }
     if (type != "4")
         highest_seen_ = std::max(highest_seen_, fix::number_in(message, tag::msg_seq_num));
     if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
-    if (is_in_step_ && type == "5") {
-        was_logged_out_ = is_next;
-        if (is_next) is_stopping_ ? gaps_.on_stopping_in_step() : gaps_.on_leaving_in_step();
-    }
-    if (leaves_for_reset_ && type == "5" && is_next) allow_reset();
+    if (is_in_step_ && type == "5") was_logged_out_ = is_next;
+    if (leaves_for_reset_ && type == "5" && is_next) may_reset_ = true;
     engine_.receive(now, std::move(message));
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
-    gaps_.on_logon();
-    was_logged_out_ = false;
+    was_logged_out_ = follows_venues_reset_ = false;
     unanswered_logons_ = 0;
-    resets_unasked_ = false;
     test_at_ = now;
 }
 
 // The reset would wipe it, and whatever else the venue has queued.
 void Session::receive_behind_low_logon(const fix::Incoming& message) {
-    const std::string& type = message.field(tag::msg_type);
-    if (fix::is_session_type(type)) return;
-    // Only these can be trades. Many venues greet each Logon with news or the market's status.
-    if (type == "8" || type == "AE") gaps_.on_out_of_step();
-    on_application(message);
+    if (!fix::is_session_type(message.field(tag::msg_type))) on_application(message);
 }
 
 void Session::note_answer_to_logon(const fix::Incoming& message) {
@@ -200,13 +179,15 @@ void Session::note_answer_to_logon(const fix::Incoming& message) {
     const bool is_reset = before_reset_ || message.field(tag::reset_seq_num_flag) == "Y";
     const bool is_behind = fix::number_in(message, tag::msg_seq_num) < numbers_.next_incoming;
     if (!is_logon || (is_behind && !is_reset)) {
-        // The venue may have started the day's numbers by itself.
-        follows_venues_reset_ = is_logon && was_logged_out_ && is_reset_due(early_reset_max) &&
-                                fix::number_in(message, tag::msg_seq_num) == 1;
-        may_reset_ = !before_reset_ && (follows_venues_reset_ || wants_reset());
+        // The venue has begun a day or a week by itself. Other low numbers may be a standby's.
+        if (is_logon && (was_logged_out_ || fix::number_in(message, tag::msg_seq_num) == 1)) {
+            follows_venues_reset_ = true;
+        }
+        may_reset_ = !before_reset_ && wants_reset();
         return;
     }
-    if (is_reset) note_reset();
+    if (is_reset) note_reset(/*is_seamless=*/false);
+    if (gaps_.notes().complete_ms == 0) gaps_.on_heard_in_step(message, wall_ms());
     if (is_reset || !is_reset_due()) place_.logon_s = listener_.wall_us() / 1'000'000;
     if (std::exchange(before_reset_, std::nullopt)) saved_unused_from_ = 0;
 }
@@ -214,23 +195,15 @@ void Session::note_answer_to_logon(const fix::Incoming& message) {
 void Session::note_answer(const fix::Incoming& message) {
     gaps_.on_message(message, numbers_.next_incoming);
     if (const auto sequence = test_answered_by(message)) gaps_.on_answered(*sequence);
-    if (message.field(tag::msg_type) == "5") gaps_.on_answered(logout_sequence_);
 }
 
-void Session::note_reset() {
+// It is seamless if it comes on a connection that has just brought all that was before it.
+void Session::note_reset(bool is_seamless) {
     highest_seen_ = 0;
     suspects_loss_ = true;
-    const Gaps::Finding finding = gaps_.on_reset();
-    if (place_.logon_s == 0 || !settings_.is_drop_copy) return;
-    if (finding == Gaps::Finding::loss) {
-        report_loss("its numbers were reset before it was in step", gaps_.notes().heard_ms, 0);
-    } else if (finding == Gaps::Finding::unproven || resets_unasked_) {
-        listener_.log(adapter::Level::alert,
-                      fmt::format("{}: its numbers were reset {}; a trade from outside may be "
-                                  "lost, so compare the positions with the venue's",
-                                  name(),
-                                  resets_unasked_ ? "as the old ones got no answer"
-                                                  : "while the adapter was off"));
+    Gap gap = gaps_.on_reset(wall_ms());
+    if (place_.logon_s != 0 && settings_.is_drop_copy && !is_seamless) {
+        listener_.on_gap(std::move(gap));
     }
 }
 
@@ -239,36 +212,6 @@ void Session::note_skipped(int first, int end) {
     if (!settings_.is_drop_copy) return;
     for (const fix::Incoming& early : gaps_.on_skipped(first, end)) on_application(early);
     if (is_in_step_ && gaps_.notes().skipped != 0) begin_round();
-}
-
-bool Session::judge_gaps(int test_sequence) {
-    const GapNotes before = gaps_.notes();
-    const std::int64_t unexplained = gaps_.unexplained(test_sequence);
-    const Gaps::Finding finding = gaps_.judge(test_sequence, wall_ms());
-    if (finding == Gaps::Finding::ask) {
-        const std::string report = std::to_string(before.last_report);
-        engine_.send({'2', {{tag::begin_seq_no, report}, {tag::end_seq_no, report}}});
-        begin_round();
-    } else if (finding == Gaps::Finding::loss && before.went_back) {
-        report_loss("its numbers went back", before.heard_ms, 0);
-    } else if (finding == Gaps::Finding::loss) {
-        report_loss(fmt::format("the venue has skipped {} of its messages", before.skipped),
-                    before.heard_ms, unexplained);
-    } else if (finding == Gaps::Finding::unproven) {
-        listener_.log(adapter::Level::warning,
-                      fmt::format("{}: the venue has skipped {} of its messages, which are taken "
-                                  "for the heartbeats of a dead line",
-                                  name(), before.skipped));
-    }
-    return finding != Gaps::Finding::ask;
-}
-
-void Session::report_loss(std::string_view what, std::int64_t since_ms, std::int64_t count) {
-    const std::string since =
-        since_ms == 0 ? "its last session" : fix::timestamp_of(since_ms * 1000);
-    listener_.on_loss(fmt::format("{}: {}, between {} and {} UTC", name(), what, since,
-                                  fix::timestamp_of(listener_.wall_us())),
-                      count);
 }
 
 // A message that is garbled each time it is sent holds up all that follow, until a reset.
@@ -321,7 +264,11 @@ void Session::on_session(const fix::Incoming& message) {
     const auto answered = test_answered_by(message);
     if (!answered || !message.field(tag::test_req_id).starts_with(fmt::format("{}-", round_)))
         return;
-    if (!judge_gaps(*answered) || is_in_step_) return;
+    if (auto gap = gaps_.judge(*answered, wall_ms()); gap && settings_.is_drop_copy) {
+        listener_.on_gap(std::move(*gap));
+    }
+    gaps_.on_heard_in_step(message, wall_ms());
+    if (is_in_step_) return;
     if (first_question_ && questioned_in_ != round_) {
         engine_.send(*first_question_);
         begin_round();
@@ -397,10 +344,10 @@ void Session::hang_up(Instant now) {
         listener_.log(adapter::Level::alert, complaint);
     }
     // Some venues refuse the last day's numbers without a word.
-    if (has_called_) {
-        resets_unasked_ = !is_logged_on_ && !before_reset_ && wants_reset() &&
-                          ++unanswered_logons_ >= logons_before_reset && called_while_open_;
-        if (resets_unasked_) may_reset_ = true, unanswered_logons_ = 0;
+    if (has_called_ && !is_logged_on_ && !before_reset_ && wants_reset() &&
+        ++unanswered_logons_ >= logons_before_reset && called_while_open_) {
+        may_reset_ = true;
+        unanswered_logons_ = 0;
     }
     if (before_reset_) {
         place_ = *std::exchange(before_reset_, std::nullopt);
@@ -409,8 +356,8 @@ void Session::hang_up(Instant now) {
         saved_unused_from_ = 0;
     }
     line_.reset();
-    gaps_.on_hang_up(now - dial_at_ < logon_patience / 2);
-    logout_sequence_ = highest_seen_ = stuck_at_ = 0;
+    gaps_.on_hang_up();
+    highest_seen_ = stuck_at_ = 0;
     broken_.reset();
     low_logon_.reset();
     framer_ = {};
@@ -426,14 +373,8 @@ void Session::hang_up(Instant now) {
 void Session::log_out() {
     is_stopping_ = true;
     if (!engine_.is_logged_on()) return;
-    send_logout({});
+    engine_.log_out({});
     flush();
-}
-
-void Session::send_logout(const std::string& cause) {
-    logout_sequence_ = numbers_.next_outgoing;
-    if (settings_.is_drop_copy) gaps_.await(logout_sequence_);
-    engine_.log_out(cause);
 }
 
 void Session::close() { place_.unused_from = numbers_.next_outgoing; }

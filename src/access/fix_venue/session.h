@@ -6,7 +6,7 @@
 // resent all that it kept, and has read all of ours that it ever will.
 //
 // A reset of the numbers throws away what the venue has kept. So the session gets in step before
-// its daily reset, and keeps the old numbers until the venue has agreed to the new.
+// its own reset, and keeps the old numbers until the venue has agreed to the new.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -35,9 +35,8 @@ public:
         virtual void on_message(const Session& from, const fix::Incoming& message) = 0;
         // Its place() and gap_notes() must be on disk before this returns.
         virtual void save_places() = 0;
-        // A drop copy may have lost trades for good. `cause` says how, and since when. `count`
-        // is of the messages that nothing explains, or zero if that isn't known.
-        virtual void on_loss(const std::string& cause, std::int64_t count) = 0;
+        // Only of a drop copy.
+        virtual void on_gap(Gap gap) = 0;
         virtual void watch(int descriptor) = 0;
         virtual void log(adapter::Level level, std::string_view text) = 0;
         virtual std::int64_t wall_us() = 0;
@@ -81,22 +80,19 @@ private:
     void receive_behind_low_logon(const fix::Incoming& message);
     void note_answer_to_logon(const fix::Incoming& message);
     void note_answer(const fix::Incoming& message);
-    void note_reset();
+    void note_reset(bool is_seamless);
     void note_skipped(int first, int end);
-    // False if the answer to another TestRequest is needed first.
-    bool judge_gaps(int test_sequence);
-    void report_loss(std::string_view what, std::int64_t since_ms, std::int64_t count);
     void watch_gap(Instant now);
     void begin_round();
     void leave_for_reset();
-    void allow_reset();
-    void send_logout(const std::string& cause);
     void test(Instant now);
     void flush();
     void hang_up(Instant now);
-    [[nodiscard]] bool is_reset_due(Duration within = {}) const;
+    [[nodiscard]] bool is_reset_due() const;
     [[nodiscard]] bool has_gap() const { return highest_seen_ > numbers_.next_incoming; }
-    [[nodiscard]] bool wants_reset() const { return settings_.reset_on_logon || is_reset_due(); }
+    [[nodiscard]] bool wants_reset() const {
+        return settings_.reset_on_logon || follows_venues_reset_ || is_reset_due();
+    }
     [[nodiscard]] std::int64_t wall_ms() const { return listener_.wall_us() / 1000; }
 
     void write(const std::string& text) override;
@@ -123,18 +119,15 @@ private:
     std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
     // The venue's Logon from a day that it has begun by itself. It is refused a little later.
     std::optional<fix::Incoming> low_logon_;
-    int logout_sequence_ = 0;
     int highest_seen_ = 0;
     int stuck_at_ = 0;     // The number that a gap has waited for,
     Instant stuck_since_;  // and since when.
     bool has_told_of_gap_ = false;
     bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
-    bool follows_venues_reset_ =
-        false;  // It has logged out and begun from 1, just ahead of our time.
+    bool follows_venues_reset_ = false;  // It has begun its numbers again by itself.
     bool called_after_reset_time_ = false;
     bool is_venue_open_ = true;
     bool called_while_open_ = false;
-    bool resets_unasked_ = false;  // The old numbers got no answer at all.
     bool leaves_for_reset_ = false;
     bool was_logged_out_ = false;
     int unanswered_logons_ = 0;  // In a row.

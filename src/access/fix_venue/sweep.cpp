@@ -128,7 +128,7 @@ private:
     }
 
     void save_places() override {}
-    void on_loss(const std::string& /*cause*/, std::int64_t /*count*/) override {}
+    void on_gap(Gap /*gap*/) override {}
     void watch(int /*descriptor*/) override {}
     void log(adapter::Level level, std::string_view text) override {
         if (level == adapter::Level::alert) complaint_ = text;
@@ -152,7 +152,7 @@ private:
 Result<Sweep> cancel_open_orders(VenueFile file, Duration timeout, std::string letters) {
     if (!file.asks_for_open_orders) return failure("ask_for_open_orders is false for this venue");
     file.orders.reset_on_logon = true;
-    file.orders.resets_s.clear();
+    file.orders.hours = {};
     return Sweeper(file, std::move(letters)).run(runtime::now() + timeout);
 }
 

@@ -2,14 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <ctime>
-
-#include "base/parse.h"
 #include "config/files.h"
 #include "config/secrets.h"
 #include "config/toml_text.h"
 #include "fix/engine.h"
-#include "runtime/clock.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -102,58 +98,32 @@ private:
     std::vector<std::string_view> known_;
 };
 
-std::optional<std::chrono::minutes> parse_time(std::string_view text) {
-    if (text.size() != 5 || text[2] != ':') return std::nullopt;
-    const unsigned hours = parse_number<unsigned>(text.substr(0, 2)).value_or(24);
-    const unsigned minutes = parse_number<unsigned>(text.substr(3)).value_or(60);
-    if (hours >= 24 || minutes >= 60) return std::nullopt;
-    return std::chrono::minutes(60 * hours + minutes);
-}
-
-// The C library takes an unknown zone for UTC.
-bool is_zone(const std::string& name) {
-    const char* folder = std::getenv("TZDIR");
-    if (name.starts_with('/') || name.find('.') != std::string::npos) return false;
-    const auto rules = config::read_file(
-        std::filesystem::path(folder != nullptr ? folder : "/usr/share/zoneinfo") / name,
-        bytes_max);
-    return rules && rules->starts_with("TZif");
-}
-
-// The C library knows a zone only through the environment, which a running adapter must not change.
-std::vector<std::int64_t> daily_moments(std::chrono::minutes time, const std::string& zone) {
-    constexpr int days = 20 * 366;
-    const char* set = std::getenv("TZ");
-    const auto before = set != nullptr ? std::optional<std::string>(set) : std::nullopt;
-    setenv("TZ", zone.empty() ? "UTC0" : (":" + zone).c_str(), 1);
-    tzset();
-    const std::time_t now = runtime::wall_ns() / 1'000'000'000;
-    std::tm today{};
-    localtime_r(&now, &today);
-    std::vector<std::int64_t> moments;
-    for (int day = -7; day < days; ++day) {
-        std::tm then = today;
-        then.tm_mday += day;
-        then.tm_hour = static_cast<int>(time / 1h);
-        then.tm_min = static_cast<int>(time.count() % 60);
-        then.tm_sec = 0;
-        then.tm_isdst = -1;
-        moments.push_back(std::mktime(&then));
+Hours read_hours(Table& table, bool is_drop_copy) {
+    Hours hours;
+    if (const std::string text = table.text("reset_at"); !text.empty()) {
+        hours.reset = Moment::parse(text);
+        table.require(hours.reset && !hours.reset->date, "reset_at",
+                      R"(a time, like "22:00" or "Sun 17:00")");
     }
-    before ? setenv("TZ", before->c_str(), 1) : unsetenv("TZ");
-    tzset();
-    return moments;
-}
-
-std::vector<std::int64_t> read_resets(Table& table) {
-    const std::string reset_at = table.text("reset_at");
+    if (is_drop_copy) {
+        for (const std::string& text : table.texts("quiet_hours")) {
+            const auto span = Span::parse(text);
+            table.require(span.has_value(), "quiet_hours",
+                          fmt::format(R"(spans like "17:00 to 07:00", "Fri 17:00 to Mon 07:00" or )"
+                                      R"("2027-12-24 13:00 to 2027-12-27 07:00", and not {:?})",
+                                      text));
+            if (span) hours.quiet.push_back(*span);
+        }
+    }
     const std::string zone = table.text("time_zone");
-    const auto time = parse_time(reset_at);
-    table.require(reset_at.empty() || time, "reset_at", "a time, like \"22:00\"");
-    table.require(zone.empty() || !reset_at.empty(), "time_zone", "given with reset_at");
-    table.require(zone.empty() || is_zone(zone), "time_zone",
+    if (zone.empty()) return hours;
+    table.require(hours.reset || !hours.quiet.empty(), "time_zone",
+                  "given with reset_at or quiet_hours");
+    // The library would also take a path.
+    const bool is_name = !zone.starts_with('/') && zone.find_first_of(".:") == std::string::npos;
+    table.require(is_name && cctz::load_time_zone(zone, &hours.zone), "time_zone",
                   "a zone of this machine's tzdata, like \"America/New_York\"");
-    return time ? daily_moments(*time, zone) : std::vector<std::int64_t>{};
+    return hours;
 }
 
 std::optional<runtime::TlsContext> read_tls(Table& table, const runtime::Address& address) {
@@ -172,9 +142,9 @@ std::optional<runtime::TlsContext> read_tls(Table& table, const runtime::Address
     return std::nullopt;
 }
 
-SessionSettings read_session(Table& top, const char* name) {
+SessionSettings read_session(Table& top, const char* name, bool is_drop_copy) {
     Table table = top.table(name);
-    SessionSettings session{name};
+    SessionSettings session{.name = name, .is_drop_copy = is_drop_copy};
     const auto address = runtime::parse_address(table.text("address", true));
     table.require(address && address->port != 0, "address", "like \"fix.example.com:9880\"");
     session.address = address.value_or(session.address);
@@ -188,7 +158,7 @@ SessionSettings read_session(Table& top, const char* name) {
                   seconds);
     session.heartbeat = std::chrono::seconds(heartbeat_s);
     session.reset_on_logon = table.value("reset_on_logon", false, "true or false");
-    session.resets_s = read_resets(table);
+    session.hours = read_hours(table, is_drop_copy);
     session.tls = read_tls(table, session.address);
     table.refuse_others();
     return session;
@@ -204,16 +174,18 @@ Result<VenueFile> load_venue_file(const std::filesystem::path& path) {
     if (!document) return tl::unexpected(document.error());
     Result<> status;
     Table top(path, *document, status);
-    VenueFile file{read_session(top, "orders"), read_session(top, "drop_copy")};
+    VenueFile file{read_session(top, "orders", /*is_drop_copy=*/false),
+                   read_session(top, "drop_copy", /*is_drop_copy=*/true)};
     constexpr std::string_view steps = "from 0.000001 to 1000000";
     const double step = top.value("price_step", to_double(file.price_step), steps);
     top.require(step >= 1e-6 && step <= 1e6, "price_step", steps);
     file.asks_for_open_orders = top.value("ask_for_open_orders", true, "true or false");
-    file.drop_copy.is_drop_copy = true;
+    file.asks_for_trades = top.value("ask_for_trades", true, "true or false");
     const bool shares = top.value("shares_drop_copy", false, "true or false");
     if (document->contains("shares_drop_copy")) {
         file.sharing = shares ? adapter::DropCopy::shared : adapter::DropCopy::own;
     }
+    file.currency = top.text("currency");
     file.whole_symbols = top.texts("whole_symbols");
     top.refuse_others();
     return status.map([&] {

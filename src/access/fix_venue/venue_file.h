@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "fix_venue/hours.h"
 #include "headroom/adapter.h"
 #include "runtime/address.h"
 #include "runtime/tls.h"
@@ -22,20 +23,21 @@ struct SessionSettings {
     std::chrono::seconds heartbeat{30};
     bool reset_on_logon = false;
     bool is_drop_copy = false;
-    std::vector<std::int64_t> resets_s;  // Since 1970, for each day from a week ago on.
+    Hours hours;
 };
 
 struct VenueFile {
     SessionSettings orders;
     SessionSettings drop_copy;
     Price price_step{10'000};  // A market order's collar is rounded inwards to a multiple of it.
+    std::string currency;  // As the venue spells that of the books. Empty if the file doesn't say.
     bool asks_for_open_orders = true;
+    bool asks_for_trades = true;
     adapter::DropCopy sharing = adapter::DropCopy::unstated;
     std::vector<std::string> whole_symbols;  // Futures whose names only look like a root and month.
 };
 
-// It holds passwords, so it is refused if other users have access to it. It sets TZ for a
-// moment, so call it before any thread that reads the environment.
+// It holds passwords, so it is refused if other users have access to it.
 Result<VenueFile> load_venue_file(const std::filesystem::path& path);
 
 }  // namespace headroom::fix_venue

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+
 #include "adapter/durable_exchange.h"
 #include "base/system_failure.h"
 #include "config/founding.h"
 #include "fix_venue/link.h"
+#include "frontend/listings.h"
 #include "runtime/clock.h"
 
 namespace headroom::node {
@@ -26,11 +29,20 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
         }
         return failure("can't run its command: {}", last_error());
     }
-    return fix_venue::load_venue_file(folder / placement.venue_file).map([&](const auto& venue) {
-        adapter::Adapter adapter(
-            {.cluster_file = file.path, .index = self.index, .drop_copy = venue.sharing});
-        fix_venue::run_link(adapter, venue);
-    });
+    auto venue = fix_venue::load_venue_file(folder / placement.venue_file);
+    if (!venue) return tl::unexpected(venue.error());
+    if (venue->currency.empty()) {
+        const auto listings =
+            frontend::load_listings(file.reference_folder, folder / "listings.csv");
+        if (!listings) return tl::unexpected(listings.error());
+        // The files' "usd" is a venue's USD, but their GBp is not its GBP.
+        const bool is_lower = boost::to_lower_copy(listings->currency) == listings->currency;
+        venue->currency = is_lower ? boost::to_upper_copy(listings->currency) : listings->currency;
+    }
+    adapter::Adapter adapter(
+        {.cluster_file = file.path, .index = self.index, .drop_copy = venue->sharing});
+    fix_venue::run_link(adapter, *venue);
+    return {};
 }
 
 Result<> run_simulated_exchange(const config::ClusterFile& file, runtime::Loop& loop,

@@ -29,6 +29,7 @@ void Book::fromApp(const FIX::Message& message, const FIX::SessionID& /*session*
     for (const auto& field : message) fields[field.getTag()] = field.getString();
     const std::string type = fields[tag::MsgType] = message.getHeader().getField(tag::MsgType);
     if (type == "AF") return list_open();
+    if (type == "AD") return list_trades(fields[tag::TradeRequestID]);
     ++requests;
     if (type == "H") return on_status(fields);
     if (!used_.insert(fields[tag::ClOrdID]).second) ++faults;
@@ -175,6 +176,27 @@ void Book::cancel_open() {
 void Book::list_open() {
     for (const Order& order : book_) {
         if (order.end == 0) report(order, 'I');
+    }
+}
+
+void Book::list_trades(const std::string& request) {
+    if (!lists) return;
+    send(drop_session_, "AQ",
+         {{tag::TradeRequestID, request},
+          {tag::TotNumTradeReports, std::to_string(trades_.size())},
+          {tag::TradeRequestResult, "0"},
+          {tag::TradeRequestStatus, "0"}});
+    for (const Trade& trade : trades_) {
+        const Fields& order = book_[trade.order].fields;
+        Fields fields{{tag::TradeRequestID, request},
+                      {tag::TradeReportID, "T" + trade.id},
+                      {tag::ExecID, trade.id},
+                      {tag::LastQty, std::to_string(trade.quantity)},
+                      {tag::LastPx, at(order, tag::Price)}};
+        for (const int field : {tag::OrderID, tag::Account, tag::Symbol, tag::Side}) {
+            fields.emplace(field, at(order, field));
+        }
+        send(drop_session_, "AE", fields);
     }
 }
 

@@ -37,6 +37,7 @@ public:
     long orders = 0;
     long faults = 0;     // Rejects by its session layer, and ClOrdIDs that were used twice.
     bool holds = false;  // It answers no cancel or amend, until release_held().
+    bool lists = false;  // It answers a TradeCaptureReportRequest, with all of its trades.
     std::string last_order;
     std::vector<Fields> held;
     void release_held();
@@ -61,6 +62,7 @@ private:
     void on_order(Fields fields);
     void on_change(Fields fields);
     void list_open();
+    void list_trades(const std::string& request);
     void on_status(const Fields& fields);
     void start_script(Order& order);
     void fill(std::size_t place, long quantity);

@@ -1,0 +1,176 @@
+// What clears a gap of the drop copy with no operator, and what doesn't.
+#include "fix_venue/gap_inquiry.h"
+
+#include <gmock/gmock.h>
+
+namespace headroom::fix_venue {
+namespace {
+
+using adapter::News;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::int64_t ms_at(const char* time) { return fix::parse_timestamp(time).value() / 1000; }
+
+Hours hours_of(std::initializer_list<const char*> spans, const char* zone = "UTC") {
+    Hours hours;
+    EXPECT_TRUE(cctz::load_time_zone(zone, &hours.zone));
+    for (const char* span : spans) hours.quiet.push_back(Span::parse(span).value());
+    return hours;
+}
+
+bool is_quiet(const Hours& hours, const char* from, const char* to) {
+    return hours.is_quiet(ms_at(from) / 1000, ms_at(to) / 1000);
+}
+
+// The 15th of January is a Friday.
+TEST(QuietHours, MustCoverTheWholeGap) {
+    const Hours hours = hours_of(
+        {"17:00 to 07:00", "Sat 00:00 to Mon 00:00", "2027-01-18 00:00 to 2027-01-18 24:00"});
+    EXPECT_TRUE(is_quiet(hours, "20270113-17:00:00", "20270114-06:59:59"));
+    EXPECT_FALSE(is_quiet(hours, "20270113-16:59:59", "20270113-18:00:00"));
+    EXPECT_FALSE(is_quiet(hours, "20270113-18:00:00", "20270114-07:00:00"));
+    EXPECT_FALSE(is_quiet(hours, "20270113-18:00:00", "20270114-18:00:00"));
+    EXPECT_FALSE(is_quiet(hours, "20270113-19:00:00", "20270113-18:00:00"));
+    EXPECT_TRUE(is_quiet(hours, "20270115-18:00:00", "20270119-06:00:00"));
+    EXPECT_FALSE(is_quiet(hours, "20270122-18:00:00", "20270126-06:00:00"));
+    EXPECT_TRUE(is_quiet(hours_of({"00:00 to 24:00"}), "20270101-12:00:00", "20270601-12:00:00"));
+}
+
+TEST(QuietHours, FollowSummerTime) {
+    const Hours hours = hours_of({"17:00 to 18:00", "02:10 to 02:50"}, "America/New_York");
+    EXPECT_TRUE(is_quiet(hours, "20270115-22:00:00", "20270115-22:59:00"));
+    EXPECT_FALSE(is_quiet(hours, "20270715-22:00:00", "20270715-22:59:00"));
+    // The 14th of March has no 02:10.
+    EXPECT_FALSE(is_quiet(hours, "20270314-12:00:00", "20270314-12:00:01"));
+}
+
+TEST(QuietHours, ASpanHasTwoDifferentEndsOfOneKind) {
+    for (const char* text :
+         {"17:00", "17:00 to 17:00", "Fri 17:00 to 07:00", "Friday 17:00 to Mon 07:00",
+          "17:00 to 24:01", "7:00 to 08:00", "2027-01-18 00:00 to 2027-01-17 00:00"}) {
+        EXPECT_FALSE(Span::parse(text)) << text;
+    }
+}
+
+class Inquiry : public testing::Test, GapInquiry::Owner {
+protected:
+    Inquiry() { restart(); }
+
+    void restart(bool may_ask = true) {
+        InquiryNotes notes = inquiry_ ? inquiry_->notes() : InquiryNotes{};
+        inquiry_.emplace(static_cast<GapInquiry::Owner&>(*this), hours_of({"17:00 to 07:00"}),
+                         may_ask, std::move(notes), now_);
+    }
+    void find_gap(const char* from = "20270115-12:00:00", const char* to = "20270115-12:01:00") {
+        inquiry_->on_gap(now_, {ms_at(from), ms_at(to), 0, "a reset"});
+        pass(0s);
+    }
+    void pass(Duration time, bool is_in_step = true) {
+        inquiry_->poll(now_ += time, is_in_step, ms_at("20270115-12:01:00"));
+    }
+    // Of a tag's values the first counts.
+    void says(const std::string& fields) {
+        const std::string id = questions_.empty() ? "" : questions_.back().fields.at(0).value;
+        std::string text = "8=FIX.4.4|9=0|" + fields + "|568=" + id + "|1=A|";
+        std::ranges::replace(text, '|', fix::separator);
+        inquiry_->on_message(fix::parse(text).value());
+    }
+
+    Instant now_;
+    std::optional<GapInquiry> inquiry_;
+    std::vector<News> news_;
+    std::vector<std::string> names_;
+    std::vector<fix::Outgoing> questions_;
+
+private:
+    void report(const adapter::Event& event) override {
+        news_.push_back(event.news);
+        names_.push_back(event.trade);
+    }
+    void ask(const fix::Outgoing& question) override { questions_.push_back(question); }
+    void log(adapter::Level /*level*/, std::string_view /*text*/) override {}
+};
+
+TEST_F(Inquiry, AGapInQuietHoursNeedsNothing) {
+    find_gap("20270114-17:30:00", "20270115-06:00:00");
+    pass(5s);
+    EXPECT_FALSE(inquiry_->is_waiting());
+    EXPECT_THAT(news_, IsEmpty());
+    EXPECT_THAT(questions_, IsEmpty());
+}
+
+TEST_F(Inquiry, AWholeListProvesAGapBeforeItIsHeld) {
+    const std::vector<std::vector<std::string>> answers{
+        {"35=AQ|748=0|749=0|750=0"},
+        {"35=AQ|748=2|749=0|750=0", "35=AE|17=a", "35=AE|17=a", "35=AE|17=b"},
+        {"35=AE|17=a", "35=AE|17=b|912=Y"},
+        {"35=AQ|749=0|750=0", "35=AQ|749=0|750=1"},
+        {"35=AQ|749=0|750=1", "35=AE|17=a|748=1"}};
+    for (const auto& answer : answers) {
+        find_gap();
+        for (const std::string& message : answer) {
+            EXPECT_TRUE(inquiry_->is_waiting()) << message;
+            says(message);
+        }
+        EXPECT_FALSE(inquiry_->is_waiting());
+    }
+    pass(5s);
+    EXPECT_THAT(news_, IsEmpty());
+    std::string text = fix::encode({}, questions_.at(0));
+    std::ranges::replace(text, fix::separator, '|');
+    EXPECT_THAT(text, HasSubstr("|580=2|75=20270114|60=20270115-11:55:00.000"
+                                "|75=20270118|60=20270115-12:03:00.000|"));
+}
+
+TEST_F(Inquiry, SilenceHoldsItAndALateListClearsIt) {
+    find_gap();
+    pass(GapInquiry::patience);
+    EXPECT_THAT(news_, ElementsAre(News::missed));
+    EXPECT_FALSE(inquiry_->is_waiting());
+    says("35=AQ|748=0|568=another");
+    EXPECT_THAT(news_, ElementsAre(News::missed));
+    says("35=AQ|748=0");
+    EXPECT_THAT(news_, ElementsAre(News::missed, News::found));
+    EXPECT_EQ(names_.at(0), names_.at(1));
+}
+
+TEST_F(Inquiry, ARefusedOrPartialListProvesNothing) {
+    says("35=8|150=F|17=known|60=20270115-11:59:00");
+    for (const char* answer :
+         {"35=j|372=AD", "35=AQ|748=0|749=9|750=2", "35=AE|17=known|748=2|912=Y",
+          "35=AE|17=known|912=Y|1=", "35=AE|17=known|748=x", "35=AQ|748=0|749=0|750=1"}) {
+        news_.clear();
+        find_gap();
+        says(answer);
+        says("35=AE|17=known|748=1|912=Y");
+        EXPECT_THAT(news_, ElementsAre(News::missed)) << answer;
+    }
+}
+
+TEST_F(Inquiry, NorDoesOneWithABreakOrAGapInIt) {
+    find_gap();
+    says("35=AE|17=a");
+    pass(0s, /*is_in_step=*/false);
+    pass(0s);
+    says("35=AE|17=c|912=Y");
+    EXPECT_THAT(news_, ElementsAre(News::missed));
+    EXPECT_EQ(questions_.size(), 1);
+    find_gap();
+    find_gap("20270114-18:00:00", "20270114-18:00:01");
+    says("35=AE|17=c|912=Y");
+    EXPECT_THAT(news_, ElementsAre(News::missed, News::missed));
+}
+
+TEST_F(Inquiry, AGapOutlivesACrashBeforeItIsHeld) {
+    find_gap();
+    restart(/*may_ask=*/false);
+    EXPECT_TRUE(inquiry_->is_waiting());
+    pass(0s);
+    EXPECT_THAT(news_, ElementsAre(News::missed));
+    EXPECT_EQ(questions_.size(), 1);
+}
+
+}  // namespace
+}  // namespace headroom::fix_venue
