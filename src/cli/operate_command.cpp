@@ -44,8 +44,13 @@ int print(const std::string& text) {
     return 0;
 }
 
-// An edited reference file must not stand in the way of a stop. An account's id is taken from the
-// files if they are the cluster's, as the command then needs no shard but its own.
+// These may be urgent. The reference files take seconds to read in a large firm, and an edit may
+// have spoilt them, so the ledger is asked for any name.
+bool needs_no_files(std::string_view command) {
+    constexpr std::array commands{"kill", "close-day", "restrict", "controls", "cap", "withdraw"};
+    return std::ranges::count(commands, command) != 0;
+}
+
 Result<Session> connect(const std::string& command, const Arguments& arguments) {
     const auto welcomed = [](Session session) {
         return config::check_welcome(session.file(), session.client()).map([&] {
@@ -57,13 +62,9 @@ Result<Session> connect(const std::string& command, const Arguments& arguments) 
                                           : config::load(arguments.cluster);
     if (!fault.empty()) fmt::print(stderr, "warning: {}\n", fault);
     return loaded.and_then([&](const config::ClusterFile& file) {
-        const bool stops = command == "kill" || command == "close-day";
-        const auto scope = arguments.fields.find("scope");
-        if (!stops || (scope != arguments.fields.end() && scope->second == "account")) {
-            auto session = Session::open(file).and_then(welcomed);
-            if (session || !stops) return session;
-        }
-        return Session::open_without_reference(file).and_then(welcomed);
+        return (needs_no_files(command) ? Session::open_without_reference(file)
+                                        : Session::open(file))
+            .and_then(welcomed);
     });
 }
 
@@ -296,12 +297,14 @@ void add_operate_commands(Commands& commands) {
         .add("account", "Show an account's equity, margin, room, positions and orders", run_account)
         .add_option("name", subject)
         ->required();
-    CLI::App& what_if =
-        builder.add("what-if", "Show an account after an order or a price move", run_what_if);
+    CLI::App& what_if = builder.add(
+        "what-if", "Show an account after an order or a move, and the largest order that fits",
+        run_what_if);
     builder.add_field(what_if, "account", "The account's name")->required();
     builder.add_field(what_if, "side", "buy or sell");
     builder.add_field(what_if, "symbol", "The order's symbol");
-    builder.add_field(what_if, "quantity", "The order's lots");
+    builder.add_field(what_if, "quantity",
+                      "The order's lots; by default, the most that are sure to pass");
     builder.add_field(what_if, "--price", "What it fills at; by default, the market");
     builder.add_field(what_if, "--move", "A fraction, such as -0.05");
     builder.add_field(what_if, "--underlying", "The only one that moves; by default, all do");

@@ -5,10 +5,14 @@
 
 #include "base/result.h"
 #include "operate/words.h"
+#include "runtime/clock.h"
 
 namespace headroom::cli {
 
-inline Result<int> report(const operate::Receipt& receipt) {
+inline const Instant program_began = runtime::now();
+
+inline Result<int> report(operate::Receipt receipt) {
+    receipt.elapsed = runtime::now() - program_began;
     constexpr int exit_not_in_force = 3;
     constexpr int exit_unknown = 4;
     if (receipt.state == CommandState::rejected) return failure("{}", receipt.error);

@@ -11,6 +11,7 @@
 #include "console/http.h"
 #include "console/tokens.h"
 #include "csv/reference_files.h"
+#include "directory/directory.h"
 #include "runtime/socket.h"
 #include "support/results.h"
 #include "support/stalls.h"
@@ -278,9 +279,10 @@ TEST_F(Console, ThePageRepeatsAKillUntilItIsInForce) {
     start(25);
     ASSERT_EQ(browse("kill_through_an_outage"), 0);
     EXPECT_EQ(read("actions")["actions"].size(), 1U);
+    ASSERT_EQ(post("revive", {{"scope", "firm"}}).status, 200);
     ASSERT_EQ(browse("kill_and_move_on"), 0);
     const json actions = read("actions")["actions"];
-    ASSERT_EQ(actions.size(), 2U) << "the deposit is not repeated unasked";
+    ASSERT_EQ(actions.size(), 3U) << "the deposit is not repeated unasked";
     EXPECT_EQ(actions[0]["what"], "kill the firm");
 }
 
@@ -288,6 +290,48 @@ TEST_F(Console, ADoubleClickApprovesOneProposal) {
     start(25, {.etcd_members = 0, .second_operator = true});
     ASSERT_EQ(browse("approve_with_a_double_click"), 0);
     EXPECT_EQ(read("actions")["actions"].size(), 1U);
+}
+
+TEST_F(Console, TakesWhatIsTypedAndShowsNoHeldBudgetAsOpenOrders) {
+    start(25);
+    const json kill{{"scope", "gateway"}, {"target", " gateway:1"}};
+    EXPECT_EQ(json::parse(post("kill", kill).body)["changed_nothing"], false);
+    const json again = json::parse(post("kill", kill).body);
+    EXPECT_EQ(again["changed_nothing"], true);
+    EXPECT_EQ(again["message"], "nothing was changed, as it was so already");
+    const double cash = read("accounts/A001")["cash"];
+    EXPECT_EQ(post("deposit", {{"account", "A001 "}, {"amount", "50,000"}}).status, 200);
+    EXPECT_EQ(read("accounts/A001")["cash"], cash + 50'000);
+    EXPECT_EQ(read("accounts?search=A001%20")["matching"], 1);
+
+    // With an exchange away, no gateway's budget can be reclaimed.
+    must(cluster_->kill("exchange:0"));
+    for (const NodeId gateway : cluster_->file().nodes(Role::gateway))
+        must(cluster_->kill(node_name(gateway)));
+    json firm;
+    ASSERT_TRUE(eventually([&] {
+        firm = read("overview")["firm"];
+        return firm["unknown"] == 0 && firm["unaccounted"] > 1e6;
+    }));
+    EXPECT_EQ(firm["exposure"], 0);
+    EXPECT_EQ(firm["alarms"], 0);
+    EXPECT_THAT(get("/metrics").body, HasSubstr("headroom_unaccounted{"));
+}
+
+TEST_F(Console, SeesAtItsNextLookThatEtcdIsBack) {
+    start(25, {.etcd_members = 1});
+    const auto is_up = [&] { return read("overview")["nodes"][0]["up"] == true; };
+    must(cluster_->kill("etcd:0"));
+    ASSERT_TRUE(eventually([&] { return !is_up(); }));
+    must(cluster_->start("etcd:0"));
+    ASSERT_TRUE(eventually([&] {
+        return directory::Directory::open(cluster_->file(), 0)
+            .and_then(&directory::Directory::list)
+            .has_value();
+    }));
+    // A command ends the last look's life.
+    ASSERT_EQ(post("kill", {{"scope", "firm"}}).status, 200);
+    EXPECT_TRUE(is_up());
 }
 
 TEST_F(Console, ListsTheOrdersOfAGatewayThatHasRestarted) {
@@ -390,6 +434,9 @@ TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {
     const json lift{{"account", "A001"}, {"amount", "none"}, {"id", "a1"}};
     EXPECT_THAT(give(ann, "cap", lift).body, HasSubstr("proposed"));
     EXPECT_EQ(settle(bob, "a1", "reject"), 200);
+    const json rejection = read("actions")["actions"][0];
+    EXPECT_EQ(rejection["what"], "reject the proposal of ann to lift the cap of A001");
+    EXPECT_EQ(rejection["who"], "bob (signed in from 127.0.0.1)");
     EXPECT_THAT(give(ann, "cap", lift).body, HasSubstr("proposed before"));
     EXPECT_EQ(read("accounts/A001")["cap"], 500'000);
 

@@ -162,6 +162,9 @@ def see_a_full_account(page):
     page.shows("#account-denials", "buy 90,000 ACME at 90.00no headroom")
     page.enter("#what-if", move="-20\n")
     page.shows("#what-if-result", "Left-")
+    page.enter("#what-if", symbol=" ACME ", quantity="900,000\n")
+    page.shows("#what-if-result", "FitsNo")
+    page.shows("#what-if-result", "Largest order")
 
 
 def deposit_with_two_operators(page):
@@ -274,7 +277,7 @@ def see_an_ended_gateways_order(page):
     page.shows("#range", "1–1 of 1")
     page.click("#accounts tbody tr")
     page.shows("#orders tbody", "buy 50 ACME at 90.015625–ended")
-    page.matches("#account-tiles", r"Exposure(\d+)\1 open, 0 from fills")
+    page.matches("#account-tiles", r"Exposure(\d+)at most \1 open, 0 from fills")
     page.close("account")
 
 

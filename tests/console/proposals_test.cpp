@@ -14,13 +14,13 @@ TEST(Proposals, OneIsRejectedOnlyIfNoApprovalCanHaveReachedTheLedger) {
     ASSERT_TRUE(proposals.add({.id = 1, .wall_ns = runtime::wall_ns()}));
     ASSERT_TRUE(proposals.begin_approval(1));
     ASSERT_TRUE(proposals.begin_approval(1));
-    EXPECT_EQ(proposals.reject(1), too_late);
+    EXPECT_EQ(proposals.reject(1, "bob"), too_late);
     proposals.withdraw_approval(1);
-    EXPECT_EQ(proposals.reject(1), too_late);
+    EXPECT_EQ(proposals.reject(1, "bob"), too_late);
     proposals.withdraw_approval(1);
-    EXPECT_EQ(proposals.reject(1), done);
+    EXPECT_EQ(proposals.reject(1, "bob"), done);
     EXPECT_FALSE(proposals.begin_approval(1));
-    EXPECT_EQ(proposals.reject(1), not_waiting);
+    EXPECT_EQ(proposals.reject(1, "bob"), not_waiting);
 }
 
 }  // namespace

@@ -283,7 +283,7 @@ TEST_F(Floor, AMistakeIsNamedAndChangesNothing) {
                                             {"kill gateway 2", "no gateway 2"},
                                             {"kill firm A001", "'target' does not belong"},
                                             {"kill all", "'scope' must be"},
-                                            {"deposit A001 1,000", "'amount' must be a number"},
+                                            {"deposit A001 1,00", "'amount' must be a number"},
                                             {"withdraw A001 -5", "'amount' must be a number"},
                                             {"controls --price-collar 5", "from 0 to 1"},
                                             {"close-day --who 'a\nb'", "one line"},

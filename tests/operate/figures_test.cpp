@@ -38,6 +38,43 @@ TEST_F(Floor, AnAccountThatHasFilledUpReadsAsFullBeforeAndAfterItsRun) {
     EXPECT_THAT(run("account A012").output, ContainsRegex("room +[0-9,.]+  what is left; [89]"));
 }
 
+TEST_F(Floor, AWhatIfNetsOpenOrdersByScenarioAndGivesTheLargestOrder) {
+    write("a.csv", "account,desk,kind,equity\nN1,equities,client,100000\n");
+    ASSERT_EQ(run("import --accounts a.csv --why new --timeout 30").exit_code, 0);
+    ASSERT_TRUE(eventually([&] { return reason({"N1", "ACME", 6000, 95}) == "none"; }));
+    const auto ask = [&](std::map<std::string, std::string> fields) {
+        fields["account"] = "N1";
+        return must(what_if(*session_, fields, 30s));
+    };
+    WhatIf sale;
+    ASSERT_TRUE(eventually([&] {
+        sale = ask({{"side", "sell"}, {"symbol", "ACME"}, {"quantity", "4,000"}});
+        return sale.unlisted == Money{} && sale.now.room < money_above(50'000);
+    }));
+    EXPECT_NEAR(to_double(sale.now.room), 100'000 - 72'000, 1500);
+    EXPECT_NEAR(to_double(sale.then.room), 100'000 - 48'000, 1500);
+    EXPECT_NEAR(sale.order.value().largest.max.value(), 8333, 150);
+    // At 90, each share is bought 5 above the market and has a margin of 10.80.
+    EXPECT_NEAR(to_double(ask({{"move", "-0.1"}}).then.room), 100'000 - 94'800, 6000);
+    EXPECT_THAT(run("what-if N1 buy ACME 3000").output,
+                ContainsRegex("fits +no: there is no room for 3,000 lots\nlargest +2,[23].. lots"));
+}
+
+TEST_F(Floor, AnUrgentCommandReadsNoReferenceFile) {
+    const config::Path files = cluster_->file().reference_folder;
+    std::filesystem::rename(files, files.string() + "-away");
+    for (const char* command :
+         {"kill account A002", "restrict BOLT", "cap A003 500000", "withdraw A003 1",
+          "controls --symbol ACME --quantity-max 20", "controls --account A004 --quantity-max 5"}) {
+        const Ran ran = run(std::string(command) + " --why test --timeout 30");
+        EXPECT_THAT(ran.output, HasSubstr("in force everywhere")) << command;
+    }
+    EXPECT_EQ(reason({"A002"}), "kill_switch");
+    EXPECT_EQ(reason({"A001", "BOLT", 1, 40}), "restricted");
+    EXPECT_EQ(reason({.quantity = 21}), "order_too_large");
+    EXPECT_EQ(reason({.account = "A004", .quantity = 6}), "order_too_large");
+}
+
 TEST_F(Floor, AFallShowsAsLostRoomAndAStopWhileNoRunCanTellOfIt) {
     ASSERT_TRUE(eventually([&] {
         return reason({"A012", "ACME", 12'000, 100, venue::fill_after(0, 12'000)}) == "none";
@@ -214,7 +251,8 @@ TEST_F(Floor, AnUndoSaysWhatStillStopsTheOrdersAndNeedsAReason) {
     EXPECT_THAT(run("revive account A001 --why ' '").output, HasSubstr("'why' is missing"));
     EXPECT_THAT(run("revive account A001 --why over").output,
                 HasSubstr("stay blocked by the kill of desk equities"));
-    EXPECT_THAT(run("revive account A002 --why over").output, HasSubstr("in force everywhere"));
+    EXPECT_THAT(run("revive account A002 --why over").output, HasSubstr("nothing was changed"));
+    EXPECT_THAT(run("revive desk equities --why over").output, HasSubstr("in force everywhere"));
     EXPECT_THAT(run("kill symbol ACME --why test").output, HasSubstr("'scope' must be"));
 }
 

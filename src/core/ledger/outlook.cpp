@@ -10,6 +10,8 @@ namespace {
 // A loan keeps a part back, is cut to its steps, and is raised only for a gain that is worth it.
 // Together that is less than this part of the largest slack.
 constexpr double unlent_part = 3 * tuning::slack_kept_min + 2 / Slack::steps_max;
+// Weight is moved to an order only if that saves it a tenth of its cost.
+constexpr double money_beside_slack = 0.88;
 // Gateways count in floats.
 constexpr double rounding = 2e-5;
 
@@ -77,7 +79,7 @@ LargestOrder Outlook::largest(InstrumentId instrument, Side side, Price price) c
     const auto [least, most] = std::ranges::minmax(held_.room);
     const double claimed = (on_budget_ + std::ranges::min(held_.unlisted)) * (1 + rounding);
     const double level = std::max(least + held_.depth, claimed);
-    const double money = least < claimed ? 0 : (least - claimed) * (1 - rounding);
+    const double money = std::max(0.0, std::min(least, held_.money) - claimed) * (1 - rounding);
     // Weight moves between gateways by the probes alone, so slack that must be shared may not come.
     const bool is_shared = std::ranges::max(open_) > 0 || std::ranges::max(held_.unlisted) > 0;
     const double unlent = is_shared ? HUGE_VAL : unlent_part * (most + held_.depth - level);
@@ -86,10 +88,15 @@ LargestOrder Outlook::largest(InstrumentId instrument, Side side, Price price) c
     for (std::size_t s = 0; s < scenarios_max; ++s) {
         const double room = held_.room[s] + held_.depth;
         left[s] = room - open_[s];
-        sure[s] = std::min(money + std::max(0.0, room - level - unlent), left[s]);
+        sure[s] =
+            std::min(money_beside_slack * money + std::max(0.0, room - level - unlent), left[s]);
     }
     const bool is_unsure = held_.stop != Reason::none || held_.has_doubts != 0;
-    LargestOrder largest{.min = is_unsure ? 0 : lots_within(sure, lot)};
+    const double on_money = std::min<double>(money / std::ranges::max(lot), order_quantity_max);
+    LargestOrder largest{.min = is_unsure ? 0
+                                          : std::max(lots_within(sure, lot),
+                                                     std::min(static_cast<Quantity>(on_money),
+                                                              lots_within(left, lot)))};
     if (!model::has_groups(marks_.model.source)) largest.max = lots_within(left, lot);
     return largest;
 }

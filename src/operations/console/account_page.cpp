@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "base/parse.h"
+#include "operate/fields.h"
 #include "operate/words.h"
 
 namespace headroom::console {
@@ -15,7 +16,8 @@ constexpr std::size_t rows_max = 1000;
 // Accounts with no room come first, by how much they lack.
 double rank_by_usage(Row row) {
     if (row.valued == 0) return -1;
-    return row.room < Money{} ? 1 - to_double(row.room) : operate::usage_of(row);
+    const Money room = row.room + row.unaccounted;
+    return room < Money{} ? 1 - to_double(room) : operate::usage_of(row);
 }
 
 // Ties go by name, so a key that is always the same sorts by name.
@@ -26,7 +28,7 @@ const std::map<std::string, double (*)(Row)> sort_keys{
     {"margin", [](Row row) { return to_double(row.margin); }},
     {"move", [](Row row) { return row.move; }},
     {"limit", [](Row row) { return to_double(row.limit); }},
-    {"exposure", [](Row row) { return to_double(row.exposure); }},
+    {"exposure", [](Row row) { return to_double(operate::known_exposure(row)); }},
     {"held", [](Row row) { return to_double(row.held); }},
     {"room", [](Row row) { return to_double(row.room); }},
     {"run_age_s", [](Row row) { return seconds_in(row.run_age); }}};
@@ -62,7 +64,8 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot,
     const auto offset = parse_number<std::size_t>(query["offset"]);
     const auto count = parse_number<std::size_t>(query["count"]);
     const bool ascending = query["order"] == "asc";
-    const std::string &search = query["search"], &desk = query["desk"], &flag = query["flag"];
+    const std::string search = operate::trimmed(query["search"]);
+    const std::string &desk = query["desk"], &flag = query["flag"];
     if (key == sort_keys.end()) return failure("accounts can't be sorted by '{}'", query["sort"]);
     if (!ascending && query["order"] != "desc") return failure("'order' must be asc or desc");
     if (!offset) return failure("'offset' must be a whole number");

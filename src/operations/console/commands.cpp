@@ -10,6 +10,7 @@ namespace headroom::console {
 namespace {
 
 constexpr Duration command_timeout = 5s;
+constexpr Duration note_timeout = 1s;
 // A change may first wait for the day's orders to end.
 constexpr Duration change_timeout = 30s;
 
@@ -28,6 +29,36 @@ Result<Query> fields_of(const HttpRequest& request) {
     return fields;
 }
 
+std::string signed_in(const Caller& caller, const HttpRequest& request) {
+    return fmt::format("{} (signed in from {})", caller.login, request.peer);
+}
+
+// At a character's end, and with no control character, so that the ledger takes it.
+std::string shortened(std::string text) {
+    constexpr std::size_t bytes_max = 700;
+    std::ranges::replace_if(
+        text, [](unsigned char c) { return c < ' ' || c == 127; }, ' ');
+    if (text.size() <= bytes_max) return text;
+    std::size_t end = bytes_max;
+    while (end > 0 && (static_cast<unsigned char>(text[end]) & 0xC0) == 0x80) --end;
+    return text.substr(0, end) + "...";
+}
+
+// Its id is not the proposal's, or a repeat of that would pass for one that the ledger has taken.
+Command note_of(const DroppedProposal& dropped) {
+    const auto& [proposal, rejected_by, wall_ns] = dropped;
+    const bool has_lapsed = rejected_by.empty();
+    return {.id = proposal.id ^ static_cast<std::uint64_t>(wall_ns),
+            .kind = CommandKind::note,
+            .scope = Scope::firm,
+            .desk = shortened(fmt::format("{} the proposal of {} to {}",
+                                          has_lapsed ? "drop, as nobody approved it," : "reject",
+                                          proposal.login, proposal.what)),
+            .who = has_lapsed ? "the console" : rejected_by,
+            .why = shortened("it was proposed for: " + proposal.request.fields.at("why")),
+            .wall_ns = wall_ns};
+}
+
 HttpResponse not_waiting() {
     return error_response(404, "no such proposal waits to be approved or rejected");
 }
@@ -40,6 +71,7 @@ HttpResponse session_error(const operate::Session& session, int status, const st
 
 HttpResponse Commands::give(const std::string& action, const HttpRequest& request,
                             const Caller& caller) {
+    const Instant asked_at = runtime::now();
     if (caller.login.empty() && action != "kill" && action != "close-day" && has_logins(file_))
         return error_response(403, "the shared token may only stop trading; use your own login");
     const bool is_change = operate::is_change(action) || operate::is_for_adapter(action);
@@ -48,7 +80,7 @@ HttpResponse Commands::give(const std::string& action, const HttpRequest& reques
     if (!fields) return error_response(400, fields.error());
     std::string& who = (*fields)["who"];
     if (!caller.login.empty()) {
-        who = fmt::format("{} (signed in from {})", caller.login, request.peer);
+        who = signed_in(caller, request);
     } else if (who.find_first_not_of(" \t") != std::string::npos) {
         who += " via " + request.peer;
     }
@@ -61,10 +93,11 @@ HttpResponse Commands::give(const std::string& action, const HttpRequest& reques
                                .fields = std::move(*fields),
                                .paths = (*uploads)->paths_for(action)},
                    .uploads = *uploads};
-    return is_change ? change(*session, std::move(asked)) : act(*session, std::move(asked));
+    return is_change ? change(*session, std::move(asked), asked_at)
+                     : act(*session, std::move(asked), asked_at);
 }
 
-HttpResponse Commands::act(operate::Session& session, Proposal asked) {
+HttpResponse Commands::act(operate::Session& session, Proposal asked, Instant asked_at) {
     operate::Request& request = asked.request;
     if (file_.second_operator && !request.seconded) {
         const auto command = command_of(session, request, command_timeout);
@@ -84,17 +117,17 @@ HttpResponse Commands::act(operate::Session& session, Proposal asked) {
         request.seconded = *is_repeat;
     }
     const auto receipt = perform(session, request, command_timeout);
-    return receipt ? answer(*receipt) : session_error(session, 400, receipt.error());
+    return receipt ? answer(*receipt, asked_at) : session_error(session, 400, receipt.error());
 }
 
-HttpResponse Commands::change(operate::Session& session, Proposal asked) {
+HttpResponse Commands::change(operate::Session& session, Proposal asked, Instant asked_at) {
     using Stage = operate::ChangeReport::Stage;
     auto report = operate::is_for_adapter(asked.request.action)
                       ? ask_adapters(file_, session.client(), asked.request)
                       : perform_change(session, asked.request, change_timeout);
     if (!report) return session_error(session, 400, asked.uploads->without_folder(report.error()));
     asked.id = report->receipt.id;
-    if (report->stage == Stage::sent) return answer(report->receipt, report->lines);
+    if (report->stage == Stage::sent) return answer(report->receipt, asked_at, report->lines);
     if (report->stage == Stage::unconfirmed) {
         constexpr auto cause =
             "nothing was changed; if each line marked CHECK is right, confirm it";
@@ -133,13 +166,15 @@ HttpResponse Commands::show(const std::string& id) {
                             proposal->lines ? *proposal->lines : std::vector<std::string>{})};
 }
 
-HttpResponse Commands::settle(const std::string& path, const Caller& caller) {
+HttpResponse Commands::settle(const std::string& path, const HttpRequest& request,
+                              const Caller& caller) {
+    const Instant asked_at = runtime::now();
     const std::size_t slash = std::min(path.find('/'), path.size());
     const std::string verb = path.substr(slash);
     auto proposal = proposal_named(path.substr(0, slash));
     if (!proposal || (verb != "/approve" && verb != "/reject")) return not_waiting();
     if (caller.login.empty()) return error_response(403, "this needs your own login");
-    if (verb == "/reject") return reject(proposal->id);
+    if (verb == "/reject") return reject(proposal->id, signed_in(caller, request));
     if (!has_login(file_, proposal->login))
         return error_response(403, "the login that proposed this has been ended");
     if (caller.login == proposal->login)
@@ -150,23 +185,40 @@ HttpResponse Commands::settle(const std::string& path, const Caller& caller) {
     proposal->request.seconded = true;
     proposal->request.lines_seen = proposal->lines;
     proposal->request.fields["who"] += ", approved by " + caller.login;
-    HttpResponse response =
-        proposal->lines ? change(*session, *proposal) : act(*session, *proposal);
+    HttpResponse response = proposal->lines ? change(*session, *proposal, asked_at)
+                                            : act(*session, *proposal, asked_at);
     if (response.status < 500) proposals_.remove(proposal->id);
     if (response.status == 503) proposals_.withdraw_approval(proposal->id);
     return response;
 }
 
-HttpResponse Commands::reject(std::uint64_t id) {
-    const Proposals::Rejection rejection = proposals_.reject(id);
+bool Commands::note_dropped(operate::Session& session) {
+    for (const DroppedProposal& each : proposals_.dropped()) {
+        if (!session.submit({.command = note_of(each)}, note_timeout).state) return false;
+        proposals_.on_noted(each.proposal.id);
+        monitor_.expire();
+    }
+    return true;
+}
+
+// A rejection only takes away, so it stands while the ledger is silent.
+HttpResponse Commands::reject(std::uint64_t id, const std::string& who) {
+    const Proposals::Rejection rejection = proposals_.reject(id, who);
     if (rejection == Proposals::Rejection::not_waiting) return not_waiting();
-    if (rejection == Proposals::Rejection::done)
-        return {200, state_json(id, "rejected", "rejected")};
+    if (rejection == Proposals::Rejection::done) {
+        auto session = operate::Session::open(file_, founding_);
+        const bool is_noted = session && note_dropped(*session);
+        return {200, state_json(id, "rejected",
+                                is_noted ? "rejected"
+                                         : "rejected, and will be recorded once shard 0 answers")};
+    }
     return error_response(
         409, "it has been approved, and may be in force; approve it again to learn whether it is");
 }
 
-HttpResponse Commands::answer(const operate::Receipt& receipt, std::span<const std::string> lines) {
+HttpResponse Commands::answer(operate::Receipt receipt, Instant asked_at,
+                              std::span<const std::string> lines) {
+    receipt.elapsed = runtime::now() - asked_at;
     if (receipt.state == CommandState::rejected) return error_response(400, receipt.error);
     monitor_.expire();
     const int status = !receipt.state ? 504 : receipt.state == CommandState::saved ? 202 : 200;

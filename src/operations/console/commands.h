@@ -19,19 +19,22 @@ public:
 
     HttpResponse give(const std::string& action, const HttpRequest& request, const Caller& caller);
     // `path` is ID/approve or ID/reject.
-    HttpResponse settle(const std::string& path, const Caller& caller);
+    HttpResponse settle(const std::string& path, const HttpRequest& request, const Caller& caller);
     // What a proposal would change.
     HttpResponse show(const std::string& id);
+    // Puts those that were rejected or have lapsed among the actions. False if some are left.
+    bool note_dropped(operate::Session& session);
     [[nodiscard]] std::vector<Proposal> proposals() { return proposals_.list(); }
 
 private:
     std::optional<Proposal> proposal_named(const std::string& id);
     // Each is given what may become a proposal.
-    HttpResponse act(operate::Session& session, Proposal asked);
-    HttpResponse change(operate::Session& session, Proposal asked);
+    HttpResponse act(operate::Session& session, Proposal asked, Instant asked_at);
+    HttpResponse change(operate::Session& session, Proposal asked, Instant asked_at);
     HttpResponse propose(Proposal proposal);
-    HttpResponse reject(std::uint64_t id);
-    HttpResponse answer(const operate::Receipt& receipt, std::span<const std::string> lines = {});
+    HttpResponse reject(std::uint64_t id, const std::string& who);
+    HttpResponse answer(operate::Receipt receipt, Instant asked_at,
+                        std::span<const std::string> lines = {});
 
     const config::ClusterFile& file_;
     const std::shared_ptr<const Reference> founding_;

@@ -6,6 +6,7 @@
 #include "console/account_page.h"
 #include "console/json.h"
 #include "model/run.h"
+#include "operate/fields.h"
 #include "operate/words.h"
 
 namespace headroom::console {
@@ -16,29 +17,30 @@ constexpr std::size_t prices_listed_max = 50;
 constexpr std::size_t lines_listed_max = 20'000;
 
 Json json_of(const Totals& totals) {
-    return {{"accounts", totals.accounts},
-            {"unknown", totals.unknown},
-            {"deficits", totals.deficits},
-            {"killed", totals.killed},
-            {"stopped", totals.stopped},
-            {"warnings", totals.warnings},
-            {"alarms", totals.alarms},
-            {"with_held_fills", totals.with_held_fills},
-            {"shocked", totals.shocked},
-            {"limits_pending", totals.limits_pending},
-            {"equity", totals.equity},
-            {"margin", totals.margin},
-            {"limit", totals.limit},
-            {"held", totals.held},
-            {"exposure", totals.exposure},
-            {"price_cost", totals.price_cost},
-            {"room", totals.room},
-            {"shortfall", totals.shortfall},
-            {"usage", known_if(totals.unknown == 0,
-                               operate::usage_of(totals.backing, totals.room - totals.shortfall))},
-            {"deficit", totals.deficit},
-            {"move", totals.move},
-            {"oldest_run_s", seconds_in(totals.oldest_run)}};
+    return {
+        {"accounts", totals.accounts},
+        {"unknown", totals.unknown},
+        {"deficits", totals.deficits},
+        {"killed", totals.killed},
+        {"stopped", totals.stopped},
+        {"warnings", totals.warnings},
+        {"alarms", totals.alarms},
+        {"with_held_fills", totals.with_held_fills},
+        {"shocked", totals.shocked},
+        {"limits_pending", totals.limits_pending},
+        {"equity", totals.equity},
+        {"margin", totals.margin},
+        {"limit", totals.limit},
+        {"held", totals.held},
+        {"exposure", totals.exposure},
+        {"unaccounted", totals.unaccounted},
+        {"price_cost", totals.price_cost},
+        {"room", totals.room},
+        {"shortfall", totals.shortfall},
+        {"usage", known_if(totals.unknown == 0, operate::usage_of(totals.backing, totals.unused))},
+        {"deficit", totals.deficit},
+        {"move", totals.move},
+        {"oldest_run_s", seconds_in(totals.oldest_run)}};
 }
 
 Json rates_of(const Traffic& traffic) {
@@ -84,6 +86,12 @@ Json gateways_of(const Snapshot& snapshot) {
         const GatewayView known = view.value_or(GatewayView{});
         const auto traffic = snapshot.gateway_traffic.find(index);
         const auto leased = snapshot.holdings.find({known.incarnation, HolderState::leased});
+        const auto is_held_back = [&, number = index](const auto& held) {
+            return operate::is_silent(held.first.second) && gateway_of(held.first.first) == number;
+        };
+        const bool is_known = snapshot.hears_every_shard() && view &&
+                              (leased != snapshot.holdings.end() ||
+                               std::ranges::none_of(snapshot.holdings, is_held_back));
         const Holding holding = leased == snapshot.holdings.end() ? Holding{} : leased->second;
         Json json =
             rates_of(traffic == snapshot.gateway_traffic.end() ? Traffic{} : traffic->second);
@@ -92,9 +100,9 @@ Json gateways_of(const Snapshot& snapshot) {
                                : known.ready == 0          ? "not_ready"
                                : snapshot.is_killed(index) ? "killed"
                                                            : "ready"},
-                     {"open_orders", known.open_orders},
-                     {"held", known_if(snapshot.hears_every_shard(), holding.held)},
-                     {"free", known_if(snapshot.hears_every_shard(), holding.free)}});
+                     {"open_orders", known_if(view.has_value(), known.open_orders)},
+                     {"held", known_if(is_known, holding.held)},
+                     {"free", known_if(is_known, holding.free)}});
         return json;
     });
 }
@@ -105,7 +113,7 @@ Json holder_json(Incarnation incarnation, HolderState state, Holding holding) {
             {"state", operate::state_name(state)},
             {"why", operate::why_held(state)},
             {"held", holding.held},
-            {"free", holding.free}};
+            {"free", known_if(!operate::is_silent(state), holding.free)}};
 }
 
 Json held_of(const Snapshot& snapshot) {
@@ -180,13 +188,15 @@ Json json_of(const AccountRow& row, const Reference& reference, const Levels& le
             {"desk", account.desk},
             {"flags", flags_of(row, levels)},
             {"stop", known_if(row.stop != Reason::none, name_of(row.stop))},
+            {"why_stopped", known_if(row.stop != Reason::none, operate::why_stopped(row.stop))},
             {"equity", figure(row.equity)},
             {"cap", known_if(row.cap != money_max, to_double(row.cap))},
             {"margin", figure(row.margin)},
             {"limit", to_double(row.limit)},
             {"capacity", to_double(row.capacity)},
             {"held", to_double(row.held)},
-            {"exposure", to_double(row.exposure)},
+            {"exposure", to_double(operate::known_exposure(row))},
+            {"unaccounted", to_double(row.unaccounted)},
             {"exposure_min", to_double(row.exposure_min)},
             {"price_cost", to_double(row.limit - row.capacity)},
             {"move", row.move},
@@ -226,6 +236,8 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
     return {{"open_orders", list_of(activity.orders, order_json)},
             {"more_open_orders", activity.has_more_orders},
             {"denials", list_of(activity.denials, denial_json)},
+            {"denials_from",
+             known_if(activity.denials_from_ns != 0, operate::time_text(activity.denials_from_ns))},
             {"gateways_silent", activity.silent}};
 }
 
@@ -310,7 +322,7 @@ std::string account_json(const operate::AccountReport& report, const Reference& 
 }
 
 Result<std::string> prices_json(const Snapshot& snapshot, Query query) {
-    const std::string search = query["search"];
+    const std::string search = operate::trimmed(query["search"]);
     if (query.size() != 1) return failure("prices take only 'search'");
     const auto move_of = [&](const Instrument* each) {
         return operate::move_from(each->contract.opening_price, snapshot.prices.of(each->contract))
@@ -346,7 +358,18 @@ std::string what_if_json(const operate::WhatIf& what_if) {
                     {"room", to_double(figures.room)},
                     {"usage", figures.usage}};
     };
+    const auto order_json = [](const operate::OrderFit& order) {
+        constexpr std::array verdicts{"yes", "maybe", "no"};
+        const auto& [min, max] = order.largest;
+        return Json{{"quantity", order.lots},
+                    {"fits", verdicts.at(raw(order.verdict()))},
+                    {"largest_sure", min},
+                    {"largest", known_if(max.has_value(), max.value_or(0))}};
+    };
     return text_of({{"now", figures_json(what_if.now)},
+                    {"order", what_if.order ? order_json(*what_if.order) : Json()},
+                    {"unaccounted", to_double(what_if.unlisted)},
+                    {"notes", operate::notes_on(what_if)},
                     {"then", figures_json(what_if.then)},
                     {"prices_fresh", what_if.prices_fresh}});
 }
@@ -382,6 +405,7 @@ std::string receipt_json(const operate::Receipt& receipt) {
                     {"state", !receipt.state ? "unknown"
                               : in_force     ? "in_force"
                                              : "saved"},
+                    {"changed_nothing", receipt.changed_nothing},
                     {"shards_waiting", receipt.shards_waiting},
                     {"still_stopped_by",
                      known_if(!receipt.still_stopped_by.empty(), receipt.still_stopped_by)},

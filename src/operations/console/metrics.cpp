@@ -130,7 +130,9 @@ void add_desk(Families& out, const std::string& name, const Totals& desk) {
     out.gauge("room", "What is left, in the accounts that have any.", desk.room, labels);
     out.gauge("shortfall", "What the others lack, at present prices.", desk.shortfall, labels);
     out.gauge("limit", "The sum of the accounts' limits.", desk.limit, labels);
-    out.gauge("exposure", "The sum of the accounts' exposures.", desk.exposure, labels);
+    out.gauge("exposure", "The sum of the accounts' exposures, at most.", desk.exposure, labels);
+    out.gauge("unaccounted", "What silent gateways hold besides, spent or not.", desk.unaccounted,
+              labels);
     out.gauge("deficit", "What the accounts in deficit lack, summed.", desk.deficit, labels);
 }
 

@@ -20,27 +20,34 @@ Monitor::Monitor(operate::Session session)
     }
 }
 
-// etcd may take seconds to fail, so an answer that is not there yet waits for the next look.
+void Monitor::take_answer(EtcdMember& member, Duration wait) {
+    if (!member.asking.valid() || member.asking.wait_for(wait) != std::future_status::ready) return;
+    const auto listing = member.asking.get();
+    member.up = listing.has_value();
+    for (const auto& [node, entry] : listing.value_or(directory::Listing{}).entries) {
+        if (nodes_.insert(node).second) session_.client().loop().set_address(node, entry.address);
+    }
+}
+
+// etcd may take seconds to fail, so an answer that is not there yet waits for the next look. An old
+// failure says nothing of the present, so a member that was down is asked again at each.
 void Monitor::look_at_directory(Snapshot& snapshot) {
     const Instant now = runtime::now();
     const bool due = now >= etcd_due_;
     if (due) etcd_due_ = now + etcd_every;
     for (std::uint32_t index = 0; index < etcd_.size(); ++index) {
         EtcdMember& member = etcd_[index];
-        if (due && !member.asking.valid()) {
+        take_answer(member, {});
+        if ((due || member.up != true) && !member.asking.valid()) {
             member.asking = std::async(std::launch::async, [&file = session_.file(), index] {
                 return directory::Directory::open(file, index)
                     .and_then(&directory::Directory::list);
             });
         }
-        if (member.asking.valid() && member.asking.wait_for(20ms) == std::future_status::ready) {
-            const auto listing = member.asking.get();
-            member.up = listing.has_value();
-            for (const auto& [node, entry] : listing.value_or(directory::Listing{}).entries) {
-                if (nodes_.insert(node).second)
-                    session_.client().loop().set_address(node, entry.address);
-            }
-        }
+    }
+    for (std::uint32_t index = 0; index < etcd_.size(); ++index) {
+        EtcdMember& member = etcd_[index];
+        take_answer(member, member.up == true ? 20ms : now + patience - runtime::now());
         if (member.up) snapshot.nodes.push_back({config::etcd_name(index), *member.up});
     }
 }

@@ -25,6 +25,7 @@ private:
         std::optional<bool> up;
     };
 
+    void take_answer(EtcdMember& member, Duration wait);
     void look_at_directory(Snapshot& snapshot);
     void look_at_nodes(Snapshot& snapshot);
     void look_at_shards(Snapshot& snapshot);

@@ -83,6 +83,7 @@ private:
                 host_.log(Severity::warning, fmt::format("gave shard 0 {} kills it missed", kills));
             if (const std::size_t copied = repairing_.repair())
                 host_.log(Severity::info, fmt::format("copied {} commands from shard 0", copied));
+            commands_.note_dropped(repairing_);
         }
     }
 
@@ -106,7 +107,7 @@ private:
         if (caller.access != Access::operate)
             return error_response(403, "this token may only read");
         if (action) return commands_.give(*action, request, caller);
-        return commands_.settle(proposal.value_or(""), caller);
+        return commands_.settle(proposal.value_or(""), request, caller);
     }
 
     HttpResponse read(const HttpRequest& request, const Caller& caller) {
@@ -138,7 +139,8 @@ private:
     HttpResponse read_account(Session& session, const std::string& name) const {
         const auto report = report_on(session, name, ledger_timeout);
         if (report) return {200, account_json(*report, *session.reference(), Levels::of(file_))};
-        return session_error(session, session.reference()->find_account(name) ? 503 : 404,
+        return session_error(session,
+                             session.reference()->find_account(operate::trimmed(name)) ? 503 : 404,
                              report.error());
     }
 

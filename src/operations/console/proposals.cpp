@@ -6,8 +6,10 @@ namespace headroom::console {
 
 std::unique_lock<std::mutex> Proposals::lock_unexpired() {
     std::unique_lock lock(mutex_);
-    std::erase_if(waiting_, [now = runtime::wall_ns()](const Proposal& each) {
-        return Duration{now - each.wall_ns} > age_max;
+    std::erase_if(waiting_, [&, now = runtime::wall_ns()](const Proposal& each) {
+        const bool has_lapsed = Duration{now - each.wall_ns} > age_max;
+        if (has_lapsed && each.approvals == 0) dropped_.push_back({each, {}, now});
+        return has_lapsed;
     });
     return lock;
 }
@@ -33,11 +35,12 @@ void Proposals::remove(std::uint64_t id) {
     std::erase_if(waiting_, [&](const Proposal& each) { return each.id == id; });
 }
 
-Proposals::Rejection Proposals::reject(std::uint64_t id) {
+Proposals::Rejection Proposals::reject(std::uint64_t id, const std::string& who) {
     const auto lock = lock_unexpired();
     const auto found = std::ranges::find(waiting_, id, &Proposal::id);
     if (found == waiting_.end()) return Rejection::not_waiting;
     if (found->approvals != 0) return Rejection::too_late;
+    dropped_.push_back({std::move(*found), who, runtime::wall_ns()});
     waiting_.erase(found);
     return Rejection::done;
 }
@@ -64,6 +67,16 @@ std::optional<Proposal> Proposals::find(std::uint64_t id) {
 std::vector<Proposal> Proposals::list() {
     const auto lock = lock_unexpired();
     return waiting_;
+}
+
+std::vector<DroppedProposal> Proposals::dropped() {
+    const auto lock = lock_unexpired();
+    return dropped_;
+}
+
+void Proposals::on_noted(std::uint64_t id) {
+    const auto lock = lock_unexpired();
+    std::erase_if(dropped_, [&](const DroppedProposal& each) { return each.proposal.id == id; });
 }
 
 }  // namespace headroom::console

@@ -21,6 +21,13 @@ struct Proposal {
     std::uint32_t approvals = 0;  // Those that are under way, or that the ledger may have saved.
 };
 
+// One that has left the list without being carried out, until the ledger has a note of that.
+struct DroppedProposal {
+    Proposal proposal;
+    std::string rejected_by;  // Empty if it has lapsed.
+    std::int64_t wall_ns = 0;
+};
+
 // For any thread.
 class Proposals {
 public:
@@ -31,19 +38,22 @@ public:
     Result<> add(Proposal proposal);
     void remove(std::uint64_t id);
     enum class Rejection : std::uint8_t { done, too_late, not_waiting };
-    Rejection reject(std::uint64_t id);
+    Rejection reject(std::uint64_t id, const std::string& who);
     // From here on it can't be rejected. False if it no longer waits.
     [[nodiscard]] bool begin_approval(std::uint64_t id);
     // For an approval that is known to have changed nothing.
     void withdraw_approval(std::uint64_t id);
     [[nodiscard]] std::optional<Proposal> find(std::uint64_t id);
     [[nodiscard]] std::vector<Proposal> list();  // Oldest first.
+    [[nodiscard]] std::vector<DroppedProposal> dropped();
+    void on_noted(std::uint64_t id);
 
 private:
     std::unique_lock<std::mutex> lock_unexpired();
 
     std::mutex mutex_;
     std::vector<Proposal> waiting_;
+    std::vector<DroppedProposal> dropped_;
     std::set<std::uint64_t> used_ids_;
 };
 

@@ -157,15 +157,17 @@ void Totals::add(const AccountRow& row, const Levels& levels) {
     margin += to_double(row.margin);
     price_cost += to_double(row.limit - row.capacity);
     room += std::max(0.0, to_double(row.room));
-    shortfall += std::max(0.0, -to_double(row.room));
+    unaccounted += to_double(row.unaccounted);
+    unused += to_double(row.room + row.unaccounted);
+    shortfall += std::max(0.0, -to_double(row.room + row.unaccounted));
     deficits += row.deficit;
     killed += row.killed != 0 ? 1 : 0;
     shocked += row.shocked;
     limits_pending += row.limit_pending;
     limit += to_double(row.limit);
     held += to_double(row.held);
-    exposure += to_double(row.exposure);
-    if (row.deficit != 0) deficit += std::max(0.0, -to_double(row.room));
+    exposure += to_double(operate::known_exposure(row));
+    if (row.deficit != 0) deficit += std::max(0.0, -to_double(row.room + row.unaccounted));
     move = std::max(move, row.move);
     oldest_run = std::max(oldest_run, row.run_age);
 }

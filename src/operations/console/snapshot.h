@@ -100,9 +100,11 @@ struct Totals {
     // One account's room can't cover another's lack of it, so they are summed apart.
     double room = 0;
     double shortfall = 0;
+    double unused = 0;  // Of the backing, as far as is known.
     double limit = 0;
     double held = 0;
     double exposure = 0;
+    double unaccounted = 0;
     double deficit = 0;
     double move = 0;  // The largest since an account's run.
     Duration oldest_run{};

@@ -2,11 +2,11 @@
 
 #include "model/run.h"
 #include "model/underlyings.h"
+#include "operate/fields.h"
 
 namespace headroom::operate {
 namespace {
 
-constexpr Duration gateway_patience = 400ms;
 // One that has lost its lease is most likely down, and would hold up every look at an account.
 constexpr Duration unleased_patience = 50ms;
 constexpr std::size_t denials_max = 50;
@@ -33,6 +33,14 @@ Contract Prices::live(InstrumentId id, const Contract& contract) const {
     return model::at_tick(contract, index_of(id) < by_id_.size() ? by_id_[index_of(id)] : Price{});
 }
 
+std::vector<Price> Prices::ticks(const Reference& reference) const {
+    std::vector<Price> ticks = by_id_;
+    for (auto index = static_cast<std::uint32_t>(ticks.size());
+         index < reference.instruments().size(); ++index)
+        ticks.push_back(opening_tick(reference.instruments()[index].contract));
+    return ticks;
+}
+
 double backing_of(const AccountRow& row) { return to_double(std::min(row.equity, row.cap)); }
 
 double usage_of(double backing, double room) {
@@ -40,7 +48,9 @@ double usage_of(double backing, double room) {
     return room < 0 ? HUGE_VAL : 0;
 }
 
-double usage_of(const AccountRow& row) { return usage_of(backing_of(row), to_double(row.room)); }
+double usage_of(const AccountRow& row) {
+    return usage_of(backing_of(row), to_double(row.room + row.unaccounted));
+}
 
 bool is_stopped(const AccountRow& row) {
     return row.stop != Reason::none && row.stop != Reason::kill_switch && row.deficit == 0 &&
@@ -58,7 +68,7 @@ OrderId order_id_of(const DenialRow& denial) {
 
 Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout) {
     if (auto fresh = session.refresh(timeout); !fresh) return tl::unexpected(fresh.error());
-    const auto id = session.reference()->find_account(name);
+    const auto id = session.reference()->find_account(trimmed(name));
     if (!id) return failure("there is no account '{}'", name);
     return session.details(session.file().settings.topology.shard_of(*id), {*id}, timeout)
         .map([](const std::vector<AccountDetail>& details) { return details.front(); });
@@ -83,9 +93,14 @@ Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& 
             activity.orders.emplace_back(gateway.index, order);
         activity.has_more_orders = activity.has_more_orders || view.has_more_orders != 0;
         activity.denials.insert(activity.denials.end(), view.denials.begin(), view.denials.end());
+        activity.denials_from_ns = std::max(activity.denials_from_ns, view.denials_from_ns);
     }
     std::ranges::sort(activity.denials, std::greater{}, &DenialRow::wall_ns);
-    activity.denials.resize(std::min(activity.denials.size(), denials_max));
+    if (activity.denials.size() > denials_max) {
+        activity.denials.resize(denials_max);
+        activity.denials_from_ns =
+            std::max(activity.denials_from_ns, activity.denials.back().wall_ns);
+    }
     return activity;
 }
 
@@ -113,12 +128,10 @@ Result<AccountReport> value_account(Session& session, const std::string& name, D
     return report;
 }
 
-Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout) {
-    auto report = value_account(session, name, timeout);
-    if (!report) return report;
+Gateways gateways_of(const Session& session, const AccountDetail& detail) {
     std::vector<NodeId> gateways = session.file().nodes(Role::gateway);
     std::vector<NodeId> unleased = gateways;
-    for (const HolderRow& holder : report->detail.holders) {
+    for (const HolderRow& holder : detail.holders) {
         if (holder.state != HolderState::leased) continue;
         const NodeId gateway{Role::gateway, gateway_of(holder.incarnation)};
         std::erase(unleased, gateway);
@@ -126,6 +139,13 @@ Result<AccountReport> report_on(Session& session, const std::string& name, Durat
         if (std::ranges::count(gateways, gateway) == 0) gateways.push_back(gateway);
     }
     std::ranges::sort(gateways);
+    return {gateways, unleased};
+}
+
+Result<AccountReport> report_on(Session& session, const std::string& name, Duration timeout) {
+    auto report = value_account(session, name, timeout);
+    if (!report) return report;
+    const auto [gateways, unleased] = gateways_of(session, report->detail);
     Activity activity = activity_of(session, report->detail.row.account, gateways, unleased);
     // The figures have aged during the wait for a gateway that is gone.
     if (!activity.silent.empty()) {

@@ -5,6 +5,8 @@
 
 namespace headroom::operate {
 
+inline constexpr Duration gateway_patience = 400ms;
+
 // A shard's latest prices.
 class Prices {
 public:
@@ -15,6 +17,8 @@ public:
     [[nodiscard]] Price of(const Contract& contract) const;
     // The instrument's contract, at its present volatility.
     [[nodiscard]] Contract live(InstrumentId id, const Contract& contract) const;
+    // One for each instrument.
+    [[nodiscard]] std::vector<Price> ticks(const Reference& reference) const;
     [[nodiscard]] bool are_fresh() const { return fresh_; }
 
 private:
@@ -33,6 +37,7 @@ struct Activity {
     std::vector<std::pair<std::uint32_t, OpenOrderRow>> orders;  // With their gateways.
     bool has_more_orders = false;
     std::vector<DenialRow> denials;     // Newest first.
+    std::int64_t denials_from_ns = 0;   // Older ones may be missing.
     std::vector<std::uint32_t> silent;  // What these gateways have is left out.
 };
 
@@ -45,8 +50,10 @@ struct AccountReport {
 
 // What margin, exposure and prices draw on: equity, or a lower cap.
 double backing_of(const AccountRow& row);
-// The part of that which they take. Above 1 only if the room is negative, and then infinite if
-// there is no backing.
+// Without what silent gateways may have spent since their last reports.
+inline Money known_exposure(const AccountRow& row) { return row.exposure - row.unaccounted; }
+// The part of the backing that they are known to take. Above 1 only if the room is negative, and
+// then infinite if there is no backing.
 double usage_of(double backing, double room);
 double usage_of(const AccountRow& row);
 // By prices or a lack of room, and not by a kill, a deficit or a new limit.
@@ -56,6 +63,12 @@ std::optional<double> move_from(Price from, Price to);
 // An open order's price is one that no market reaches, as a reduce-only stop's is while it waits.
 inline bool is_stand_in(Price price) { return std::abs(to_double(price)) >= 1e9; }
 OrderId order_id_of(const DenialRow& denial);
+
+struct Gateways {
+    std::vector<NodeId> all;  // Both ascend.
+    std::vector<NodeId> unleased;
+};
+Gateways gateways_of(const Session& session, const AccountDetail& detail);
 
 Result<AccountDetail> account_named(Session& session, const std::string& name, Duration timeout);
 // Both lists ascend. It waits less long for those of the gateways that are `unleased`.

@@ -23,15 +23,17 @@ std::string figures_text(const AccountDetail& detail) {
     line("margin", row.margin, "for the positions that the run saw");
     line("limit", row.limit, fmt::format("from a run {:.1f} s old", seconds_in(row.run_age)));
     line(
-        "exposure", row.exposure,
+        "exposure", known_exposure(row),
         fmt::format("at most, and {} at least; {} is fills since the run",
                     money_text(row.exposure_min), money_text(row.unabsorbed - detail.adopted_use)));
+    if (row.unaccounted != Money{})
+        line("unknown", row.unaccounted, "held by silent gateways, which may have spent any of it");
     line("moves", row.limit - row.capacity,
          fmt::format("what prices have cost since; the largest moved {:.2f}%", row.move * 100));
     line("room", row.room, fmt::format("what is left; {} is used", usage_text(usage_of(row))));
     line("capacity", row.capacity, "the limit at present prices");
     line("held", row.held,
-         fmt::format("all budgets; if the shard falls silent, prices may go {:.1f}%",
+         fmt::format("all budgets; if the shard falls silent, a usual stock may go {:.1f}%",
                      row.cover * 100));
     line("cash", row.cash, "after all fills and transfers");
     return text;
@@ -46,7 +48,7 @@ std::string holders_text(const std::vector<HolderRow>& holders) {
         text += fmt::format(
             row, adopted ? "ledger" : fmt::format("gateway:{}", gateway_of(holder.incarnation)),
             adopted ? "" : id_text(raw(holder.incarnation)), money_text(holder.held),
-            money_text(holder.free), why_held(holder.state));
+            is_silent(holder.state) ? "unknown" : money_text(holder.free), why_held(holder.state));
     }
     return text;
 }
@@ -95,6 +97,10 @@ std::string activity_text(const AccountReport& report, const Reference& referenc
                         order_text(denial.side, denial.quantity, denial.instrument, denial.price),
                         name_of(denial.reason), describe(denial));
     }
+    if (activity.denials_from_ns != 0) {
+        text += fmt::format("denials   may be missing from before {}\n",
+                            time_text(activity.denials_from_ns));
+    }
     if (!activity.silent.empty()) {
         text += fmt::format("unknown   the orders of gateway {}, which gave no answer\n",
                             fmt::join(activity.silent, ", "));
@@ -111,6 +117,8 @@ std::string describe(const AccountReport& report, const Reference& reference) {
     std::ranges::replace(flags, "held_fills",
                          "blocked by fills that wait for an import or a `revive`, or at an adapter "
                          "(`headroom venue list`)");
+    const std::string stopped = fmt::format("stopped, as {}", why_stopped(row.stop));
+    std::ranges::replace(flags, "stopped", std::string_view(stopped));
     return fmt::format("account   {} on desk {}: {}\n", account.name, account.desk,
                        flags.empty() ? "trading" : fmt::format("{}", fmt::join(flags, ", "))) +
            figures_text(report.detail) + holders_text(report.detail.holders) +
@@ -119,13 +127,57 @@ std::string describe(const AccountReport& report, const Reference& reference) {
 
 std::string describe(const WhatIf& what_if) {
     constexpr std::string_view row = "{:<9} {:>18} {:>18}\n";
-    const auto& [now, then, prices_fresh] = what_if;
-    return fmt::format(row, "", "NOW", "THEN") +
-           fmt::format(row, "equity", money_text(now.equity), money_text(then.equity)) +
-           fmt::format(row, "margin", money_text(now.margin), money_text(then.margin)) +
-           fmt::format(row, "room", money_text(now.room), money_text(then.room)) +
-           fmt::format(row, "used", usage_text(now.usage), usage_text(then.usage)) +
-           (prices_fresh ? "" : "The shard's prices are stale.\n");
+    const Figures& now = what_if.now;
+    const Figures& then = what_if.then;
+    std::string text = fmt::format(row, "", "NOW", "THEN") +
+                       fmt::format(row, "equity", money_text(now.equity), money_text(then.equity)) +
+                       fmt::format(row, "margin", money_text(now.margin), money_text(then.margin)) +
+                       fmt::format(row, "room", money_text(now.room), money_text(then.room)) +
+                       fmt::format(row, "used", usage_text(now.usage), usage_text(then.usage));
+    if (const auto& order = what_if.order) {
+        text += fmt::format("\nfits      {}\nlargest   {}\n", fit_text(*order),
+                            largest_text(order->largest));
+    }
+    for (const std::string& note : notes_on(what_if)) text += note + "\n";
+    return text;
+}
+
+std::string fit_text(const OrderFit& order) {
+    const std::string lots = fmt::format("{} lots", fmt::group_digits(order.lots));
+    if (order.lots == 0) return "no lot is sure to pass";
+    switch (order.verdict()) {
+        case OrderFit::Verdict::yes:
+            return fmt::format("yes: there is room for {}", lots);
+        case OrderFit::Verdict::no:
+            return fmt::format("no: there is no room for {}", lots);
+        case OrderFit::Verdict::maybe:
+            break;
+    }
+    if (!order.largest.max) return fmt::format("maybe: {} may need cover", lots);
+    return fmt::format("maybe: there is room for {}, but a gateway may refuse them", lots);
+}
+
+std::string largest_text(const ledger::LargestOrder& largest) {
+    const auto min = fmt::group_digits(largest.min);
+    if (largest.max == largest.min) return fmt::format("{} lots", min);
+    if (!largest.max) return fmt::format("{} lots, or more with cover", min);
+    return fmt::format("{} lots at most, and {} are sure to pass", fmt::group_digits(*largest.max),
+                       min);
+}
+
+std::vector<std::string> notes_on(const WhatIf& what_if) {
+    std::vector<std::string> notes;
+    if (what_if.unlisted != Money{}) {
+        notes.push_back(
+            fmt::format("The room may be up to {} more: that is held for orders and fills that "
+                        "can't be listed now.",
+                        money_text(what_if.unlisted)));
+    }
+    if (!what_if.prices_fresh) notes.emplace_back("The shard's prices are stale.");
+    if (what_if.stop != Reason::none && what_if.stop != Reason::prices_stale)
+        notes.push_back(fmt::format("No order passes now, as {}.", why_stopped(what_if.stop)));
+    if (what_if.has_doubts) notes.emplace_back("A price is in doubt, so an order may need more.");
+    return notes;
 }
 
 }  // namespace headroom::operate

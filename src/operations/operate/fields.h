@@ -7,21 +7,29 @@
 
 namespace headroom::operate {
 
+// Without the spaces around it, as come with a name that is pasted.
+std::string trimmed(std::string_view text);
+
 // Takes each field once. The first error sticks, as in csv::Reader.
 class Fields {
 public:
     static constexpr std::int64_t one = 1'000'000;
 
-    explicit Fields(std::map<std::string, std::string> fields) : fields_(std::move(fields)) {}
+    // Spaces around a value are no part of it.
+    explicit Fields(std::map<std::string, std::string> fields);
 
     [[nodiscard]] bool has(const std::string& name) const { return fields_.contains(name); }
     // A blank one is missing.
     std::string text(const std::string& name);
+    // Numbers may have their thousands set apart, as in 50,000 or 50 000.
     std::int64_t micros(const std::string& name, std::int64_t max, std::int64_t min = 0);
     Price price(const std::string& name);
     std::uint32_t count(const std::string& name, std::int64_t max);
+    // Such as 1, or gateway:1.
+    std::uint32_t gateway(const std::string& name);
+    // It may be negative.
+    Quantity lots(const std::string& name);
     bool flag(const std::string& name);
-    AccountId account(const std::string& name, const Reference& reference);
     InstrumentId instrument(const std::string& name, const Reference& reference);
     bool take_if(const std::string& name, std::string_view word);
 

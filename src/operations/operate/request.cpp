@@ -39,8 +39,7 @@ std::uint64_t read_id(Fields& fields) {
 std::optional<std::string> account_field(const Request& request) {
     const std::string& action = request.action;
     if (action == "deposit" || action == "withdraw" || action == "cap") return "account";
-    const auto scope = request.fields.find("scope");
-    if (scope != request.fields.end() && scope->second == "account") return "target";
+    if (Fields(request.fields).take_if("scope", "account")) return "target";
     return std::nullopt;
 }
 
@@ -57,22 +56,34 @@ void read_halt(Fields& fields, Command& command) {
         return fields.fail("'scope' must be account, desk, gateway or firm");
     if (command.scope == Scope::account) fields.text("target");
     if (command.scope == Scope::desk) command.desk = fields.text("target");
-    if (command.scope == Scope::gateway) command.target = fields.count("target", gateways_max - 1);
+    if (command.scope == Scope::gateway) command.target = fields.gateway("target");
     if (command.kind == CommandKind::kill) command.flag = fields.flag("cancel");
     if (command.kind == CommandKind::revive) fields.flag("confirm");
 }
 
+// The ledger is asked for it, as the reference files may take seconds to read.
+template <class Id>
+std::uint32_t read_target(Fields& fields, const std::string& field, Session& session,
+                          Result<Id> (Session::*find)(const std::string&, Duration),
+                          Duration timeout) {
+    const std::string name = fields.text(field);
+    if (name.empty()) return 0;
+    const Result<Id> id = (session.*find)(name, timeout);
+    if (!id) fields.fail(id.error());
+    return raw(id.value_or(Id{}));
+}
+
 // A second of these is left over, and so is an error.
-void read_owner(Fields& fields, const Reference& reference, Command& command) {
+void read_owner(Fields& fields, Session& session, Command& command, Duration timeout) {
     command.kind = CommandKind::set_own_controls;
     if (fields.has("account")) {
-        command.target = raw(fields.account("account", reference));
+        command.target = read_target(fields, "account", session, &Session::find_account, timeout);
     } else if (fields.has("desk")) {
         command.scope = Scope::desk;
         command.desk = fields.text("desk");
     } else if (fields.has("symbol")) {
         command.scope = Scope::instrument;
-        command.target = raw(fields.instrument("symbol", reference));
+        command.target = read_target(fields, "symbol", session, &Session::find_instrument, timeout);
     } else {
         command.kind = CommandKind::set_controls;
     }
@@ -126,8 +137,7 @@ bool repeats_undigested(Fields fields, const Command& command, const Session& se
 }
 
 // It leaves out the id of the account that account_field() names.
-Result<Command> parse(const Request& request, const Session& session) {
-    const Reference& reference = *session.reference();
+Result<Command> parse(const Request& request, Session& session, Duration timeout) {
     Fields fields(request.fields);
     Command command = read_notes(fields);
     if (!request.paths.empty()) fields.fail("it takes no file");
@@ -147,12 +157,12 @@ Result<Command> parse(const Request& request, const Session& session) {
         command.amount = lifts ? money_max : Money{fields.micros("amount", money_max.micros)};
     } else if (action == "restrict" || action == "unrestrict") {
         command.kind = CommandKind::restrict;
-        command.target = raw(fields.instrument("symbol", reference));
+        command.target = read_target(fields, "symbol", session, &Session::find_instrument, timeout);
         if (action == "restrict")
             command.flag =
                 raw(fields.flag("allow_closing") ? Restriction::opening : Restriction::all);
     } else if (action == "controls") {
-        read_owner(fields, reference, command);
+        read_owner(fields, session, command, timeout);
         if (!repeats_undigested(fields, command, session))
             command.amount = digest_of_controls(fields);
         command.controls = read_controls(fields, controls_before(command, session));
@@ -172,7 +182,7 @@ Result<Command> parse(const Request& request, const Session& session) {
 
 std::optional<Date> date_in(const Request& request) {
     const auto date = request.fields.find("date");
-    return date == request.fields.end() ? std::nullopt : parse_date(date->second);
+    return date == request.fields.end() ? std::nullopt : parse_date(trimmed(date->second));
 }
 
 // Empty if there is none, or if the shard does not say.
@@ -352,7 +362,12 @@ Command read_notes(Fields& fields) {
 
 // Shard 0 is asked only if need be, so that a kill works while it has no leader.
 Result<Command> command_of(Session& session, const Request& request, Duration timeout) {
-    auto command = parse(request, session);
+    // Controls rest on the present ones, and a proposal is described by names.
+    const bool is_proposed = session.file().second_operator && request.action.ends_with("restrict");
+    if (request.action == "controls" || is_proposed) {
+        if (auto fresh = session.refresh(timeout); !fresh) return tl::unexpected(fresh.error());
+    }
+    auto command = parse(request, session, timeout);
     if (command && names_one_account(*command)) {
         const std::string name = account_named_in(request);
         const Reference& reference = *session.reference();
@@ -366,8 +381,7 @@ Result<Command> command_of(Session& session, const Request& request, Duration ti
             return std::move(*command);
         });
     }
-    if (command && !sets_controls(*command)) return command;
-    return session.refresh(timeout).and_then([&] { return parse(request, session); });
+    return command;
 }
 
 Result<bool> needs_second_operator(Session& session, const Request& request, const Command& command,

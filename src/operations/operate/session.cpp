@@ -294,6 +294,16 @@ Result<AccountId> Session::find_account(const std::string& name, Duration timeou
     return failure("shard 0 has no leader, and no other knows an account '{}'", name);
 }
 
+Result<InstrumentId> Session::find_instrument(const std::string& symbol, Duration timeout) {
+    const auto reply =
+        client_.ask<AccountView>(file_.replicas(0), AccountQuery{.symbol = symbol}, timeout,
+                                 [](const AccountView& view) { return view.shard == 0; });
+    cut_off_ = !reply;
+    if (!reply) return failure("shard 0 has no leader; is the cluster up?");
+    if (reply->message.symbol_named.empty()) return failure("there is no symbol '{}'", symbol);
+    return reply->message.symbol_named.front();
+}
+
 Result<bool> Session::try_out(Command command, Duration timeout) {
     const auto reply =
         send({.command = std::move(command), .unused_until = UINT64_MAX, .is_trial = 1}, timeout);
@@ -374,9 +384,13 @@ std::size_t Session::finish_kills() {
 }
 
 // Asking is repeating the command, which is in order only where the shard already has it.
+std::optional<CommandReply> Session::ask_about(std::uint32_t shard, const Command& command) {
+    if (!names_one_account(command) && !lists_[shard].shared_ids.contains(command.id)) return {};
+    return try_to_send({shard, head_of(command, 0)});
+}
+
 bool Session::is_in_force(std::uint32_t shard, const Command& command) {
-    if (!names_one_account(command) && !lists_[shard].shared_ids.contains(command.id)) return false;
-    const auto reply = try_to_send({shard, head_of(command, 0)});
+    const auto reply = ask_about(shard, command);
     return reply && reply->state == CommandState::in_force;
 }
 
@@ -472,14 +486,21 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
     const auto is_copied = [&](const History& list) {
         return list.shared_ids.contains(command.id);
     };
+    bool has_changed = false;
+    const auto is_done = [&](std::uint32_t shard) {
+        const auto reply = ask_about(shard, command);
+        has_changed = has_changed || (reply && reply->changed_nothing == 0);
+        return reply && reply->state == CommandState::in_force;
+    };
     while (true) {
         if (!for_one && !std::all_of(lists_.begin(), lists_.end(), is_copied)) repair();
-        std::erase_if(waiting, [&](std::uint32_t shard) { return is_in_force(shard, command); });
+        std::erase_if(waiting, is_done);
         receipt.elapsed = runtime::now() - start;
         if (waiting.empty() || receipt.elapsed >= timeout) break;
         std::this_thread::sleep_for(std::max(ask_again_after, receipt.elapsed / 20));
     }
     receipt.state = waiting.empty() ? CommandState::in_force : CommandState::saved;
+    receipt.changed_nothing = waiting.empty() && !has_changed;
     return receipt;
 }
 

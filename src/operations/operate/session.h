@@ -31,11 +31,12 @@ struct Receipt {
     std::string error;                          // Why it was rejected.
     std::vector<std::uint32_t> shards_waiting;  // Where a saved command is not yet in force.
     std::set<std::uint32_t> shards_stopped;     // Where a stopgap is in force.
-    Duration elapsed{};
+    Duration elapsed{};  // Whoever shows it makes it the whole time since the operator asked.
     std::string still_stopped_by;    // After an undo: a wider stop that covers the same orders.
     std::vector<std::string> notes;  // Such as the closed accounts that an import replaces.
     std::string not_cancelled_at;    // After a kill that cancels: an exchange that isn't done.
     bool cancels_are_lost = false;   // That is an adapter which can't use its books.
+    bool changed_nothing = false;    // On any shard.
     bool is_overtaken = false;       // See CommandReply.
 };
 
@@ -45,7 +46,8 @@ public:
     // `founding` is what the cluster's reference files hold. Without it, they are read.
     static Result<Session> open(const config::ClusterFile& file,
                                 std::shared_ptr<const Reference> founding = {});
-    // For a stop, which must work whatever the reference files hold. Its reference() stays empty.
+    // For what is urgent, and must work whatever the reference files hold. Its reference() stays
+    // empty.
     static Result<Session> open_without_reference(config::ClusterFile file);
 
     // Asks a shard's leader, and learns of its latest commands and of new reference data.
@@ -66,6 +68,8 @@ public:
                                                Duration timeout);
     // Its full id, from whichever shard answers.
     Result<AccountId> find_account(const std::string& name, Duration timeout);
+    // From shard 0.
+    Result<InstrumentId> find_instrument(const std::string& symbol, Duration timeout);
     // Whether the shard has a command with this id.
     Result<bool> has_taken(std::uint64_t id, Duration timeout, std::uint32_t shard = 0);
     [[nodiscard]] std::uint32_t deciding_shard(const Command& command) const;
@@ -128,6 +132,7 @@ private:
     auto attempt(std::uint32_t shard, const Ask& ask);
     Result<runtime::Reply<ShardView>> try_to_look(std::uint32_t shard);
     std::optional<CommandReply> try_to_send(const CommandRequest& request);
+    std::optional<CommandReply> ask_about(std::uint32_t shard, const Command& command);
     Receipt see_through(CommandRequest request, Duration timeout, bool may_be_old);
     bool copy(std::uint32_t shard, Command command);
     void copy_mistaken(std::uint32_t shard);

@@ -8,40 +8,98 @@
 namespace headroom::operate {
 namespace {
 
-void add_fill(Fields& fields, const Reference& reference, const Prices& prices,
-              model::Portfolio& portfolio) {
-    const bool sells = fields.take_if("side", "sell");
-    if (!sells && !fields.take_if("side", "buy")) fields.fail("'side' must be buy or sell");
-    const Quantity lots = Quantity{fields.count("quantity", order_quantity_max)} * (sells ? -1 : 1);
-    const InstrumentId id = fields.instrument("symbol", reference);
-    if (!reference.is_listed(id)) return;
-    const Contract contract = prices.live(id, reference.contract(id));
-    const double price = fields.has("price") ? to_double(fields.price("price"))
-                                             : model::value_of(contract, prices.of(contract));
-    const double cost = static_cast<double>(lots) * contract.multiplier * price;
-    if (std::abs(cost) > to_double(money_max)) return fields.fail("the order is worth too much");
-    portfolio.cash = std::clamp(portfolio.cash - money_above(cost), Money{} - cash_max, cash_max);
-    const auto held = std::ranges::find(portfolio.holdings, id, &model::Holding::instrument);
-    if (held != portfolio.holdings.end()) {
-        held->quantity += lots;
-    } else {
-        portfolio.holdings.push_back({id, 0, lots, prices.of(contract), contract});
-    }
+struct AskedOrder {
+    InstrumentId instrument{};
+    Side side = Side::buy;
+    std::optional<Quantity> lots;
+    std::optional<Price> price;
+};
+
+struct Question {
+    std::optional<AskedOrder> order;
+    double move = 0;
+    std::optional<InstrumentId> mover;  // Otherwise all underlyings move.
+};
+
+// What the gateways and the leader have of one account, at about one moment.
+struct Held {
+    std::vector<OpenLotsView> gateways;
+    ledger::RoomView room;
+};
+
+AskedOrder read_order(Fields& fields, const Reference& reference) {
+    AskedOrder order{.side = fields.take_if("side", "sell") ? Side::sell : Side::buy};
+    if (order.side == Side::buy && !fields.take_if("side", "buy"))
+        fields.fail("'side' must be buy or sell");
+    if (fields.has("quantity")) order.lots = fields.count("quantity", order_quantity_max);
+    order.instrument = fields.instrument("symbol", reference);
+    if (fields.has("price")) order.price = fields.price("price");
+    return order;
 }
 
-void move_prices(Fields& fields, const Reference& reference, model::Portfolio& portfolio) {
-    const double move =
-        static_cast<double>(fields.micros("move", 10 * Fields::one, 1 - Fields::one)) / Fields::one;
-    const bool moves_all = !fields.has("underlying");
-    const InstrumentId only =
-        moves_all ? InstrumentId{} : fields.instrument("underlying", reference);
-    if (!moves_all && reference.is_listed(only) && reference.contract(only).is_option()) {
-        fields.fail("'underlying' must be a stock or a future");
+Result<Question> read_question(Fields& fields, const Reference& reference) {
+    Question question;
+    if (fields.has("symbol") || fields.has("quantity"))
+        question.order = read_order(fields, reference);
+    if (!question.order && !fields.has("move")) fields.fail("give an order, a move, or both");
+    if (fields.has("move")) {
+        const std::int64_t micros = fields.micros("move", 10 * Fields::one, 1 - Fields::one);
+        question.move = static_cast<double>(micros) / Fields::one;
+        if (fields.has("underlying")) question.mover = fields.instrument("underlying", reference);
     }
-    for (model::Holding& holding : portfolio.holdings) {
-        if (!moves_all && holding.contract.underlying != only) continue;
-        const double price = to_double(holding.underlying_price);
-        holding.underlying_price = price_near(price + move * std::abs(price));
+    if (auto read = fields.finish(); !read) return tl::unexpected(read.error());
+    if (question.mover && reference.contract(*question.mover).is_option())
+        return failure("'underlying' must be a stock or a future");
+    return question;
+}
+
+// The leader is asked last, so an order that fills meanwhile counts twice, and none is missed.
+Result<Held> ask_what_is_held(Session& session, const AccountDetail& detail,
+                              const Question& question, Duration timeout) {
+    const AccountId id = detail.row.account;
+    ledger::RoomQuery query{.shard = session.file().settings.topology.shard_of(id), .account = id};
+    std::set<InstrumentId> instruments;
+    if (question.order) instruments.insert(question.order->instrument);
+    const Gateways gateways = gateways_of(session, detail);
+    std::vector<NodeId> leased;
+    std::ranges::set_difference(gateways.all, gateways.unleased, std::back_inserter(leased));
+    Held held;
+    for (auto& [node, view] :
+         session.client().ask_each<OpenLotsView>(leased, OpenLotsQuery{id}, gateway_patience)) {
+        if (view.account != id || view.is_whole == 0) continue;
+        for (const OpenLots& row : view.rows) instruments.insert(row.instrument);
+        query.listed.push_back(view.incarnation);
+        held.gateways.push_back(std::move(view));
+    }
+    query.instruments.assign(instruments.begin(), instruments.end());
+    auto reply = session.client().ask<ledger::RoomView>(
+        session.file().replicas(query.shard), query, timeout,
+        [&](const ledger::RoomView& view) { return view.account == id; });
+    if (!reply) return failure("shard {} did not answer", query.shard);
+    held.room = std::move(reply->message);
+    return held;
+}
+
+Result<> add_fill(model::Portfolio& portfolio, model::Holding fill, Price price) {
+    const double cost = model::units_of(fill) * to_double(price);
+    if (std::abs(cost) > to_double(money_max)) return failure("the order is worth too much");
+    portfolio.cash = std::clamp(portfolio.cash - money_above(cost), Money{} - cash_max, cash_max);
+    const auto held =
+        std::ranges::find(portfolio.holdings, fill.instrument, &model::Holding::instrument);
+    if (held != portfolio.holdings.end()) {
+        held->quantity += fill.quantity;
+    } else {
+        portfolio.holdings.push_back(fill);
+    }
+    return {};
+}
+
+void move_prices(const Question& question, const Reference& reference, std::vector<Price>& ticks) {
+    for (std::uint32_t index = 0; index < ticks.size(); ++index) {
+        if (reference.instruments()[index].contract.is_option()) continue;
+        if (question.mover && index_of(*question.mover) != index) continue;
+        const double price = to_double(ticks[index]);
+        ticks[index] = price_near(price + question.move * std::abs(price));
     }
 }
 
@@ -56,12 +114,12 @@ Result<model::Outcome> outcome_of(Session& session, AccountId account,
                                model::names_of(*session.reference(), account, portfolio), timeout);
 }
 
-Figures figures_of(const model::Outcome& outcome, const AccountDetail& detail) {
-    AccountRow row = detail.row;
-    const Money open = row.exposure - row.unabsorbed + detail.adopted_use;
-    row.equity = outcome.equity;
-    row.room = ledger::limit_of(outcome, {}, row.cap) - open;
-    return {row.equity, ledger::margin_of(outcome), row.room, usage_of(row)};
+Figures figures_of(const model::Outcome& outcome, ledger::Outlook& outlook, Money cap) {
+    const double room = outlook.room_after(outcome);
+    const double bound = 2 * to_double(money_max);
+    return {outcome.equity, ledger::margin_of(outcome),
+            money_below(std::clamp(room, -bound, bound)),
+            usage_of(to_double(std::min(outcome.equity, cap)), room)};
 }
 
 }  // namespace
@@ -73,26 +131,56 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
     const auto report = value_account(session, fields.text("account"), timeout);
     if (!report) return tl::unexpected(report.error());
     const Reference& reference = *session.reference();
-    const AccountRow& row = report->detail.row;
+    const AccountDetail& detail = report->detail;
+    const Prices& prices = report->prices;
+    const AccountRow& row = detail.row;
     if (row.valued == 0) return failure("the account has had no risk run yet");
+    const auto question = read_question(fields, reference);
+    if (!question) return tl::unexpected(question.error());
+    const auto held = ask_what_is_held(session, detail, *question, timeout);
+    if (!held) return tl::unexpected(held.error());
 
-    model::Portfolio now{.cash = row.cash};
-    for (const auto& [id, padding, quantity] : report->detail.positions) {
-        const Contract contract = report->prices.live(id, reference.contract(id));
-        now.holdings.push_back({id, 0, quantity, report->prices.of(contract), contract});
-    }
-    model::Portfolio then = now;
-    const bool trades = fields.has("symbol") || fields.has("quantity");
-    if (!trades && !fields.has("move")) fields.fail("give an order, a move, or both");
-    if (trades) add_fill(fields, reference, report->prices, then);
-    if (fields.has("move")) move_prices(fields, reference, then);
-    const auto before =
-        fields.finish().and_then([&] { return outcome_of(session, row.account, now, timeout); });
+    const auto holding_of = [&](InstrumentId id, Quantity quantity) {
+        const Contract contract = prices.live(id, reference.contract(id));
+        return model::Holding{id, 0, quantity, prices.of(contract), contract};
+    };
+    model::Portfolio portfolio{.cash = row.cash};
+    for (const Position& each : detail.positions)
+        portfolio.holdings.push_back(holding_of(each.instrument, each.quantity));
+    const auto before = outcome_of(session, row.account, portfolio, timeout);
     if (!before) return tl::unexpected(before.error());
-    return outcome_of(session, row.account, then, timeout).map([&](const model::Outcome& after) {
-        return WhatIf{figures_of(*before, report->detail), figures_of(after, report->detail),
-                      report->prices.are_fresh()};
-    });
+    const model::Model& model = model::model_of(session.file().risk_model);
+    std::vector<Price> ticks = prices.ticks(reference);
+    std::optional<ledger::Outlook> outlook(std::in_place, reference, model, ticks, held->room,
+                                           held->gateways);
+    WhatIf answer{.now = figures_of(*before, *outlook, row.cap),
+                  .prices_fresh = prices.are_fresh(),
+                  .unlisted = money_above(std::ranges::max(held->room.unlisted)),
+                  .stop = held->room.stop,
+                  .has_doubts = held->room.has_doubts != 0};
+
+    if (const auto& order = question->order) {
+        model::Holding fill = holding_of(order->instrument, 0);
+        const Price price = order->price.value_or(
+            price_near(model::value_of(fill.contract, fill.underlying_price)));
+        const ledger::LargestOrder largest =
+            outlook->largest(order->instrument, order->side, price);
+        answer.order = {order->lots.value_or(largest.min), largest};
+        fill.quantity = signed_quantity(order->side, answer.order->lots);
+        if (auto added = add_fill(portfolio, fill, price); !added)
+            return tl::unexpected(added.error());
+    }
+    if (question->move != 0) {
+        move_prices(*question, reference, ticks);
+        for (model::Holding& each : portfolio.holdings)
+            each.underlying_price = ticks[index_of(each.contract.underlying)];
+        outlook.emplace(reference, model, ticks, held->room, held->gateways);
+    }
+    return outcome_of(session, row.account, portfolio, timeout)
+        .map([&](const model::Outcome& after) {
+            answer.then = figures_of(after, *outlook, row.cap);
+            return answer;
+        });
 }
 
 }  // namespace headroom::operate

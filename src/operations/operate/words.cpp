@@ -76,6 +76,20 @@ std::string_view why_held(HolderState state) {
     return causes.at(raw(state));
 }
 
+std::string_view why_stopped(Reason stop) {
+    // clang-format off
+    switch (stop) {
+        case Reason::budget_elsewhere: return "silent gateways hold its room";
+        case Reason::price_move: return "prices have taken its room";
+        case Reason::prices_stale: return "its shard's prices are stale";
+        case Reason::no_headroom: return "it is full";
+        case Reason::deficit: return "it is in deficit";
+        case Reason::kill_switch: return "a kill switch is on, or the day is closed";
+        default: return "it waits for budget to come back, a run or held fills";
+    }
+    // clang-format on
+}
+
 std::vector<std::string_view> flags_of(const AccountRow& row) {
     const std::array<bool, flag_names.size()> raised{
         row.deficit != 0, row.killed != 0,        is_stopped(row), row.held_fills != 0,
@@ -213,6 +227,12 @@ std::string describe(const Receipt& receipt) {
                            id_text(receipt.id));
     }
     if (*receipt.state == CommandState::rejected) return receipt.error;
+    if (receipt.changed_nothing && receipt.not_cancelled_at.empty()) {
+        return "nothing was changed, as it was so already" +
+               (receipt.still_stopped_by.empty()
+                    ? ""
+                    : "; its orders stay blocked by " + receipt.still_stopped_by);
+    }
     if (!receipt.still_stopped_by.empty())
         return "undone everywhere, but its orders stay blocked by " + receipt.still_stopped_by;
     if (receipt.cancels_are_lost) {

@@ -25,6 +25,12 @@ std::string symbol_of(const Reference& reference, InstrumentId id);
 
 std::string_view state_name(HolderState state);
 std::string_view why_held(HolderState state);
+// Nobody knows how much of its budget is spent.
+inline bool is_silent(HolderState state) {
+    return state != HolderState::leased && state != HolderState::adopted;
+}
+// For an AccountRow's `stop`. It follows "as".
+std::string_view why_stopped(Reason stop);
 inline constexpr std::array<std::string_view, 7> flag_names{
     "deficit", "killed", "stopped", "held_fills", "shocked", "limit_pending", "opening"};
 std::vector<std::string_view> flags_of(const AccountRow& row);
@@ -40,6 +46,10 @@ std::string describe(const DenialRow& denial);
 std::string target_of(const OwnControls& own, const Reference& reference);
 // The name, number or nothing that a request gives as its `target`.
 std::string target_of(const HaltRow& halt, const Reference& reference);
+std::string fit_text(const OrderFit& order);
+std::string largest_text(const ledger::LargestOrder& largest);
+// Sentences on whatever makes its figures less than exact.
+std::vector<std::string> notes_on(const WhatIf& what_if);
 // These are whole lines.
 std::string describe(const AccountNote& note, const Reference& reference);
 std::string describe(const AccountReport& report, const Reference& reference);

@@ -62,7 +62,6 @@ const showDenials = table(
     ["Room left", "number", (each) => whole(each.room)],
     ["Free at its gateway", "number", (each) => whole(each.gateway_free)],
   ],
-  { empty: "No recent denials" },
 );
 
 // Until the exchanges have listed a dead gateway's orders, nobody can.
@@ -73,31 +72,42 @@ const isPartlyUnknown = (account) =>
 const usageNote = ({ usage, equity }) =>
   usage !== null ? `${percent(usage)} is used` : equity > 0 ? "its cap is 0" : "it has no equity";
 
+// Gateways keep them in memory, and only a few.
+const denialsNote = ({ denials_from, gateways_silent }) =>
+  [
+    denials_from && `any before ${denials_from.slice(0, 19).replace("T", " ")} UTC may be missing`,
+    gateways_silent.length > 0 && `those of gateway ${gateways_silent.join(", ")} are unknown`,
+  ]
+    .filter(Boolean)
+    .join("; ");
+
 function showFigures(account) {
-  const { equity, cap, margin, exposure, room, adopted_use } = account;
+  const { equity, cap, margin, exposure, room, adopted_use, unaccounted } = account;
   const fills = account.unabsorbed - adopted_use;
   fill(
     byId("account-tiles"),
     tile("Equity", whole(equity), cap === null ? "no cap" : `capped at ${whole(cap)}`),
     tile("Margin", whole(margin), `from a run ${age(account.run_age_s)} old`),
     tile("Limit", whole(account.limit), `${cap === null ? "equity" : "at most the cap"} less margin`),
-    tile("Exposure", whole(exposure), `${whole(exposure - fills)} open, ${whole(fills)} from fills`),
+    tile("Exposure", whole(exposure), `at most ${whole(exposure - fills)} open, ${whole(fills)} from fills`),
+    ...(unaccounted > 0 ? [tile("Unknown", whole(unaccounted), "held by silent gateways", "warn")] : []),
     tile("Lost to prices", whole(account.price_cost), `largest move ${percent(account.move)}`),
     tile("Left", whole(room), usageNote(account), room < 0 ? "bad" : ""),
     tile("Cash", whole(account.cash), "after fills and transfers"),
   );
-  fill(byId("cover"), `if the shard falls silent, prices may go ${percent(account.cover)}`);
+  fill(byId("cover"), `if the shard falls silent, a usual stock may go ${percent(account.cover)}`);
   showHolders(account.holders.filter((each) => each.held !== 0).sort((a, b) => b.held - a.held));
   showPositions(account.positions.map((each, place) => ({ ...each, ...account.prices[place] })));
   showOrders([...account.open_orders, ...account.adopted_orders], {
     ifEmpty: isPartlyUnknown(account) ? "None that is known" : "No open orders",
   });
-  showDenials(account.denials);
+  showDenials(account.denials, { ifEmpty: "None that is known" });
+  fill(byId("denials-from"), denialsNote(account));
 }
 
 const notesOn = (account) =>
   [
-    account.stop && `Its orders are stopped: ${spaced(account.stop)}.`,
+    account.stop && `Its orders are stopped, as ${account.why_stopped}.`,
     account.held_fills > 0 &&
       `Held fills: ${account.held_fills}. Import what is missing, or list the venue's held reports.`,
     !account.prices_fresh && "Its prices are stale.",
@@ -144,16 +154,32 @@ export async function openAccount(name) {
   if (!dialog.open) dialog.showModal();
 }
 
+function orderTiles({ quantity, fits, largest, largest_sure }) {
+  const [answer, why, tone] = {
+    yes: ["Yes", `${whole(quantity)} lots, by margin`, ""],
+    maybe: ["Maybe", "a gateway may refuse it", "warn"],
+    no: ["No", "there is no room for it", "bad"],
+  }[fits];
+  const sure = largest === largest_sure ? "lots, now" : `at most; ${whole(largest_sure)} are sure to pass`;
+  return [
+    tile("Fits", answer, why, tone),
+    tile("Largest order", whole(largest ?? largest_sure), largest === null ? "or more with cover" : sure),
+  ];
+}
+
 async function workOut(form) {
-  const asked = Object.fromEntries([...new FormData(form)].filter(([, value]) => value !== ""));
+  const asked = Object.fromEntries([...new FormData(form)].filter(([, value]) => value.trim() !== ""));
   if (!asked.symbol && !asked.quantity) delete asked.side;
   if (asked.move) asked.move = (asked.move / 100).toFixed(6);
-  const { now, then } = await call(`what-if?${new URLSearchParams({ ...asked, account: chosen })}`);
+  const query = new URLSearchParams({ ...asked, account: chosen });
+  const { now, then, order, notes } = await call(`what-if?${query}`);
   return [
     tile("Equity", whole(then.equity), `from ${whole(now.equity)}`),
     tile("Margin", whole(then.margin), `from ${whole(now.margin)}`),
     tile("Left", whole(then.room), `from ${whole(now.room)}`, then.room < 0 ? "bad" : ""),
     tile("Used", used(then.usage), `from ${used(now.usage)}`),
+    ...(order ? orderTiles(order) : []),
+    ...notes.map((note) => toned("warn", note)),
   ];
 }
 

@@ -31,7 +31,7 @@ function riskNotices({ firm, levels }) {
     [firm.with_held_fills, "bad", "held_fills", "with held fills"],
     [firm.alarms, "bad", "alarm", `past ${percent(levels.alarm_at)} used`],
     [firm.warnings, "warn", "warning", `past ${percent(levels.warn_at)} used`],
-    [firm.shocked, "warn", "shocked", `awaiting a run after moves of up to ${percent(firm.move)}`],
+    [firm.shocked, "warn", "shocked", `awaiting a run; prices have moved by up to ${percent(firm.move)}`],
   ]
     .filter(([count]) => count > 0)
     .map(([count, tone, flag, text]) => {

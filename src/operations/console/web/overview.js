@@ -109,10 +109,14 @@ function riskTiles({ firm, recent }) {
       : tile(name, value, note, tone);
   const usage = firm.usage === null ? "no equity" : `${percent(firm.usage)} is used`;
   const lacks = firm.shortfall > 0 ? `; some lack ${compact(firm.shortfall)}` : "";
+  const exposureNote =
+    firm.unaccounted > 0
+      ? `silent gateways hold ${compact(firm.unaccounted)} more`
+      : "at most, in open orders and new fills";
   return [
     sum("Equity", compact(firm.equity), `in ${whole(firm.accounts)} accounts`),
     sum("Margin", compact(firm.margin), `oldest run ${age(firm.oldest_run_s)}`),
-    sum("Exposure", compact(firm.exposure), "open orders and new fills"),
+    sum("Exposure", compact(firm.exposure), exposureNote),
     sum("Lost to prices", compact(firm.price_cost), `${recent.runs_per_s.toFixed(1)} runs a second`),
     sum("Left", compact(firm.room), usage + lacks),
     sum(

@@ -13,9 +13,11 @@ export const announceChange = () => document.dispatchEvent(new Event("commanded"
 
 async function give(action, body) {
   try {
-    const { state, message, still_stopped_by, lines } = await call(`commands/${action}`, body);
-    const tone = state === "in_force" && !still_stopped_by ? "good" : "warn";
-    const text = state === "unchanged" ? `${message}.` : `It is ${message}.`;
+    const reply = await call(`commands/${action}`, body);
+    const { state, message, still_stopped_by, changed_nothing, lines } = reply;
+    const tone = state === "in_force" && !still_stopped_by && !changed_nothing ? "good" : "warn";
+    const isSentence = /^nothing/i.test(message);
+    const text = isSentence ? `N${message.slice(1)}.` : `It is ${message}.`;
     return { tone, text, lines, isFinal: state !== "saved", isDone: state !== "unchanged" };
   } catch (error) {
     const text = error.status ? error.message : "No answer came, so it may or may not be saved.";
