@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "archive/archiver.h"
+#include "cluster/keepers.h"
 #include "cluster/probes.h"
 #include "config/serving.h"
 #include "directory/directory.h"
@@ -16,7 +17,7 @@ namespace {
 constexpr Duration patience = 1s;
 
 void add_row(Status& status, const std::string& name, const runtime::Address& address,
-             const std::string& state, const std::string& detail = {}) {
+             std::string_view state, const std::string& detail = {}) {
     std::string row = fmt::format("{:<12} {:<21} {:<10} {}", name, address.text(), state, detail);
     row.erase(row.find_last_not_of(' ') + 1);
     status.text += row + "\n";
@@ -59,7 +60,7 @@ bool has_whole_archive(runtime::Client& client, NodeId archiver) {
     return false;
 }
 
-void add_nodes(Status& status, runtime::Client& client,
+void add_nodes(Status& status, runtime::Client& client, const config::ClusterFile& file,
                const std::map<NodeId, runtime::Address>& addresses) {
     std::vector<NodeId> nodes, gateways;
     nodes.reserve(addresses.size());
@@ -69,6 +70,7 @@ void add_nodes(Status& status, runtime::Client& client,
         if (node.role == Role::gateway) gateways.push_back(node);
     }
     auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience);
+    const auto keepers = ask_keepers(client, file);
     for (const auto& [node, address] : addresses) {
         const auto pong = pongs.find(node);
         if (pong == pongs.end()) {
@@ -81,11 +83,21 @@ void add_nodes(Status& status, runtime::Client& client,
             fmt::format("pid {}, for {} s", pong->second.pid, pong->second.uptime / 1s);
         detail += describe(pong->second.disk);
         const bool is_gateway = node.role == Role::gateway;
-        if (is_gateway) detail += fmt::format(", {} open orders", views[node].open_orders);
+        if (views.contains(node))
+            detail += fmt::format(", {} open orders", views[node].open_orders);
         const bool is_copying = node.role == Role::archiver && !has_whole_archive(client, node);
         if (is_copying) detail += ", may lack records that only the other archiver has";
-        add_row(status, node_name(node), address,
-                is_copying || (is_gateway && !views[node].ready) ? "not ready" : "up", detail);
+        const auto keeper = keepers.find(node);
+        const bool is_ready = !is_copying && (!is_gateway || views[node].ready != 0);
+        add_row(
+            status, node_name(node), address,
+            state_of(pong->second, keeper != keepers.end() ? &keeper->second : nullptr, is_ready),
+            detail);
+    }
+    for (const auto& [node, keeper] : keepers) {
+        if (keeper.loss.empty()) continue;
+        status.text += fmt::format("\n{}: {}\n", node_name(node), keeper.loss);
+        break;
     }
 }
 
@@ -118,6 +130,17 @@ std::string describe(const directory::Listing& listing, std::uint32_t shards) {
 
 }  // namespace
 
+// A keeper's writes fail before the last byte is gone, and it then draws on its reserve.
+std::string_view state_of(const runtime::Pong& pong, const journal::KeeperView* keeper,
+                          bool is_ready) {
+    constexpr std::uint64_t reserve_bytes = 64 << 20;
+    if (keeper != nullptr && !keeper->loss.empty()) return "refuses";
+    if (pong.disk.free_bytes < std::min(reserve_bytes, pong.disk.size_bytes / 20))
+        return "disk full";
+    if (keeper != nullptr && keeper->can_save == 0) return "can't save";
+    return is_ready ? "up" : "not ready";
+}
+
 Result<Status> status(const config::ClusterFile& file) {
     auto options = config::inspector_options(file);
     if (!options) return tl::unexpected(options.error());
@@ -128,7 +151,7 @@ Result<Status> status(const config::ClusterFile& file) {
     }
     auto client = runtime::Client::open(*options);
     if (!client) return tl::unexpected(client.error());
-    add_nodes(status, *client, options->addresses);
+    add_nodes(status, *client, file, options->addresses);
     add_shards(status, *client, file);
     if (const auto fed = file.feeds == 0 ? check_own_feed(*client, file) : Result<>{}; !fed) {
         status.text += fmt::format("\nprices: {}\n", fed.error());
