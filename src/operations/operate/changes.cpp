@@ -43,12 +43,7 @@ struct Given {
         return {given, client::decimal_of(given)};
     }
 
-    Quantity lots() {
-        const std::string text = fields.text("quantity");
-        const auto lots = parse_number<Quantity>(text.substr(text.starts_with('+') ? 1 : 0));
-        if (!lots) fields.fail(fmt::format("a quantity is a whole number, not '{}'", text));
-        return lots.value_or(0);
-    }
+    Quantity lots() { return fields.lots("quantity"); }
 
     Result<> finish() {
         if (!paths.empty()) {
