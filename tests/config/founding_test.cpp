@@ -242,12 +242,17 @@ TEST_F(Founding, NodesCompareWhatTheyRelyOnButNotWhatMayGrow) {
     for (const std::string line :
          {"settings.lease_margin = '60ms'", "settings.lease_renewal = '90ms'",
           "settings.unsaved_age_max = '2s'", "settings.price_threshold = 0.021",
-          "settings.additions_max = 7", "topology.shards = 2", "topology.ledgers = 4",
+          "settings.additions_max = 7", "settings.blind_max = '50ms'", "settings.gain_wait = '1s'",
+          "settings.price_grace = '20ms'", "settings.price_age_max = '1s'",
+          "settings.market_collar = 0.02", "settings.answer_when = 'saved'",
+          "settings.answer_deadline = '30ms'", "settings.leader_timeout = '1s'",
+          "settings.leader_heartbeat = '30ms'", "topology.shards = 2", "topology.ledgers = 4",
           "topology.exchanges = 1", "topology.ledger_keepers = 4\ntopology.keepers = 4"}) {
         const std::size_t key = line.find('.') + 1;
         EXPECT_THAT(unlike(line), testing::StartsWith(line.substr(key, line.find(' ') - key)));
     }
     EXPECT_EQ(unlike("[topology]\nkeepers = 4\ngateways = 9\nrisk_workers = 5\nconsoles = 0"), "");
+    EXPECT_EQ(unlike("[settings]\ntick = '1ms'\nring_records = 4096\nloan_wait = '0s'"), "");
 
     write("reference/accounts.csv", "abc");
     // BLAKE2b-512 of "abc" begins so.

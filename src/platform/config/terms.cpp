@@ -10,6 +10,27 @@ namespace {
 
 constexpr Duration welcome_patience = 500ms;
 
+// These only size or pace the node that reads them. Any other is compared, so that a new setting is
+// safe until someone has shown that no node relies on another's.
+constexpr std::array<std::string_view, 7> own_settings{"tick",
+                                                       "loan_wait",
+                                                       "run_age_max",
+                                                       "ring_records",
+                                                       "open_orders_max",
+                                                       "connections_max",
+                                                       "answers_remembered"};
+
+template <class Value>
+std::string text_of(Value value) {
+    if constexpr (std::is_same_v<Value, Duration>) {
+        return duration_text(value);
+    } else if constexpr (std::is_enum_v<Value>) {
+        return std::string(words_of(value)[raw(value)]);
+    } else {
+        return fmt::format("{}", value);
+    }
+}
+
 }  // namespace
 
 // A process that can't read the reference files takes no ids from them, and so needn't agree.
@@ -30,20 +51,13 @@ runtime::Terms tool_terms(const ClusterFile& file) {
     return terms;
 }
 
-// A gateway that counted a longer lease than its ledger would overspend. One with a higher
-// unsaved_age_max could lose approvals that the exchange has forgotten too, and one with a lower
-// additions_max would have no room for what the ledger adds.
 runtime::Terms node_terms(const ClusterFile& file) {
-    const Settings& settings = file.settings;
     runtime::Terms terms = tool_terms(file);
-    terms.insert({{"ledgers", std::to_string(settings.topology.ledgers)},
-                  {"risk.model", std::string(words_of(file.risk_model)[raw(file.risk_model)])},
-                  {"lease_term", duration_text(settings.lease_term)},
-                  {"lease_renewal", duration_text(settings.lease_renewal)},
-                  {"lease_margin", duration_text(settings.lease_margin)},
-                  {"unsaved_age_max", duration_text(settings.unsaved_age_max)},
-                  {"price_threshold", fmt::format("{}", settings.price_threshold)},
-                  {"additions_max", std::to_string(settings.additions_max)}});
+    terms.insert({{"ledgers", text_of(file.settings.topology.ledgers)},
+                  {"risk.model", text_of(file.risk_model)}});
+    visit_settings(file.settings, [&](std::string_view key, const auto& value) {
+        if (std::ranges::count(own_settings, key) == 0) terms.emplace(key, text_of(value));
+    });
     return terms;
 }
 

@@ -8,7 +8,7 @@ namespace headroom::config {
 
 // The pinned counts and the reference files. Whoever names an account or a shard relies on them.
 runtime::Terms tool_terms(const ClusterFile& file);
-// Those, and the settings that one node's safety needs another to obey.
+// Those, and every setting but the few that concern no other node.
 runtime::Terms node_terms(const ClusterFile& file);
 
 // Fails if some running ledger or keeper would refuse a node with this file, and none would take
