@@ -84,8 +84,12 @@ public:
                 losses[cell] =
                     cost - units * model::Pricer(contract, at, model::shock_of(cell)).at().value;
             }
+            const double most =
+                contract.is_option() && order.side == Side::buy
+                    ? std::max(units * to_double(order.price), to_double(order.charge))
+                    : HUGE_VAL;
             for (std::size_t s = 0; s < scenarios_max; ++s)
-                sum[s] += std::max(0.0, losses[cells[s]]);
+                sum[s] += std::clamp(losses[cells[s]], 0.0, most);
         }
         return std::ranges::max(sum);
     }

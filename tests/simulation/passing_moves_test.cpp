@@ -1,6 +1,7 @@
 // Neither a rally that leaves a bid behind nor a print that is soon undone cancels an order.
 #include "model/run.h"
 #include "scenario.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -35,6 +36,34 @@ TEST_F(PassingMove, ABidForCallsCanLoseNoMoreThanItsPremium) {
     move(alfa, 110, 8s);
     EXPECT_EQ(open_orders(), 1);
     EXPECT_EQ(detail(account).row.deficit, 0);
+}
+
+// At the market the puts come to need 5,400, and they can never cost more than 1,400.
+class LeftBehindBid : public PassingMove {
+protected:
+    void SetUp() override {
+        start();
+        bid.price = price_near(1.4);
+        rest(bid);
+        move(alfa, 88, 2s);
+    }
+
+    AccountId account = add_account(blueprint.firm, 3000, {});
+    Order bid{.account = account, .instrument = alfa_put, .quantity = 100};
+};
+
+TEST_F(LeftBehindBid, HoldsItsPriceAndNoMore) {
+    EXPECT_EQ(reason(1, sale(account, 220, delta), 200ms), Reason::no_headroom);
+    EXPECT_EQ(reason(1, sale(account, 205, delta), 200ms), Reason::none);
+}
+
+TEST_F(LeftBehindBid, KnownIssueOfADeadGatewayStopsNoSoundAccount) {
+    cluster().apply(Fault::kill, gateway_node(0));
+    world().run_for(2s);
+    ASSERT_EQ(open_orders(), 1);
+    const bool passes = ask(1, sale(account, 1, delta), 200ms).approved();
+    cluster().apply(Fault::start, gateway_node(0));
+    support::known_issue("adopted-bid-valued-at-market", passes, {.right = true, .wrong = false});
 }
 
 // The run that finds the deficit is at the print, so prices have not moved since that run.

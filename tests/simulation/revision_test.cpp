@@ -121,9 +121,13 @@ TEST_F(Revising, AnOptionsQuotesAreDropped) {
     const Ticket* before = insist(0, order(roomy, 100, put), 200ms);
     ASSERT_TRUE(before);
     const double charge = to_double(before->answer.value_or(Answer{}).charge);
+    // The bid can't lose more than its price, but an offer's hold has no such bound.
+    const Ticket* offer = insist(0, sale(roomy_too, 100, put), 200ms);
+    ASSERT_TRUE(offer);
     command(change(put, &Contract::volatility, 0.9));
     world().run_for(500ms);
-    EXPECT_GT(to_double(detail(roomy).row.exposure), 3 * charge);
+    EXPECT_GT(to_double(detail(roomy_too).row.exposure),
+              to_double(offer->answer.value_or(Answer{}).charge) + 3 * charge);
     const Ticket* after = insist(0, order(roomy_too, 100, put), 50ms);
     ASSERT_TRUE(after);
     EXPECT_GT(to_double(after->answer.value_or(Answer{}).charge), 3 * charge);

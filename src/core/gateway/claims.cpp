@@ -16,6 +16,32 @@ constexpr double rounding = 1e-5;
 // A pending amend's larger charge is not kept here, so such an order only rises.
 Money least_of(const OpenOrder& order) { return order.amending ? order.held : order.unit_charge; }
 
+// A bid for an option is valued at the market like any order, but
+// can't lose more than its price.
+Money hold_for(const OpenOrder& order, const InstrumentLine& line, Money needed, Money least) {
+    if (line.is_option() && order.side == Side::buy)
+        needed = std::min(needed, money_above(to_double(order.price) * line.multiplier()));
+    return std::max(least, needed);
+}
+
+// Lots that are negative take away what as many added.
+void add_to(Tally& tally, const OpenOrder& order, const InstrumentLine& line,
+            const model::RiskArray& risks, const model::CellMap& cells, Money needed,
+            Quantity lots) {
+    const double multiplier = line.multiplier();
+    const auto times = static_cast<double>(lots);
+    tally.add_overheld(to_double(std::max(order.held - needed, Money{})) * times);
+    tally.add(model::slope_of(line.specification(), order.mark, order.side, multiplier, order.held),
+              lots);
+    model::RoughCells losses =
+        model::losses_of(risks, multiplier, std::max(order.held, needed), times);
+    if (needed > order.held) {
+        const float most = float_above(to_double(order.held) * std::abs(times));
+        for (float& loss : losses) loss = std::clamp(loss, -most, most);
+    }
+    tally.add(losses, cells);
+}
+
 // The sum of Rise::to(), four rows at a time. It is the agent's hottest loop on a wild day.
 double risen(std::span<const Claims::Row> rows, const float* prices) {
     using Four = float __attribute__((vector_size(16)));
@@ -102,18 +128,15 @@ void Claims::put_on(Place place, Money least) {
             : model::linear_quote(specification, order.mark.underlying, order.side);
     const double multiplier = line.multiplier();
     const Money needed = model::unit_charge(quote, multiplier, order.side, order.price);
-    order.held = std::max(least, needed);
+    order.held = hold_for(order, line, needed, least);
     books_[raw(order.account)].rows[order.row] = {
         model::rise_of(specification, order.mark.underlying, order.side, order.price,
                        multiplier * order.lots),
         order.slot, place};
     account_for(order, 1);
-    if (!purse.counts()) return;
-    purse.tally->add_overheld(to_double(order.held - needed) * order.lots);
-    purse.tally->add(model::slope_of(specification, order.mark, order.side, multiplier, order.held),
-                     order.lots);
-    purse.tally->add(model::losses_of(risks, multiplier, order.held, order.lots),
-                     prices_.cells(order.instrument));
+    if (purse.counts())
+        add_to(*purse.tally, order, line, risks, prices_.cells(order.instrument), needed,
+               order.lots);
 }
 
 // The same prices give the same losses, so the tally loses just what it gained.
@@ -133,12 +156,7 @@ void Claims::take_off(Place place) {
     const model::LotQuote quote =
         model::quote_of(line.specification(), order.mark, order.side, risks);
     const Money needed = model::unit_charge(quote, line.multiplier(), order.side, order.price);
-    purse.tally->add_overheld(-to_double(order.held - needed) * order.lots);
-    purse.tally->add(model::slope_of(line.specification(), order.mark, order.side,
-                                     line.multiplier(), order.held),
-                     -order.lots);
-    purse.tally->add(model::losses_of(risks, line.multiplier(), order.held, -order.lots),
-                     prices_.cells(order.instrument));
+    add_to(*purse.tally, order, line, risks, prices_.cells(order.instrument), needed, -order.lots);
 }
 
 void Claims::open(Place place, const Claim& claim) {

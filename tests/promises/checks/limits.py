@@ -201,7 +201,12 @@ def _loses_more(story, request, lot_of):
 def _rooms_at(story, account, market, approvals):
     """Yields (approval, a Room or None for each scenario)."""
     def lot_of(request):
-        return model.open_losses(account, request.sent, market)
+        sent = request.sent
+        losses = model.open_losses(account, sent, market)
+        if (sent["symbol"], sent["side"]) != (firm.PUT, "buy") or not request.token:
+            return losses
+        # It can't fill above its price, however far the market leaves it behind.
+        return [min(loss, max(sent["price"], request.unit_charge)) for loss in losses]
 
     def filled_lot_of(fill):
         row = fill.row
