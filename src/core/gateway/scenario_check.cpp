@@ -13,10 +13,13 @@ void ScenarioCheck::begin(const Order& order, Quantity filled, Money unit_charge
     const auto losses_of = [&](Money charge, Quantity lots) {
         return model::losses_of(risks, instrument.multiplier(), charge, static_cast<double>(lots));
     };
+    const model::Mark mark = board_.mark_of(instrument);
+    rounding_ = 2 * model::rounding_of(instrument.specification(), mark) * instrument.multiplier() *
+                static_cast<double>(order.quantity - filled);
     slope_ = {};
     const auto add_slope = [&](Money charge, Quantity lots) {
-        const auto slope = model::slope_of(instrument.specification(), board_.mark_of(instrument),
-                                           order.side, instrument.multiplier(), charge);
+        const auto slope = model::slope_of(instrument.specification(), mark, order.side,
+                                           instrument.multiplier(), charge);
         for (const model::Way way : model::ways)
             slope_[way] += to_double(slope[way]) * static_cast<double>(lots);
     };
@@ -74,7 +77,7 @@ bool ScenarioCheck::is_vain(AccountId account, Money charge) const {
 bool ScenarioCheck::is_beyond_advice() const {
     const ScenarioLine& line = board_.scenario_lines[raw(account_)];
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        const double loss = losses_[(*cells_)[board_.model.probes[probe]]];
+        const double loss = proved_in(board_.model.probes[probe]);
         if (loss > line.room[probe].load(std::memory_order_relaxed)) return true;
     }
     return false;

@@ -23,18 +23,23 @@ public:
     // An order of this charge can neither pass here nor be blocked, so it needs no begin().
     [[nodiscard]] bool is_vain(AccountId account, Money charge) const;
 
-    [[nodiscard]] bool loses_in(std::size_t scenario) const {
-        return losses_[(*cells_)[scenario]] > 0;
-    }
+    // These two are proofs for a block, so they leave out what may only be the quote's rounding.
+    [[nodiscard]] bool loses_in(std::size_t scenario) const { return proved_in(scenario) > 0; }
     // The ledger has said that the whole account has less room than this order needs.
     [[nodiscard]] bool is_beyond_advice() const;
 
 private:
+    [[nodiscard]] double proved_in(std::size_t scenario) const {
+        const double loss = losses_[(*cells_)[scenario]];
+        return loss > rounding_ ? loss : 0;
+    }
+
     const Board& board_;
     AccountId account_{};
     const model::CellMap* cells_ = nullptr;
     const GapLine* line_ = nullptr;
     std::uint64_t version_ = 0;
+    double rounding_ = 0;
     model::ByWay<double> slope_{};
     model::RoughCells losses_{};
     Gaps gaps_;

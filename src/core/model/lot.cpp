@@ -103,9 +103,7 @@ LotQuote option_quote(const Specification& option, Mark mark, Side side, RiskArr
     const Valued at(option, mark, dearer);
     const float size = std::abs(mark.underlying);
     const float doubt = size * static_cast<float>(price_doubt);
-    const float error = rounding *
-                        (2 * option.part * std::max(size, option.floor) + option.strike) *
-                        (1 + option.scan_range);
+    const float error = rounding_of(option, mark);
     const auto sign = static_cast<float>(sign_of(side));
     alignas(64) Lanes losses;
     for (std::size_t lane = 0; lane < cells_max; ++lane) {
@@ -168,6 +166,13 @@ Specification::Specification(const Contract& contract)
       root_years(static_cast<float>(std::sqrt(days_left(contract) / 365))),
       part(static_cast<float>(contract.delivered_part())),
       kind(contract.kind) {}
+
+float rounding_of(const Specification& specification, Mark mark) {
+    if (!specification.is_option()) return 0;
+    const float size = std::max(std::abs(mark.underlying), specification.floor);
+    return rounding * (2 * specification.part * size + specification.strike) *
+           (1 + specification.scan_range);
+}
 
 LotQuote quote_of(const Specification& specification, Mark mark, Side side, RiskArray& risks) {
     return vectorised([&] {

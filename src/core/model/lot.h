@@ -78,6 +78,8 @@ inline LotQuote linear_quote(const Specification& specification, float price, Si
 
 // For any instrument.
 LotQuote quote_of(const Specification& specification, Mark mark, Side side, RiskArray& risks);
+// What that adds to one unit's loss in every cell, as an option's value is worked out in floats.
+float rounding_of(const Specification& specification, Mark mark);
 
 double value_of(const Specification& specification, Mark mark);
 // In every cell, and by far less than a quote's rounding.
