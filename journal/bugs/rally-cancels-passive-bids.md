@@ -12,4 +12,4 @@ The simulator's `missed_deficit` shared the mistake, and now takes passive bids 
 
 **Test.** `PassingMove.ARallyMakesNoDeficitOfABidThatItLeavesBehind`, `PassingMove.ABidForCallsCanLoseNoMoreThanItsPremium`.
 
-**Cost.** None. The account is still stopped while the bid's charge at the market doesn't fit.
+**Cost.** None. The account is still stopped while a stock bid's charge at the market doesn't fit. For options, see [the later fix](option-bid-valued-above-its-price.md).

@@ -1,17 +1,15 @@
-# An approval over the true limit after a leader and a gateway died in a gap (open)
+# An approval over the true limit after a leader and a gateway died in a gap
 
-**Found by** the simulator, in seed 3000114, one of 1,500 new ones. It has not been shown on real processes.
+**Found by** the simulator, in seed 3000114, one of 1,500 new ones. Real processes then showed it far larger: 57,158 over, on an account of 100,000.
 
 **How it showed.** A shard's leader and a gateway with resting orders were killed together, and 1 ms later prices gapped by up to 8%. The new leader opened the account again. 237 ms after the gap
 another gateway approved an order that took it 54.08 over its true limit of about 1,000. The leader stopped the account 10 ms later, in the turn in which it reclaimed the dead gateway.
 
-**Cause.** Not proved. The timing suggests that until the reclaim, the new leader allowed too little for what the gap had added to the dead gateway's open orders.
-The seed passes at 84dbd45 and fails at 72c1356. Its run differs from that of 35f10c8 from the first tenth of a second on, so a change may only have uncovered it.
+**Cause.** A blind spot was taken to grow by a part of what its gateway holds. But orders grow by a part of their charges, and netting makes what is held far smaller.
+The first guess, a fault in the counting of earmarks, was wrong. Seed 6004042, which went 9.30 over, was [another matter](option-bid-valued-above-its-price.md).
 
-Seed 6004042 goes 9.30 over, after a gateway's death with no failover. It fails alike at 35f10c8, so that one is older. Whether the two share a cause is not known.
+**Fix.** [Slopes](../unseen-orders.md).
 
-**Fix.** None. In the first seed, the dead gateway's largest order seems to rest on an earmark. A reading of `BlindSpots::of` and `Limits::sum_up` found earmarks counted in both, and no fault.
+**Test.** `BlindToOrders`, in place of the two seeds, which any change of a batch's size would reshuffle. The `hostile` workload. Three planted bugs.
 
-**Test.** `KnownIssueInASeed.NoApprovalIsOverTheTrueLimitAfterAFailoverInAGap` and `NoApprovalIsOverTheTrueLimitAfterAGatewaysDeath`, expected to fail.
-
-**Cost.** None.
+**Cost.** See the same note.

@@ -1,4 +1,4 @@
-# An account in deficit couldn't sell worthless options (open for an unmarked sale)
+# An account in deficit couldn't sell worthless options
 
 **Found by** the simulator, as `denies_too_much`.
 
@@ -10,10 +10,9 @@ holding's slack, and a worthless holding has none.
 **Fix.** A reduce-only sale loses nothing in any scenario if the option is seven deviations out of the money in every cell, and its price is above the quote. The right to close bounds it.
 It does not apply under a price that is in doubt. Taking all that is within the rounding for worthless went too far: seeds 4001149 and 4002013 then overspent by a few cents.
 
-**Still open.** An option that is worth next to nothing, but more than that, is blocked as before. A sale that is not marked reduce-only is blocked. A gateway can't tell it from a short sale, and with the same rule an account in deficit could sell
-such options short without bound. It could take the right to close, as [at a doubted price](close-after-a-sale-at-a-print.md), but would hold up reduce-only orders for as long as it rested.
-That was not built. `KnownIssueInDeficit.AHolderSellsWorthlessOptionsForACent` is expected to fail.
+An unmarked sale was still blocked. A loss within twice the quote's rounding now proves nothing, so that sale is only refused. It can't be approved: a gateway can't tell it
+from a short sale, and an account in deficit could then sell such options short without bound.
 
-**Test.** `WorthlessOptions.AHolderInDeficitSellsThemReduceOnlyForACent`.
+**Test.** `WorthlessOptions.AHolderInDeficitSellsThemReduceOnlyForACent` and `AnUnmarkedSaleIsRefusedAndNotBlocked`.
 
 **Cost.** While the order rests, its gateway still counts the rounding, as a small debt.
