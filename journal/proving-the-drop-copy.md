@@ -30,7 +30,7 @@ The wrong guess was that better counting would close those. It can't, as the byt
 - A gap begins at the SendingTime of the last message in sequence, and not when that was read: a paused adapter reads old messages late.
 - A broken call explains one message and not two, and our Logout none, as some venues answer it by hanging up.
 - A gap waits a second for the list before it is held, so an ordinary night raises no alert. No order goes to that venue meanwhile.
-- An empty list may be from a session that is entitled to no trades. So a list must have the drop copy's last fill, if that lies in its time.
+- An empty list may be from a session that is entitled to no trades. And one may show a bust only by leaving its trade out. So a list must have each fill of its time that the drop copy brought: of the last 65,536, or after a restart the last one.
 - Each gap is asked about once. A venue that hangs up on the question would otherwise never be in step.
 - As every reset is now a gap, a venue that begins again by itself can be followed at any hour. Before, that [lost a restart's trades](bugs/venue-resets-first.md).
 

@@ -149,7 +149,26 @@ TEST_F(Inquiry, ARefusedOrPartialListProvesNothing) {
     }
 }
 
-TEST_F(Inquiry, NorDoesOneWithABreakOrAGapInIt) {
+TEST_F(Inquiry, AListMustHaveEachFillOfItsTimeThatStands) {
+    says("35=8|150=F|17=old|60=20270115-11:00:00");
+    for (const std::string name : {"busted", "first", "last"}) {
+        says("35=8|150=F|60=20270115-11:59:00|17=" + name);
+    }
+    says("35=8|150=H|17=bust|19=busted");
+    find_gap();
+    says("35=AE|17=first");
+    says("35=AE|17=last|912=Y");
+    EXPECT_THAT(news_, IsEmpty());
+    find_gap();
+    says("35=AE|17=last|912=Y");
+    EXPECT_THAT(news_, ElementsAre(News::missed));
+    restart();
+    find_gap();
+    says("35=AQ|748=0");
+    EXPECT_THAT(news_, ElementsAre(News::missed, News::missed));
+}
+
+TEST_F(Inquiry, AListWithABreakOrAGapInItProvesNothing) {
     find_gap();
     says("35=AE|17=a");
     pass(0s, /*is_in_step=*/false);

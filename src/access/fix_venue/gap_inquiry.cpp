@@ -66,7 +66,9 @@ GapInquiry::GapInquiry(Owner& owner, Hours hours, bool may_ask, InquiryNotes not
       hours_(std::move(hours)),
       may_ask_(may_ask),
       notes_(std::move(notes)),
-      hold_at_(now + patience) {}
+      hold_at_(now + patience) {
+    witnesses_.push_back(notes_.last_witness);
+}
 
 void GapInquiry::on_gap(Instant now, Gap gap) {
     if (question_) give_up("it has a gap of its own");
@@ -96,7 +98,12 @@ void GapInquiry::ask(std::int64_t wall_ms) {
     }
     from_ms -= margin / 1ms;
     const std::string id = fmt::format("{}-{}", wall_ms, ++questions_);
-    question_ = {.id = id, .lacks = notes_.witness_ms > from_ms + 1000 ? notes_.witness : ""};
+    Question& question = question_.emplace(Question{.id = id});
+    for (const Witness& each : witnesses_) {
+        // A venue may compare whole seconds.
+        const bool is_asked_for = each.time_ms > from_ms + 1000 && each.time_ms <= to_ms;
+        if (is_asked_for && !each.exec_id.empty()) question.lacks.insert(each.exec_id);
+    }
     owner_.ask(trades_request(id, from_ms, to_ms + fix::Engine::skew_max / 1ms));
 }
 
@@ -117,12 +124,15 @@ void GapInquiry::note_execution(const fix::Incoming& message) {
     const std::string& type = message.field(tag::exec_type);
     const std::string& transaction = message.field(tag::exec_trans_type);
     if (type == "G" || type == "H" || transaction == "1" || transaction == "2") {
-        notes_.witness.clear();
+        const std::string& undone = message.field(tag::exec_ref_id);
+        const auto found = std::ranges::find(witnesses_, undone, &Witness::exec_id);
+        if (found != witnesses_.end()) *found = {};
+        if (notes_.last_witness.exec_id == undone) notes_.last_witness = {};
     } else if ((type == "F" || type == "1" || type == "2") && transaction != "3" &&
                message.field(tag::poss_resend) != "Y") {
-        notes_.witness = message.field(tag::exec_id);
-        notes_.witness_ms =
-            fix::parse_timestamp(message.field(tag::transact_time)).value_or(0) / 1000;
+        const auto time_us = fix::parse_timestamp(message.field(tag::transact_time));
+        notes_.last_witness = {message.field(tag::exec_id), time_us.value_or(0) / 1000};
+        witnesses_.push_back(notes_.last_witness);
     }
 }
 
@@ -145,7 +155,7 @@ void GapInquiry::take_answer(const fix::Incoming& message, Question& question) {
         if (message.field(tag::account).empty()) return give_up("a trade in it has no Account");
         question.reports.insert(message.field(tag::trade_report_id) + "/" +
                                 message.field(tag::exec_id));
-        if (message.field(tag::exec_id) == question.lacks) question.lacks.clear();
+        question.lacks.erase(message.field(tag::exec_id));
         is_last = message.field(tag::last_rpt_requested) == "Y";
     } else {
         // Some venues say "completed" at once, and then begin.
@@ -157,11 +167,17 @@ void GapInquiry::take_answer(const fix::Incoming& message, Question& question) {
     if (question.total.value_or(count) != count) {
         return give_up(fmt::format("it has {} of {} trades", count, question.total.value_or(0)));
     }
-    if (!question.lacks.empty()) return give_up(fmt::format("it lacks trade {:?}", question.lacks));
+    if (!question.lacks.empty())
+        return give_up(fmt::format("it lacks trade {:?}", *question.lacks.begin()));
     settle();
 }
 
 void GapInquiry::hold() {
+    if (is_waiting() && hours_.quiet.empty()) {
+        owner_.log(
+            Level::warning,
+            "drop_copy: if nothing trades at this hour, say so with quiet_hours in the venue file");
+    }
     for (Gap& gap : std::exchange(notes_.unheld, {})) {
         owner_.report(event_of(gap, News::missed));
         held_.push_back(std::move(gap));

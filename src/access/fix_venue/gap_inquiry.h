@@ -5,6 +5,7 @@
 // can't match and book none. So all that is left to prove here is that the list was whole.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <set>
 
 #include "fix_venue/gaps.h"
@@ -13,13 +14,17 @@
 
 namespace headroom::fix_venue {
 
+// A fill that the drop copy has brought. A list of its time that lacks it is of other trades than
+// ours, or leaves a bust unsaid.
+struct Witness {
+    std::string exec_id;
+    std::int64_t time_ms = 0;
+};
+
 // What outlives the process.
 struct InquiryNotes {
     std::vector<Gap> unheld;
-    // The drop copy's last fill, unless anything has been undone since. A list of its time that
-    // lacks it is of other trades than ours, or leaves a bust unsaid.
-    std::string witness;
-    std::int64_t witness_ms = 0;
+    Witness last_witness;
 };
 
 class GapInquiry {
@@ -53,7 +58,7 @@ private:
         std::string id;
         std::optional<std::size_t> total;
         std::set<std::string> reports;
-        std::string lacks;  // The ExecID that it must have, until that has come.
+        std::set<std::string> lacks;  // The ExecIDs that it must have, until they have come.
         bool is_acknowledged = false;
     };
 
@@ -68,6 +73,7 @@ private:
     const Hours hours_;
     const bool may_ask_;
     InquiryNotes notes_;
+    boost::circular_buffer<Witness> witnesses_{65'536};
     Instant hold_at_;
     std::vector<Gap> held_;  // These may yet be proved.
     std::optional<Question> question_;
