@@ -248,6 +248,16 @@ TEST_F(ReferenceFolder, AContractsMonthAndSettlementTimeAreReadAndWritten) {
     EXPECT_THAT(error(), HasSubstr("line 2, column settlement_time"));
 }
 
+TEST_F(ReferenceFolder, AnImportAddsNoAccountThatHadAnotherName) {
+    const Reference base = load_new_reference(folder_).value();
+    const auto import = [&](const std::string& former) {
+        const std::string text = "account,desk,kind,equity,former_account\n7,d,client,1,";
+        return extend_reference(base, {.accounts = put("more.csv", text + former)});
+    };
+    EXPECT_THAT(import("007").error(), HasSubstr("line 2, column former_account"));
+    EXPECT_TRUE(import("7"));
+}
+
 TEST_F(ReferenceFolder, AdditionsFollowWhatExists) {
     const Reference base = load_new_reference(folder_).value();
     const ReferenceFiles files{put_instruments("OIL P5,OIL,,put,1000,,,5,10,0.5\n"),

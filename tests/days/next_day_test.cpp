@@ -51,6 +51,18 @@ TEST_F(Quiet, ARolledFutureTakesNoOldCloseUntilItTrades) {
     EXPECT_EQ(ours().contract(id_of("OIL")).expiry_days, 25);
 }
 
+TEST_F(Quiet, ALaterContractMonthIsARollThoughTheFutureHasNoExpiry) {
+    const auto files = [](int price, const char* month) {
+        return Files{
+            .instruments = fmt::format("OIL,,oil,future,1000,{},0.1,,,,,,,{}", price, month),
+            .positions = "A,OIL,-10\n",
+            .last_column = "contract_month"};
+    };
+    found(files(70, "2027-04"));
+    EXPECT_THAT(load(files(76, "2027-05")).objections, IsEmpty());
+    EXPECT_EQ(published("OIL", 70), 76);
+}
+
 TEST_F(Quiet, ADividendCountsOnceUntilItsStockTrades) {
     const Files paid{"ACME,,tech,stock,1,90,0.12\n"};
     found({});

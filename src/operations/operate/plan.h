@@ -18,6 +18,7 @@ inline constexpr double close_noise = 0.001;
 
 // Of two contracts on the same day.
 inline bool is_later_month(const Contract& last, const Contract& next) {
+    if (last.named_month() && next.named_month() > last.named_month()) return true;
     return (last.is_option() || last.has_last_day) &&
            next.expiry_days - last.expiry_days >= roll_days_min;
 }

@@ -115,8 +115,7 @@ Result<> Planner::end_outdated_orders(const Command& command, std::set<Instrumen
         const Contract& old = reference_->contract(id);
         if (old.retired != 0) continue;
         const Contract& next = after->contract(id);
-        const bool is_rolled = (old.is_option() || old.has_last_day) &&
-                               next.expiry_days + revision.days - old.expiry_days >= roll_days_min;
+        const bool is_rolled = is_later_month(aged(old, revision.days), next);
         if (next.retired != 0 || is_rolled || next.multiplier != old.multiplier ||
             (old.is_option() && next.strike != old.strike) ||
             next.delivered_part() != old.delivered_part() || repriced.contains(old.underlying)) {

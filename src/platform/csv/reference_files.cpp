@@ -183,6 +183,17 @@ void read_ending(Reader& reader, Contract& contract) {
     contract.settles_at_close = !contract.settles_at_open;
 }
 
+// An import would add it beside the one that it was. At a founding there is no such one.
+void read_former_name(Reader& reader, std::size_t column, const std::string& name, Reading reading,
+                      std::map<std::string, std::string> Statement::*names) {
+    if (reader.empty(column) || reading.founds) return;
+    if (reading.statement != nullptr) {
+        (reading.statement->*names)[name] = reader.text(column);
+    } else if (reader.text(column) != name) {
+        reader.fail(column, "an import only adds; `load` the files to change a name");
+    }
+}
+
 // An earlier release skipped this column, whatever it held.
 std::uint8_t read_exchange_number(Reader& reader, Reading reading) {
     constexpr std::string_view role = "exchange:";
@@ -299,10 +310,8 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
         read_business_date(reader, reference, first_date, reading);
         rows.push_back(read_instrument(reader, reference.date(), reading));
         rows.back().rank = read_rank(reader, rank_column, reading);
-        if (reading.statement != nullptr && !reader.empty(former_column)) {
-            reading.statement->former_symbols[rows.back().instrument.symbol] =
-                reader.text(former_column);
-        }
+        read_former_name(reader, former_column, rows.back().instrument.symbol, reading,
+                         &Statement::former_symbols);
         if (rows.size() > instruments_max) {
             reader.fail_row(reader.line(),
                             fmt::format("a cluster holds at most {} instruments", instruments_max));
@@ -348,9 +357,7 @@ Result<Reference> read_accounts(Reference reference, const fs::path& file, Readi
         if (reading.statement != nullptr && !reader.empty(cancel)) {
             reading.statement->with_cancel_on_deficit.insert(account.name);
         }
-        if (reading.statement != nullptr && !reader.empty(former)) {
-            reading.statement->former_accounts[account.name] = reader.text(former);
-        }
+        read_former_name(reader, former, account.name, reading, &Statement::former_accounts);
         rows.push_back({reader.line(), read_rank(reader, rank, reading), std::move(account)});
     }
     reading.note_dates(reader);
