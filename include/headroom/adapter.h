@@ -74,8 +74,8 @@ enum class News : std::uint8_t {
     // order.
     listed,
     kept,  // A cancel was refused, and the order may still trade.
-    // Goes ahead of a fill that completes the order, with its total and limit. It accepts an amend
-    // that has those, whatever `id` is.
+    // Goes ahead of a fill that completes the order, or of any other end, with its total and limit.
+    // It accepts an amend that has those, whatever `id` is.
     completed,
     // Every trade that the `missed` with this `trade` stood for has been reported since.
     found,

@@ -11,3 +11,5 @@
 **Test.** `AbandonedSmallerAmend.*`.
 
 **Cost.** The client has been told that the amend was refused, and keeps the former terms. Once the 60 have filled, it hears that the rest is cancelled.
+
+**Since.** The amend is [no longer refused](amend-rejected-by-the-adapter.md).

@@ -12,3 +12,5 @@ Listing the order at the larger terms would tell its client of an acceptance tha
 **Test.** `Matrices.AnAmendThatTheVenueHoldsDelaysItsLoginsCloseOnlySoLong`.
 
 **Cost.** Clients still wait for up to 15 s, and for as long as the order session is down. If the venue takes a smaller amend after all, [its order stays](abandoned-amend-cancels-order.md) charged by the former terms.
+
+**Since.** The login still closes then, but the amend [stays pending](amend-rejected-by-the-adapter.md).

@@ -8,8 +8,8 @@ that fill with an alert, its account stayed stopped, and its client was told of 
 
 **Cause.** An order is found by its OrderID only while it is open, as venues use those again. The 18 that were booked hid that a fill was missing.
 
-**Fix.** None has been tried. An ended order would have to answer to its OrderID for the rest of its business date. `venue end` frees the account.
+**Fix.** An ended order answers to its OrderIDs until the business date changes, for 12 hours at most. Only a trade with no ClOrdID finds it so, and only within its quantity and limit.
 
-**Test.** `NamelessFillOfALostAnswer.ReachesAnOrderThatAStatusHasEndedAheadOfABust`, expected to fail.
+**Test.** `NamelessFillOfALostAnswer.ReachesAnOrderThatAStatusHasEndedAheadOfABust`, `VenueNames.AnEndedOrderLosesThemWithTheDay`.
 
-**Cost.** None.
+**Cost.** A venue that gives the OrderID to an outside order within those hours, in the same account, instrument and side, has that trade told to the wrong client. The position is right.

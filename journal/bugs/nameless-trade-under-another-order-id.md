@@ -8,9 +8,9 @@ account stayed stopped, and its client never heard of the fill. At such a venue 
 
 **Cause.** A [kept fill](nameless-fill-after-lost-answer.md) is claimed only under the OrderID of the status that counts it, and a ticket keeps one OrderID.
 
-**Fix.** None. Keeping those fills mended the case of an OrderID that stays or is the amend's. For the rest a ticket would have to keep its former OrderIDs, or claim its fills at each
-answer. Neither has been tried. `venue end` frees the account, and a held bust needs `correct` and `venue dismiss`.
+**Fix.** An order keeps all of its OrderIDs for the day, and claims the kept fills at each answer, and not only when a count shows that some are missing.
 
-**Test.** `NamelessFillOfALostAnswer.ReachesItsOrderThoughAnAmendHasChangedItsOrderId`, expected to fail. The bust has no test.
+**Test.** `NamelessFillOfALostAnswer.ReachesItsOrderThoughAnAmendHasChangedItsOrderId`, `VenueNames.AFillAndItsBustFindTheirOrderUnderAnyOfThem`.
 
-**Cost.** None.
+**Cost.** If a reset loses the order's first answer too, and an amend has replaced that OrderID by the next status, no report ever ties the two. Such a fill is still booked as an outside
+trade, and its account is stopped with an alert until `venue end`.

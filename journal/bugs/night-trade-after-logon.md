@@ -13,3 +13,5 @@ An `open-day` within 0.1 s hid a load that changed no price. So any new date cou
 **Test.** `Matrices.ATradeFromBeforeALoadIsHeldThoughTheVenueIsInStep`, `Matrices.AnotherRevisionWhileALoadWaitsDoesNotHideIt`, `Matrices.NorDoesADayThatIsOpenedBeforeTheLoadIsLearned`, `Matrices.ASplitHoldsOnlyTheLateTradesOfItsStock`.
 
 **Cost.** A trade that is reported after a load that it preceded stops its account until an operator settles it. One with no time, date or flag can't be told from a new one. The adapter's books have version 5.
+
+**Since.** [Cutoffs](../late-trades.md) have replaced this rule, and `Late.*` its tests.

@@ -8,6 +8,9 @@
 // v1/busts.bin is also its own. A has three orders for 10 ACME, YJJGNA-1 to 3, and 4 of each have
 // filled. Those of the first and the third were busted, with 6 left open. The third is only in the
 // inputs.
+//
+// v1/version5.bin is release bcb2ba6's. Before its checkpoint and again after it, 4 of an order for
+// 10 ACME fill and are corrected to 3, and an outside trade is held.
 #include "adapter/durable_exchange.h"
 #include "broker/broker_fixture.h"
 #include "broker/control.h"
@@ -65,6 +68,42 @@ TEST_F(BrokerTest, TheFirstBooksOpenWithTheSameFillsUnderTheSameNumbers) {
     send(self, Reported{{.id = "CSOYHL-1", .quantity = 6, .trade = "V1/T9"}});
     EXPECT_EQ(view().net_fills.at(0).quantity, 16);
     EXPECT_EQ(view().open_orders, 1);
+}
+
+TEST_F(BrokerTest, BooksOfVersion5OpenWithTheirHeldReportsAndNoNewEvent) {
+    const support::TemporaryFolder folder;
+    std::filesystem::copy_file(V1_FOLDER "/version5.bin", folder / "books");
+    settings_.topology.shards = settings_.topology.exchanges = 1;
+    reference_ = {};
+    must(reference_.add({"ACME", "tech", {.scan_range = 0.12, .opening_price = price_near(100)}}));
+    must(reference_.add(Account{"A", "d"}));
+    Broker* latest = nullptr;
+    const auto books = must(adapter::DurableExchange::open(
+        *this, now_, settings_, folder / "books", [&](Host& host, const Settings& then) {
+            auto made = make_broker(host, then, self, reference_, *this);
+            latest = made.get();
+            return made;
+        }));
+    // Six fills, a stop, a notice of each order, and four for the close of the first login.
+    EXPECT_EQ(latest->drop_copy_end(0), 13);
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    must(exchange_->restore(now_, latest->save(now_)));
+    EXPECT_EQ(control().open_orders, 2);
+    tell({Role::tool, 1}, VenueCommand{1});
+    EXPECT_THAT(wire::decode<VenueAnswer>(tool_got_).value().held,
+                testing::ElementsAre(testing::HasSubstr("2 of \"NEW\" at 5"),
+                                     testing::HasSubstr("of account \"B\"")));
+    for (const std::string order : {"V1", "V2"}) {
+        tell(self, Reported{{.venue_id = order,
+                             .quantity = 6,
+                             .price = price_near(100),
+                             .trade = order + "/last",
+                             .security = {"ACME"},
+                             .is_verbatim = true,
+                             .filled = 9}});
+    }
+    EXPECT_EQ(control().net_fills.at(0).quantity, 18);
+    EXPECT_EQ(control().open_orders, 0);
 }
 
 class FirstBooksWithBusts : public BrokerTest {

@@ -1,6 +1,8 @@
 // The names that a venue gives to orders and trades, and the amends that only it may reject.
 #include "broker/matrices_fixture.h"
 #include "broker/order_ids.h"
+#include "broker/trades.h"
+#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -94,6 +96,44 @@ TEST_F(VenueNames, AFillAndItsBustFindTheirOrderUnderAnyOfThem) {
     EXPECT_EQ(alerts_, 0);
 }
 
+TEST_F(VenueNames, AnOlderCorrectionThatAResetSkippedDoesNotWin) {
+    says("17=a|150=F|39=1|32=3|31=100|14=3|151=7");
+    const std::string older = "17=b|19=a|150=G|39=1|32=2|31=100|14=2|151=7";
+    const std::string newer = "17=c|19=a|150=G|39=1|32=1|31=100|14=1|151=7";
+    says(newer);
+    is_copy_ = true;
+    for (const std::string& each : {older, newer, older}) {
+        says(each);
+        EXPECT_EQ(position(), 1);
+    }
+    EXPECT_FALSE(is_stopped());
+    says("17=d|19=a|150=H|39=0|14=0|151=7");
+    EXPECT_EQ(position(), 0);
+}
+
+TEST_F(VenueNames, AFillAndItsBustAreToldThoughBothOvertakeTheOrdersAnswer) {
+    ask(order(2, 10));
+    copy_says("37=W|17=a|39=1|32=4|14=4|151=6");
+    is_copy_ = true;
+    says("11=|37=W|19=a|150=H|39=0|14=0|151=6");
+    is_copy_ = false;
+    says("11=@2|37=W|150=0|39=0|151=10");
+    EXPECT_EQ(new_reports(), (Lines{"fill 2 x4", "busted 2 x4"}));
+    EXPECT_EQ(position(), 0);
+}
+
+// These two names, of the first and the third order, have the same second key.
+TEST_F(VenueNames, ABustIsNotTakenForAnotherOrdersWithALikeName) {
+    ASSERT_EQ(Trades::key_of("E16", 1), Trades::key_of("E14", 3));
+    says("17=a|150=F|39=1|32=2|31=100|14=2|151=8");
+    ask(order(2, 10)), ask(order(3, 10));
+    copy_says("37=W|17=b|39=1|32=4|14=4|151=6");
+    for (const char* name : {"", "@3"})
+        says(fmt::format("11={}|37=W|17=E14|19=b|150=H|39=0|14=0|151=6", name));
+    says("17=E16|19=a|150=H|39=0|14=0|151=8");
+    EXPECT_EQ(position(), 0);
+}
+
 TEST_F(VenueNames, AnEndedOrderLosesThemWithTheDay) {
     says("150=4|39=4");
     new_reports();
@@ -155,6 +195,37 @@ TEST_F(VenueNames, OrAsItRefusesIt) {
     says("35=9|11=@1-1|41=@1|434=2|39=0");
     EXPECT_EQ(told_by_ledger(), (Lines{"amend_pending 2 x6", "amend_rejected 2 x6"}));
     EXPECT_EQ(control().open_orders, 1);
+}
+
+// Resets have lost the order's first answer and each status.
+TEST_F(VenueNames, ANamelessFillIsToldThoughOnlyCancelRejectsNameItsOrder) {
+    ask(order(2, 10));
+    copy_says("37=W|17=a|39=1|32=4|14=4|151=6");
+    ask(cancel(2));
+    for (int count = 0; count < 2; ++count) says("35=9|11=@2-1|41=@2|37=W|434=1|39=4");
+    EXPECT_EQ(position(), 4);
+    support::known_issue("fill-that-resets-hide", new_reports(),
+                         {.right = {"fill 2 x4", "cancelled 2 x6"}, .wrong = {"rejected 2 x10"}});
+}
+
+TEST_F(VenueNames, AFillUnderAnOrderIdThatNoAnswerEverGaveStopsNothing) {
+    ask(order(2, 10));
+    copy_says("37=W|17=a|39=1|32=4|14=4|151=6");
+    ask(amend(3, 2, 12));
+    says("11=@2-1|37=X|150=I|39=1|14=4|151=8");
+    step(5s);
+    EXPECT_EQ(position(), 4);
+    support::known_issue("order-id-never-given", is_stopped(), {.right = false, .wrong = true});
+}
+
+TEST_F(VenueNames, AnAmendThatCrossesABustIsToldAsTheVenueTakesIt) {
+    ask(amend(2, 1, 6));
+    says("17=a|150=F|39=1|32=7|31=100|14=7|151=3");
+    says("19=a|150=H|39=0|14=0|151=3");
+    says("11=@1-1|150=5|39=0|14=0|151=6");
+    EXPECT_THAT(new_requests(), Contains("cancel 1-2 1-1"));
+    support::known_issue("amend-across-a-bust", new_reports().back(),
+                         {.right = "amended 2 x6", .wrong = "amend_rejected 2 x6"});
 }
 
 }  // namespace

@@ -298,6 +298,12 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
     if (traded == News::fill && message.field(tag::ord_status) == "2" && state.quantity > 0) {
         events.insert(events.begin(), state)->news = News::completed;
     }
+    const Quantity total = quantity_in(message, tag::order_qty).value_or(0);
+    if (!traded && news == News::ended && total > 0) {
+        events.push_back(state);
+        events.back().news = News::completed;
+        events.back().quantity = total;
+    }
     if (type == '5' && news != News::accepted) {
         events.push_back(state);
         events.back().news = News::accepted;

@@ -3,6 +3,7 @@
 #include "base/units.h"
 #include "client/names.h"
 #include "fix/messages.h"
+#include "protocol/collar.h"
 #include "protocol/passed_fields.h"
 
 namespace headroom::fix_venue {
@@ -13,9 +14,6 @@ using adapter::Request;
 using adapter::SecurityKind;
 using client::decimal_of;
 using Fields = std::vector<fix::Field>;
-
-constexpr Price cent{10'000};
-constexpr Price stock_step_min{100};
 
 namespace tag {
 using namespace fix::tag;
@@ -51,30 +49,12 @@ const char* side_of(const Request& request) {
     return request.side == Side::buy ? "1" : sales.at(request.short_sale);
 }
 
-// Whole cents could pass the market of what trades below a dollar, in finer steps. Options don't.
-Price step_for(const Request& request, Price step) {
-    if (step != cent || request.security.kind > SecurityKind::future) return step;
-    const std::int64_t price = std::abs(request.price.micros);
-    while (step.micros > 1 && price < 100 * step.micros) step.micros /= 100;
-    return request.security.kind == SecurityKind::stock ? std::max(step, stock_step_min) : step;
-}
-
-// It counts in quarters of a millionth, in which a step of some 256ths is whole.
 Price limit_of(const Request& request, Price step) {
     if (!request.is_market) return request.price;
-    step = step_for(request, step);
-    const std::int64_t in_256ths = std::llround(to_double(step) * 256);
-    const std::int64_t size =
-        price_of_256ths(in_256ths) == step ? in_256ths * 15'625 : 4 * step.micros;
-    const std::int64_t over = (4 * request.price.micros % size + size) % size;
-    const bool rounds_up = over != 0 && request.side == Side::sell;
-    const std::int64_t limit = 4 * request.price.micros - over + (rounds_up ? size : 0);
-    const Price rounded{(limit + (limit < 0 ? -2 : 2)) / 4};
-    if (!request.handling.is_stop()) return rounded;
-    // A limit short of its stop would never trade.
-    const auto [low, high] = std::minmax(rounded, request.price);
-    const Price stop = request.handling.stop_price;
-    return low <= stop && stop <= high ? stop : rounded;
+    const SecurityKind kind = request.security.kind;
+    return limit_at({request.price, request.side, request.handling.stop_price,
+                     kind == SecurityKind::stock, kind > SecurityKind::future},
+                    step);
 }
 
 // A trader with a role is among the parties, and any other goes as SenderSubID.

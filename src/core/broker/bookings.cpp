@@ -48,6 +48,14 @@ bool may_belong(const Trade& trade, const Ticket* ticket) {
                                         : trade.ticket >= ticket->number;
 }
 
+// The second keys of two orders' short names may be equal, so a trade that has one needs its order.
+void assign_unless_adopted(Trade& trade, const Ticket& ticket) {
+    if (trade.origin != Origin::outside || (trade.fill_back == 0 && trade.is_dismissed == 0))
+        return;
+    trade.origin = Origin::ours;
+    trade.ticket = ticket.number;
+}
+
 // Empty unless both have a time.
 std::optional<std::int64_t> seconds_apart(const Trade& trade, const Event& event) {
     if (trade.time_s == 0 || event.time_s == 0) return std::nullopt;
@@ -115,6 +123,9 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
                 if (!checked) return checked;
             }
             if (!follows_v4_) trades_.give_second_key(number, second_key);
+            if (!follows_v5_ && second_key != 0)
+                assign_unless_adopted(trades_[number], *order.ticket);
+            if (needs_placing(event) && !event.is_latest) overrule_before(number);
             return adopt(now, trades_[number], event, order);
         }
         is_unclear = is_unclear || likeness == Likeness::unclear;
@@ -188,6 +199,24 @@ bool Bookings::may_undo_again(Trades::Number earlier, const Event& event) {
     Trades::Number latest = trades_.next() - 1;
     while (trades_.fill_of(latest) != fill) --latest;
     return trades_[latest].time_s <= event.time_s + copies_apart_s_max;
+}
+
+// See UndoingOrder.
+bool Bookings::needs_placing(const Event& event) const {
+    return !follows_v5_ && event.is_verbatim &&
+           (event.news == News::bust || event.news == News::correction);
+}
+
+// They count as booked from now on, with no effect.
+void Bookings::overrule_before(Trades::Number undoing) {
+    const Trades::Number fill = trades_.fill_of(undoing);
+    if (fill == 0) return;
+    for (Trade& record : undoing_order_.on_copied(trades_[fill], trades_[undoing])) {
+        record.fill_back = static_cast<std::uint32_t>(trades_.next() - fill);
+        record.account = trades_[fill].account;
+        record.instrument = trades_[fill].instrument;
+        trades_.add(record);
+    }
 }
 
 bool Bookings::would_change(const Trade& fill, const Event& event) {
@@ -329,12 +358,30 @@ Result<> Bookings::adopt(Instant now, Trade& trade, const Event& event, Tickets:
     trade.instrument = terms.instrument;
     trade.side = terms.side;
     trade.contract = hash_contract(reference_, terms.instrument);
+    if (!follows_v5_ && stood.is_corrected == 1 && terms_in(event) != 0) {
+        return retell(now, trade, event, order), Result<>{};
+    }
     Event fill = event;
     fill.quantity = stood.quantity;
     fill.price = stood.price;
     if (stood.is_corrected != 0) fill.filled = 0;
     if (fill.quantity > 0) orders_.on_fill(now, order, fill);
     return {};
+}
+
+// It was busted or corrected before its order was known. Its client must hear of both, and the lots
+// that were undone must not count as open.
+void Bookings::retell(Instant now, const Trade& standing, const Event& fill, Tickets::Named order) {
+    Trade first = standing;
+    first.quantity = static_cast<std::int32_t>(fill.quantity);
+    first.price = fill.price;
+    orders_.on_fill(now, order, fill);
+    post(now, first, true);
+    Event undoing = fill;
+    undoing.filled = std::max<Quantity>(0, fill.filled + standing.quantity - first.quantity);
+    Trade part = standing;
+    part.quantity -= orders_.on_undone(now, standing.ticket, first, standing, undoing);
+    post(now, part);
 }
 
 Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named) {
@@ -355,6 +402,9 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
         return {};
     }
     Trade& fill = trades_[*found];
+    if (needs_placing(event) && !event.is_latest && undoing_order_.may_be_older(fill, record)) {
+        return failure("it may be older than the bust or correction of its trade that stands");
+    }
     const auto after = after_undoing(fill, event);
     if (!after) return tl::unexpected(after.error());
     if (event.news == News::correction) {
@@ -371,6 +421,7 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
     post(now, part);
     if (is_ours) orders_.on_put_back(now, ticket, event, after->quantity < fill.quantity);
     fill = *after;
+    if (needs_placing(event)) undoing_order_.on_booked(fill, record, !event.is_latest);
     record.fill_back = static_cast<std::uint32_t>(trades_.next() - *found);
     record.account = fill.account;
     record.instrument = fill.instrument;

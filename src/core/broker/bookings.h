@@ -4,6 +4,7 @@
 
 #include "broker/placed_orders.h"
 #include "broker/trades.h"
+#include "broker/undoing_order.h"
 
 namespace headroom::broker {
 
@@ -50,6 +51,8 @@ public:
 
     Trades& trades() { return trades_; }
     [[nodiscard]] const Trades& trades() const { return trades_; }
+    UndoingOrder& undoing_order() { return undoing_order_; }
+    [[nodiscard]] const UndoingOrder& undoing_order() const { return undoing_order_; }
     // See v1.h.
     void follow_v1() { follows_v1_ = true; }
     void follow_v2() { follows_v2_ = true; }
@@ -63,6 +66,8 @@ private:
     [[nodiscard]] Result<> check_not_late(const Arrival& arrival, const Ticket* ticket) const;
     Likeness compare(const Trade& trade, const Arrival& arrival, const Ticket* ticket);
     bool may_undo_again(Trades::Number earlier, const adapter::Event& event);
+    [[nodiscard]] bool needs_placing(const adapter::Event& event) const;
+    void overrule_before(Trades::Number undoing);
     bool would_change(const Trade& fill, const adapter::Event& event);
     bool has_leg(const Arrival& summary);
     Result<bool> is_for_sibling(const adapter::Event& event);
@@ -73,6 +78,8 @@ private:
     Result<> book_fill(Instant now, const Arrival& arrival, Tickets::Named order);
     void count_undoing(Instant now, const adapter::Event& event, const Ticket* named);
     Result<> adopt(Instant now, Trade& trade, const adapter::Event& event, Tickets::Named order);
+    void retell(Instant now, const Trade& standing, const adapter::Event& fill,
+                Tickets::Named order);
     Result<> undo(Instant now, const Arrival& arrival, const Ticket* named);
     Result<Trades::Number> find_undone(const adapter::Event& event, const Ticket* named);
     Result<Trade> after_undoing(const Trade& fill, const adapter::Event& event);
@@ -86,6 +93,7 @@ private:
     venue::Clearing& clearing_;
     const Circumstances& circumstances_;
     Trades trades_;
+    UndoingOrder undoing_order_;
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;

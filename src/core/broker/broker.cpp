@@ -104,7 +104,7 @@ public:
         wire::put(bytes, SavedSince4{orders_.unasked()});
         wire::put(bytes, SavedSince5{{}, orders_.habits(), early_fills_, unclaimed_.save()});
         wire::put(bytes, SavedSince6{orders_.order_ids(), late_trades_to_save(), overtaking_fills_,
-                                     names_to_save()});
+                                     names_to_save(), bookings_.undoing_order().save()});
         return bytes;
     }
 
@@ -144,6 +144,7 @@ public:
         v5_load_ = latest.load;
         if (!follows_v5_) orders_.restore_order_ids(now, sixth.order_ids);
         late_.restore(std::move(sixth.late_trades));
+        bookings_.undoing_order().restore(sixth.undoing_order);
         overtaking_fills_ = std::move(sixth.overtaking_fills);
         if (sixth.names.size() > settings_.topology.shards)
             return failure("the adapter's books are damaged");
@@ -157,7 +158,7 @@ public:
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
         if (follows_v2_) bookings_.follow_v2();
         if (follows_v4_) bookings_.follow_v4(), held_.follow_v4();
-        if (follows_v5_) bookings_.follow_v5();
+        if (follows_v5_) bookings_.follow_v5(), held_.follow_v5();
         held_.restore(std::move(saved->held));
         if (follows_v1_) bookings_.follow_v1(), held_.follow_v1();
         bookmark_ = std::move(saved->bookmark);
@@ -300,13 +301,14 @@ private:
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
             return on_trade(now, event);
         }
+        const std::uint64_t names = orders_.venue_ids_learned();
         orders_.on_event(now, event, stop_price);
         book_early_fills(now);
         book_overtaking_fills(now, false);
         const bool lacks_fills = !follows_v2_ && orders_.lacks_fills(event);
         if (lacks_fills || !follows_v5_) claim_fills(now, event, lacks_fills);
-        // A fill that was held as a repeat may be among them.
-        if (lacks_fills) held_.try_again(now);
+        // A fill that was held as a repeat may be among them. And a bust may have that OrderID.
+        if (lacks_fills || orders_.venue_ids_learned() != names) held_.try_again(now);
     }
 
     // Under an amend, only the venue's count says that it is time to give them to their order.

@@ -159,7 +159,12 @@ void HeldReports::on_tick(Instant now) {
         if (next == held_.end()) next = held_.begin();
         last_tried_ = next->first;
         --untried_;
-        retry(now, next);
+        const Event& event = next->second.arrival.event;
+        if (follows_v5_ || event.undoes.empty()) {
+            retry(now, next);
+        } else {
+            wake_related(event);  // A trade's undoings must be tried in the order that they came.
+        }
     }
 }
 

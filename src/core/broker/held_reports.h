@@ -43,6 +43,7 @@ public:
     // See v1.h.
     void follow_v1() { follows_v1_ = true; }
     void follow_v4() { follows_v4_ = true; }
+    void follow_v5() { follows_v5_ = true; }
 
 private:
     using Place = std::map<std::uint64_t, Held>::iterator;
@@ -69,6 +70,7 @@ private:
     std::uint64_t last_tried_ = 0;  // beginning after this one.
     bool follows_v1_ = false;
     bool follows_v4_ = false;
+    bool follows_v5_ = false;
 };
 
 }  // namespace headroom::broker

@@ -387,6 +387,7 @@ void PlacedOrders::set_venue_id(std::uint64_t number, const std::string& venue_i
 void PlacedOrders::note_venue_id(Tickets::Named order, const std::string& venue_id) {
     const auto [ticket, version] = order;
     if (follows_v5_ || !tickets_.add_venue_id(*ticket, venue_id)) return;
+    if (ticket->filled > 0) ++venue_ids_learned_;
     const bool is_amends = ticket->is_amending() && version == ticket->amend.version;
     record_names(*ticket, is_amends ? ticket->amend : ticket->terms, venue_id);
 }
@@ -401,7 +402,7 @@ bool PlacedOrders::overtakes_an_answer(const adapter::Event& fill) {
     return ticket != nullptr && ticket->is_amending() && !ticket->has_ended &&
            ticket->filled + fill.quantity >= ticket->terms.request.quantity &&
            ticket->has_room_for(fill.quantity, fill.filled) && check_terms(fill, *ticket) &&
-           !shows_amend(*ticket, version, fill, follows_v4_);
+           !shows_amend(*ticket, version, fill, follows_v4_, follows_v5_);
 }
 
 adapter::Event PlacedOrders::as_outside_trade(adapter::Event fill) {
@@ -473,11 +474,18 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
     }
     if (event.news == News::completed) {
         const bool accepts = has_amends_terms(ticket, event.quantity, event.price, stop_price);
-        if (accepts) settle_amend(now, ticket, true);
+        // The former total, from before a bust, may equal the amend's without the busted lots.
+        const Quantity former = ticket.terms.request.quantity;
+        const bool may_lag =
+            !follows_v5_ && event.quantity == former && ticket.amend.request.quantity != former;
+        if (accepts && !may_lag) settle_amend(now, ticket, true);
         return;
     }
     if (adapter::is_open(event.news) || event.news == News::ended)
         note_venue_id({found, version}, event.venue_id);
+    // It was ended before any report had named it, and a nameless fill may wait for that.
+    if (!follows_v5_ && event.news == News::ended && event.quantity > ticket.booked())
+        tickets_.add_late_venue_id(now, ticket, event.venue_id);
     const bool is_answer = event.is_latest || !event.is_verbatim;
     if (adapter::is_open(event.news) && is_answer && ticket.proof == Proof::asked &&
         event.quantity == ticket.booked()) {
@@ -747,8 +755,9 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     if (ticket.proof == Proof::asked) want_proof(ticket);  // The counts may agree now.
     // The drop copy may be ahead of the answers.
     if (ticket.stage == Stage::sent) ticket.stage = Stage::accepted;
-    const bool accepts = follows_v2_ ? order.version == ticket.amend.version
-                                     : shows_amend(ticket, order.version, fill, follows_v4_);
+    const bool accepts = follows_v2_
+                             ? order.version == ticket.amend.version
+                             : shows_amend(ticket, order.version, fill, follows_v4_, follows_v5_);
     if (ticket.is_amending() && accepts) settle_amend(now, ticket, true);
     ticket.reported =
         std::max(ticket.reported, net_count(ticket, fill.filled, ticket.booked() + fill.quantity));
@@ -803,7 +812,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     if (added > 0 && event.is_verbatim && ticket->is_amending()) {
         adapter::Event fill = event;
         fill.quantity = added;
-        if (shows_amend(*ticket, find(event).version, fill, follows_v4_))
+        if (shows_amend(*ticket, find(event).version, fill, follows_v4_, follows_v5_))
             settle_amend(now, *ticket, true);
     }
     const bool replaces = before.quantity > 0 && after.quantity > 0;

@@ -73,6 +73,8 @@ public:
     bool may_be_unanswered(const adapter::Event& fill);
     void set_venue_id(std::uint64_t number, const std::string& venue_id);
     [[nodiscard]] std::vector<std::string> venue_ids_of(const Ticket& ticket) const;
+    // It counts those of orders that have fills.
+    [[nodiscard]] std::uint64_t venue_ids_learned() const { return venue_ids_learned_; }
     // See OvertakingFill.
     bool overtakes_an_answer(const adapter::Event& fill);
     adapter::Event as_outside_trade(adapter::Event fill);
@@ -201,6 +203,7 @@ private:
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
     std::map<Token, MassCancelWait> mass_cancels_;
     std::uint64_t strays_ = 0;
+    std::uint64_t venue_ids_learned_ = 0;
     std::set<std::uint64_t> uncounted_;
     // These have a bust or correction that the order session may not have reached. Its figures then
     // still have the undone lots, so only the answer to a question a second later is believed.

@@ -48,6 +48,7 @@ struct SavedSince6 {
     LateTrades::Saved late_trades;
     std::vector<OvertakingFill> overtaking_fills;
     std::vector<std::vector<NamedEvent>> names;  // By shard.
+    UndoingOrder::Saved undoing_order;
 };
 
 }  // namespace headroom::broker

@@ -59,7 +59,7 @@ bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event) {
 }
 
 bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill,
-                 bool follows_v4) {
+                 bool follows_v4, bool follows_v5) {
     const OrderRequest& terms = ticket.terms.request;
     const Quantity wanted = ticket.amend.request.quantity;
     const bool is_last = ticket.filled + fill.quantity >= terms.quantity;
@@ -76,6 +76,9 @@ bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Eve
     }
     if (RequestName::parse(fill.id)) return false;
     if (wanted == terms.quantity) return is_last && is_beyond && !follows_v4;
+    // The total of one that lags may be that of earlier terms, or from before a bust.
+    const bool may_lag = fill.filled <= ticket.reported || (fill.open == 0 && ticket.undone != 0);
+    if (may_lag && fill.is_verbatim && !follows_v5) return false;
     return wanted > terms.quantity && fill.filled + fill.open == wanted - ticket.undone;
 }
 

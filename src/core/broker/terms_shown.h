@@ -25,6 +25,6 @@ bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event);
 // With no name, only what can free no charge is believed: a larger total, or a last fill beyond the
 // former limit.
 bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Event& fill,
-                 bool follows_v4);
+                 bool follows_v4, bool follows_v5);
 
 }  // namespace headroom::broker

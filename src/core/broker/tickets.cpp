@@ -93,6 +93,12 @@ bool Tickets::add_venue_id(const Ticket& ticket, const std::string& venue_id) {
     return !venue_id.empty() && ticket.is_open() && ids_.add(ticket.number, venue_id);
 }
 
+void Tickets::add_late_venue_id(Instant now, const Ticket& ticket, const std::string& venue_id) {
+    if (ticket.is_open() || venue_id.empty() || ids_.find(venue_id) != 0) return;
+    ids_.add(ticket.number, venue_id);
+    ids_.on_ended(now, ticket.number);
+}
+
 void Tickets::on_new_day() {
     ids_ = {};
     for (const auto& [number, ticket] : tickets_) add_venue_id(ticket, ticket.venue_id);

@@ -128,6 +128,8 @@ public:
     // The first is for the name by which requests go. Both are false if it had the name already.
     bool set_venue_id(Ticket& ticket, const std::string& venue_id);
     bool add_venue_id(const Ticket& ticket, const std::string& venue_id);
+    // For an order that has ended, unless another has the name.
+    void add_late_venue_id(Instant now, const Ticket& ticket, const std::string& venue_id);
     Ticket* find_by_venue_id(const std::string& venue_id) { return find(ids_.find(venue_id)); }
     OrderIds& venue_ids() { return ids_; }
     [[nodiscard]] const OrderIds& venue_ids() const { return ids_; }

@@ -1,0 +1,39 @@
+#include "broker/undoing_order.h"
+
+#include <algorithm>
+
+namespace headroom::broker {
+namespace {
+
+bool has(const std::vector<Trade>& trades, const Trade& one) {
+    return std::ranges::any_of(trades, [&](const Trade& each) {
+        return each.keys[0] == one.keys[0] || (one.keys[1] != 0 && each.keys[1] == one.keys[1]);
+    });
+}
+
+}  // namespace
+
+bool UndoingOrder::may_be_older(const Trade& fill, const Trade& undoing) {
+    const auto found = by_fill_.find(fill.keys[0]);
+    if (found == by_fill_.end()) return false;
+    Standing& standing = found->second;
+    if (standing.time_s != 0 && undoing.time_s > standing.time_s) return false;
+    if (!has(standing.unplaced, undoing)) standing.unplaced.push_back(undoing);
+    return true;
+}
+
+void UndoingOrder::on_booked(const Trade& fill, const Trade& undoing, bool is_from_copy) {
+    Standing& standing = by_fill_[fill.keys[0]];
+    standing.key = undoing.keys[0];
+    standing.time_s = undoing.time_s;
+    if (is_from_copy || has(standing.unplaced, undoing)) by_fill_.erase(fill.keys[0]);
+    if (by_fill_.size() > fills_max) by_fill_.erase(by_fill_.begin());
+}
+
+std::vector<Trade> UndoingOrder::on_copied(const Trade& fill, const Trade& undoing) {
+    const auto found = by_fill_.find(fill.keys[0]);
+    if (found == by_fill_.end() || found->second.key != undoing.keys[0]) return {};
+    return std::move(by_fill_.extract(found).mapped().unplaced);
+}
+
+}  // namespace headroom::broker

@@ -1,0 +1,53 @@
+// What passes between an adapter and the ledgers beside fills: the venue's ids, and the cutoffs.
+#include "csv/reader.h"
+#include "fix_venue/rig.h"
+
+namespace headroom::fix_venue {
+namespace {
+
+using testing::ElementsAre;
+using testing::MatchesRegex;
+using Rows = std::vector<std::string>;
+
+// Those that end with a venue's id.
+void read_rows(const config::Path& file, const std::vector<csv::Column>& columns, Rows& rows) {
+    for (csv::Reader reader(file, columns, csv::Scrutiny::waived); reader.next();) {
+        std::string row;
+        for (std::size_t at = 0; at < columns.size(); ++at) row.append(reader.text(at)) += " ";
+        if (!reader.text(columns.size() - 1).empty()) rows.push_back(row);
+    }
+}
+
+TEST_F(VenueTest, ItsIdsReachTheRecordsAndItsTradeFromBeforeASplitIsHeld) {
+    expect_story(placed(buy(10, venue::fill_after(0, 4))), "fill4 cancelled");
+    ASSERT_TRUE(wait([&] { return view().drop_backlog == 0; }));
+    const support::TemporaryFolder folder;
+    const auto rows_of = [&](const std::string& command, const std::vector<csv::Column>& columns) {
+        const config::Path path = folder / command.substr(command.find(' ') + 1);
+        EXPECT_EQ(exit_code_of(fmt::format("{} '{}'", command, path.string())), 0);
+        Rows rows;
+        if (!is_directory(path)) return read_rows(path, columns, rows), rows;
+        for (const auto& file : std::filesystem::directory_iterator(path))
+            read_rows(file, columns, rows);
+        return rows;
+    };
+    const Rows orders =
+        rows_of("export approvals", {{"order"}, {"venue_cl_ord_id"}, {"venue_order_id"}});
+    ASSERT_THAT(orders, ElementsAre(MatchesRegex("[^ ]+ [A-Z]{6}-[0-9]+ [^ ]+ ")));
+    const std::vector<csv::Column> columns{
+        {"order"}, {"venue_cl_ord_id"}, {"venue_order_id"}, {"venue_exec_id"}};
+    const Rows fills = rows_of("export fills", columns);
+    EXPECT_THAT(fills, ElementsAre(testing::StartsWith(orders.front())));
+    EXPECT_EQ(rows_of("archive", columns), fills);
+
+    ASSERT_EQ(exit_code_of("close-day --why test"), 0);
+    ASSERT_EQ(exit_code_of("split EMBR 2:1 --price 57 --why test"), 0);
+    // The venue gives no times. Until the adapter has heard of the split, the ledger holds them.
+    EXPECT_TRUE(wait([&] {
+        venue("outside 7 1=A002|55=EMBR|54=2|44=28");
+        return client.poll(100ms), log().find("from before a split") != std::string::npos;
+    }));
+}
+
+}  // namespace
+}  // namespace headroom::fix_venue
