@@ -163,7 +163,12 @@ private:
 
 std::unique_ptr<Dropper> make_dropper(Host& host, const Settings& settings, Incarnation incarnation,
                                       Index last) {
-    return std::make_unique<JournalDropper>(host, settings.topology, journal_of(incarnation), last);
+    return make_dropper(host, settings, journal_of(incarnation), last);
+}
+
+std::unique_ptr<Dropper> make_dropper(Host& host, const Settings& settings, JournalId journal,
+                                      Index last) {
+    return std::make_unique<JournalDropper>(host, settings.topology, journal, last);
 }
 
 std::unique_ptr<Lister> make_lister(Host& host, const Settings& settings) {

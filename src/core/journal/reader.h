@@ -73,5 +73,7 @@ public:
 };
 std::unique_ptr<Dropper> make_dropper(Host& host, const Settings& settings, Incarnation incarnation,
                                       Index last);
+std::unique_ptr<Dropper> make_dropper(Host& host, const Settings& settings, JournalId journal,
+                                      Index last);
 
 }  // namespace headroom::journal

@@ -17,19 +17,18 @@ Duration disk_patience(const Settings& settings, bool all_answer) {
     return (all_answer ? stalled_with_all_max : stalled_max) * settings.leader_timeout;
 }
 
-// The random low half keeps rivals apart.
-Epoch epoch_above(Epoch above, std::uint64_t random) {
-    return (takeovers_in(above) + 1) << 32 | random >> 32;
-}
-
 }  // namespace
 
 Takeover::Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above,
                    Instant now)
+    : Takeover(host, settings, journal, above, now, host.random() >> 32) {}
+
+Takeover::Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above,
+                   Instant now, std::uint32_t signature)
     : host_(host),
       settings_(settings),
       start_{.journal = journal,
-             .epoch = epoch_above(above, host.random()),
+             .epoch = (takeovers_in(above) + 1) << 32 | signature,
              .idle_heartbeat = settings.leader_heartbeat},
       ballot_(host, settings.topology, journal, settings.leader_heartbeat, start_.epoch),
       began_at_(now),

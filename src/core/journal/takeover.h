@@ -16,6 +16,9 @@ constexpr std::uint64_t takeovers_in(Epoch epoch) { return epoch >> 32; }
 class Takeover {
 public:
     Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above, Instant now);
+    // `signature` becomes the low half of the epoch, so no rival may have the same.
+    Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above, Instant now,
+             std::uint32_t signature);
 
     // It waits this much longer for the keepers until it has won. On a full link their answers
     // queue behind the tail, which each new bid would have to fetch and send again.

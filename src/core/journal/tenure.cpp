@@ -1,0 +1,101 @@
+#include "journal/tenure.h"
+
+namespace headroom::journal {
+namespace {
+
+constexpr Duration ask_interval = 20ms;
+// An epoch's low half is a gateway's number and so many random bits.
+constexpr int random_bits = 22;
+
+constexpr std::uint32_t holder_in(Epoch epoch) {
+    return static_cast<std::uint32_t>(epoch) >> random_bits;
+}
+
+// A gateway has many sessions, so each speaks only as often as its own journal's writer does.
+Settings at_a_gateways_pace(Settings settings) {
+    settings.leader_heartbeat = gateway_heartbeat;
+    settings.leader_timeout = std::max(settings.leader_timeout, 3 * gateway_heartbeat);
+    return settings;
+}
+
+}  // namespace
+
+Tenure::Tenure(Host& host, const Settings& settings, JournalId journal, std::uint32_t gateway,
+               bool may_begin)
+    : host_(host),
+      settings_(at_a_gateways_pace(settings)),
+      journal_(journal),
+      gateway_(gateway),
+      may_begin_(may_begin) {}
+
+bool Tenure::on_message(Instant now, NodeId from, Frame frame) {
+    return (takeover_ && takeover_->on_message(now, from, frame)) ||
+           (cursor_ && cursor_->on_message(now, from, frame)) ||
+           (ballot_ && ballot_->on_message(now, from, frame)) ||
+           (dropper_ && dropper_->on_message(now, from, frame));
+}
+
+void Tenure::on_tick(Instant now) {
+    if (state_ > State::held) return;
+    if (!takeover_) look(now);
+    if (takeover_ && !takeover_->won()) bid(now);
+    if (!takeover_ || !takeover_->won()) return;
+    // A leader would give up when the keepers fall silent. A session has no better place to go.
+    takeover_->appender().on_tick(now);
+    if (state_ == State::taking) read(now);
+    if (dropper_) dropper_->on_tick(now);
+    if (takeover_->appender().sealed()) state_ = State::lost;
+}
+
+void Tenure::look(Instant now) {
+    if (!ballot_) ballot_.emplace(host_, settings_.topology, journal_, ask_interval);
+    ballot_->on_tick(now);
+    if (!ballot_->best_of_quorum([](const Vote&) { return true; })) return heard_since_.reset();
+    const Epoch promised = ballot_->highest_promise();
+    // By then the shards have given the holder's incarnation up.
+    const Duration patience = std::max(settings_.lease_term * 3 / 2, settings_.leader_timeout);
+    if (promised == 0 && !may_begin_) {
+        state_ = State::absent;
+    } else if (promised == 0 || holder_in(promised) == gateway_ || ballot_->silent_for(patience)) {
+        const auto random = static_cast<std::uint32_t>(host_.random() >> (64 - random_bits));
+        takeover_.emplace(host_, settings_, journal_, promised, now,
+                          gateway_ << random_bits | random);
+        ballot_.reset();
+        heard_since_.reset();
+    } else if (!heard_since_) {
+        heard_since_ = now;
+    } else if (now - *heard_since_ > patience + gateway_heartbeat) {
+        state_ = State::occupied;
+    }
+}
+
+void Tenure::bid(Instant now) {
+    takeover_->on_tick(now);
+    if (takeover_->lost()) return takeover_.reset();
+    if (!takeover_->won()) return;
+    inherited_ = takeover_->saved();
+    cursor_.emplace(host_, settings_.topology, journal_, 1, Archives{.on_loss = OnLoss::skip});
+    cursor_->accept(takeover_->appender().lineage());
+    cursor_->prefer(takeover_->best_copy());
+}
+
+// With no archiver to ask, the cursor passes over nothing but what a holder has dropped.
+void Tenure::read(Instant now) {
+    while (auto item = cursor_->next()) {
+        if (item->follows_loss) earlier_.clear();
+        if (!item->bytes.empty()) earlier_.push_back(std::move(item->bytes));
+    }
+    if (cursor_->next_index() <= inherited_) return cursor_->on_tick(now);
+    cursor_.reset();
+    state_ = State::held;
+}
+
+void Tenure::append(Instant now, Bytes entry) {
+    if (state_ == State::held) takeover_->appender().append(now, entry);
+}
+
+void Tenure::drop_before(Index entry) {
+    dropper_ = make_dropper(host_, settings_, journal_, inherited_ + entry - 1);
+}
+
+}  // namespace headroom::journal

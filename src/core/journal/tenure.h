@@ -1,0 +1,59 @@
+// One gateway's hold on a session's journal: it fences the last holder, reads all that was saved,
+// and writes on.
+//
+// A holder that is well is left alone, as its orders would have nobody to report them. An epoch
+// names its gateway, so a restart need not wait to see that its own last process is silent. Safety
+// rests only on the fence, and on no clock.
+#pragma once
+
+#include "journal/takeover.h"
+
+namespace headroom::journal {
+
+// A part of a node, like the classes in journal.h. Tick it at least every 10 ms.
+class Tenure {
+public:
+    // The last three are final.
+    enum class State : std::uint8_t {
+        taking,    // It keeps trying, for as long as the keepers are away.
+        held,      // So it stays, however long they are away.
+        absent,    // Nobody has ever taken the journal, and this one may not begin it.
+        occupied,  // Another gateway holds it, and is well.
+        lost,      // Another has begun to take it over. What was not saved may yet be, or never.
+    };
+
+    Tenure(Host& host, const Settings& settings, JournalId journal, std::uint32_t gateway,
+           bool may_begin);
+
+    bool on_message(Instant now, NodeId from, Frame frame);
+    void on_tick(Instant now);
+    [[nodiscard]] State state() const { return state_; }
+
+    // The rest are for use once it is held. They count only its own entries, from 1.
+    [[nodiscard]] std::vector<Buffer> take_earlier() { return std::move(earlier_); }
+    void append(Instant now, Bytes entry);
+    [[nodiscard]] Index saved() const { return takeover_->saved() - inherited_; }
+    // Its later entries, which must be saved, have made all before this one needless.
+    void drop_before(Index entry);
+
+private:
+    void look(Instant now);
+    void bid(Instant now);
+    void read(Instant now);
+
+    Host& host_;
+    Settings settings_;
+    JournalId journal_;
+    std::uint32_t gateway_;
+    bool may_begin_;
+    State state_ = State::taking;
+    std::optional<Ballot> ballot_;
+    std::optional<Instant> heard_since_;  // Another gateway, without a break.
+    std::optional<Takeover> takeover_;
+    std::optional<Cursor> cursor_;
+    std::unique_ptr<Dropper> dropper_;
+    std::vector<Buffer> earlier_;
+    Index inherited_ = 0;
+};
+
+}  // namespace headroom::journal

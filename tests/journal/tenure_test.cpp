@@ -1,0 +1,106 @@
+// A session's journal, as it passes from one gateway to the next.
+#include "journal/tenure.h"
+
+#include <gmock/gmock.h>
+
+#include "journal/site.h"
+
+namespace headroom::journal {
+namespace {
+
+using State = Tenure::State;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr JournalId session = journal_of_session(0, 1ULL << 40);
+
+class Tenures : public testing::Test {
+protected:
+    struct Holder {
+        Tenure& tenure;
+        NodeId node;
+    };
+
+    Holder take(std::uint32_t gateway, bool may_begin = false) {
+        Tenure& tenure = site.run_tool([&](Host& host) {
+            return std::make_unique<Tenure>(host, site.settings, session, gateway, may_begin);
+        });
+        EXPECT_TRUE(world.run_until([&] { return tenure.state() != State::taking; }, 10s));
+        return {tenure, site.last_tool()};
+    }
+    bool saves(const Holder& holder, std::uint8_t entry) {
+        const Index before = holder.tenure.saved();
+        holder.tenure.append(world.clock(holder.node), Buffer{entry});
+        return world.run_until([&] { return holder.tenure.saved() > before; }, 1s);
+    }
+
+    Site site{1, {.gateways = 0, .ledgers = 0, .shards = 0}};
+    sim::World& world = site.world;
+};
+
+TEST_F(Tenures, OnlyOneThatMayBeginsAJournal) {
+    EXPECT_EQ(take(1).tenure.state(), State::absent);
+    const Holder first = take(0, true);
+    ASSERT_EQ(first.tenure.state(), State::held);
+    EXPECT_THAT(first.tenure.take_earlier(), IsEmpty());
+}
+
+TEST_F(Tenures, ARestartTakesItAtOnceWithAllThatWasSavedThoughAKeeperIsLost) {
+    const Holder first = take(0, true);
+    world.cut(first.node, keeper(2));
+    ASSERT_TRUE(saves(first, 1) && saves(first, 2));
+    world.kill(first.node);
+    site.crash(keeper(0));
+    const Duration began = world.now();
+    EXPECT_THAT(take(0).tenure.take_earlier(), ElementsAre(Buffer{1}, Buffer{2}));
+    EXPECT_LT(world.now() - began, site.settings.lease_term / 2);
+}
+
+TEST_F(Tenures, AnotherGatewayLeavesAHolderThatIsWellAlone) {
+    const Holder first = take(0, true);
+    EXPECT_EQ(take(1).tenure.state(), State::occupied);
+    EXPECT_TRUE(saves(first, 1));
+}
+
+TEST_F(Tenures, AnotherGatewayFencesASilentHolderAndKeepsItFromItsHome) {
+    const Holder first = take(0, true);
+    ASSERT_TRUE(saves(first, 1));
+    world.pause(first.node);
+    const Holder second = take(1);
+    ASSERT_EQ(second.tenure.state(), State::held);
+    EXPECT_THAT(second.tenure.take_earlier(), ElementsAre(Buffer{1}));
+    world.resume(first.node);
+    EXPECT_FALSE(saves(first, 2));
+    EXPECT_EQ(first.tenure.state(), State::lost);
+    EXPECT_EQ(take(0, true).tenure.state(), State::occupied);
+    ASSERT_TRUE(saves(second, 3));
+    world.kill(second.node);
+    EXPECT_THAT(take(0).tenure.take_earlier(), ElementsAre(Buffer{1}, Buffer{3}));
+}
+
+TEST_F(Tenures, AHolderOutlastsTheKeepersAbsence) {
+    const Holder holder = take(0, true);
+    for (const std::uint32_t index : {0, 1, 2}) site.crash(keeper(index));
+    EXPECT_FALSE(saves(holder, 1));
+    world.run_for(1min);
+    for (const std::uint32_t index : {0, 1, 2}) world.start(keeper(index));
+    EXPECT_TRUE(world.run_until([&] { return holder.tenure.saved() == 1; }, 5s));
+    EXPECT_EQ(holder.tenure.state(), State::held);
+}
+
+TEST_F(Tenures, WhatAHolderDropsIsGoneAndNoListOfRecordsHasTheJournal) {
+    const Holder first = take(0, true);
+    ASSERT_TRUE(saves(first, 1));
+    world.kill(first.node);
+    const Holder second = take(0);
+    ASSERT_TRUE(saves(second, 2) && saves(second, 3) && saves(second, 4));
+    second.tenure.drop_before(2);
+    world.run_for(1s);
+    world.kill(second.node);
+    for (const std::uint32_t index : {0, 1, 2}) site.restart(keeper(index));
+    EXPECT_THAT(take(0).tenure.take_earlier(), ElementsAre(Buffer{3}, Buffer{4}));
+    EXPECT_THAT(site.list(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace headroom::journal
