@@ -344,6 +344,17 @@ TEST_F(OldOrder, HasItsBustsAndCorrectionsListedAmongItsFills) {
                             trade(ReportKind::fill, 1, 1), trade(ReportKind::corrected, 4)));
 }
 
+TEST_F(Inquests, AnAmendThatTheVenueAnswersLateIsNoTrade) {
+    to_journal(dead, Kind::approval, 1);
+    drop(DropKind::amend_pending, 1, 0, 5);
+    reclaim();
+    const Question question{.id = {{dead, 1}, 1}, .account = account, .with_trades = true};
+    EXPECT_EQ(ask(question).late_answer, LateAnswer::awaited);
+    drop(DropKind::amended, 1, 0, 5);
+    EXPECT_EQ(ask(question).late_answer, LateAnswer::amended);
+    EXPECT_TRUE(ask(question).trades.empty());
+}
+
 TEST_F(Inquests, TheLivingIncarnationCanVouchForAnAbsence) {
     EXPECT_EQ(ask(1, true).fate, Fate::absent);
 }

@@ -62,8 +62,14 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
         trading.is_released = true;
     } else if (event.kind == DropKind::fill && fills_seen_.emplace(exchange, event.id).second) {
         on_fill(event);
-    } else if (only_tells(event.kind)) {
+    } else if (event.kind >= DropKind::busted && event.kind <= DropKind::corrected) {
         on_undoing(event);
+    } else if (event.kind == DropKind::amend_pending) {
+        late_answers_[event.token.serial] = LateAnswer::awaited;
+    } else if (event.kind == DropKind::amended) {
+        late_answers_[event.token.serial] = LateAnswer::amended;
+    } else if (event.kind == DropKind::amend_rejected) {
+        late_answers_[event.token.serial] = LateAnswer::rejected;
     }
 }
 
@@ -112,6 +118,8 @@ void Aftermath::add_trading(Outcome& outcome) const {
 }
 
 void Aftermath::list_trades(Reply& reply) const {
+    const auto late = late_answers_.find(reply.outcome.answer.token.serial);
+    if (late != late_answers_.end()) reply.late_answer = late->second;
     const auto found = trading_.find(reply.outcome.answer.token.serial);
     if (found == trading_.end()) return;
     reply.trades = found->second.trades;

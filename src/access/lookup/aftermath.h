@@ -79,6 +79,7 @@ private:
     std::map<OrderId, DropEvent> unsaved_;
     std::multimap<std::uint64_t, OrderId> unsaved_amends_;  // By the serial that they replace.
     std::set<std::pair<std::uint32_t, std::uint64_t>> fills_seen_;  // By exchange and id.
+    std::map<std::uint64_t, LateAnswer> late_answers_;              // By serial.
     std::map<std::uint64_t, Trading> trading_;                      // By serial.
 };
 

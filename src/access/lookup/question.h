@@ -41,6 +41,10 @@ struct Amendment {
     Handling handling;  // Plain too if only an exchange knew of it.
 };
 
+// What a real venue has said of an amend that it had not answered when the login was closed. The
+// order goes on under its former token, whatever the answer.
+enum class LateAnswer : std::uint8_t { none, awaited, amended, rejected };
+
 struct Reply {
     Outcome outcome;
     std::vector<Amendment> amends;  // Oldest first.
@@ -49,6 +53,7 @@ struct Reply {
     // If early ones may be missing: what the order had filled before these, under all its tokens.
     // The largest number stands for one that an earlier release didn't record.
     std::optional<Quantity> filled_before;
+    LateAnswer late_answer = LateAnswer::none;
 };
 
 }  // namespace headroom::lookup

@@ -1,6 +1,7 @@
 // Approved orders whose caller must first save something of its own, such as their names.
 //
-// Only connections that have asked for it wait, and none waits for another. No cancel waits: one
+// Only connections that have asked for it wait, and none waits for another. Each one's orders
+// leave in the order of their approvals. No cancel waits: one
 // for an order that is still here ends it here. An amend stays, and its exchange then rejects it.
 #pragma once
 
@@ -16,49 +17,65 @@ public:
     using Parcel = Router::Parcel;
 
     [[nodiscard]] bool holds(std::uint32_t connection, std::uint64_t sequence) const {
-        const auto line = sent_through_.find(connection);
-        return line != sent_through_.end() && sequence > line->second;
+        const auto line = lines_.find(connection);
+        return line != lines_.end() &&
+               (sequence > line->second.sent_through || !line->second.parcels.empty());
     }
-    void add(Parcel parcel) { parcels_.emplace(parcel.request.serial, std::move(parcel)); }
-    // Gives those that may now leave, in the order of their approvals.
+    void add(Parcel parcel) {
+        lines_.at(parcel.request.connection)
+            .parcels.emplace(parcel.request.serial, std::move(parcel));
+    }
+    // Gives those that may now leave.
     std::vector<Parcel> send_through(std::uint32_t connection, std::uint64_t sequence) {
-        sent_through_[connection] = std::max(sent_through_[connection], sequence);
-        if (sequence == UINT64_MAX) sent_through_.erase(connection);
-        return take_if([&](const OrderRequest& each) {
-            return each.connection == connection && each.client_sequence <= sequence;
-        });
+        auto& [sent_through, parcels] = lines_[connection];
+        sent_through = std::max(sent_through, sequence);
+        std::vector<Parcel> free;
+        while (!parcels.empty() &&
+               parcels.begin()->second.request.client_sequence <= sent_through) {
+            free.push_back(std::move(parcels.extract(parcels.begin()).mapped()));
+        }
+        if (sequence == UINT64_MAX) lines_.erase(connection);
+        return free;
     }
 
     std::optional<Parcel> take_order(std::uint64_t serial) {
-        const auto found = parcels_.find(serial);
-        if (found == parcels_.end() || found->second.request.kind != RequestKind::order) return {};
-        return std::move(parcels_.extract(found).mapped());
+        for (auto& [connection, line] : lines_) {
+            const auto found = line.parcels.find(serial);
+            if (found != line.parcels.end() && found->second.request.kind == RequestKind::order) {
+                return std::move(line.parcels.extract(found).mapped());
+            }
+        }
+        return std::nullopt;
     }
     std::vector<Parcel> take_orders(AccountId account, InstrumentId instrument) {
-        return take_if([&](const OrderRequest& each) {
-            return each.kind == RequestKind::order && each.account == account &&
-                   (instrument == any_instrument || each.instrument == instrument);
-        });
+        std::vector<Parcel> taken;
+        for (auto& [connection, line] : lines_) {
+            std::erase_if(line.parcels, [&](const auto& each) {
+                const OrderRequest& request = each.second.request;
+                const bool is_named =
+                    request.kind == RequestKind::order && request.account == account &&
+                    (instrument == any_instrument || request.instrument == instrument);
+                if (is_named) taken.push_back(each.second);
+                return is_named;
+            });
+        }
+        return taken;
     }
     void withdraw(const std::function<bool(AccountId)>& is_stopped) {
-        for (auto& [serial, parcel] : parcels_) {
-            if (is_stopped(parcel.request.account)) parcel.request.expires = withdrawn;
+        for (auto& [connection, line] : lines_) {
+            for (auto& [serial, parcel] : line.parcels) {
+                if (is_stopped(parcel.request.account)) parcel.request.expires = withdrawn;
+            }
         }
     }
 
 private:
-    std::vector<Parcel> take_if(const std::function<bool(const OrderRequest&)>& test) {
-        std::vector<Parcel> taken;
-        for (auto next = parcels_.begin(); next != parcels_.end();) {
-            const auto each = next++;
-            if (test(each->second.request))
-                taken.push_back(std::move(parcels_.extract(each).mapped()));
-        }
-        return taken;
-    }
+    struct Line {
+        std::uint64_t sent_through = 0;
+        std::map<std::uint64_t, Parcel> parcels;  // By serial.
+    };
 
-    std::map<std::uint32_t, std::uint64_t> sent_through_;  // By connection.
-    std::map<std::uint64_t, Parcel> parcels_;              // By serial.
+    std::map<std::uint32_t, Line> lines_;  // By connection.
 };
 
 }  // namespace headroom::gateway
