@@ -1,15 +1,15 @@
-# A FIX answer waits for two syncs (open)
+# A FIX answer waited for two syncs
 
-**Found by** a review of [the fix for power cuts](fix-power-cut.md), whose cost this is.
+**Found by** a review of [the fix for power cuts](fix-power-cut.md), whose cost this was.
 
-**How it shows.** An order over FIX is answered after milliseconds, and not within 50 us.
+**How it showed.** An order over FIX was answered after milliseconds, and not within 50 us.
 
-**Cause.** The order's ClOrdID is synced before the check, and the answer before it is sent.
+**Cause.** The order's ClOrdID was synced before the check, and the answer before it was sent. Without the first sync, a gateway that lost power would check a
+resent order again. Without the second it would give one sequence number to two messages.
 
-**Why it stays.** Without the first sync, a gateway that lost power would check a resent order again, and it could trade twice. Without the second it would
-give one sequence number to two messages, or forget an order that its client was told of. Both were seen before that fix. The keepers' journal could stand in for the
-local disk, but that is a round trip and a sync too. Only memory that outlives a power cut would take neither.
+**Fix.** [Sessions are on the keepers](../fix-sessions-on-the-keepers.md). Numbers are reserved ahead, and it is the order's departure that waits for its ClOrdID to be saved.
+This note once said that only memory that outlives a power cut could do without both syncs. That took it for granted that every answer must be remembered.
 
-**Test.** `KnownIssueInFix.AnAnswerWaitsForNoSync`, which is expected to fail.
+**Test.** `FixTakeover.AnAnswerWaitsForNoSync`.
 
-**Cost.** The other ways in are not affected.
+**Cost.** An answer may be forgotten in a crash, and its order is then rejected. The order still waits for one save on its way to the exchange.

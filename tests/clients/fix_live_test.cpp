@@ -19,9 +19,21 @@ using testing::HasSubstr;
 
 class FixLive : public testing::Test {
 protected:
-    explicit FixLive(bool resets_at_logon = false)
-        : peer(live.nodes->file().fix_address(0).port, live.options.secret, resets_at_logon) {
-        EXPECT_TRUE(wait([&] { return peer.logged_on(); }));
+    FixLive() { log_on(0, /*resets=*/false); }
+
+    void log_on(std::uint32_t gateway, bool resets) {
+        peer.emplace(live.nodes->file().fix_address(gateway).port, live.options.secret, resets);
+        EXPECT_TRUE(wait([&] { return peer->logged_on(); }));
+    }
+    // As the manual says, it drops a PossResend whose ExecID it has seen.
+    std::vector<FixFields> received() {
+        std::vector<FixFields> messages;
+        std::set<std::string> exec_ids;
+        for (FixFields& message : peer->received()) {
+            const bool is_new = exec_ids.insert(message[tag::exec_id]).second;
+            if (is_new || message[tag::poss_resend] != "Y") messages.push_back(std::move(message));
+        }
+        return messages;
     }
 
     static bool wait(const std::function<bool()>& done) {
@@ -35,18 +47,18 @@ protected:
                        {tag::ord_type, "1"},
                        {tag::order_qty, "1"},
                        {tag::patience_us, "1000000"}});
-        peer.send(type, fields);
+        peer->send(type, fields);
     }
     // The ExecTypes so far, by ClOrdID.
     std::map<std::string, std::string> stories() {
         std::map<std::string, std::string> told;
-        for (FixFields& message : peer.received())
+        for (FixFields& message : received())
             told[message[tag::cl_ord_id]] += message[tag::exec_type];
         return told;
     }
     std::string texts_of(const std::string& name) {
         std::string texts;
-        for (FixFields& message : peer.received()) {
+        for (FixFields& message : received()) {
             if (message[tag::cl_ord_id] == name) texts += message[tag::text];
         }
         return texts;
@@ -57,11 +69,7 @@ protected:
     }
 
     LiveCluster live;
-    Initiator peer;
-};
-
-struct FixLiveResetting : FixLive {
-    FixLiveResetting() : FixLive(/*resets_at_logon=*/true) {}
+    std::optional<Initiator> peer;
 };
 
 TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
@@ -75,16 +83,16 @@ TEST_F(FixLive, NewReplaceStatusCancelAndReject) {
     expect_story("b", "E5");
     send("H", "b", {});
     expect_story("b", "E5I");
-    EXPECT_EQ(peer.received().back()[tag::leaves_qty], "5");
+    EXPECT_EQ(received().back()[tag::leaves_qty], "5");
     send("F", "c", {{tag::orig_cl_ord_id, "b"}});
     expect_story("c", "64");
     send("D", "huge", {{tag::order_qty, "100000000"}});
     expect_story("huge", "8");
-    EXPECT_THAT(peer.received().back()[tag::text], HasSubstr("block: no_headroom"));
+    EXPECT_THAT(received().back()[tag::text], HasSubstr("block: no_headroom"));
     send("D", "told", {{tag::order_qty, "100000000"}, {tag::wants_room, "Y"}});
     expect_story("told", "8");
     EXPECT_THAT(
-        peer.received().back()[tag::text],
+        received().back()[tag::text],
         testing::MatchesRegex("block: no_headroom; needed [0-9.]+; room left [1-9][0-9.]+"));
 }
 
@@ -114,26 +122,26 @@ TEST_F(FixLive, AnOrderIsCancelledAfterItsGatewayWasKilled) {
     expect_story("b", "64");
 }
 
-TEST_F(FixLiveResetting, AReplacementOutlivesTheLossOfItsRecordOnTheGateway) {
-    const auto file = live.nodes->file().disk_folder({Role::gateway, 0}) / "fix" / "default.fix";
+TEST_F(FixLive, AnotherGatewayTakesTheSessionOfAMachineThatIsLost) {
     send("D", "a", {});
     expect_story("a", "A0");
-    std::filesystem::copy(file, live.folder / "backup");
     send("G", "b", {{tag::orig_cl_ord_id, "a"}, {tag::order_qty, "5"}});
     expect_story("b", "E5");
+    send("D", "slow", {{tag::venue_data, std::to_string(venue::fill_after(2'000'000, 1))}});
+    wait([&] { return stories()["slow"].starts_with("A0"); });
     must(live.nodes->kill("gateway:0"));
-    std::filesystem::rename(live.folder / "backup", file);
-    live.start_gateway(0);
+    std::filesystem::remove_all(live.nodes->file().disk_folder({Role::gateway, 0}));
+    std::filesystem::remove_all(live.nodes->file().gateway_ring_folder(0));
+    const bool has_heard = stories()["slow"].ends_with('F');
 
-    // A report that is made before the Logon goes with the old sequence numbers, so this asks.
-    ASSERT_TRUE(wait([&] {
-        if (peer.logged_on()) send("H", "a", {});
-        FixFields last = peer.received().back();
-        return last[tag::exec_type] == "I" && last[tag::order_qty] == "5";
-    }));
-    EXPECT_EQ(peer.received().back()[tag::leaves_qty], "5");
-    send("F", "c", {{tag::orig_cl_ord_id, "a"}});
+    log_on(1, /*resets=*/true);
+    EXPECT_TRUE(has_heard || wait([&] { return stories()["slow"].ends_with('F'); }));
+    send("D", "slow", {});
+    ASSERT_TRUE(wait([&] { return stories()["slow"].ends_with('8'); }));
+    EXPECT_EQ(received().back()[tag::ord_rej_reason], "6");
+    send("F", "c", {{tag::orig_cl_ord_id, "b"}});
     expect_story("c", "64");
+    EXPECT_EQ(received().back()[tag::order_qty], "5");
 }
 
 // Each order fills its one lot, so the ledger's position counts the orders that were really live.
@@ -165,11 +173,11 @@ TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
         EXPECT_THAT(story, testing::MatchesRegex("[AI]*(0I*[F4]|8)I*")) << name;
         filled += std::count(story.begin(), story.end(), 'F');
     }
-    EXPECT_THAT(stories()[std::to_string(count - 1)], testing::EndsWith("F"));
+    EXPECT_THAT(texts_of(std::to_string(count - 1)), HasSubstr("never left"));
     wait([&] { return live.position(AccountId{0}, InstrumentId{4}) >= filled; });
     EXPECT_EQ(live.position(AccountId{0}, InstrumentId{4}), filled);
     std::set<std::string> exec_ids;
-    for (FixFields& message : peer.received()) {
+    for (FixFields& message : received()) {
         EXPECT_TRUE(exec_ids.insert(message[tag::exec_id]).second);
     }
 }
@@ -303,7 +311,7 @@ TEST_F(FixLive, AnOptionByItsTermsTradesAtOnceOrNotAtAll) {
         {tag::strike_price, "100"}, {tag::maturity_date, "20270502"}, {tag::time_in_force, "4"}};
     send("D", "undated", notes);
     expect_story("undated", "8");
-    EXPECT_THAT(peer.received().back()[tag::text], HasSubstr("business date"));
+    EXPECT_THAT(received().back()[tag::text], HasSubstr("business date"));
     const std::map<std::string, std::string> signed_by{{"who", "tester"}, {"why", "drill"}};
     must(operate::perform(desk, {"close-day", signed_by}, 30s));
     operate::Request open{"open-day", signed_by};
@@ -337,7 +345,7 @@ TEST_F(FixLive, AClosingOrderNeedsNoPatienceAndStaysReduceOnly) {
     expect_story("close", "A0");
     sell("D", "again", "1", {{tag::position_effect, "C"}});
     expect_story("again", "8");
-    EXPECT_EQ(peer.received().back()[tag::text], "block: would_open");
+    EXPECT_EQ(received().back()[tag::text], "block: would_open");
 
     sell("G", "smaller", "4", {{tag::orig_cl_ord_id, "close"}});
     expect_story("smaller", "E5");

@@ -64,7 +64,7 @@ TEST_F(FixMemory, NorDoesARestartOrARebootWhileItIsAhead) {
 TEST_F(FixMemory, NorIsALossOfRecordsForgotten) {
     trade("a");
     reboot();
-    std::filesystem::remove(folder / "firm.fix");
+    keepers.journals.clear();
     start(102);
     sequence = 0;
     log_on("141=Y|");
@@ -84,6 +84,7 @@ TEST_F(FixMemory, AnOrderIsForgottenOnceADayIsKnownToHavePassed) {
     reboot();
     now += 100h;  // Another machine's time since its boot says nothing.
     start(103);
+    run();
     pass(3h);
     EXPECT_TRUE(remembers("a"));
     pass(2h);
@@ -101,32 +102,10 @@ TEST_F(FixMemory, IdsDoNotRepeatWhenTheWallClockDoes) {
     EXPECT_GT(std::stoull(last[17]), std::stoull(first.at(17)));
 }
 
-// Release 4b40c14 wrote version1.fix. In it, "filled" has filled, "rests" is a short sale that was
-// replaced by "replaced", and "badside" was rejected. It has taken 5 messages and sent 9.
-TEST_F(FixMemory, AVersion1FileOpensWholeHoweverLateItIs) {
-    stop();
-    std::filesystem::copy(SOURCE_FOLDER "/version1.fix", folder / "firm.fix",
-                          std::filesystem::copy_options::overwrite_existing);
-    wall_us += 100 * step_us;
-    start(102);
-    start(103);
-    sequence = 5;
-    log_on();
-    send('2', "7=1|16=0|");
-    EXPECT_THAT(
-        replies({34, 11, 150}),
-        ElementsAre("A 10", "4 1", "8 2 filled A", "8 3 filled 0", "8 4 filled F", "8 5 rests A",
-                    "8 6 rests 0", "8 7 replaced E", "8 8 replaced 5", "8 9 badside 8", "4 10"));
-    for (const std::string name : {"filled", "rests", "badside"}) send('H', "11=" + name + "|");
-    EXPECT_THAT(replies({11, 39, 54, 44, 14}),
-                ElementsAre("8 filled 2 1 100 10", "8 replaced 0 5 102 0", "8 badside 8 7 0"));
-    expect_no_second_trade("filled");
-}
-
 TEST_F(FixMemory, ACorrectionTakesNoLongerForALongHistory) {
     trade("a");
     const auto cpu_time_of = [&](const std::function<void()>& work) {
-        holds_syncs = true;
+        keepers.holds_syncs = true;
         const std::clock_t start = std::clock();
         work();
         return std::clock() - start;
@@ -139,11 +118,12 @@ TEST_F(FixMemory, ACorrectionTakesNoLongerForALongHistory) {
         run();
     };
     const std::clock_t at_first = cpu_time_of(correct);
+    finish_syncs();
     log_on();
     for (int number = 0; number < 20'000; ++number) {
         send('D', fmt::format("11=r{}|1=nobody|55=XYZ|54=1|40=1|38=1|", number));
+        session->output.clear();
     }
-    finish_syncs();
     replies();
     run();
     EXPECT_LT(cpu_time_of(correct), 5 * at_first + CLOCKS_PER_SEC / 50);

@@ -1,9 +1,8 @@
 // What a FIX client missed while it, or its gateway, was away.
 #include <gmock/gmock.h>
 
-#include "config/files.h"
+#include "fix/outbox.h"
 #include "frontend/fix_rig.h"
-#include "support/results.h"
 
 namespace headroom::frontend {
 namespace {
@@ -46,8 +45,8 @@ TEST_F(FixMissed, AResetDoesNotSwallowATradeThatWasNeverSent) {
     EXPECT_THAT(reset(), ElementsAre("A 1"));
 }
 
-TEST_F(FixMissed, NorOneThatWaitedForTheDiskWhenTheGatewayStopped) {
-    holds_syncs = true;
+TEST_F(FixMissed, NorOneThatWaitedForTheKeepersWhenTheGatewayStopped) {
+    keepers.holds_syncs = true;
     backend->report(1, ReportKind::fill, 4);
     EXPECT_THAT(replies(), IsEmpty());
     start(102);
@@ -58,9 +57,7 @@ TEST_F(FixMissed, NorOneThatWaitedForTheDiskWhenTheGatewayStopped) {
 TEST_F(FixMissed, NorOneThatWaitedForTheSocketWhenTheGatewayCrashed) {
     backend->report(1, ReportKind::fill, 4);
     run();
-    const std::string file = support::must(config::read_file(folder / "firm.fix"));
-    reboot();
-    support::must(config::replace_file(folder / "firm.fix", file, config::Readers::owner));
+    crash();
     start(102);
     EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
 }
@@ -151,6 +148,95 @@ TEST_F(FixMissed, AFillAfterTheOrdersEndAndARestartIsToldOnce) {
     EXPECT_THAT(replies(), IsEmpty());
 }
 
+TEST_F(FixMissed, EachFillBustAndCorrectionAfterARestartIsToldOnce) {
+    const Token token = backend->token(1);
+    const OrderId id = backend->checked.at(0).id;
+    std::vector<Report> trades{{token, price_near(100), 2},
+                               {token, price_near(99), 3},
+                               {token, price_near(100), 2, ReportKind::busted}};
+    for (const Report& trade : trades) backend->report(trade);
+    const std::string second = received().at(1)[17];
+    start(102);
+    log_on();
+    trades.insert(trades.end(), {{token, price_near(100), 2},
+                                 {token, price_near(98), 1},
+                                 {token, price_near(100), 2, ReportKind::busted},
+                                 {token, price_near(99), 3, ReportKind::busted, 1},
+                                 {token, price_near(97), 1, ReportKind::fill, 1},
+                                 {token, price_near(97), 3, ReportKind::corrected}});
+    backend->trades[id] = trades;
+    backend->records[id] = {Fate::approved, true, {}, 1};
+    EXPECT_THAT(replies({150, 32, 31, 14}),
+                ElementsAre("A", "8 F 2 100 5", "8 F 1 98 6", "8 H 2 100 4", "8 G 4 97 5"));
+    EXPECT_EQ(last[19], second);
+    start(103);
+    log_on();
+    backend->trades[id] = trades;
+    backend->records[id] = {Fate::approved, true, {}, 1};
+    EXPECT_THAT(replies(), ElementsAre("A"));
+}
+
+TEST_F(FixMissed, ABustIsToldHoursAfterItsOrdersEndAndARestart) {
+    const Report fill{backend->token(1), price_near(100), 10};
+    const OrderId id = backend->checked.at(0).id;
+    backend->report(fill);
+    replies();
+    session.reset();
+    pass(8h);
+    start(102);
+    log_on();
+    backend->records[id] = {Fate::approved, true};
+    backend->trades[id] = {fill, {fill.token, fill.price, 10, ReportKind::busted}};
+    EXPECT_THAT(replies({150, 14}), ElementsAre("A", "8 H 0"));
+}
+
+TEST_F(FixMissed, OnlyItsNewFillsAreToldOnceAnOrdersOldPacksAreMovedAway) {
+    const Report fill{backend->token(1), price_near(100), 2};
+    const OrderId id = backend->checked.at(0).id;
+    for (int count = 0; count < 2; ++count) backend->report(fill);
+    replies();
+    start(102);
+    log_on();
+    backend->records[id] = {Fate::approved, true};
+    backend->trades[id] = {fill, fill};
+    backend->filled_before = 5;
+    EXPECT_THAT(replies(), ElementsAre("A")) << "while a fill that it never had is in them";
+    backend->filled_before = 2;
+    EXPECT_THAT(replies({150, 14}), ElementsAre("8 F 6", "8 4 6"));
+}
+
+TEST_F(FixMissed, NoTradeIsGapFilledHoweverManyMessagesHaveFollowedIt) {
+    backend->report(1, ReportKind::fill, 1);
+    replies();
+    for (std::size_t count = 0; count < fix::Outbox::recent_max + 10; ++count) {
+        send('H', "11=nothing|");
+        session->output.clear();
+    }
+    run();
+    session.reset();
+    pass(1h);
+    start(102);
+    log_on();
+    send('2', "7=1|16=6|");
+    EXPECT_THAT(replies({34, 150}), ElementsAre(testing::StartsWith("A"), "4 1", "8 4 F", "4 5"));
+}
+
+TEST_F(FixMissed, NorIsAnythingThatTheClientHasNotHadAfterADay) {
+    session.reset();
+    constexpr int count = fix::Outbox::recent_max + 10;
+    for (int number = 0; number < count; ++number) backend->report(1, ReportKind::fill, 1);
+    run();
+    pass(25h);
+    start(102);
+    log_on("789=4|");
+    std::vector<std::string> heard;
+    for (std::size_t before = SIZE_MAX; std::exchange(before, heard.size()) != heard.size();) {
+        std::ranges::copy(replies({150}), std::back_inserter(heard));
+        feed("");
+    }
+    EXPECT_EQ(std::ranges::count(heard, "8 F"), count);
+}
+
 TEST_F(FixMissed, AnOrderThatWasSavedAgainDoesNotKeepOthersFromBeingForgotten) {
     backend->report(1, ReportKind::cancelled);
     replies();
@@ -171,11 +257,9 @@ TEST_F(FixMissed, AnOrderThatWasSavedAgainDoesNotKeepOthersFromBeingForgotten) {
 TEST_F(FixMissed, EndedOrdersAreTakenUpAFewAtATimeAndNoneIsLeftOut) {
     backend->report(1, ReportKind::cancelled);
     const OrderId id = backend->checked.at(0).id;
-    holds_syncs = true;
     for (int number = 0; number < 1200; ++number) {
         send('D', fmt::format("11=r{}|1=nobody|55=XYZ|54=1|40=1|38=1|", number));
     }
-    finish_syncs();
     replies();
     start(102);
     backend->records[id] = {Fate::approved, true, {}, 0, 4, Price{99'000'000}};

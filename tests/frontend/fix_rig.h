@@ -8,6 +8,7 @@
 #include "fix/framing.h"
 #include "fix/service.h"
 #include "frontend/scripted_backend.h"
+#include "frontend/scripted_keepers.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::frontend {
@@ -35,44 +36,47 @@ public:
     using Message = std::map<int, std::string>;
 
     FixRig() { start(101); }
-    ~FixRig() { finish_syncs(); }
+    ~FixRig() { crash(); }
     FixRig(const FixRig&) = delete;
     FixRig& operator=(const FixRig&) = delete;
 
-    // A new process, on the same folder.
-    void start(std::uint64_t incarnation) {
+    // A new process. Any other is stopped in good order first.
+    void start(std::uint64_t incarnation, std::uint32_t gateway = 0) {
         stop();
         backend.emplace(incarnation);
         switchboard_.emplace(*backend, test_clients.size());
         for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
-        const auto runner = [this](fix::DiskJob job) {
-            holds_syncs ? held_syncs_.push_back(std::move(job)) : job();
-        };
         service = fix::make_service(
-            *switchboard_, permits_,
-            fix::open_stores(test_clients, {folder.path(), memory.path(), !rebooted_, runner},
-                             {now, wall_us * 1000})
-                .value(),
-            0, [this] { return wall_us; });
-    }
-    // Only those that have begun.
-    void finish_held_syncs() {
-        for (fix::DiskJob& job : std::exchange(held_syncs_, {})) job();
+            *switchboard_, permits_, keepers,
+            {.gateway = gateway,
+             .old_folder = folder.path(),
+             .has_lost_no_file = boot_ == 1,
+             .boot = boot_,
+             .wall_us = [this] { return wall_us; },
+             .log = [this](Severity, const std::string& text) { logged += text + "\n"; },
+             .reading = std::launch::deferred});
     }
     void finish_syncs() {
-        holds_syncs = false;
-        finish_held_syncs();
+        keepers.holds_syncs = false;
+        keepers.save();
     }
     void stop() {
+        if (!service) return;
         finish_syncs();
+        session.reset();
+        while (!service->wind_up()) continue;
+        crash();
+    }
+    // The keepers have only what they had saved.
+    void crash() {
         session.reset();
         service.reset();
         permits_.clear();
+        keepers.holds_syncs = false;
     }
     void reboot() {
         stop();
-        std::filesystem::remove_all(memory.path());
-        rebooted_ = true;
+        ++boot_;
         now = {};
     }
     void log_on(const std::string& extra = "") {
@@ -86,13 +90,19 @@ public:
     }
     void feed(const std::string& text) {
         input += text;
-        while (turn() && held_syncs_.empty()) continue;
+        // Input may wait for the keepers, or for the client to read.
+        for (int idle_turns = 0; idle_turns < 100;) {
+            const std::size_t before = input.size() + session->output.size();
+            if (!turn()) return;
+            idle_turns = input.size() + session->output.size() == before ? idle_turns + 1 : 0;
+        }
     }
     // As one turn of the server.
     bool turn() {
         Bytes in(reinterpret_cast<const std::uint8_t*>(input.data()), input.size());
         const bool more = session->on_input(now, in);
         input.erase(0, input.size() - in.size());
+        while (service->on_turn()) continue;
         return more;
     }
     void pass(Duration time) {
@@ -104,6 +114,7 @@ public:
         switchboard_->poll();
         while (service->on_turn()) continue;
         service->on_tick(now);
+        while (service->on_turn()) continue;
     }
     std::vector<Message> received() {
         run();
@@ -131,26 +142,25 @@ public:
         return lines;
     }
 
-    support::TemporaryFolder folder;
-    support::TemporaryFolder memory;
+    support::TemporaryFolder folder;  // For an earlier release's files.
+    ScriptedKeepers keepers;
     Credentials client = test_clients[0];
     int sequence = 0;
-    bool holds_syncs = false;
     Instant now;
     std::int64_t wall_us = noon_us;
     std::string input;       // What the session has not taken yet.
     std::string transcript;  // All that has been received.
+    std::string logged;
     Message last;
     std::optional<ScriptedBackend> backend;
 
 private:
-    bool rebooted_ = false;
-    std::vector<fix::DiskJob> held_syncs_;
+    std::uint64_t boot_ = 1;
     std::optional<Switchboard> switchboard_;
     std::vector<Permit> permits_;
 
 public:
-    std::unique_ptr<Service> service;
+    std::unique_ptr<fix::Service> service;
     std::unique_ptr<Session> session;
 };
 

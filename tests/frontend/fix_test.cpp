@@ -32,26 +32,6 @@ protected:
         order(name, 10, "43=Y|122=20200101-00:00:00|");
         sequence = last_sent;
     }
-
-    // After a loss, and again after an ordinary restart.
-    void expect_repeats_declined(const std::string& name) {
-        for (const std::uint64_t incarnation : {102, 103}) {
-            start(incarnation);
-            sequence = 0;
-            log_on("141=Y|");
-            order(name, 10, "97=Y|");
-            order(name, 10, "43=Y|122=20200101-00:00:00|");
-            send('H', "11=" + name + "|");
-            EXPECT_THAT(replies(), ElementsAre("A", "j", "j", "j"));
-            EXPECT_THAT(backend->checked, IsEmpty());
-        }
-    }
-    void trade_and_restore_a_backup() {
-        std::filesystem::copy(folder / "firm.fix", folder / "backup");
-        open_order("a", 10);
-        stop();
-        std::filesystem::rename(folder / "backup", folder / "firm.fix");
-    }
 };
 
 TEST_F(Fix, PendingNewIsTheAnswerAndNewWaitsUntilItIsSaved) {
@@ -219,46 +199,16 @@ TEST_F(Fix, ACancelThatDiedWithItsGatewayIsSentAgain) {
     EXPECT_THAT(replies(), ElementsAre("8 b 4 4"));
 }
 
-TEST_F(Fix, AnOrderSentWhileTheGatewayWasDownIsCheckedOnce) {
+TEST_F(Fix, AnOrderSentWhileTheGatewayWasDownIsRejectedOnce) {
     start(102);
     ++sequence;
     log_on();
     EXPECT_THAT(replies(), ElementsAre("A", "2"));
     resend(2, "a");
     resend(2, "a");
-    EXPECT_THAT(replies(), ElementsAre("8 a A A"));
-}
-
-TEST_F(Fix, AGatewayThatLostItsDiskNeitherChecksNorRefusesAResentOrder) {
-    open_order("a", 10);
-    stop();
-    std::filesystem::remove(folder.path() / "firm.fix");
-    start(102);
-    log_on();
-    feed(fix_text('4', 1, "firm", "43=Y|122=20200101-00:00:00|123=Y|36=2|"));
-    resend(2, "a");
-    send('H', "11=a|");
-    order("b", 10);
-    EXPECT_THAT(replies(), ElementsAre("A", "2", "j", "j", "8 b A A"));
-    EXPECT_EQ(backend->checked.size(), 1);
-}
-
-TEST_F(Fix, AnOlderCopyOfTheSessionIsNoticedDespiteAReset) {
-    trade_and_restore_a_backup();
-    expect_repeats_declined("a");
-}
-
-TEST_F(Fix, AnOlderCopyOfTheSessionIsNotTrustedAfterAReboot) {
-    trade_and_restore_a_backup();
-    reboot();
-    expect_repeats_declined("a");
-}
-
-TEST_F(Fix, AnEmptyMachineIsNotTakenForANewSession) {
-    open_order("a", 10);
-    reboot();
-    std::filesystem::remove(folder / "firm.fix");
-    expect_repeats_declined("a");
+    EXPECT_THAT(replies(), ElementsAre("8 a 8 8"));
+    EXPECT_THAT(last[58], HasSubstr("refuse-unavailable: gateway_down"));
+    EXPECT_THAT(backend->checked, IsEmpty());
 }
 
 TEST_F(Fix, AReplacementInDoubtIsSettledFromTheRecords) {
@@ -290,6 +240,25 @@ TEST_F(Fix, AReplacementInDoubtIsSettledFromTheRecords) {
     }
 }
 
+TEST_F(Fix, AStopOrAMarketOrderIsToldTheLimitThatItWasGiven) {
+    backend->worst_price = price_near(105);
+    send('D', "11=market|1=A0|55=XYZ|54=1|40=1|38=1|");
+    send('D', "11=stop|1=A0|55=XYZ|54=1|40=3|99=100|38=1|");
+    order("limit", 1);
+    EXPECT_THAT(replies({40, 44}), ElementsAre("8 1 105", "8 3 105", "8 99.5"));
+    backend->acknowledge();
+    replies();
+    backend->worst_price = price_near(110);
+    send('G', "11=higher|41=stop|1=A0|55=XYZ|54=1|40=3|99=104|38=1|");
+    backend->acknowledge();
+    backend->report(4, ReportKind::amended);
+    EXPECT_THAT(replies({150, 44}), ElementsAre("8 E 105", "8 5 110"));
+    start(102);
+    log_on();
+    send('H', "11=stop|");
+    EXPECT_THAT(replies({40, 44}), ElementsAre("A", "8 3 110"));
+}
+
 TEST_F(Fix, AnUnsentOrderEndsAsItWasAnswered) {
     open_order("answered", 10);
     send('D', "11=unanswered|38=10|20002=1000|" + terms);
@@ -302,12 +271,12 @@ TEST_F(Fix, AnUnsentOrderEndsAsItWasAnswered) {
     EXPECT_THAT(replies(), ElementsAre("A", "8 answered 4 4", "8 unanswered 8 8"));
 }
 
-TEST_F(Fix, AReplacementThatWasLostWithTheDiskIsFollowedAndCanBeCancelled) {
+TEST_F(Fix, AReplacementThatARestoredBackupLacksIsFollowedAndCanBeCancelled) {
     open_order("a", 10);
     send('G', "11=b|41=a|38=20|" + terms);
     replies();
     run();  // It saves that the reply was delivered.
-    std::filesystem::copy(folder / "firm.fix", folder / "backup");
+    const auto backup = keepers.journals;
     backend->report(2, ReportKind::amended);
     backend->acknowledge();
     replies();
@@ -315,7 +284,7 @@ TEST_F(Fix, AReplacementThatWasLostWithTheDiskIsFollowedAndCanBeCancelled) {
     const std::vector<Order> orders = backend->checked;
     const std::array tokens{backend->token(2), backend->token(3)};
     stop();
-    std::filesystem::rename(folder / "backup", folder / "firm.fix");
+    keepers.journals = backup;
     start(102);
     sequence = 0;
     log_on("141=Y|");
@@ -351,38 +320,6 @@ TEST_F(Fix, AnotherClientsAccountLooksUnknown) {
     send('D', "11=a|1=A1|55=XYZ|54=1|40=1|38=1|");
     EXPECT_THAT(replies(), ElementsAre("A", "8 a 8 8"));
     EXPECT_THAT(backend->checked, IsEmpty());
-}
-
-TEST(FixLog, KeepsEveryRecordAsItGrows) {
-    const support::TemporaryFolder folder;
-    const fix::LogPaths paths{folder / "log", folder / "witness"};
-    const auto record = [](int number) {
-        return Buffer(10'007, static_cast<std::uint8_t>(number));
-    };
-    constexpr int count = 1500;
-    const auto log = fix::SessionLog::create(paths).value();
-    ASSERT_TRUE(log->install());
-    int appended = 0;
-    // One record, one large batch, and many small ones. Each time, all is read back while the log
-    // is open.
-    for (const int end : {1, count, 2 * count}) {
-        for (; appended < end; ++appended) {
-            log->append(record(appended));
-            if (appended >= count) log->commit();
-        }
-        const auto deadline = std::chrono::steady_clock::now() + 60s;
-        for (const auto position = log->commit(); log->synced() < position; log->commit()) {
-            ASSERT_EQ(log->error(), 0);
-            ASSERT_LT(std::chrono::steady_clock::now(), deadline);
-            std::this_thread::sleep_for(1ms);
-        }
-        int read = 0;
-        const auto expect_next = [&](Bytes got) {
-            EXPECT_TRUE(std::ranges::equal(got, record(read++)));
-        };
-        EXPECT_EQ(fix::SessionLog::read(paths, expect_next).value(), fix::SessionLog::State::whole);
-        EXPECT_EQ(read, end);
-    }
 }
 
 TEST(FixFraming, RefusesAsSoonAsItCanTell) {

@@ -184,6 +184,8 @@ TEST_F(Fuzz, FixRequestsNeverStopTheSession) {
             if (below(2) == 0) rig.backend->acknowledge();
             rig.run();
         }
+        // All that it has not read comes again after each reset.
+        if (below(16) == 0) rig.session->output.clear();
     }
     EXPECT_GT(rig.backend->checked.size(), rounds / 40);
     for (const Order& order : rig.backend->checked) {

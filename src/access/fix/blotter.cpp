@@ -13,12 +13,13 @@ namespace {
 constexpr std::size_t name_bytes_max = 64;
 constexpr std::size_t names_per_ticket_max = 256;
 constexpr std::size_t tickets_max = 2'000'000;
-constexpr std::size_t unchecked_max = 1024;
 constexpr std::size_t backlog_per_extra_event = 64;
 
 const char* const still_in_doubt = "the order's outcome is not known yet, and will follow";
 const char* const maybe_forgotten =
     "this gateway lost records of the session and can't tell whether it has seen this order";
+
+const char* const never_left = "; it may be from before a restart, and never left";
 
 // These are kept with the ticket, even if the order is rejected.
 bool is_too_long(const Incoming& message) {
@@ -41,7 +42,7 @@ Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, S
     : switchboard_(switchboard),
       permit_(permit),
       store_(store),
-      lifecycle_(store, std::move(send)),
+      lifecycle_(store, std::move(send), switchboard.backend().holds_answers()),
       orphans_(switchboard, permit, store, lifecycle_),
       publish_(std::move(publish)) {
     switchboard_.name_heir(*this);
@@ -80,40 +81,25 @@ bool Blotter::on_request(const Incoming& message) {
     return true;
 }
 
-bool Blotter::must_wait(const Incoming& message) const {
-    if (unchecked_.empty()) return false;
-    const std::string& type = message.field(tag::msg_type);
-    if (type == "F" || type == "q") return false;  // They go out once their orders have tokens.
-    const bool names_one = type == "D" || type == "G" || type == "H";
-    if (!names_one || unchecked_.size() >= unchecked_max) return true;
-    return std::ranges::any_of(std::array{tag::cl_ord_id, tag::orig_cl_ord_id}, [&](int tag) {
-        const Ticket* ticket = store_.find(message.field(tag));
-        if (ticket == nullptr) return false;
-        const OrderId& last = ticket->legs.back().id;
-        return last.connection == connection_ &&
-               last.sequence >= unchecked_.front().instruction.order.id.sequence;
-    });
-}
-
 // A ClOrdID is acted on at most once.
 bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> change) {
     const std::string& name = message.field(tag::cl_ord_id);
     const Ticket* ticket = store_.find(name);
     if (ticket == nullptr) {
-        const bool unsure = store_.may_have_forgotten(number_in(message, tag::msg_seq_num)) ||
-                            (is_repeat(message) && store_.may_have_forgotten_any());
+        const bool unsure = past_.may_hold(message) && store_.may_have_forgotten_any();
         if (unsure) lifecycle_.send(business_reject(message, maybe_forgotten));
         return unsure;
     }
     if (ticket->status == Status::unanswered) {
         if (!is_repeat(message)) lifecycle_.send(business_reject(message, still_in_doubt));
     } else if (is_repeat(message)) {
-        lifecycle_.send(execution_report(*ticket, ExecType::status));
+        lifecycle_.owe(*ticket, execution_report(*ticket, ExecType::status));
     } else if (change) {
-        lifecycle_.send(cancel_reject(ticket, *change, name, message.field(tag::orig_cl_ord_id),
-                                      Objection::duplicate, "the ClOrdID is in use"));
+        lifecycle_.owe(*ticket,
+                       cancel_reject(ticket, *change, name, message.field(tag::orig_cl_ord_id),
+                                     Objection::duplicate, "the ClOrdID is in use"));
     } else {
-        lifecycle_.send(duplicate_report(*ticket, message));
+        lifecycle_.owe(*ticket, duplicate_report(*ticket, message));
     }
     return true;
 }
@@ -145,13 +131,17 @@ void Blotter::on_new_order(const Incoming& message) {
     if (!instruction) {
         const Reason reason =
             is_unlisted ? if_leased(Reason::invalid_order) : Reason::invalid_order;
-        return lifecycle_.reject(ticket, reason, text_of(reason) + "; " + instruction.error());
+        return lifecycle_.deny(ticket, reason, text_of(reason) + "; " + instruction.error());
     }
     leg.quantity = instruction->order.quantity;
     leg.price = instruction->order.price;
     ticket.naming = std::move(naming);
     if (!instruction->order.handling.is_plain()) ticket.handlings = {instruction->order.handling};
     ticket.expires_us = instruction->expires_us;
+    if (past_.may_hold(message)) {
+        return lifecycle_.deny(ticket, Reason::gateway_down,
+                               text_of(Reason::gateway_down) + never_left);
+    }
     if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, ticket.number);
     check(ticket, *instruction);
 }
@@ -183,7 +173,9 @@ void Blotter::on_change(const Incoming& message, Change change) {
     const std::string& original = message.field(tag::orig_cl_ord_id);
     Ticket* ticket = store_.find(original);
     const auto refuse = [&](Objection objection, std::string text) {
-        lifecycle_.send(cancel_reject(ticket, change, name, original, objection, std::move(text)));
+        Outgoing reject = cancel_reject(ticket, change, name, original, objection, std::move(text));
+        ticket != nullptr ? lifecycle_.owe(*ticket, std::move(reject))
+                          : lifecycle_.send(std::move(reject));
     };
     if (ticket == nullptr && store_.may_have_forgotten_any()) {
         return lifecycle_.send(business_reject(message, maybe_forgotten));
@@ -273,6 +265,7 @@ Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
 }
 
 Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
+    if (past_.may_hold(message)) return failure("{}{}", text_of(Reason::gateway_down), never_left);
     if (ticket.in_force().id.connection != connection_) {
         return failure("{}", text_of(Reason::stale_connection));
     }
@@ -311,15 +304,16 @@ void Blotter::on_status_request(const Incoming& message) {
     Outgoing report = ticket != nullptr ? execution_report(*ticket, ExecType::status)
                                         : unknown_order_report(message);
     report.fields.push_back({tag::ord_status_req_id, message.field(tag::ord_status_req_id)});
-    lifecycle_.send(std::move(report));
+    ticket != nullptr ? lifecycle_.owe(*ticket, std::move(report))
+                      : lifecycle_.send(std::move(report));
 }
 
 // Its ClOrdID is remembered in a ticket, as a repeat must not cancel the orders that came since.
 void Blotter::on_mass_cancel(const Incoming& message) {
     const std::string& name = message.field(tag::cl_ord_id);
     if (const Ticket* earlier = store_.find(name)) {
-        return lifecycle_.send(
-            mass_cancel_report(message, earlier, failure("the ClOrdID is in use")));
+        return lifecycle_.owe(
+            *earlier, mass_cancel_report(message, earlier, failure("the ClOrdID is in use")));
     }
     if (answer_if_seen(message, std::nullopt)) return;
     const Result<std::size_t> orders = cancel_all(message);
@@ -336,7 +330,8 @@ void Blotter::on_mass_cancel(const Incoming& message) {
     if (orders && store_.may_have_forgotten_any()) {
         report.fields.push_back({tag::text, "any order that this gateway has lost is left open"});
     }
-    lifecycle_.send(std::move(report));
+    ticket != nullptr ? lifecycle_.owe(*ticket, std::move(report))
+                      : lifecycle_.send(std::move(report));
 }
 
 Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
@@ -387,6 +382,21 @@ Reason Blotter::if_leased(Reason unknown_name) {
     return switchboard_.backend().ready() ? unknown_name : Reason::lease_expired;
 }
 
+bool Blotter::join() {
+    if (connection_) return true;
+    connection_ = switchboard_.join(*this, permit_);
+    if (connection_ && !departures_.begin(*connection_)) {
+        switchboard_.leave(*std::exchange(connection_, std::nullopt));
+    }
+    has_joined_ = has_joined_ || connection_;
+    return connection_.has_value();
+}
+
+void Blotter::leave() {
+    departures_.end(*connection_);
+    switchboard_.leave(*std::exchange(connection_, std::nullopt));
+}
+
 // Checks the ticket's last leg.
 void Blotter::check(Ticket& ticket, Instruction instruction) {
     const auto deny = [&](Reason reason) {
@@ -398,41 +408,19 @@ void Blotter::check(Ticket& ticket, Instruction instruction) {
                                 ? ticket.instrument
                                 : switchboard_.backend().find_instrument(ticket.listed_symbol());
     if (!instrument) return deny(if_leased(Reason::unknown_instrument));
-    if (!connection_) connection_ = switchboard_.join(*this, permit_);
-    if (!connection_) return deny(Reason::gateway_down);
+    if (!join()) return deny(Reason::gateway_down);
 
     Order& order = instruction.order;
     order.id = ticket.legs.back().id = {*connection_, ++sequence_};
     order.account = ticket.account_id = *account;
     order.instrument = ticket.instrument = *instrument;
     ticket.has_instrument = true;
-    store_.save(ticket);
     unanswered_[sequence_] = ticket.number;
     add_to_group(ticket);
     if (instruction.wants_room) wanting_room_.insert(sequence_);
-    unchecked_.push_back({store_.commit(), std::move(instruction)});
-    check_synced();
-}
-
-// The share grows with the backlog, as in on_turn().
-bool Blotter::check_synced() {
-    const std::size_t share = 1 + unchecked_.size() / backlog_per_extra_event;
-    std::size_t count = 0;
-    for (; count < share && !unchecked_.empty(); ++count) {
-        const bool is_synced = unchecked_.front().needs <= store_.log().synced();
-        if (!is_synced && store_.log().error() == 0) break;
-        const Unchecked next = std::move(unchecked_.front());
-        unchecked_.pop_front();
-        const Instruction& instruction = next.instruction;
-        if (is_synced) {
-            switchboard_.submit(permit_, instruction.order, instruction.patience,
-                                &instruction.labels);
-        } else {
-            on_answer(instruction.order, {.reason = Reason::journal_behind});
-        }
-        if (next.precedes_disconnect) switchboard_.on_disconnect(instruction.order.id.connection);
-    }
-    return count != 0;
+    switchboard_.submit(permit_, order, instruction.patience, &instruction.labels);
+    if (unanswered_.contains(order.id.sequence)) store_.save(ticket);  // An answer has saved it.
+    departures_.add(order.id);
 }
 
 void Blotter::on_answer(const Order& order, const Answer& answer) {
@@ -488,11 +476,10 @@ void Blotter::pass_on(const Event& event) {
 // Acknowledgements and reports come in bursts, and an order must not wait behind a whole one. The
 // share grows with the backlog, so it keeps up with any flow.
 bool Blotter::on_turn() {
-    const bool has_checked = check_synced();
-    if (due_.empty()) return has_checked;
+    departures_.let_saved_leave();
+    if (due_.empty()) return false;
     const std::size_t share = 1 + due_.size() / backlog_per_extra_event;
     for (std::size_t count = 0; count < share; ++count, due_.pop_front()) apply(due_.front());
-    if (due_.empty() || share > 1) publish_();
     return true;
 }
 
@@ -543,9 +530,9 @@ void Blotter::retire_if_closed(const Ticket& ticket) {
 }
 
 void Blotter::on_restart(Incarnation /*incarnation*/) {
-    if (connection_) switchboard_.leave(*std::exchange(connection_, std::nullopt));
+    if (connection_) leave();
+    has_joined_ = false;
     serial_saved_ = 0;
-    unchecked_.clear();
     unanswered_.clear();
     wanting_room_.clear();
     live_.clear();
@@ -555,7 +542,6 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
 }
 
 void Blotter::on_disconnect() {
-    if (!unchecked_.empty()) unchecked_.back().precedes_disconnect = true;
     if (connection_) switchboard_.on_disconnect(*connection_);
 }
 
@@ -576,7 +562,7 @@ void Blotter::on_tick(bool logged_on, std::int64_t wall_us) {
     cancel_expired(wall_us);
     // An order is live until its last event has been passed on, and so until its approval is saved.
     const bool needed = logged_on || !unanswered_.empty() || !live_.empty() || !held_.empty();
-    if (connection_ && !needed) switchboard_.leave(*std::exchange(connection_, std::nullopt));
+    if (connection_ && !needed) leave();
 }
 
 }  // namespace headroom::fix

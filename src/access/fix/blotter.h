@@ -1,19 +1,22 @@
 // One FIX client's orders: takes its requests to the switchboard, and the switchboard's events
 // back.
 //
-// An order's id is synced before the order is checked. So after a crash, every ClOrdID is either
-// unknown and was never checked, or has an id whose outcome the cluster's records give.
+// An order is checked and answered at once, but leaves for its exchange only once its ticket is
+// saved. So whoever takes the session over, every ClOrdID is either unknown and never left, or has
+// an id whose outcome the cluster's records give.
 #pragma once
 
 #include <variant>
 
+#include "fix/departures.h"
 #include "fix/orphans.h"
+#include "fix/past.h"
 
 namespace headroom::fix {
 
 class Blotter final : private Listener {
 public:
-    // `publish` is called after each event that may have sent messages.
+    // `publish` is called after each answer.
     Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
             Lifecycle::Send send, std::function<void()> publish);
     ~Blotter() override;
@@ -22,24 +25,19 @@ public:
 
     // False if the type is not supported.
     bool on_request(const Incoming& message);
-    // True while the request would overtake the check of an earlier one that it may be about.
-    [[nodiscard]] bool must_wait(const Incoming& message) const;
-    // Checks and reports a little of what is due. False if nothing was.
+    void on_logon(const Incoming& logon) { past_.on_logon(logon); }
+    // Reports a little of what is due, and lets the saved orders leave. False if nothing was due.
     bool on_turn();
     void on_tick(bool logged_on, std::int64_t wall_us);
     void on_disconnect();
+    // Whether the gateway's present incarnation has had any of its orders.
+    [[nodiscard]] bool has_joined() const { return has_joined_; }
 
 private:
     struct Event {
         std::uint64_t serial = 0;
         std::uint64_t ticket = 0;
         std::optional<Report> report;  // Empty for the approval itself.
-    };
-
-    struct Unchecked {
-        SessionLog::Position needs = 0;
-        Instruction instruction;
-        bool precedes_disconnect = false;
     };
 
     // A ticket from an earlier release has only its symbol.
@@ -63,8 +61,9 @@ private:
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
     Result<> request_replace(Ticket& ticket, const Incoming& message);
     Reason if_leased(Reason unknown_name);
+    bool join();
+    void leave();
     void check(Ticket& ticket, Instruction instruction);
-    bool check_synced();
     void pass_on(const Event& event);
     void apply(const Event& event);
     static Group group_of(const Ticket& ticket);
@@ -84,11 +83,13 @@ private:
     Store& store_;
     Lifecycle lifecycle_;
     Orphans orphans_;
+    Past past_{store_};
+    Departures departures_{switchboard_.backend(), store_.log()};
     std::function<void()> publish_;
     std::optional<Connection> connection_;
+    bool has_joined_ = false;
     std::uint64_t sequence_ = 0;
     std::uint64_t serial_saved_ = 0;
-    std::deque<Unchecked> unchecked_;                    // Until their ids are synced.
     std::map<std::uint64_t, std::uint64_t> unanswered_;  // Tickets by sequence.
     std::set<std::uint64_t> wanting_room_;         // Those of the sequences that have tag 20003.
     std::map<std::uint64_t, std::uint64_t> live_;  // Tickets by serial.

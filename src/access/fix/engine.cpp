@@ -88,8 +88,7 @@ void Engine::log_on(Instant now, const Incoming& logon) {
     const bool has_missed = expected > 0 && expected < store_.next_outgoing;
     // Within a connection, what has been written still comes before the answer to this Logon.
     on_delivered(written_bytes_);
-    const auto untold = resets ? store_.untold() : std::vector<Numbering::Message>{};
-    store_.on_logon(sequence);
+    owner_.on_logon(logon);
     if (resets) store_.reset();
     logon_sequence_ = store_.next_outgoing;
     logon_delivered_at_.reset();
@@ -100,11 +99,6 @@ void Engine::log_on(Instant now, const Incoming& logon) {
            {tag::reset_seq_num_flag, resets ? "Y" : ""}}});
     if (has_missed) resend_.emplace(expected, store_.next_outgoing);
     count_in(sequence);
-    // No ResendRequest can reach these any more. The client may have had some of them after all.
-    for (const Numbering::Message& message : untold) {
-        if (auto first = parse(message.text))
-            send(repeat_of(std::move(*first), {{tag::poss_resend, "Y"}}));
-    }
 }
 
 void Engine::disconnect(std::string cause) {

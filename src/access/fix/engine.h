@@ -7,12 +7,14 @@
 // QuickFIX.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
+#include "base/result.h"
+#include "base/units.h"
 #include "fix/dictionary.h"
 #include "fix/resend.h"
-#include "fix/store.h"
 
 namespace headroom::fix {
 
@@ -39,6 +41,8 @@ public:
         virtual bool on_application(const Incoming& message) = 0;
         // Each Heartbeat, Reject and ResendRequest.
         virtual void on_session(const Incoming& /*message*/) {}
+        // Each that an acceptor takes.
+        virtual void on_logon(const Incoming& /*logon*/) {}
     };
 
     Engine(std::string own_name, std::string peer_name, Numbering& store, Owner& owner,
@@ -52,6 +56,7 @@ public:
     // as rejecting the report of a trade would not undo the trade.
     void call(Instant now, std::chrono::seconds heartbeat, bool resets, std::vector<Field> fields);
     [[nodiscard]] bool is_logged_on() const { return state_ == State::active; }
+    [[nodiscard]] bool is_resending() const { return resend_.has_value(); }
     void log_out(const std::string& cause);
     void disconnect(std::string cause);
     // Does one step of what must precede the next input. False if there is none.

@@ -28,44 +28,94 @@ bool was_approved(const Leg& leg, const Outcome& outcome) {
     return outcome.fate == Fate::approved || (outcome.fate == Fate::unsent && leg.token != Token{});
 }
 
+bool has_resting(std::span<const lookup::Reply> legs) {
+    return std::ranges::any_of(legs, [](const auto& leg) { return leg.outcome.resting > 0; });
+}
+
+// For the leg in force, or for the last if that is not in force yet.
+void note_worst_price(Ticket& ticket, const Leg& leg, Price worst_price) {
+    if (leg.price != market_price) return;
+    const std::size_t place = &leg == &ticket.in_force() ? 0 : 1;
+    ticket.worst_prices.resize(std::max(ticket.worst_prices.size(), place + 1), market_price);
+    ticket.worst_prices[place] = worst_price;
+}
+
+// How many of the records' busts and corrections the ticket has had. The records may lack its first
+// ones, or not have its last ones yet.
+std::size_t undoings_known(const Ticket& ticket, const std::vector<Report>& recorded) {
+    const std::size_t forgotten = ticket.undoing_count - ticket.undoings.size();
+    const auto is_same = [&](std::size_t own, const Report& report) {
+        if (own < forgotten) return true;
+        const Report& had = ticket.undoings[own - forgotten];
+        return had.kind == report.kind && had.quantity == report.quantity &&
+               had.price == report.price;
+    };
+    for (std::size_t lacking = 0;; ++lacking) {
+        const std::size_t shared = std::min(ticket.undoing_count - lacking, recorded.size());
+        std::size_t same = 0;
+        while (same < shared && is_same(lacking + same, recorded[same])) ++same;
+        if (same == shared) return shared;
+    }
+}
+
 }  // namespace
 
-Lifecycle::Lifecycle(Store& store, Send send) : store_(store), send_(std::move(send)) {}
+Lifecycle::Lifecycle(Store& store, Send send, bool holds_answers)
+    : store_(store), send_(std::move(send)), holds_answers_(holds_answers) {}
 
-void Lifecycle::send(Outgoing message) {
+Outgoing Lifecycle::with_exec_id(Outgoing message) {
     if (message.type == '8' && message.fields.back().tag != tag::exec_id) {
         message.fields.push_back({tag::exec_id, std::to_string(store_.next_exec_id())});
     }
-    send_(message);
+    return message;
 }
 
-void Lifecycle::announce(Ticket& ticket, ExecType type, std::vector<Field> extra) {
+void Lifecycle::send(Outgoing message) { send_(with_exec_id(std::move(message))); }
+
+void Lifecycle::owe(const Ticket& ticket, Outgoing message) {
+    store_.outbox().owe(ticket.number, with_exec_id(std::move(message)));
+}
+
+// An answer gives its order's figures too, so it never overtakes a report of that order.
+void Lifecycle::tell(const Ticket& ticket, Outgoing message, News news) {
+    const bool waits =
+        news == News::change || holds_answers_ || store_.outbox().owes_for(ticket.number);
+    waits ? owe(ticket, std::move(message)) : send(std::move(message));
+}
+
+void Lifecycle::announce(Ticket& ticket, ExecType type, std::vector<Field> extra, News news) {
     Outgoing report = execution_report(ticket, type);
     std::move(extra.begin(), extra.end(), std::back_inserter(report.fields));
     if (type == ExecType::cancelled) ticket.cancel_name.clear();
     store_.save(ticket);
-    send(std::move(report));
+    tell(ticket, std::move(report), news);
     if (ticket.ended()) refuse_cancel(ticket, Objection::too_late, "the order has ended");
 }
 
 void Lifecycle::answer(Ticket& ticket, const Answer& answer, const std::string& figures) {
     if (answer.verdict == Verdict::approve) {
         ticket.legs.back().token = answer.token;
+        note_worst_price(ticket, ticket.legs.back(), answer.worst_price);
         if (!ticket.replacing) ticket.status = Status::pending_new;
-        announce(ticket, ticket.replacing ? ExecType::pending_replace : ExecType::pending_new);
-        return;
+        return announce(ticket,
+                        ticket.replacing ? ExecType::pending_replace : ExecType::pending_new, {},
+                        News::answer);
     }
     std::string text = text_of(answer.reason) + figures;
     if (answer.retry_after_us != 0) text += fmt::format("; retry in {} us", answer.retry_after_us);
-    if (ticket.replacing) return refuse_replace(ticket, Objection::other, std::move(text));
-    reject(ticket, answer.reason, std::move(text));
+    if (!ticket.replacing) return deny(ticket, answer.reason, std::move(text));
+    refuse_replace(ticket, Objection::other, std::move(text), News::answer);
 }
 
-void Lifecycle::reject(Ticket& ticket, Reason reason, std::string text) {
+void Lifecycle::deny(Ticket& ticket, Reason reason, std::string text) {
+    reject(ticket, reason, std::move(text), News::answer);
+}
+
+void Lifecycle::reject(Ticket& ticket, Reason reason, std::string text, News news) {
     ticket.status = Status::rejected;
     ticket.text = std::move(text);
     announce(ticket, ExecType::rejected,
-             {{tag::ord_rej_reason, std::to_string(ord_rej_reason(reason))}});
+             {{tag::ord_rej_reason, std::to_string(ord_rej_reason(reason))}}, news);
 }
 
 void Lifecycle::accept(Ticket& ticket) {
@@ -80,6 +130,11 @@ void Lifecycle::begin_cancel(Ticket& ticket, const std::string& name) {
 }
 
 void Lifecycle::apply(Ticket& ticket, const Report& report) {
+    if (report.is_trade() && report.kind != ReportKind::fill) {
+        ++ticket.undoing_count;
+        ticket.undoings.push_back(report);
+        if (ticket.undoings.size() > executions_max) ticket.undoings.erase(ticket.undoings.begin());
+    }
     switch (report.kind) {
         case ReportKind::fill:
             if (report.continues != 0) return correct(ticket, report);
@@ -123,53 +178,77 @@ void Lifecycle::recall_replacements(Ticket& ticket, const lookup::Reply& first_l
             {ticket.legs.back().name, amend->id, amend->token, amend->quantity, amend->price});
         if (!amend->handling.is_plain()) ticket.handlings = {amend->handling};
     }
+    ticket.worst_prices.clear();
     store_.save_whole(ticket);
     announce(ticket, ExecType::restated,
              {{tag::exec_restatement_reason, "99"},
               {tag::text, "replaced by a request whose ClOrdID this gateway has lost"}});
 }
 
-void Lifecycle::reconcile(Ticket& ticket, std::span<const Outcome> outcomes) {
-    if (ticket.replacing && (outcomes.back().resting > 0 || outcomes.back().filled > 0)) {
+void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
+    const Outcome& first = legs.front().outcome;
+    const Outcome& last = legs.back().outcome;
+    const lookup::LateAnswer late = legs.back().late_answer;
+    if (ticket.replacing &&
+        (last.resting > 0 || last.filled > 0 || late == lookup::LateAnswer::amended)) {
+        if (late == lookup::LateAnswer::amended) ticket.former_token = ticket.in_force().token;
         // The crash may have come between the replacement's check and the storing of its token.
-        ticket.legs.back().token = outcomes.back().answer.token;
+        if (std::exchange(ticket.legs.back().token, last.answer.token) == Token{}) {
+            note_worst_price(ticket, ticket.legs.back(), last.answer.worst_price);
+        }
         accept(ticket);
         replace(ticket);
     }
-    if (ticket.replacing) refuse_lost_replace(ticket, outcomes);
+    if (ticket.replacing && late != lookup::LateAnswer::awaited) refuse_lost_replace(ticket, legs);
     if (ticket.status == Status::rejected) return;
-    if (!ticket.ended() && !was_approved(ticket.legs.front(), outcomes.front())) {
-        const Reason reason = denial_in(outcomes.front());
+    if (!ticket.ended() && !was_approved(ticket.legs.front(), first)) {
+        const Reason reason = denial_in(first);
         return reject(ticket, reason, text_of(reason));
     }
     if (ticket.legs.front().token == Token{}) {
-        ticket.legs.front().token = outcomes.front().answer.token;
+        ticket.legs.front().token = first.answer.token;
+        note_worst_price(ticket, ticket.legs.front(), first.answer.worst_price);
         store_.save_whole(ticket);
     }
     accept(ticket);
+    if (apply_missed(ticket, legs) && !ticket.ended() && !has_resting(legs)) cancel(ticket);
+}
 
-    Quantity resting = 0;
+// False if a fill that the client has not had is in packs that have been moved away.
+bool Lifecycle::apply_missed(Ticket& ticket, std::span<const lookup::Reply> legs) {
+    std::vector<Report> undoings;
+    for (const lookup::Reply& leg : legs) {
+        std::ranges::copy_if(leg.trades, std::back_inserter(undoings),
+                             [](const Report& trade) { return trade.kind != ReportKind::fill; });
+    }
+    std::size_t undoings_left_out = undoings_known(ticket, undoings);
     Quantity filled = 0;
-    double value = 0;
-    for (const Outcome& outcome : outcomes) {
-        resting += outcome.resting;
-        filled += outcome.filled;
-        value += static_cast<double>(outcome.filled) * to_double(outcome.average_price);
+    for (const lookup::Reply& leg : legs) {
+        if (leg.filled_before > ticket.filled) return false;
+        filled = leg.filled_before.value_or(filled);
+        for (Report trade : leg.trades) {
+            if (trade.kind == ReportKind::fill) {
+                filled += trade.quantity;
+                if (filled <= ticket.filled) continue;
+                trade.quantity = static_cast<std::int32_t>(filled - ticket.filled);
+            } else if (undoings_left_out > 0) {
+                --undoings_left_out;
+                continue;
+            }
+            apply(ticket, trade);
+        }
     }
-    if (const Quantity missed = filled - ticket.filled; missed > 0) {
-        fill(ticket, missed, price_near((value - ticket.value) / static_cast<double>(missed)));
-    }
-    if (!ticket.ended() && resting == 0) cancel(ticket);
+    return true;
 }
 
 // Nothing rests or has traded under the replacement. If the order has ended, the records don't say
 // whether it was replaced first, and that makes no difference to its fills.
-void Lifecycle::refuse_lost_replace(Ticket& ticket, std::span<const Outcome> outcomes) {
-    const Outcome& replacement = outcomes.back();
+void Lifecycle::refuse_lost_replace(Ticket& ticket, std::span<const lookup::Reply> legs) {
+    const Outcome& replacement = legs.back().outcome;
     if (!was_approved(ticket.legs.back(), replacement)) {
         return refuse_replace(ticket, Objection::other, text_of(denial_in(replacement)));
     }
-    if (std::ranges::any_of(outcomes, [](const Outcome& leg) { return leg.resting > 0; })) {
+    if (has_resting(legs)) {
         return refuse_replace(ticket, Objection::other, "approved, but not taken by the exchange");
     }
     refuse_replace(ticket, Objection::too_late,
@@ -239,25 +318,29 @@ void Lifecycle::cancel(Ticket& ticket, CancelCause cause) {
 void Lifecycle::replace(Ticket& ticket) {
     if (!std::exchange(ticket.replacing, false)) return;
     if (!ticket.handlings.empty()) ticket.handlings = {ticket.handlings.back()};
+    if (!ticket.worst_prices.empty()) ticket.worst_prices.erase(ticket.worst_prices.begin());
     announce(ticket, ExecType::replaced);
 }
 
-void Lifecycle::refuse_replace(Ticket& ticket, Objection objection, std::string text) {
+void Lifecycle::refuse_replace(Ticket& ticket, Objection objection, std::string text, News news) {
     if (!std::exchange(ticket.replacing, false)) return;
     const std::string name = std::move(ticket.legs.back().name);
     ticket.legs.pop_back();
     if (!ticket.handlings.empty()) ticket.handlings.resize(1);
+    if (!ticket.worst_prices.empty()) ticket.worst_prices.resize(1);
     store_.save(ticket);
-    send(cancel_reject(&ticket, Change::replace, name, ticket.in_force().name, objection,
-                       std::move(text)));
+    tell(ticket,
+         cancel_reject(&ticket, Change::replace, name, ticket.in_force().name, objection,
+                       std::move(text)),
+         news);
 }
 
 void Lifecycle::refuse_cancel(Ticket& ticket, Objection objection, std::string text) {
     if (ticket.cancel_name.empty()) return;
     const std::string name = std::exchange(ticket.cancel_name, {});
     store_.save(ticket);
-    send(cancel_reject(&ticket, Change::cancel, name, ticket.in_force().name, objection,
-                       std::move(text)));
+    owe(ticket, cancel_reject(&ticket, Change::cancel, name, ticket.in_force().name, objection,
+                              std::move(text)));
 }
 
 }  // namespace headroom::fix

@@ -251,7 +251,12 @@ Outgoing execution_report(const Ticket& ticket, ExecType type) {
     add(tag::order_qty, std::to_string(leg.quantity));
     add(tag::ord_status, letter(status_of(ticket)));
     add(tag::orig_cl_ord_id, std::move(original_name));
-    if (leg.price != market_price) add(tag::price, client::decimal_of(leg.price));
+    if (leg.price != market_price) {
+        add(tag::price, client::decimal_of(leg.price));
+    } else if (!ticket.worst_prices.empty() && ticket.worst_prices.front() != market_price) {
+        add(tag::ord_type, "1");
+        add(tag::price, client::decimal_of(ticket.worst_prices.front()));
+    }
     // A report must have both, although an unknown order has neither. These say "undisclosed".
     add(tag::side, is_side(ticket.side) ? ticket.side : "7");
     add(tag::symbol, ticket.symbol.empty() ? "[N/A]" : ticket.symbol);

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <vector>
 
 namespace headroom::fix {
 
@@ -27,9 +26,7 @@ public:
     virtual void note_told(int /*sequence*/) {}
     // The other side has shown that it lacks none of the unconfirmed messages before `sequence`.
     virtual void confirm_before(int /*sequence*/) {}
-    [[nodiscard]] virtual std::vector<Message> untold() const { return {}; }
     virtual void reset() { next_outgoing = next_incoming = 1; }
-    virtual void on_logon(int /*sequence*/) {}
 
     int next_outgoing = 1;
     int next_incoming = 1;

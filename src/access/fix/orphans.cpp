@@ -7,14 +7,25 @@ namespace {
 constexpr int ticks_per_turn_max = 4;
 constexpr int adopted_per_tick_max = 512;
 
-bool is_settled(const Outcome& leg) {
-    return leg.fate == Fate::denied || (leg.fate != Fate::unknown && leg.reclaimed);
+bool is_settled(const lookup::Reply& leg) {
+    const Outcome& outcome = leg.outcome;
+    return outcome.fate == Fate::denied || (outcome.fate != Fate::unknown && outcome.reclaimed);
+}
+
+// Empty if the ticket can't say, and only an exchange's list will do.
+std::optional<Quantity> rested_under(const Ticket& ticket, const Leg& leg) {
+    const bool is_new = ticket.status == Status::unanswered || ticket.status == Status::pending_new;
+    if (is_new || ticket.replacing) return std::nullopt;
+    return ticket.ended() || leg.token != ticket.resting_token()
+               ? 0
+               : ticket.in_force().quantity - ticket.filled;
 }
 
 }  // namespace
 
 void Orphans::adopt_all() {
-    for (Round* round : {&open_, &ended_}) *round = {.legs_max = round->legs_max};
+    for (Round* round : {&open_, &unfilled_, &filled_})
+        *round = {round->legs_max, round->orphans_max};
     for (const std::uint64_t number : store_.open_tickets()) open_.waiting.push_back({number});
     unadopted_through_ = store_.tickets().empty() ? 0 : store_.tickets().rbegin()->first;
 }
@@ -22,48 +33,55 @@ void Orphans::adopt_all() {
 void Orphans::adopt_some_ended() {
     const auto& tickets = store_.tickets();
     auto next = std::reverse_iterator(tickets.upper_bound(unadopted_through_));
-    for (int count = 0; next != tickets.rend() && ended_.waiting.size() < ended_max; ++next) {
+    for (int count = 0; next != tickets.rend(); ++next) {
         unadopted_through_ = next->first;
         if (++count > adopted_per_tick_max) return;
-        const Ticket& ticket = next->second;
-        if (ticket.closed() && may_yet_fill(ticket)) ended_.waiting.push_front({ticket.number});
+        Round* round = next->second.closed() ? round_for(next->second) : nullptr;
+        if (round != nullptr && round->waiting.size() < round->orphans_max) {
+            round->waiting.push_front({next->first});
+        }
     }
     unadopted_through_ = 0;
 }
 
-bool Orphans::may_yet_fill(const Ticket& closed) const {
-    return closed.status != Status::rejected && store_.age_of(closed) <= late_fills_within;
+// Null if nothing more can be expected of it.
+Orphans::Round* Orphans::round_for(const Ticket& ticket) {
+    if (!ticket.closed()) return &open_;
+    if (ticket.status == Status::rejected) return nullptr;
+    if (ticket.filled != 0) return &filled_;
+    return store_.age_of(ticket) <= late_fills_within ? &unfilled_ : nullptr;
 }
 
 void Orphans::queue(const Orphan& orphan, const Ticket& ticket) {
-    if (!ticket.closed()) return open_.waiting.push_back(orphan);
-    if (!may_yet_fill(ticket)) return;
-    ended_.waiting.push_back(orphan);
-    if (ended_.waiting.size() > ended_max) ended_.waiting.pop_front();
+    Round* round = round_for(ticket);
+    if (round == nullptr) return;
+    round->waiting.push_back(orphan);
+    if (round->waiting.size() > round->orphans_max) round->waiting.pop_front();
 }
 
 Reason Orphans::cancel(const Ticket& ticket, const Labels& labels) {
-    return switchboard_.cancel_foreign(permit_, ticket.in_force().token, ticket.account_id,
+    return switchboard_.cancel_foreign(permit_, ticket.resting_token(), ticket.account_id,
                                        std::nullopt, labels);
 }
 
 // True once it is up to date.
 bool Orphans::follow(Turn& turn, Ticket& ticket) {
-    std::vector<Outcome>& outcomes = turn.outcomes;
-    for (std::size_t leg = 0; leg < ticket.legs.size(); ++leg) {
-        if (leg == outcomes.size()) outcomes.emplace_back();
-        if (is_settled(outcomes[leg])) continue;
-        const bool with_amends = leg == 0 && !ticket.closed();
-        const lookup::Reply reply =
-            switchboard_.look_up(permit_, {.id = ticket.legs[leg].id,
-                                           .account = ticket.account_id,
-                                           .with_amends = with_amends,
-                                           .token = ticket.legs[leg].token});
-        if (with_amends) lifecycle_.recall_replacements(ticket, reply);
-        outcomes[leg] = reply.outcome;
+    std::vector<lookup::Reply>& replies = turn.replies;
+    for (std::size_t place = 0; place < ticket.legs.size(); ++place) {
+        if (place == replies.size()) replies.emplace_back();
+        if (is_settled(replies[place])) continue;
+        const Leg& leg = ticket.legs[place];
+        const bool with_amends = place == 0 && !ticket.closed();
+        replies[place] = switchboard_.look_up(permit_, {.id = leg.id,
+                                                        .account = ticket.account_id,
+                                                        .with_amends = with_amends,
+                                                        .token = leg.token,
+                                                        .with_trades = true,
+                                                        .rested = rested_under(ticket, leg)});
+        if (with_amends) lifecycle_.recall_replacements(ticket, replies[place]);
     }
-    if (!std::ranges::all_of(outcomes, is_settled)) return false;
-    lifecycle_.reconcile(ticket, outcomes);
+    if (!std::ranges::all_of(replies, is_settled)) return false;
+    lifecycle_.reconcile(ticket, replies);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
     if (ticket.cancel_name.empty() || std::exchange(turn.orphan.cancel_repeated, true)) return true;
     const Reason reason = cancel(ticket, {.cl_ord_id = ticket.cancel_name});
@@ -73,7 +91,7 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
 
 void Orphans::advance(Round& round) {
     std::size_t legs = 0;
-    for (const Turn& turn : round.turns) legs += turn.outcomes.size();
+    for (const Turn& turn : round.turns) legs += turn.replies.size();
     for (; legs < round.legs_max && !round.waiting.empty(); round.waiting.pop_front()) {
         const Ticket* ticket = store_.find(round.waiting.front().ticket);
         legs += ticket != nullptr ? ticket->legs.size() : 1;
@@ -92,8 +110,7 @@ void Orphans::advance(Round& round) {
 
 void Orphans::on_tick() {
     if (unadopted_through_ != 0) adopt_some_ended();
-    advance(ended_);
-    advance(open_);
+    for (Round* round : {&unfilled_, &filled_, &open_}) advance(*round);
 }
 
 }  // namespace headroom::fix

@@ -1,5 +1,6 @@
 // The orders of a FIX session's earlier incarnations. No report comes for them any more, so each is
 // followed in the cluster's records until it ends, and for a while after, in case of a late fill.
+// One that has traded is followed for as long as it is remembered, in case of a bust.
 #pragma once
 
 #include "fix/lifecycle.h"
@@ -10,7 +11,6 @@ namespace headroom::fix {
 class Orphans {
 public:
     static constexpr Duration late_fills_within = std::chrono::hours(1);
-    static constexpr std::size_t ended_max = 100'000;
 
     Orphans(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
             Lifecycle& lifecycle)
@@ -33,17 +33,18 @@ private:
     struct Turn {
         Orphan orphan;
         int ticks = 0;
-        std::vector<Outcome> outcomes;
+        std::vector<lookup::Reply> replies;
     };
     // A few at a time are asked about, so that no number of them floods the look-up.
     struct Round {
         std::size_t legs_max = 0;
+        std::size_t orphans_max = SIZE_MAX;
         std::deque<Orphan> waiting;
         std::vector<Turn> turns;
     };
 
     void adopt_some_ended();
-    [[nodiscard]] bool may_yet_fill(const Ticket& closed) const;
+    Round* round_for(const Ticket& ticket);
     void advance(Round& round);
     bool follow(Turn& turn, Ticket& ticket);
     void queue(const Orphan& orphan, const Ticket& ticket);
@@ -53,7 +54,8 @@ private:
     Store& store_;
     Lifecycle& lifecycle_;
     Round open_{.legs_max = 512};
-    Round ended_{.legs_max = 32};
+    Round unfilled_{.legs_max = 32, .orphans_max = 100'000};
+    Round filled_{.legs_max = 32, .orphans_max = 1 << 19};  // As many as a living gateway follows.
     std::uint64_t unadopted_through_ = 0;  // Closed tickets are taken a few a tick, newest first.
 };
 

@@ -1,35 +1,40 @@
-// The gateway's FIX 4.4 acceptor. Each client of the clients file has one session.
+// The gateway's FIX 4.4 acceptor. It holds each client's session for its own CompID, and takes over
+// one for another gateway's when its client logs on and its holder has gone.
 #pragma once
 
-#include <filesystem>
+#include <future>
 #include <span>
 
-#include "base/result.h"
 #include "fix/engine.h"
+#include "fix/keepers.h"
 #include "frontend/service.h"
 #include "frontend/switchboard.h"
 
 namespace headroom::fix {
 
-// Each gateway has a CompID of its own, because only it knows which of its orders it has seen.
 std::string comp_id_of(std::uint32_t gateway);
+// Names this boot of this machine. Zero if the kernel won't say.
+std::uint64_t this_boot();
 
-using Stores = std::vector<std::unique_ptr<Store>>;
-
-struct StorePlaces {
-    std::filesystem::path folder;
-    std::filesystem::path witness_folder;  // In memory, and in no backup of the other.
-    bool witnesses_whole = false;          // That folder is as old as the cluster.
-    DiskJobRunner runner = {};
+struct ServiceOptions {
+    std::uint32_t gateway = 0;
+    std::filesystem::path old_folder;  // Where earlier releases kept the sessions.
+    bool has_lost_no_file = false;     // That folder is as old as the cluster.
+    std::uint64_t boot = 0;
+    WallClock wall_us;
+    std::function<void(Severity, const std::string&)> log;
+    std::launch reading = std::launch::async;  // Of a session's journal, which may take seconds.
 };
 
-// One for each client, in order. After a busy day it takes seconds, and any thread may call it.
-Result<Stores> open_stores(std::span<const frontend::Credentials> clients,
-                           const StorePlaces& places, Moment moment);
+class Service : public frontend::Service {
+public:
+    // For a gateway that stops, once its connections have closed. Repeat it until it is true.
+    virtual bool wind_up() = 0;
+};
 
-// The switchboard and the permits must outlive it, and it must outlive its connections.
-std::unique_ptr<frontend::Service> make_service(frontend::Switchboard& switchboard,
-                                                std::span<frontend::Permit> permits, Stores stores,
-                                                std::uint32_t gateway, WallClock wall_us);
+// The first three must outlive it, and it must outlive its connections.
+std::unique_ptr<Service> make_service(frontend::Switchboard& switchboard,
+                                      std::span<frontend::Permit> permits, Keepers& keepers,
+                                      ServiceOptions options);
 
 }  // namespace headroom::fix

@@ -1,80 +1,89 @@
-// A file of records that another thread writes and syncs, a batch at a time.
+// A session's records, on their way to its journal and back.
 //
-//   | Header | size, checksum, record | size, checksum, record | ... |
+//   entry:  | format, begins a batch, ends a batch | size, record | size, record | ... |
 //
-// An empty record ends each batch, which counts whole or not at all. A restored backup looks just
-// as whole as the real thing. So a *witness*, a tiny file that is kept apart, in memory, says how
-// far the log had got. Without its word the log is not trusted to be the newest.
+// A batch counts whole or not at all, so all that a successor reads is of one moment. Most batches
+// are one entry. Each record holds all of what it is about, or changes what an earlier one held.
 #pragma once
 
-#include <filesystem>
-#include <memory>
+#include <deque>
+#include <functional>
 
-#include "base/mapping.h"
-#include "base/result.h"
-#include "base/wire.h"
-#include "fix/scribe.h"
+#include "fix/keepers.h"
 
 namespace headroom::fix {
 
-struct LogPaths {
-    std::filesystem::path log;
-    std::filesystem::path witness;
+// The numbers are stored. Those up to `unconfirmed` are in earlier releases' files too.
+enum class Kind : std::uint8_t {
+    numbers,
+    undated_message,  // Only in those files.
+    reset,
+    ticket,
+    counters,
+    change,
+    untold,
+    told,
+    unconfirmed,
+    owner,
+    reserved,
+    message,
+    owed,
+    posted,
+};
+
+using RecordVisitor = std::function<void(Kind, Bytes)>;
+
+// Takes a journal's entries in order, from any of them on, and visits each whole batch's records.
+class BatchReader {
+public:
+    explicit BatchReader(RecordVisitor visit) : visit_(std::move(visit)) {}
+    Result<> take(Bytes entry);
+
+private:
+    RecordVisitor visit_;
+    Buffer batch_;
 };
 
 class SessionLog {
 public:
-    using Position = std::uint64_t;
-    enum class State : std::uint8_t {
-        whole,
-        unconfirmed,  // It is sound, but may be an older copy.
-        damaged,      // Some of what was synced is missing.
-    };
+    using Position = std::uint64_t;  // In bytes of records.
 
-    // Passes each sound record to `visit`. An error of the disk is a failure, and never the end.
-    static Result<State> read(const LogPaths& paths, const std::function<void(Bytes)>& visit);
-    // Starts an empty log beside the old one. It takes its name in install().
-    static Result<std::unique_ptr<SessionLog>> create(const LogPaths& paths,
-                                                      DiskJobRunner runner = {});
-    ~SessionLog();  // Syncs all that was committed.
-    SessionLog(const SessionLog&) = delete;
-    SessionLog& operator=(const SessionLog&) = delete;
+    explicit SessionLog(std::unique_ptr<SessionJournal> journal) : journal_(std::move(journal)) {}
 
-    Result<> install();
-    void append(Bytes record);
-    // Never waits. What has been appended is safe, as one, once synced() reaches the result. That
-    // moves only in a later commit().
-    Position commit();
-    [[nodiscard]] Position synced() const { return synced_; }
-    [[nodiscard]] bool is_syncing() const { return writing_.valid(); }
-    // Once a write has failed, nothing more is synced.
-    [[nodiscard]] int error() const { return error_; }
+    template <class... Parts>
+    void append(Kind kind, const Parts&... parts) {
+        record_.clear();
+        wire::put(record_, kind);
+        (wire::put(record_, parts), ...);
+        append_record();
+    }
+    // Sends all that has been appended as one batch, unless enough are on their way already.
+    void flush();
+    // Learns what has been saved.
+    void poll();
+
+    [[nodiscard]] Position appended() const { return appended_; }
+    [[nodiscard]] Position saved() const { return saved_; }
+    [[nodiscard]] bool is_lost() const { return journal_->state() != SessionJournal::State::held; }
+    // The entry that begins the next batch.
+    [[nodiscard]] journal::Index next_entry() const { return entries_sent_ + 1; }
+    void drop_before(journal::Index entry) { journal_->drop_before(entry); }
 
 private:
-    SessionLog(std::filesystem::path path, Descriptor file, DiskJobRunner runner)
-        : path_(std::move(path)), file_(std::move(file)), runner_(std::move(runner)) {}
-    void write_draft();
-    void begin_batch(std::size_t bytes);
-    [[nodiscard]] int write_batch() const;
-    void end_batch(int error);
+    struct Batch {
+        journal::Index last_entry = 0;
+        Position end = 0;
+    };
 
-    std::filesystem::path path_;
-    Descriptor file_;
-    Mapping witness_;
-    std::uint64_t id_ = 0;
-    bool installed_ = false;
-    Buffer unwritten_;
-    std::size_t committed_bytes_ = 0;  // Of those.
-    Position synced_ = 0;              // In bytes appended, which leaves out the batches' ends.
+    void append_record();
+
+    std::unique_ptr<SessionJournal> journal_;
+    Buffer record_;
+    std::vector<Buffer> unsent_;
+    std::deque<Batch> unsaved_;
+    journal::Index entries_sent_ = 0;
     Position appended_ = 0;
-    int error_ = 0;
-    // These three stand still while a batch is being written.
-    Buffer batch_;
-    std::uint64_t file_bytes_ = 0;
-    Position batch_end_ = 0;
-    std::future<int> writing_;
-    DiskJobRunner runner_;
-    Scribe scribe_;
+    Position saved_ = 0;
 };
 
 }  // namespace headroom::fix

@@ -3,132 +3,96 @@
 namespace headroom::fix {
 namespace {
 
-// An idle session's clock is saved this often, so a reboot sets it back by no more.
-constexpr Duration clock_saved_every = std::chrono::minutes(10);
-
-std::optional<Ticket> decode_ticket(Bytes record) {
-    if (auto ticket = wire::decode<Ticket>(record)) return ticket;
-    // Earlier versions end before some fields, which are then zero or empty.
-    Buffer lengthened(record.begin(), record.end());
-    lengthened.resize(record.size() + sizeof(Ticket));
-    Bytes rest = lengthened;
-    Ticket ticket;
-    if (!wire::take(rest, ticket) || rest.size() > sizeof(Ticket)) return std::nullopt;
-    return ticket;
-}
-
-// Moves all but the last two out of `items`, and back when it ends.
-template <class Item>
-class OnlyLastTwo {
-public:
-    explicit OnlyLastTwo(std::vector<Item>& items) : items_(items), all_(std::move(items)) {
-        items_.assign(all_.begin() + left_out(), all_.end());
-    }
-    ~OnlyLastTwo() { items_ = std::move(all_); }
-    OnlyLastTwo(const OnlyLastTwo&) = delete;
-    OnlyLastTwo& operator=(const OnlyLastTwo&) = delete;
-
-    [[nodiscard]] std::uint32_t left_out() const {
-        return std::max<std::size_t>(all_.size(), 2) - 2;
-    }
-
-private:
-    std::vector<Item>& items_;
-    std::vector<Item> all_;
-};
-
-// In a damaged file `earlier` may have fewer than `count`.
-template <class Item>
-void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>& later) {
-    earlier.resize(std::min(earlier.size(), count));
-    std::ranges::move(later, std::back_inserter(earlier));
-    later.swap(earlier);
-}
+// A journal that is not rewritten holds on to the keepers' old segments, whatever else is in them.
+// An idle session's clock is saved only then, so a reboot sets it back by no more.
+constexpr Duration rewritten_every = std::chrono::minutes(15);
+constexpr SessionLog::Position growth_before_rewrite_min = 16 << 20;
+constexpr std::size_t rewritten_per_turn = 32;
+// A rewrite keeps no more than this ahead of the keepers, as new orders' tickets queue behind it.
+constexpr SessionLog::Position rewrite_unsaved_max = 256 << 10;
+// More than a holder can give out beyond what it has saved.
+constexpr std::uint64_t ids_skipped = 1ULL << 32;
 
 }  // namespace
 
-// True if nothing can be missing.
-Result<bool> Store::load(const LogPaths& paths, bool witnesses_whole, Moment moment) {
-    std::error_code error;
-    if (!std::filesystem::exists(paths.log, error)) {
-        if (error) return failure("{}: {}", paths.log.string(), error.message());
-        return witnesses_whole && !std::filesystem::exists(paths.witness, error) && !error;
+Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
+                                           std::unique_ptr<SessionJournal> journal,
+                                           const std::optional<Beginning>& beginning,
+                                           Moment moment) {
+    std::vector<Buffer> entries = journal->take_earlier();
+    std::unique_ptr<Store> store(new Store(std::move(journal)));
+    BatchReader reader([&](Kind kind, Bytes record) { store->replay(kind, record); });
+    for (Buffer& entry : entries) {
+        if (auto taken = reader.take(std::exchange(entry, {})); !taken) {
+            return tl::unexpected(taken.error());
+        }
     }
-    const auto state = SessionLog::read(paths, [this](Bytes record) { replay(record); });
-    if (!state) return tl::unexpected(state.error());
-    if (*state == SessionLog::State::damaged) {
-        damaged_copy_ = fmt::format("{}.damaged-{}", paths.log.string(), moment.wall_ns);
-        std::filesystem::create_hard_link(paths.log, damaged_copy_, error);
-        if (error) return failure("{}: {}", damaged_copy_.string(), error.message());
+    store->was_taken_over_ = store->owner_.has_value();
+    if (store->owner_) {
+        if (store->owner_->client != name.client) {
+            return failure("its journal is {}'s too; rename one of them", store->owner_->client);
+        }
+        store->start_clock(moment);
+    } else if (!beginning) {
+        return failure("its own gateway has not begun it");
+    } else if (auto begun = store->begin(*beginning, moment); !begun) {
+        return tl::unexpected(begun.error());
     }
-    return *state == SessionLog::State::whole;
+    store->resume(name, moment);
+    return store;
 }
 
-Result<std::unique_ptr<Store>> Store::open(const LogPaths& paths, bool witnesses_whole,
-                                           Moment moment, DiskJobRunner runner) {
-    auto store = std::make_unique<Store>();
-    const Result<bool> whole = store->load(paths, witnesses_whole, moment);
-    if (!whole) return tl::unexpected(whole.error());
-    store->start_clock(moment, *whole);
-    Counters& counters = store->counters_;
-    if (!*whole) store->numbers_.unsure = 1, store->numbers_.loss_ns = counters.clock_ns;
-    // Only if the file has lost the last ids does it take the wall clock to stay clear of them.
-    const std::uint64_t last = store->tickets_.empty() ? 0 : store->tickets_.rbegin()->first;
+Result<> Store::begin(const Beginning& beginning, Moment moment) {
+    const auto read = read_old_file(beginning.old_file,
+                                    [this](Kind kind, Bytes record) { replay(kind, record); });
+    if (!read) return tl::unexpected(read.error());
+    old_file_ = *read;
+    start_clock(moment);
+    if (old_file_ != OldFile::absent || !beginning.has_lost_no_file) {
+        numbers_.unsure = 1;
+        numbers_.loss_ns = counters_.clock_ns;
+    }
+    return {};
+}
+
+void Store::replay(Kind kind, Bytes record) {
+    if (kind == Kind::numbers) {
+        numbers_ = wire::decode<Numbers>(record).value_or(numbers_);
+    } else if (kind == Kind::counters) {
+        counters_ = wire::decode<Counters>(record).value_or(counters_);
+    } else if (kind == Kind::owner) {
+        owner_ = wire::decode<Owner>(record).value_or(Owner{});
+    } else if (replay_ticket(kind, record, tickets_) == nullptr) {
+        outbox_.replay(kind, record);
+    }
+}
+
+void Store::resume(const SessionName& name, Moment moment) {
+    owner_ = {name.client, moment.boot};
+    // The wall clock keeps them clear of the ids of a session that is forgotten.
+    const std::uint64_t skipped = was_taken_over_ ? ids_skipped : 0;
+    const std::uint64_t last = tickets_.empty() ? 0 : tickets_.rbegin()->first;
     const std::uint64_t wall_ns = moment.wall_ns;
-    counters.order_id = std::max({counters.order_id, last, wall_ns / 1000});
-    counters.exec_id = std::max(counters.exec_id, wall_ns);
-    auto log = SessionLog::create(paths, std::move(runner));
-    if (!log) return tl::unexpected(log.error());
-    store->log_ = std::move(*log);
-    store->next_outgoing = store->numbers_.next_outgoing;
-    store->next_incoming = store->numbers_.next_incoming;
-    for (const Message& message : store->messages_) store->append(Kind::message, message);
-    for (const auto& [sequence, may_have_left] : store->untold_) {
-        store->append(may_have_left ? Kind::unconfirmed : Kind::untold, sequence);
-    }
-    std::erase_if(store->tickets_, [&](const auto& entry) {
-        return entry.second.closed() && store->expired(entry.second.changed_ns);
+    counters_.order_id = std::max({counters_.order_id + skipped, last, wall_ns / 1000});
+    counters_.exec_id = std::max(counters_.exec_id + skipped, wall_ns);
+    outbox_.next_outgoing = numbers_.next_outgoing;
+    outbox_.next_incoming = numbers_.next_incoming;
+    outbox_.resume(was_taken_over_);
+    std::erase_if(tickets_, [&](const auto& entry) {
+        return entry.second.closed() && expired(entry.second.changed_ns);
     });
-    for (const auto& [number, ticket] : store->tickets_) {
-        for (const std::string& name : ticket.names) store->names_[name] = number;
-        store->file_under_state(ticket);
-        store->append(Kind::ticket, ticket);
+    for (const auto& [number, ticket] : tickets_) {
+        for (const std::string& each : ticket.names) names_[each] = number;
+        file_under_state(ticket);
     }
-    std::ranges::sort(store->closed_);
-    store->commit();
-    return store->log_->install().map([&] { return std::move(store); });
+    std::ranges::sort(closed_);
+    outbox_.reserve();
+    begin_rewrite();
+    // A journal's first batch has all, as the file is never read again.
+    if (!was_taken_over_) continue_rewrite(SIZE_MAX);
 }
 
-Result<std::optional<Ticket>> Store::look_up(const std::filesystem::path& log,
-                                             const std::string& name) {
-    // A change holds only a part of its order, so one reading finds the order, and a second all
-    // that was said of it.
-    Store store;
-    std::uint64_t number = 0;
-    const auto read = [&](auto visit) {
-        return SessionLog::read({log, {}}, [&](Bytes record) {
-            Kind kind{};
-            Unchanged unchanged;
-            Bytes rest = record;
-            if (!wire::take(rest, kind) || (kind != Kind::ticket && kind != Kind::change)) return;
-            if (kind == Kind::change && !wire::take(rest, unchanged)) return;
-            if (const auto ticket = decode_ticket(rest)) visit(*ticket, record);
-        });
-    };
-    auto state = read([&](const Ticket& ticket, Bytes /*record*/) {
-        if (std::ranges::count(ticket.names, name) != 0) number = ticket.number;
-    });
-    if (state && number != 0) {
-        state = read([&](const Ticket& ticket, Bytes record) {
-            if (ticket.number == number) store.replay(record);
-        });
-    }
-    if (!state) return tl::unexpected(state.error());
-    const Ticket* found = store.find(number);
-    return found != nullptr ? std::optional(*found) : std::nullopt;
-}
-
-void Store::start_clock(Moment moment, bool same_boot) {
+void Store::start_clock(Moment moment) {
     const std::int64_t elapsed_ns = nanos(moment.now);
     if (counters_.clock_ns == 0) {
         // Either the last stamp or the wall clock may be ahead, so it starts from the earlier. A
@@ -141,92 +105,10 @@ void Store::start_clock(Moment moment, bool same_boot) {
         for (auto& [number, ticket] : tickets_) {
             ticket.changed_ns = std::min(ticket.changed_ns, counters_.clock_ns);
         }
-    } else if (same_boot) {
+    } else if (owner_ && moment.boot != 0 && owner_->boot == moment.boot) {
         counters_.clock_ns = std::max(counters_.clock_ns, elapsed_ns + counters_.clock_offset_ns);
     }
     counters_.clock_offset_ns = counters_.clock_ns - elapsed_ns;
-}
-
-void Store::replay(Bytes record) {
-    Kind kind{};
-    if (!wire::take(record, kind)) return;
-    if (kind == Kind::numbers) {
-        numbers_ = wire::decode<Numbers>(record).value_or(numbers_);
-    } else if (kind == Kind::counters) {
-        counters_ = wire::decode<Counters>(record).value_or(counters_);
-    } else if (kind == Kind::reset) {
-        messages_.clear();
-        untold_.clear();
-    } else if (kind == Kind::untold || kind == Kind::unconfirmed || kind == Kind::told) {
-        const int sequence = wire::decode<std::int32_t>(record).value_or(0);
-        untold_[sequence] = kind == Kind::unconfirmed;
-        if (kind == Kind::told) untold_.erase(sequence);
-    } else if (kind == Kind::message) {
-        if (auto message = wire::decode<Message>(record)) add_message(std::move(*message));
-    } else if (kind == Kind::change) {
-        replay_change(record);
-    } else if (auto ticket = decode_ticket(record)) {
-        const std::uint64_t number = ticket->number;
-        tickets_[number] = std::move(*ticket);
-    }
-}
-
-void Store::replay_change(Bytes record) {
-    Unchanged unchanged;
-    auto changed = wire::take(record, unchanged) ? decode_ticket(record) : std::nullopt;
-    if (!changed) return;
-    Ticket& ticket = tickets_[changed->number];
-    put_after(ticket.legs, unchanged.legs, changed->legs);
-    put_after(ticket.names, unchanged.names, changed->names);
-    ticket = std::move(*changed);
-}
-
-void Store::add_message(Message message) {
-    messages_.push_back(std::move(message));
-    if (messages_.size() <= messages_max) return;
-    untold_.erase(messages_.front().sequence);
-    messages_.pop_front();
-}
-
-void Store::keep(int sequence, const std::string& text) {
-    add_message({sequence, text});
-    append(Kind::message, messages_.back());
-}
-
-void Store::note_untold(int sequence, bool may_have_left) {
-    untold_.insert_or_assign(untold_.end(), sequence, may_have_left);
-    append(may_have_left ? Kind::unconfirmed : Kind::untold, sequence);
-}
-
-void Store::confirm_before(int sequence) {
-    for (auto next = untold_.begin(); next != untold_.end() && next->first < sequence;) {
-        const auto [earlier, may_have_left] = *next++;
-        if (may_have_left) note_told(earlier);
-    }
-}
-
-void Store::note_told(int sequence) {
-    if (untold_.erase(sequence) != 0) append(Kind::told, sequence);
-}
-
-std::vector<Store::Message> Store::untold() const {
-    std::vector<Message> messages;
-    std::ranges::copy_if(messages_, std::back_inserter(messages),
-                         [&](const Message& each) { return untold_.contains(each.sequence); });
-    return messages;
-}
-
-std::optional<Store::Message> Store::first_kept_from(int sequence) const {
-    const auto at = std::ranges::lower_bound(messages_, sequence, {}, &Message::sequence);
-    return at != messages_.end() ? std::optional(*at) : std::nullopt;
-}
-
-void Store::reset() {
-    Numbering::reset();
-    numbers_.trusted_from = 0;
-    messages_.clear();
-    untold_.clear();
-    append(Kind::reset, std::uint8_t{});
 }
 
 Ticket& Store::add_ticket() {
@@ -261,11 +143,11 @@ void Store::file_under_state(const Ticket& ticket) {
 void Store::save(Ticket& ticket) {
     ticket.changed_ns = counters_.clock_ns;
     file_under_state(ticket);
-    if (ticket.legs.size() <= 2 && ticket.names.size() <= 2) return save_whole(ticket);
-    // Or the file would grow with the square of an order's replacements.
-    const OnlyLastTwo legs(ticket.legs);
-    const OnlyLastTwo names(ticket.names);
-    append(Kind::change, Unchanged{legs.left_out(), names.left_out()}, ticket);
+    append_change(log_, ticket);
+}
+
+void Store::on_logon() {
+    if (std::exchange(numbers_.unsure, 0) != 0) numbers_.loss_ns = counters_.clock_ns;
 }
 
 void Store::on_tick(Instant now) {
@@ -284,24 +166,53 @@ void Store::on_tick(Instant now) {
     }
 }
 
-SessionLog::Position Store::commit() {
-    numbers_.next_outgoing = next_outgoing;
-    numbers_.next_incoming = next_incoming;
-    if (std::exchange(numbers_logged_, numbers_) != numbers_) append(Kind::numbers, numbers_);
-    if (counters_.order_id != counters_logged_.order_id ||
-        counters_.exec_id != counters_logged_.exec_id ||
-        counters_.clock_ns - counters_logged_.clock_ns > clock_saved_every.count()) {
-        append(Kind::counters, counters_logged_ = counters_);
+void Store::append_numbers(bool even_unchanged) {
+    numbers_.next_outgoing = outbox_.next_outgoing;
+    numbers_.next_incoming = outbox_.next_incoming;
+    if (even_unchanged || numbers_ != numbers_logged_) {
+        log_.append(Kind::numbers, numbers_logged_ = numbers_);
     }
-    return log_->commit();
+    if (even_unchanged || counters_.order_id != counters_logged_.order_id ||
+        counters_.exec_id != counters_logged_.exec_id) {
+        log_.append(Kind::counters, counters_logged_ = counters_);
+    }
 }
 
-void Store::on_logon(int sequence) {
-    if (std::exchange(numbers_.unsure, 0) == 0) return;
-    numbers_.trusted_from = sequence;
-    numbers_.loss_ns = counters_.clock_ns;
+bool Store::flush() {
+    log_.poll();
+    if (!rewrite_ && (log_.appended() >= rewrite_at_ || counters_.clock_ns >= rewrite_at_ns_)) {
+        begin_rewrite();
+    }
+    const bool rewrites =
+        rewrite_ && !rewrite_->ended && log_.appended() - log_.saved() < rewrite_unsaved_max;
+    if (rewrites) continue_rewrite(rewritten_per_turn);
+    append_numbers(false);
+    log_.flush();
+    log_.poll();
+    if (rewrite_ && rewrite_->ended && *rewrite_->ended <= log_.saved()) {
+        log_.drop_before(rewrite_->first_entry);
+        const SessionLog::Position bytes = *rewrite_->ended - rewrite_->began;
+        rewrite_at_ = *rewrite_->ended + std::max(bytes, growth_before_rewrite_min);
+        rewrite_at_ns_ = counters_.clock_ns + rewritten_every.count();
+        rewrite_.reset();
+    }
+    return rewrites;
 }
 
-bool Store::may_have_forgotten_any() const { return !expired(numbers_.loss_ns); }
+void Store::begin_rewrite() {
+    rewrite_ = {.first_entry = log_.next_entry(), .began = log_.appended()};
+    log_.append(Kind::owner, *owner_);
+    append_numbers(true);
+    outbox_.begin_rewrite();
+}
+
+void Store::continue_rewrite(std::size_t count) {
+    auto next = tickets_.lower_bound(rewrite_->next_ticket);
+    for (; next != tickets_.end() && count > 0; ++next, --count) {
+        save_whole(next->second);
+        rewrite_->next_ticket = next->first + 1;
+    }
+    if (count > 0 && outbox_.rewrite(count)) rewrite_->ended = log_.appended();
+}
 
 }  // namespace headroom::fix

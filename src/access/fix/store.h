@@ -1,146 +1,133 @@
-// What one FIX session must remember across a restart: its sequence numbers, the messages that it
-// may have to resend, and its orders. They share one log, so they are always of the same moment.
+// What one FIX session must remember: its orders, its sequence numbers and its messages. They share
+// one journal on the keepers, so they are always of the same moment, and outlive any machine.
 //
 // To forget an order early is to let it trade twice, and the wall clock can step by any amount. So
 // the store keeps a clock of its own, of time that is known to have passed. It stands still from
-// the last write before a reboot until the next start.
+// one holder's last write until the next takes over, unless both ran in one boot of one machine.
 #pragma once
 
-#include <deque>
-#include <map>
 #include <set>
 
-#include "base/units.h"
-#include "fix/numbering.h"
-#include "fix/session_log.h"
-#include "fix/ticket.h"
+#include "fix/old_file.h"
+#include "fix/outbox.h"
+#include "fix/ticket_records.h"
 
 namespace headroom::fix {
 
 struct Moment {
     Instant now;
     std::int64_t wall_ns = 0;
+    std::uint64_t boot = 0;  // Names this boot of this machine. Zero if that is not known.
 };
 
-class Store final : public Numbering {
+// What a session begins from, if its journal is empty.
+struct Beginning {
+    std::filesystem::path old_file;
+    // If there is no such file, there never was one.
+    bool has_lost_no_file = false;
+};
+
+class Store {
 public:
-    static constexpr std::size_t messages_max = 20'000;
     // How long a closed order, and so its ClOrdID, is remembered.
     static constexpr Duration memory = std::chrono::hours(24);
 
-    // Reads the file, if there is one, and rewrites it without what has been forgotten. With
-    // neither file, the session is new only if no witness has been lost since the cluster began.
-    static Result<std::unique_ptr<Store>> open(const LogPaths& paths, bool witnesses_whole,
-                                               Moment moment, DiskJobRunner runner = {});
-    // Where a damaged file was kept, if open() met one.
-    [[nodiscard]] const std::filesystem::path& damaged_copy() const { return damaged_copy_; }
-
-    // The order with this ClOrdID, if the file remembers one. The file may be in use.
-    static Result<std::optional<Ticket>> look_up(const std::filesystem::path& log,
-                                                 const std::string& name);
-
-    void keep(int sequence, const std::string& text) override;
-    [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const override;
-    void reset() override;
-    void note_untold(int sequence, bool may_have_left) override;
-    void note_told(int sequence) override;
-    void confirm_before(int sequence) override;
-    [[nodiscard]] std::vector<Message> untold() const override;
-    [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
+    // Reads a journal that is held. After a busy day that takes seconds, and any thread may do it.
+    // Only a session's own gateway has a beginning for it.
+    static Result<std::unique_ptr<Store>> open(const SessionName& name,
+                                               std::unique_ptr<SessionJournal> journal,
+                                               const std::optional<Beginning>& beginning,
+                                               Moment moment);
+    [[nodiscard]] OldFile old_file() const { return old_file_; }
+    // An earlier holder may have answered requests that the journal lacks. None of those left.
+    [[nodiscard]] bool was_taken_over() const { return was_taken_over_; }
+    // An earlier release's file may have been lost, damaged or an older copy. So an order that the
+    // store doesn't know may be live.
+    [[nodiscard]] bool may_have_forgotten_any() const { return !expired(numbers_.loss_ns); }
+    void on_logon();
 
     Ticket& add_ticket();
     void add_name(Ticket& ticket, const std::string& name);
     [[nodiscard]] Ticket* find(std::uint64_t number);
     [[nodiscard]] Ticket* find(const std::string& name);
-    [[nodiscard]] const std::map<std::uint64_t, Ticket>& tickets() const { return tickets_; }
+    [[nodiscard]] const Tickets& tickets() const { return tickets_; }
     // The numbers of those that were not closed when last saved.
     [[nodiscard]] const std::set<std::uint64_t>& open_tickets() const { return open_; }
     // For a change that reaches no further back than its last two legs and names.
     void save(Ticket& ticket);
-    void save_whole(const Ticket& ticket) { append(Kind::ticket, ticket); }
+    void save_whole(const Ticket& ticket) { log_.append(Kind::ticket, ticket); }
+    [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
+    [[nodiscard]] std::int64_t clock_ns() const { return counters_.clock_ns; }
     [[nodiscard]] Duration age_of(const Ticket& ticket) const {
         return Duration{counters_.clock_ns - ticket.changed_ns};
     }
+    [[nodiscard]] Outbox& outbox() { return outbox_; }
+    [[nodiscard]] const SessionLog& log() const { return log_; }
+
     // Moves the clock on, and forgets a few of the orders that are due.
     void on_tick(Instant now);
-    // All changes so far survive a power cut, as one, once the log has synced up to the result.
-    SessionLog::Position commit();
-    [[nodiscard]] const SessionLog& log() const { return *log_; }
-
-    // A store that lost its end, or its disk, may have forgotten orders that are live.
-    void on_logon(int sequence) override;
-    [[nodiscard]] bool may_have_forgotten(int sequence) const {
-        return sequence < numbers_.trusted_from;
-    }
-    [[nodiscard]] bool may_have_forgotten_any() const;
+    // Sends all changes so far to the journal, as one, and learns which are saved. True if it has
+    // more to do at once.
+    bool flush();
 
 private:
-    enum class Kind : std::uint8_t {
-        numbers,
-        message,
-        reset,
-        ticket,
-        counters,
-        change,
-        untold,
-        told,
-        unconfirmed
-    };
+    // Earlier releases' files have these two as well.
     struct Numbers {
         std::int32_t next_outgoing = 1;
         std::int32_t next_incoming = 1;
-        std::int32_t trusted_from = 0;
-        std::int32_t unsure = 0;  // Until the next logon shows how far the client had got.
+        std::int32_t unused = 0;
+        std::int32_t unsure = 0;  // The loss counts from the next Logon.
         std::int64_t loss_ns = 0;
 
         friend bool operator==(const Numbers&, const Numbers&) = default;
     };
-    // Version 1 of the file has none, and its times are the wall clock's.
+    // Format 1 has none, and its times are the wall clock's.
     struct Counters {
         std::uint64_t order_id = 0;
         std::uint64_t exec_id = 0;
         std::int64_t clock_ns = 0;
-        std::int64_t clock_offset_ns = 0;  // What to add to this boot's elapsed time.
+        std::int64_t clock_offset_ns = 0;  // What to add to the holder's elapsed time.
+    };
+    // The journal is kept short by appending all that matters again, a little at a time, and then
+    // dropping what came before.
+    struct Rewrite {
+        journal::Index first_entry = 0;
+        SessionLog::Position began = 0;
+        std::uint64_t next_ticket = 0;
+        std::optional<SessionLog::Position> ended;
     };
 
-    // Before a ticket that lacks so many of its first legs and names.
-    struct Unchanged {
-        std::uint32_t legs = 0;
-        std::uint32_t names = 0;
-    };
-
-    template <class... Parts>
-    void append(Kind kind, const Parts&... parts) {
-        scratch_.clear();
-        wire::put(scratch_, kind);
-        (wire::put(scratch_, parts), ...);
-        log_->append(scratch_);
-    }
-    Result<bool> load(const LogPaths& paths, bool witnesses_whole, Moment moment);
-    void replay(Bytes record);
-    void add_message(Message message);
+    explicit Store(std::unique_ptr<SessionJournal> journal) : log_(std::move(journal)) {}
+    Result<> begin(const Beginning& beginning, Moment moment);
+    void replay(Kind kind, Bytes record);
+    void resume(const SessionName& name, Moment moment);
+    void start_clock(Moment moment);
     void file_under_state(const Ticket& ticket);
-    void replay_change(Bytes record);
-    void start_clock(Moment moment, bool same_boot);
+    void append_numbers(bool even_unchanged);
+    void begin_rewrite();
+    void continue_rewrite(std::size_t count);
     [[nodiscard]] bool expired(std::int64_t since_ns) const {
         return counters_.clock_ns - since_ns > memory.count();
     }
 
-    std::unique_ptr<SessionLog> log_;
-    std::filesystem::path damaged_copy_;
-    Buffer scratch_;
+    SessionLog log_;
+    std::optional<Owner> owner_;
+    OldFile old_file_ = OldFile::absent;
+    bool was_taken_over_ = false;
     Numbers numbers_;
-    Numbers numbers_logged_{.next_outgoing = 0};
+    Numbers numbers_logged_;
     Counters counters_;
     Counters counters_logged_;
-    std::deque<Message> messages_;
-    std::map<int, bool> untold_;  // Some of their sequences. True for one that may have left.
+    Outbox outbox_{log_, counters_.clock_ns, memory};
     // Trees, because a hash table would stall every client each time that it grew.
-    std::map<std::uint64_t, Ticket> tickets_;
+    Tickets tickets_;
     std::map<std::string, std::uint64_t> names_;
     std::set<std::uint64_t> open_;
     // When each was saved, and its number. Oldest first.
     std::deque<std::pair<std::int64_t, std::uint64_t>> closed_;
+    std::optional<Rewrite> rewrite_;
+    SessionLog::Position rewrite_at_ = 0;
+    std::int64_t rewrite_at_ns_ = 0;
 };
 
 }  // namespace headroom::fix

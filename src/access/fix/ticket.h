@@ -58,6 +58,16 @@ struct Ticket {
     bool has_instrument = false;
     InstrumentId instrument{};
 
+    // No file has these four. How many reports of busts and corrections it has had, and the last.
+    std::uint64_t undoing_count = 0;
+    std::vector<Report> undoings;
+    // Once an order with no limit is approved: the one that the check gave it. As `handlings`.
+    std::vector<Price> worst_prices;
+    Token former_token;  // Its exchange still has it under this, after a late answer to an amend.
+
+    [[nodiscard]] const Token& resting_token() const {
+        return former_token != Token{} ? former_token : in_force().token;
+    }
     [[nodiscard]] const std::string& listed_symbol() const {
         return listed.empty() ? symbol : listed;
     }

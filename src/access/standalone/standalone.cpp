@@ -27,7 +27,7 @@ using frontend::Listings;
 // faults of a growing heap.
 constexpr std::size_t warm_heap_bytes = 128 << 20;
 
-constexpr Duration last_cancels_wait = 1s;
+constexpr Duration last_words_wait = 1s;
 
 std::int64_t wall_us() {
     timeval time{};
@@ -56,21 +56,36 @@ bool serve(frontend::Server& server, bool spin, const Descriptor& stop_signals,
 }
 
 // It ends after the server, whose closing connections cancel what they were to take with them.
-class LastCancels {
+class LastWords {
 public:
-    explicit LastCancels(frontend::Switchboard& switchboard) : switchboard_(switchboard) {}
-    ~LastCancels() {
-        const Instant deadline = runtime::now() + last_cancels_wait;
-        while (!switchboard_.send_cancels() && runtime::now() < deadline) {
-            std::this_thread::sleep_for(1ms);
+    LastWords(frontend::Switchboard& switchboard, fix::Service& fix)
+        : switchboard_(switchboard), fix_(fix) {}
+    ~LastWords() {
+        const Instant deadline = runtime::now() + last_words_wait;
+        for (; runtime::now() < deadline; std::this_thread::sleep_for(1ms)) {
+            const bool is_saved = fix_.wind_up();
+            if (switchboard_.send_cancels() && is_saved) return;
         }
     }
-    LastCancels(const LastCancels&) = delete;
-    LastCancels& operator=(const LastCancels&) = delete;
+    LastWords(const LastWords&) = delete;
+    LastWords& operator=(const LastWords&) = delete;
 
 private:
     frontend::Switchboard& switchboard_;
+    fix::Service& fix_;
 };
+
+fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t index) {
+    std::error_code ignored;
+    return {.gateway = index,
+            .old_folder = file.disk_folder(NodeId{Role::gateway, index}) / "fix",
+            .has_lost_no_file = std::filesystem::exists(file.founding_mark(index), ignored),
+            .boot = fix::this_boot(),
+            .wall_us = wall_us,
+            .log = [](Severity severity, const std::string& text) {
+                runtime::Log("clients").write(severity, text);
+            }};
+}
 
 }  // namespace
 
@@ -87,19 +102,15 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     for (const auto& each : *clients) keys.push_back(client::tls_key(each.name, each.secret));
     auto tls = config::serving_tls(file, file.binary_address(index), keys);
     if (!tls) return tl::unexpected(tls.error());
-    auto lookup = directory::tool_options(file).and_then(
-        [&](auto options) { return lookup::Lookup::start(file.settings, std::move(options)); });
+    const auto options = directory::tool_options(file);
+    if (!options) return tl::unexpected(options.error());
+    auto lookup = lookup::Lookup::start(file.settings, *options);
     if (!lookup) return tl::unexpected(lookup.error());
+    const auto keepers = fix::Keepers::start(file.settings, index, *options);
+    if (!keepers) return tl::unexpected(keepers.error());
 
     ClusterBackend backend(file, index, std::move(*lookup));
-    // Reading the FIX sessions can take seconds, and the binary protocol need not wait for it.
-    auto opening = std::async(std::launch::async, [&] {
-        std::error_code ignored;
-        return fix::open_stores(*clients,
-                                {folder / "fix", file.gateway_ring_folder(index),
-                                 std::filesystem::exists(file.founding_mark(index), ignored)},
-                                {runtime::now(), runtime::wall_ns()});
-    });
+    // It can take seconds, and the binary protocol need not wait for it.
     auto listing = std::async(std::launch::async, frontend::load_listings, file.reference_folder,
                               file.path.parent_path() / "listings.csv");
     if (file.gateway_spin) runtime::warm_heap(warm_heap_bytes);
@@ -107,18 +118,15 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     std::vector<frontend::Permit> permits;
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);
     const auto binary = frontend::make_binary_service(switchboard, permits);
-    std::unique_ptr<frontend::Service> fix;
-    const LastCancels last_cancels(switchboard);
+    const auto fix = fix::make_service(switchboard, permits, **keepers, fix_options(file, index));
+    const LastWords last_words(switchboard, *fix);
     frontend::Server server(switchboard, std::move(*tls));
 
     if (auto port = server.listen(file.binary_address(index), *binary); !port) {
         return tl::unexpected(port.error());
     }
-    const auto opened = [&] {
-        return opening.wait_for(0s) == std::future_status::ready &&
-               listing.wait_for(0s) == std::future_status::ready;
-    };
-    if (!serve(server, file.gateway_spin, stop, opened)) return {};
+    const auto has_listings = [&] { return listing.wait_for(0s) == std::future_status::ready; };
+    if (!serve(server, file.gateway_spin, stop, has_listings)) return {};
     auto follow_desks = [&permits, due = Instant{}]() mutable {
         if (const Instant now = runtime::now(); now >= due) {
             due = now + 1s;
@@ -129,18 +137,6 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     return listing.get()
         .and_then([&](Listings listings) {
             backend.set_listings(std::move(listings));
-            return opening.get();
-        })
-        .and_then([&](fix::Stores stores) {
-            for (const auto& store : stores) {
-                if (store->damaged_copy().empty()) continue;
-                runtime::Log("clients").write(
-                    Severity::alert,
-                    fmt::format("a FIX session's file is damaged, and may have lost orders; it is "
-                                "kept as {}",
-                                store->damaged_copy().string()));
-            }
-            fix = fix::make_service(switchboard, permits, std::move(stores), index, wall_us);
             return server.listen(file.fix_address(index), *fix);
         })
         .map([&](auto) { serve(server, file.gateway_spin, stop, follow_desks); });

@@ -2,7 +2,7 @@
 
 #include "archive/topics.h"
 #include "client/names.h"
-#include "fix/store.h"
+#include "fix/ticket_records.h"
 #include "lookup/aftermath.h"
 #include "operate/cancellers.h"
 #include "operate/journals.h"
@@ -297,6 +297,18 @@ std::string describe_story(const Story& story, const Record& answer, const Refer
     return text;
 }
 
+Result<> find_ticket(Session& session, const journal::JournalInfo& info,
+                     fix::TicketFinder& finder) {
+    const auto read = [&](auto on_record) {
+        fix::BatchReader reader(std::bind_front(on_record, &finder));
+        return read_from(session, info.journal, info.dropped + 1,
+                         [&](const journal::Entry& entry) { return reader.take(entry.bytes); });
+    };
+    return read(&fix::TicketFinder::on_first_reading).and_then([&] {
+        return finder.has_found() ? read(&fix::TicketFinder::on_second_reading) : Result<>{};
+    });
+}
+
 }  // namespace
 
 Result<std::string> explain(Session& session, const OrderId& id) {
@@ -325,31 +337,31 @@ Result<std::string> explain(Session& session, const OrderId& id) {
 }
 
 Result<std::string> explain_cl_ord_id(Session& session, const std::string& name) {
+    const auto journals = list_session_journals(session);
+    if (!journals) return tl::unexpected(journals.error());
     std::string text;
-    for (const NodeId gateway : session.file().nodes(Role::gateway)) {
-        std::error_code absent;
-        const config::Path folder = session.file().disk_folder(gateway) / "fix";
-        for (const auto& file : std::filesystem::directory_iterator(folder, absent)) {
-            if (file.path().extension() != ".fix") continue;
-            const auto found = fix::Store::look_up(file.path(), name);
-            if (!found) return tl::unexpected(found.error());
-            const std::optional<fix::Ticket>& ticket = *found;
-            if (!ticket) continue;
-            text += fmt::format("FIX       client {} on {}, OrderID {}\n",
-                                file.path().stem().string(), node_name(gateway), ticket->number);
-            if (!ticket->text.empty()) text += fmt::format("told      {}\n", ticket->text);
-            for (const fix::Leg& leg : ticket->legs) {
-                if (leg.id == OrderId{}) continue;
-                const auto story = explain(session, leg.id);
-                text += fmt::format("ClOrdID   {}\n{}", leg.name,
-                                    story ? *story : story.error() + "\n");
-            }
+    for (const journal::JournalInfo& info : *journals) {
+        fix::TicketFinder finder(name);
+        if (auto read = find_ticket(session, info, finder); !read)
+            return tl::unexpected(read.error());
+        if (!finder.has_found()) continue;
+        const fix::Ticket& ticket = finder.ticket();
+        const NodeId home{Role::gateway, gateway_of(journal::incarnation_of(info.journal))};
+        text += fmt::format("FIX       client {} on {}, OrderID {}\n", finder.client(),
+                            node_name(home), ticket.number);
+        if (!ticket.text.empty()) text += fmt::format("told      {}\n", ticket.text);
+        for (const fix::Leg& leg : ticket.legs) {
+            if (leg.id == OrderId{}) continue;
+            const auto story = explain(session, leg.id);
+            text +=
+                fmt::format("ClOrdID   {}\n{}", leg.name, story ? *story : story.error() + "\n");
         }
     }
     if (!text.empty()) return text;
     return failure(
-        "no gateway on this machine remembers the ClOrdID '{}'; use the SecondaryOrderID (198) of "
-        "its execution report",
+        "no FIX session remembers the ClOrdID '{}'; use the SecondaryOrderID (198) of its "
+        "execution "
+        "report",
         name);
 }
 

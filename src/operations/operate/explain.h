@@ -7,7 +7,7 @@ namespace headroom::operate {
 
 // Several lines for a person. Fails, saying whether that is final, if there is no record of it.
 Result<std::string> explain(Session& session, const OrderId& id);
-// The same for each FIX order that has had this ClOrdID, on the gateways of this machine.
+// The same for each FIX order that has had this ClOrdID, and that its session remembers.
 Result<std::string> explain_cl_ord_id(Session& session, const std::string& name);
 
 }  // namespace headroom::operate

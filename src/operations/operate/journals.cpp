@@ -31,6 +31,13 @@ struct Alone final : Node {
     std::unique_ptr<Part> part;
 };
 
+Result<std::unique_ptr<journal::Lister>> list(Session& session) {
+    runtime::Loop& loop = session.client().loop();
+    Alone lister(journal::make_lister(loop, session.file().settings));
+    if (!lister.finish(loop)) return failure("too few keepers answer to list the journals");
+    return std::move(lister.part);
+}
+
 // Gives the number of losses.
 Result<std::size_t> read_counting(Session& session, journal::JournalId journal,
                                   journal::Index first,
@@ -59,12 +66,15 @@ Result<std::size_t> read_counting(Session& session, journal::JournalId journal,
 }  // namespace
 
 Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session) {
-    runtime::Loop& loop = session.client().loop();
-    Alone lister(journal::make_lister(loop, session.file().settings));
-    if (!lister.finish(loop)) return failure("too few keepers answer to list the journals");
-    auto journals = lister.part->journals();
-    std::erase_if(journals, [](const auto& each) { return journal::is_shard(each.journal); });
-    return journals;
+    return list(session).map([](const auto& lister) {
+        auto journals = lister->journals();
+        std::erase_if(journals, [](const auto& each) { return journal::is_shard(each.journal); });
+        return journals;
+    });
+}
+
+Result<std::vector<journal::JournalInfo>> list_session_journals(Session& session) {
+    return list(session).map([](const auto& lister) { return lister->sessions(); });
 }
 
 Result<> read_from(Session& session, journal::JournalId journal, journal::Index first,

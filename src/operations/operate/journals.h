@@ -10,6 +10,8 @@ namespace headroom::operate {
 
 // Those of incarnations only.
 Result<std::vector<journal::JournalInfo>> list_gateway_journals(Session& session);
+// Those of FIX sessions.
+Result<std::vector<journal::JournalInfo>> list_session_journals(Session& session);
 
 // Visits at least every entry that was saved before the call, unless it has enough sooner. Fails if
 // the keepers or the archivers fall silent. A sieve lets it leave out what has none of its marks.

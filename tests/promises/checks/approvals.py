@@ -22,16 +22,10 @@ def _died_with_its_client(story, request):
     return request.sent["way"] == "embedded" and story.interruptions(request, DEATHS)
 
 
-def _fix_store_lost(story, request):
-    """The gateway may then decline to say what became of a request (docs/fix.md)."""
-    return request.sent["way"] == "fix" and story.interruptions(request, DISK_LOSSES)
-
-
-def _before_any_loss(story, request, events):
-    """Those that its client had before a FIX gateway could have forgotten the request."""
-    losses = story.faults_after(request, DISK_LOSSES) if request.sent["way"] == "fix" else []
-    lost_at = min((fault["began"] for fault in losses), default=math.inf)
-    return [event for event in events if event["at"] < lost_at]
+def _is_called_never_left(story, request):
+    """A FIX session that was taken over says so of a resent request that it had not saved."""
+    return any(fault["action"] in DEATHS for event in request.events["never_left"]
+               for fault in _faults_before(story, request, event))
 
 
 def _has_a_reason(request):
@@ -43,18 +37,15 @@ def _has_a_reason(request):
 def unanswered(story):
     for request in story.requests.values():
         if not (request.answer or request.fate or request.events["declined"]
-                or request.is_acknowledged or _died_with_its_client(story, request)
-                or request.events["status"] and _fix_store_lost(story, request)):
+                or request.is_acknowledged or _died_with_its_client(story, request)):
             yield f"{request} has no answer"
         elif request.answer and not _has_a_reason(request):
             yield f"{request} got {request.answer['reason']!r}, which is none of the three answers"
     for event in story.events["declined"]:
         request = story.requests[event["tag"]]
         gateway = f"gateway:{request.sent['gateway']}"
-        if gateway in story.events["start"][0]["founders"] and not any(
-                fault["action"] in DISK_LOSSES and fault["began"] < event["at"]
-                and fault["node"] == gateway for fault in story.events["fault"]):
-            yield f"{request} was declined by a gateway that had lost nothing: {event['text']}"
+        if gateway in story.events["start"][0]["founders"]:
+            yield f"{request} was declined: {event['text']}"
     for event in story.events["misunderstood"]:
         yield f"{event['source']} got {event['text']}"
 
@@ -63,7 +54,7 @@ def unacknowledged(story):
     for request in story.approved:
         is_refused_amend = request.sent["way"] == "fix" and request.reports("amend_rejected")
         if not (request.is_acknowledged or request.fate in ("absent", "unsent") or is_refused_amend
-                or _died_with_its_client(story, request) or _fix_store_lost(story, request)):
+                or _died_with_its_client(story, request)):
             yield f"{request} was approved, and then neither acknowledged nor handed back"
 
 
@@ -156,7 +147,9 @@ def double_charge(story):
 def changed_answer(story):
     for request in story.requests.values():
         answers = {(each["reason"], each.get("token"), each.get("charge"))
-                   for each in _before_any_loss(story, request, request.events["answer"])}
+                   for each in request.events["answer"]}
+        if _is_called_never_left(story, request):
+            answers.discard(("gateway_down", None, None))
         if len(answers) > 1:
             yield f"{request} got different answers: {sorted(answers, key=str)}"
 
@@ -213,31 +206,19 @@ def _faults_before(story, request, fate):
     return story.gateway_faults(request, request.sent["at"], fate["at"])
 
 
-def _has_forgotten_its_replaced(story, request, fate):
-    """The gateway came back with an older file, and the records can't show it (docs/fix.md)."""
-    loss = max((fault for fault in _faults_before(story, request, fate)
-                if fault["action"] in DISK_LOSSES and fault["undone"] < fate["at"]),
-               key=lambda fault: fault["began"], default=None)
-    # A wipe leaves no file. What a client read before the repair was sent before the loss.
-    return loss and loss["action"] != "wipe" and all(
-        report["at"] < loss["undone"] for report in request.events["report"]
-        if report["kind"] == "amended")
-
-
-def _belies(story, request, fate):
+def _belies(request, fate):
     if fate["fate"] != "untraded":
         return fate["fate"] != "approved" and _was_taken(request)
     if "the order has ended" not in fate["text"]:
         return _was_taken(request)
     # This reply alone leaves open whether the exchange had it.
-    return request.fills or (request.is_reported_amended
-                             and not _has_forgotten_its_replaced(story, request, fate))
+    return request.fills or request.is_reported_amended
 
 
-def _denials_belied(story, request):
+def _denials_belied(request):
     """Yields all that its client was told, first or later, and that the exchange disproves."""
     yield from (fate.get("text", fate["fate"]) for fate in request.events["fate"]
-                if _belies(story, request, fate))
+                if _belies(request, fate))
     if request.at_exchange:
         yield from (each["reason"] for each in request.events["answer"] if each["reason"] != "none")
     if "amended" in request.at_exchange:
@@ -247,12 +228,14 @@ def _denials_belied(story, request):
 
 def denied_but_live(story):
     for request in story.requests.values():
-        for denial in _denials_belied(story, request):
+        for denial in _denials_belied(request):
             yield f"{request} took effect, and its client was told: {denial}"
         reason = request.answer["reason"] if request.answer else "none"
         if reason == "none" and request.fate in (None, *SAVED_FATES):
             continue
-        if request.fate == "absent" or reason == "gateway_down":
+        if _is_called_never_left(story, request):
+            is_recorded = False  # Its approval may have been saved, and its ClOrdID not.
+        elif request.fate == "absent" or reason == "gateway_down":
             # It was handed back, but a restart may have found it in the ring (docs/clients.md).
             is_recorded = any(row["source"] != "ring" for row in request.approvals)
         else:
@@ -283,8 +266,7 @@ def withdrawn_but_live(story):
 def fix_out_of_order(story):
     for order in story.orders:
         early = [fill for fill in order.reports("fill") if fill["at"] < order.acknowledged_at]
-        if order.sent["way"] == "fix" and early and (
-                _before_any_loss(story, order, early) or not _fix_store_lost(story, order)):
+        if order.sent["way"] == "fix" and early:
             yield f"{order} had a Trade before its New"
 
 

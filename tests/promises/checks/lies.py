@@ -538,18 +538,26 @@ def end_unreported(record, story):
     _without(record, order.reports("cancelled", "rejected"))
 
 
-def fix_end_unreported_well_before_a_loss(record, story):
-    ended = [order for order in story.orders if order.sent["way"] == "fix" and order.is_approved
-             and order.has_arrived and order.reports("cancelled") and not order.is_interfered_with]
-    order, heard_at = next(
-        (order, heard_at) for order in ended for later in ended if later.path == order.path
-        and max(order.arrived_by + order.sent["life_s"], order.acknowledged_at) + HEAD_START_S
-        < later.scripted_end and not order.told and not order.events["status"]
-        and (heard_at := later.reports("cancelled")[0]["at"])
-        < order.scripted_end + reports.FIX_SETTLING_S - 1
-        and not story.gateway_faults(order, order.sent["at"], heard_at))
+def fix_end_unreported_at_a_loss(record, story):
+    order = next(order for order in reports.owed_reports(story)
+                 if order.sent["way"] == "fix" and order.reports("cancelled") and not order.told
+                 and not order.is_interfered_with and not order.events["status"])
     _without(record, order.reports("cancelled"))
-    _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", heard_at + 0.001)
+    _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", order.scripted_end)
+
+
+def said_never_to_have_left_with_no_crash(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "fix"
+                      and not story.gateway_faults(order, order.sent["at"], order.answer["at"]))
+    record.events += [{**order.answer, "reason": "gateway_down"},
+                      {**order.answer, "event": "never_left"}]
+
+
+def said_never_to_have_left_though_it_did(record, story):
+    order = _approved(story, lambda order: order.sent["way"] == "fix" and order.at_exchange)
+    _add_fault(record, "kill", f"gateway:{order.sent['gateway']}", order.sent["at"])
+    record.events += [{**order.answer, "reason": "gateway_down"},
+                      {**order.answer, "event": "never_left"}]
 
 
 def cancel_dropped(record, story):
@@ -660,11 +668,10 @@ def taken_amend_called_rejected(record, story):
     record.events.append({**amend.answer, "event": "report", "kind": "amend_rejected"})
 
 
-def _settled_again(record, story, action="rollback", loss_after_s=0.001):
-    """What docs/fix.md allows after a Replaced. Each lie changes one thing in it."""
+def _settled_again(record, story, action):
     amend = _replacement(story)
     replaced = next(each for each in amend.events["report"] if each["kind"] == "amended")
-    loss_at = replaced["at"] + loss_after_s
+    loss_at = replaced["at"] + 0.001
     _only_fault(record, amend, action, loss_at, loss_at)
     _tell(record, amend, "untraded")
 
@@ -677,8 +684,8 @@ def replaced_forgotten_in_a_wipe(record, story):
     _settled_again(record, story, "wipe")
 
 
-def replaced_forgotten_though_sent_after_the_loss(record, story):
-    _settled_again(record, story, loss_after_s=-1e-6)
+def replaced_forgotten_in_a_rollback(record, story):
+    _settled_again(record, story, "rollback")
 
 
 def _amend_held(record, story, action="kill", outage_s=0, is_taken=False):
@@ -906,7 +913,8 @@ LIES = {
     approvals.answered_uncopied: (copied_to_nobody,),
     approvals.double_charge: (repeat_approved_afresh,),
     approvals.changed_answer: (repeat_answered_differently,
-                               repeat_answered_differently_before_a_loss),
+                               repeat_answered_differently_before_a_loss,
+                               said_never_to_have_left_with_no_crash),
     approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
     approvals.unknown_to_its_exchange: (fill_of_an_order_never_sent,
@@ -916,7 +924,8 @@ LIES = {
                                 taken_amend_called_absent, taken_amend_denied_later,
                                 taken_amend_called_rejected, replaced_forgotten_in_a_crash,
                                 replaced_forgotten_in_a_wipe,
-                                replaced_forgotten_though_sent_after_the_loss),
+                                replaced_forgotten_in_a_rollback,
+                                said_never_to_have_left_though_it_did),
     approvals.withdrawn_but_live: (filled_order_exported_as_held, taken_amend_exported_as_held,
                                    live_amend_exported_as_held, replaced_amend_exported_as_held,
                                    amend_held_with_no_pending_replace, amend_held_in_a_brief_pause,
@@ -930,7 +939,7 @@ LIES = {
                                still_holding_beside_one_cut_off_from_the_ledgers,
                                still_holding_after_the_first_return),
     approvals.wrong_exposure_shown: (exposure_left_over,),
-    reports.missed_report: (fill_unreported, end_unreported, fix_end_unreported_well_before_a_loss),
+    reports.missed_report: (fill_unreported, end_unreported, fix_end_unreported_at_a_loss),
     reports.cancel_ignored: (cancel_dropped,),
     reports.fix_session_reset: (sequence_numbers_forgotten,),
     fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_unreported),

@@ -9,10 +9,9 @@ import collections
 import itertools
 import math
 
-from checks.story import DISK_LOSSES, HEAD_START_S
+from checks.story import HEAD_START_S
 
 # How long an outage can keep a FIX gateway from learning of an order's end.
-FIX_SETTLING_S = 10
 
 
 def _scripted(story):
@@ -43,23 +42,13 @@ class _Ends:
         return ends[bisect.bisect(ends, by, key=lambda pair: pair[0]) - 1][1]
 
 
-def _is_owed_through_fix(story, order, ends):
-    """A FIX gateway follows its orders through a crash, unless it loses its file first."""
-    faults = story.gateway_faults(order, order.sent["at"], order.scripted_end + FIX_SETTLING_S)
-    if not any(fault["action"] in DISK_LOSSES for fault in faults):
-        return order.sent["at"] < story.events["calm"][0]["at"]
-    # Reports are held back until the order and its replacements are saved.
-    saved_at = [each.acknowledged_at for each in order.chain if each.is_approved or not each.answer]
-    due = max(order.arrived_by + order.sent["life_s"], *saved_at)
-    return due + HEAD_START_S < ends.heard_until(order.path, min(each["began"] for each in faults))
-
-
 def owed_reports(story):
     orders = _scripted(story)
     ends = _Ends(orders)
     for order in orders:
         if order.sent["way"] == "fix":
-            is_owed = _is_owed_through_fix(story, order, ends)
+            # A session follows its orders, whatever becomes of its gateway.
+            is_owed = order.sent["at"] < story.events["calm"][0]["at"]
         else:
             ended_by = order.arrived_by + order.sent["life_s"]
             is_owed = (ended_by + HEAD_START_S < ends.heard_until(order.path)
@@ -103,7 +92,6 @@ def timely_cancels(story):
 
 def cancel_ignored(story):
     for order in timely_cancels(story):
-        # A FIX gateway that is given an older file tells of the same end again.
         end = order.reports("cancelled") or order.reports("fill")
         if end and min(report["at"] for report in end) >= order.scripted_end:
             yield f"{order} was cancelled in good time, and lived to its scripted end"
@@ -111,6 +99,4 @@ def cancel_ignored(story):
 
 def fix_session_reset(story):
     for reset in story.events["reset"]:
-        if not any(fault["action"] in DISK_LOSSES and fault["node"] == f"gateway:{reset['gateway']}"
-                   for fault in story.faults_between(reset["at"] - FIX_SETTLING_S, reset["at"])):
-            yield f"gateway:{reset['gateway']} lost its sequence numbers by {reset['at']:.3f}"
+        yield f"gateway:{reset['gateway']} lost its sequence numbers by {reset['at']:.3f}"

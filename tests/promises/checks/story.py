@@ -42,6 +42,14 @@ def _is_from_an_exchange(report, way):
     return report["kind"] in ("fill", "cancelled", "rejected", "amended")
 
 
+def _note_arrivals(latest_first):
+    arrived_by, has_arrived = math.inf, False
+    for request in latest_first:
+        arrived_by = min([arrived_by, *request.news])
+        has_arrived = has_arrived or bool(request.at_exchange)
+        request.arrived_by, request.has_arrived = arrived_by, has_arrived
+
+
 def _by_account(requests):
     by_name = collections.defaultdict(list)
     for request in requests:
@@ -378,15 +386,17 @@ class Story:
                 request.first.amends.append(request)
 
     def _find_arrivals(self):
-        """An exchange takes a login's requests in order, so all before one must have arrived."""
+        """An exchange takes a login's requests in order, so all before one must have arrived.
+
+        Only a FIX session's may be overtaken, by other clients', as they wait to be saved.
+        """
         logins = collections.defaultdict(list)
         for request in self.requests.values():
             if request.token:
                 incarnation, serial, _ = request.token.split("-")
                 logins[incarnation, request.account.symbol].append((int(serial), request))
         for login in logins.values():
-            arrived_by, has_arrived = math.inf, False
-            for _, request in sorted(login, key=lambda pair: -pair[0]):
-                arrived_by = min([arrived_by, *request.news])
-                has_arrived = has_arrived or bool(request.at_exchange)
-                request.arrived_by, request.has_arrived = arrived_by, has_arrived
+            ordered = [request for _, request in sorted(login, key=lambda pair: -pair[0])]
+            _note_arrivals(ordered)
+            for source in {each.sent["source"] for each in ordered if each.sent["way"] == "fix"}:
+                _note_arrivals([each for each in ordered if each.sent["source"] == source])

@@ -19,7 +19,7 @@ class FixLink:
         self._resets = 1  # The first Logon has one.
         self._unsettled = {}  # By tag, until it is denied or acknowledged.
         self._approved = set()
-        self._traded = {}  # By OrderID: the count of resets at its first Trade, and its CumQty.
+        self._exec_ids = set()
         self._answered_here = set()  # Since the last logon, so the gateway can't have forgotten.
 
     @property
@@ -79,7 +79,9 @@ class FixLink:
         if kind == "3" or not name:
             log.write("misunderstood", text=str(message))
         elif kind == "8":
-            self._on_execution(int(name.lstrip("c")), message)
+            if message.get(97) != "Y" or message[17] not in self._exec_ids:
+                self._on_execution(int(name.lstrip("c")), message)
+            self._exec_ids.add(message[17])
         elif name.startswith("c"):
             log.write("cancel_refused", tag=int(name[1:]), text=message.get(58))
         elif kind == "9":
@@ -100,7 +102,7 @@ class FixLink:
             if kind == "5":
                 trader.on_report(tag, "amended")
         elif kind == "F":
-            self._on_trade(tag, message)
+            trader.on_report(tag, "fill", quantity=int(message[32]))
         elif kind == "4":
             trader.on_report(tag, "cancelled")
         elif kind in "ID" or kind == "8" and message.get(103) == DUPLICATE_ORDER:
@@ -108,18 +110,10 @@ class FixLink:
         elif kind == "8":
             self._on_rejection(tag, message.get(58, ""), "rejected")
 
-    def _on_trade(self, tag, message):
-        lots, total = int(message[32]), int(message[14])
-        resets, known = self._traded.get(message[37], (self._session.resets, 0))
-        if resets != self._session.resets:
-            # A gateway that lost the end of its file tells of fills again. Only CumQty shows it.
-            lots = total - known
-        self._traded[message[37]] = (resets, max(known, total))
-        if lots > 0:
-            self._trader.on_report(tag, "fill", quantity=lots)
-
     def _on_rejection(self, tag, text, report):
         self._unsettled.pop(tag, None)
+        if text.endswith("never left"):
+            self._trader.log.write("never_left", tag=tag)
         verdict, _, reason = text.split(";")[0].partition(": ")
         if reason == "gateway_down" and tag in self._approved:
             self._trader.log.write("fate", tag=tag, fate="absent", text=text)

@@ -1,4 +1,4 @@
-"""A FIX 4.4 initiator's session layer: numbering, resending, and resetting after a lost disk."""
+"""A FIX 4.4 initiator's session layer: numbering, resending, and resetting if it must."""
 
 import time
 
@@ -62,7 +62,6 @@ class Session:
             self._must_reset = True
             raise ConnectionError("the gateway's sequence numbers are behind")
         if kind == "5":
-            # An older copy of the gateway's file may date from before the last reset.
             self._must_reset = "too low" in message.get(58, "")
             raise ConnectionError(f"logged out: {message.get(58)}")
         if kind == "A":

@@ -1,0 +1,162 @@
+#include "fix/counterparty.h"
+
+namespace headroom::fix {
+namespace {
+
+// Beyond either, a client's requests wait, so that it can't fill the gateway's memory.
+constexpr std::size_t owed_max = 100'000;
+constexpr SessionLog::Position unsaved_bytes_max = 64 << 20;
+// Well short of what gets a client closed for reading too slowly.
+constexpr std::size_t output_bytes_enough = 4 << 20;
+constexpr std::size_t backlog_per_extra_message = 64;
+constexpr std::size_t posted_per_turn_max = 256;
+constexpr Duration logout_waits_max = 500ms;
+
+}  // namespace
+
+Counterparty::Counterparty(frontend::Switchboard& switchboard, frontend::Permit& permit,
+                           const std::string& own_name, std::unique_ptr<Store> store,
+                           WallClock wall_us)
+    : name_(permit.credentials().name),
+      store_(std::move(store)),
+      engine_(own_name, name_, store_->outbox(), *this, wall_us),
+      wall_us_(std::move(wall_us)),
+      blotter_(
+          switchboard, permit, *store_, [this](const Outgoing& message) { engine_.send(message); },
+          [this] { publish(); }) {}
+
+Counterparty::~Counterparty() {
+    if (connection_ == nullptr) return;
+    connection_->refuse(fmt::format("FIX: {}: another gateway has taken its session", name_));
+}
+
+Result<> Counterparty::attach(Instant now, frontend::Session& connection, const Incoming& logon) {
+    if (connection_ != nullptr) return failure("it is logged on already");
+    if (auto checked = engine_.check_logon(logon); !checked) return checked;
+    count_receipts();
+    last_connection_ = connection_ = &connection;
+    connection.wants_receipts = true;
+    output_bytes_ = 0;
+    engine_.log_on(now, logon);
+    publish();
+    return {};
+}
+
+void Counterparty::on_logon(const Incoming& logon) {
+    store_->on_logon();
+    blotter_.on_logon(logon);
+}
+
+void Counterparty::detach(const frontend::Session& connection) {
+    if (last_connection_ != &connection) return;
+    count_receipts();
+    last_connection_ = nullptr;
+    if (connection_ == nullptr) return;
+    engine_.disconnect({});
+    drop_connection();
+}
+
+// A Logout waits for the replies to what came before it.
+bool Counterparty::must_wait(Instant now, const Incoming* message) {
+    const SessionLog& log = store_->log();
+    const std::size_t owed = store_->outbox().owed();
+    if (closing_ || owed > owed_max || log.appended() - log.saved() > unsaved_bytes_max)
+        return true;
+    if (owed == 0 || message == nullptr || message->field(tag::msg_type) != "5") return false;
+    if (!logout_came_) logout_came_ = now;
+    return now - *logout_came_ < logout_waits_max;
+}
+
+bool Counterparty::catch_up() {
+    if (engine_.is_resending() && is_output_full()) return true;
+    if (!engine_.catch_up()) return false;
+    publish();
+    return true;
+}
+
+void Counterparty::receive(Instant now, Incoming message) {
+    engine_.receive(now, std::move(message));
+    publish();
+}
+
+bool Counterparty::on_turn() {
+    bool worked = blotter_.on_turn();
+    const SessionLog::Position saved = store_->log().saved();
+    worked |= store_->flush();
+    worked |= post_owed();
+    publish();
+    return worked || store_->log().saved() != saved;
+}
+
+void Counterparty::on_tick(Instant now) {
+    store_->on_tick(now);
+    engine_.tick(now);
+    count_receipts();
+    blotter_.on_tick(connection_ != nullptr, wall_us_());
+}
+
+bool Counterparty::wind_up() {
+    while (blotter_.on_turn() || post_owed()) continue;
+    const SessionLog& log = store_->log();
+    const bool is_saved = log.saved() == log.appended();
+    store_->outbox().give_back_numbers();
+    store_->flush();
+    return is_lost() || (is_saved && log.saved() == log.appended());
+}
+
+// Reports come in bursts, and an answer must not wait behind a whole one. The share grows with the
+// backlog, so it keeps up with any flow.
+bool Counterparty::post_owed() {
+    Outbox& outbox = store_->outbox();
+    const std::size_t share =
+        std::min(1 + outbox.owed() / backlog_per_extra_message, posted_per_turn_max);
+    std::size_t count = 0;
+    for (; count < share && !is_output_full(); ++count) {
+        const auto message = outbox.take_owed();
+        if (!message) break;
+        engine_.send(*message);
+    }
+    return count != 0;
+}
+
+void Counterparty::publish() {
+    if (connection_ == nullptr) return;
+    if (!unsent_.empty()) {
+        unreserved_.push_back({store_->outbox().reserve(), std::exchange(unsent_, {})});
+    }
+    for (; !unreserved_.empty() && unreserved_.front().needs <= store_->log().saved();
+         unreserved_.pop_front()) {
+        const std::string& text = unreserved_.front().text;
+        wire::put_bytes(connection_->output, text.data(), text.size());
+        output_bytes_ += text.size();
+    }
+    if (!closing_ || !unreserved_.empty()) return;
+    connection_->lingers = true;
+    drop_connection();
+}
+
+bool Counterparty::is_output_full() const {
+    return connection_ != nullptr && connection_->output.size() >= output_bytes_enough;
+}
+
+void Counterparty::count_receipts() {
+    if (last_connection_ == nullptr) return;
+    engine_.on_delivered(output_bytes_ - last_connection_->output.size() -
+                         last_connection_->unconfirmed);
+}
+
+void Counterparty::drop_connection() {
+    std::exchange(connection_, nullptr)->ended = true;
+    closing_ = false;
+    logout_came_.reset();
+    unsent_.clear();
+    unreserved_.clear();
+}
+
+void Counterparty::on_disconnect(std::string cause) {
+    closing_ = true;
+    blotter_.on_disconnect();
+    if (!cause.empty()) connection_->complaint = fmt::format("FIX: {}: {}", name_, cause);
+}
+
+}  // namespace headroom::fix

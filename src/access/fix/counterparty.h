@@ -1,0 +1,68 @@
+// One client's session, on the gateway that holds it. It goes on, and collects reports, while the
+// client is away.
+#pragma once
+
+#include "fix/blotter.h"
+#include "fix/engine.h"
+#include "frontend/service.h"
+
+namespace headroom::fix {
+
+class Counterparty final : private Engine::Owner {
+public:
+    Counterparty(frontend::Switchboard& switchboard, frontend::Permit& permit,
+                 const std::string& own_name, std::unique_ptr<Store> store, WallClock wall_us);
+    ~Counterparty() override;
+    Counterparty(const Counterparty&) = delete;
+    Counterparty& operator=(const Counterparty&) = delete;
+
+    Result<> attach(Instant now, frontend::Session& connection, const Incoming& logon);
+    void detach(const frontend::Session& connection);
+
+    // Whether this input must wait for the journal. Null stands for any.
+    [[nodiscard]] bool must_wait(Instant now, const Incoming* message);
+    // Does one step of what must precede the next input. False if there is none.
+    bool catch_up();
+    void receive(Instant now, Incoming message);
+    bool on_turn();
+    void on_tick(Instant now);
+
+    // Another gateway has taken the session over.
+    [[nodiscard]] bool is_lost() const { return store_->log().is_lost(); }
+    [[nodiscard]] bool has_joined() const { return blotter_.has_joined(); }
+    // For a gateway that stops, once no client is connected. True when all is saved.
+    bool wind_up();
+
+private:
+    // Numbered messages, which wait until their numbers are reserved.
+    struct Unreserved {
+        SessionLog::Position needs = 0;
+        std::string text;
+    };
+
+    bool post_owed();
+    void publish();
+    [[nodiscard]] bool is_output_full() const;
+    void count_receipts();
+    void drop_connection();
+
+    void write(const std::string& text) override { unsent_ += text; }
+    void on_disconnect(std::string cause) override;
+    bool on_application(const Incoming& message) override { return blotter_.on_request(message); }
+    void on_logon(const Incoming& logon) override;
+
+    const std::string name_;
+    std::unique_ptr<Store> store_;
+    Engine engine_;
+    WallClock wall_us_;
+    Blotter blotter_;
+    frontend::Session* connection_ = nullptr;
+    const frontend::Session* last_connection_ = nullptr;  // It may have ended, but is not closed.
+    std::uint64_t output_bytes_ = 0;                      // All that it has been given.
+    std::string unsent_;
+    std::deque<Unreserved> unreserved_;
+    std::optional<Instant> logout_came_;
+    bool closing_ = false;
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,113 @@
+#include "fix/holdings.h"
+
+namespace headroom::fix {
+
+using State = SessionJournal::State;
+
+std::filesystem::path Holdings::old_file_of(const SessionName& name) const {
+    return options_.old_folder / (name.client + ".fix");
+}
+
+void Holdings::claim_if_begun(frontend::Permit& permit) {
+    const SessionName name{options_.gateway, permit.credentials().name};
+    std::error_code error;
+    const bool has_file = std::filesystem::exists(old_file_of(name), error) || error;
+    holdings_[name] = {.permit = &permit, .journal = keepers_.take(name, has_file)};
+}
+
+std::shared_ptr<const Holdings::Claim> Holdings::claim(Instant now, std::uint32_t home,
+                                                       frontend::Permit& permit) {
+    const SessionName name{home, permit.credentials().name};
+    auto found = holdings_.find(name);
+    if (found != holdings_.end() && !advance(now, name, found->second)) holdings_.erase(found);
+    Holding& holding = holdings_[name];
+    if (holding.permit == nullptr) {
+        holding.permit = &permit;
+        holding.journal = keepers_.take(name, home == options_.gateway);
+    }
+    holding.is_awaited = true;
+    auto claim = holding.claim;
+    if (!advance(now, name, holding)) holdings_.erase(name);
+    return claim;
+}
+
+// False once it is over.
+bool Holdings::advance(Instant now, const SessionName& name, Holding& holding) {
+    Claim& claim = *holding.claim;
+    if (!claim.counterparty) {
+        const Result<> taken = take(now, name, holding);
+        if (!taken) claim.refusal = taken.error();
+        return taken.has_value();
+    }
+    if (!claim.counterparty->is_lost()) return true;
+    // The new holder follows orders in the records, which have them only after a reclaim.
+    if (claim.counterparty->has_joined()) keepers_.seal(switchboard_.backend().incarnation());
+    claim.counterparty.reset();
+    claim.refusal = "another gateway has taken its session";
+    options_.log(Severity::warning, fmt::format("FIX: {}: {}", name.client, claim.refusal));
+    return false;
+}
+
+Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) {
+    const bool is_home = name.home == options_.gateway;
+    if (holding.journal) {
+        if (holding.journal->state() == State::absent && is_home && holding.is_awaited) {
+            holding.journal = keepers_.take(name, true);
+        }
+        const State state = holding.journal->state();
+        if (state == State::taking) return {};
+        if (state == State::absent)
+            return failure("{} has not begun its session", comp_id_of(name.home));
+        if (state != State::held) return failure("another gateway holds its session");
+        std::optional<Beginning> beginning;
+        if (is_home) beginning = {old_file_of(name), options_.has_lost_no_file};
+        holding.store =
+            std::async(options_.reading, Store::open, name, std::move(holding.journal), beginning,
+                       Moment{now, options_.wall_us() * 1000, options_.boot});
+    }
+    if (holding.store.wait_for(0s) == std::future_status::timeout) return {};
+    auto store = holding.store.get();
+    if (store) return serve(name, holding, std::move(*store)), Result<>{};
+    options_.log(Severity::alert,
+                 fmt::format("FIX: can't open {}'s session: {}", name.client, store.error()));
+    return tl::unexpected(store.error());
+}
+
+void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<Store> store) {
+    if (store->old_file() == OldFile::damaged) {
+        options_.log(Severity::alert, fmt::format("FIX: {} is damaged, and may have lost orders",
+                                                  old_file_of(name).string()));
+    }
+    holding.claim->counterparty = std::make_unique<Counterparty>(
+        switchboard_, *holding.permit, comp_id_of(name.home), std::move(store), options_.wall_us);
+}
+
+bool Holdings::on_turn() {
+    bool worked = false;
+    for (const auto& [name, holding] : holdings_) {
+        if (holding.claim->counterparty) worked |= holding.claim->counterparty->on_turn();
+    }
+    return worked;
+}
+
+void Holdings::on_tick(Instant now) {
+    for (auto next = holdings_.begin(); next != holdings_.end();) {
+        auto& [name, holding] = *next;
+        if (!advance(now, name, holding)) {
+            next = holdings_.erase(next);
+            continue;
+        }
+        if (holding.claim->counterparty) holding.claim->counterparty->on_tick(now);
+        ++next;
+    }
+}
+
+bool Holdings::wind_up() {
+    bool is_done = true;
+    for (const auto& [name, holding] : holdings_) {
+        if (holding.claim->counterparty) is_done &= holding.claim->counterparty->wind_up();
+    }
+    return is_done;
+}
+
+}  // namespace headroom::fix

@@ -1,0 +1,50 @@
+// The sessions that this gateway holds, or is taking. A restart and a failover take one alike.
+#pragma once
+
+#include "fix/counterparty.h"
+#include "fix/service.h"
+
+namespace headroom::fix {
+
+class Holdings {
+public:
+    // One attempt to take a session. It has neither of these while it is under way.
+    struct Claim {
+        std::unique_ptr<Counterparty> counterparty;
+        std::string refusal;
+    };
+
+    Holdings(frontend::Switchboard& switchboard, Keepers& keepers, ServiceOptions options)
+        : switchboard_(switchboard), keepers_(keepers), options_(std::move(options)) {}
+
+    // At the start, so that its orders are followed while its client is away.
+    void claim_if_begun(frontend::Permit& permit);
+    // For a client that has logged on.
+    std::shared_ptr<const Claim> claim(Instant now, std::uint32_t home, frontend::Permit& permit);
+
+    bool on_turn();
+    void on_tick(Instant now);
+    bool wind_up();
+
+private:
+    struct Holding {
+        frontend::Permit* permit = nullptr;
+        bool is_awaited = false;
+        std::shared_ptr<Claim> claim = std::make_shared<Claim>();
+        // It has one of these two at a time, and then neither.
+        std::unique_ptr<SessionJournal> journal;
+        std::future<Result<std::unique_ptr<Store>>> store;
+    };
+
+    [[nodiscard]] std::filesystem::path old_file_of(const SessionName& name) const;
+    bool advance(Instant now, const SessionName& name, Holding& holding);
+    Result<> take(Instant now, const SessionName& name, Holding& holding);
+    void serve(const SessionName& name, Holding& holding, std::unique_ptr<Store> store);
+
+    frontend::Switchboard& switchboard_;
+    Keepers& keepers_;
+    ServiceOptions options_;
+    std::map<SessionName, Holding> holdings_;
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,130 @@
+#include "fix/keepers.h"
+
+#include <xxhash.h>
+
+#include <thread>
+
+#include "runtime/clock.h"
+
+namespace headroom::fix {
+namespace {
+
+using State = SessionJournal::State;
+
+constexpr Duration tick_every = 5ms;
+
+struct Shared {
+    std::atomic<State> state{State::taking};
+    std::atomic<journal::Index> saved{0};
+    std::vector<Buffer> earlier;            // It passes to the check's thread with State::held.
+    std::optional<journal::Tenure> tenure;  // The other thread's.
+};
+
+class ThreadedJournal final : public SessionJournal {
+public:
+    ThreadedJournal(runtime::Loop& loop, std::shared_ptr<Shared> shared)
+        : loop_(loop), shared_(std::move(shared)) {}
+    ~ThreadedJournal() override {
+        loop_.post([shared = shared_] { shared->tenure.reset(); });
+    }
+    ThreadedJournal(const ThreadedJournal&) = delete;
+    ThreadedJournal& operator=(const ThreadedJournal&) = delete;
+
+    [[nodiscard]] State state() const override { return shared_->state.load(); }
+    [[nodiscard]] std::vector<Buffer> take_earlier() override {
+        return std::move(shared_->earlier);
+    }
+    void append(Buffer entry) override {
+        loop_.post([shared = shared_, entry = std::move(entry)] {
+            shared->tenure->append(runtime::now(), entry);
+        });
+    }
+    [[nodiscard]] journal::Index saved() const override { return shared_->saved.load(); }
+    void drop_before(journal::Index entry) override {
+        loop_.post([shared = shared_, entry] { shared->tenure->drop_before(entry); });
+    }
+
+private:
+    runtime::Loop& loop_;
+    std::shared_ptr<Shared> shared_;
+};
+
+class ThreadedKeepers final : public Keepers, private Node {
+public:
+    ThreadedKeepers(const Settings& settings, std::uint32_t gateway,
+                    std::unique_ptr<runtime::Loop> loop)
+        : settings_(settings),
+          gateway_(gateway),
+          loop_(std::move(loop)),
+          thread_([this] { loop_->run(*this); }) {}
+    ~ThreadedKeepers() override {
+        loop_->stop();
+        thread_.join();
+    }
+    ThreadedKeepers(const ThreadedKeepers&) = delete;
+    ThreadedKeepers& operator=(const ThreadedKeepers&) = delete;
+
+    std::unique_ptr<SessionJournal> take(const SessionName& name, bool may_begin) override {
+        auto shared = std::make_shared<Shared>();
+        loop_->post([this, shared, journal = name.journal(), may_begin] {
+            shared->tenure.emplace(*loop_, settings_, journal, gateway_, may_begin);
+            sessions_.push_back(shared);
+        });
+        return std::make_unique<ThreadedJournal>(*loop_, std::move(shared));
+    }
+
+    void seal(Incarnation incarnation) override {
+        loop_->post([this, incarnation] {
+            sealers_.push_back(journal::make_sealer(*loop_, settings_, incarnation));
+        });
+    }
+
+private:
+    void on_message(Instant now, NodeId from, Frame frame) override {
+        for (const auto& session : sessions_) {
+            if (session->tenure && session->tenure->on_message(now, from, frame)) return;
+        }
+        for (const auto& sealer : sealers_) {
+            if (sealer->on_message(now, from, frame)) return;
+        }
+    }
+
+    Instant on_tick(Instant now) override {
+        std::erase_if(sessions_, [](const auto& session) { return !session->tenure; });
+        for (const auto& session : sessions_) {
+            journal::Tenure& tenure = *session->tenure;
+            tenure.on_tick(now);
+            if (tenure.state() == State::held) {
+                if (session->state.load() == State::taking)
+                    session->earlier = tenure.take_earlier();
+                session->saved.store(tenure.saved());
+            }
+            session->state.store(tenure.state());
+        }
+        for (const auto& sealer : sealers_) sealer->on_tick(now);
+        std::erase_if(sealers_, [](const auto& sealer) { return sealer->done(); });
+        return sessions_.empty() && sealers_.empty() ? Instant::max() : now + tick_every;
+    }
+
+    const Settings settings_;
+    const std::uint32_t gateway_;
+    std::unique_ptr<runtime::Loop> loop_;
+    std::vector<std::shared_ptr<Shared>> sessions_;
+    std::vector<std::unique_ptr<journal::Sealer>> sealers_;
+    std::thread thread_;
+};
+
+}  // namespace
+
+journal::JournalId SessionName::journal() const {
+    return journal::journal_of_session(home, XXH3_64bits(client.data(), client.size()));
+}
+
+Result<std::unique_ptr<Keepers>> Keepers::start(const Settings& settings, std::uint32_t gateway,
+                                                runtime::LoopOptions options) {
+    auto loop = runtime::Loop::open(std::move(options));
+    if (!loop) return tl::unexpected(loop.error());
+    return std::make_unique<ThreadedKeepers>(settings, gateway, std::move(*loop));
+}
+
+}  // namespace headroom::fix

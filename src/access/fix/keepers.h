@@ -1,0 +1,44 @@
+// The keepers, as a gateway's FIX sessions see them. Each session has a journal there, which one
+// gateway writes at a time. No call blocks, and all are for the check's thread.
+#pragma once
+
+#include "journal/tenure.h"
+#include "runtime/loop.h"
+
+namespace headroom::fix {
+
+// A client has a session for each gateway's CompID, whichever gateway serves it.
+struct SessionName {
+    std::uint32_t home = 0;
+    std::string client;
+
+    [[nodiscard]] journal::JournalId journal() const;
+    friend auto operator<=>(const SessionName&, const SessionName&) = default;
+};
+
+// It is a journal::Tenure, and its calls are those of that class.
+class SessionJournal {
+public:
+    using State = journal::Tenure::State;
+
+    virtual ~SessionJournal() = default;
+    [[nodiscard]] virtual State state() const = 0;
+    [[nodiscard]] virtual std::vector<Buffer> take_earlier() = 0;
+    virtual void append(Buffer entry) = 0;
+    [[nodiscard]] virtual journal::Index saved() const = 0;
+    virtual void drop_before(journal::Index entry) = 0;
+};
+
+// It must outlive the journals that it gives.
+class Keepers {
+public:
+    // Reaches them from a thread of its own. `options` are a tool's.
+    static Result<std::unique_ptr<Keepers>> start(const Settings& settings, std::uint32_t gateway,
+                                                  runtime::LoopOptions options);
+    virtual ~Keepers() = default;
+    virtual std::unique_ptr<SessionJournal> take(const SessionName& name, bool may_begin) = 0;
+    // Ends one of this gateway's incarnations, so that the cluster reclaims its orders.
+    virtual void seal(Incarnation incarnation) = 0;
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,44 @@
+// How a session's records hold its tickets.
+#pragma once
+
+#include <map>
+
+#include "fix/session_log.h"
+#include "fix/ticket.h"
+
+namespace headroom::fix {
+
+using Tickets = std::map<std::uint64_t, Ticket>;
+
+// Whose session a journal is. Each holder appends it.
+struct Owner {
+    std::string client;
+    std::uint64_t boot = 0;  // The holder's.
+};
+
+// Appends all of it but for the legs and names before its last two, and leaves it as it was.
+void append_change(SessionLog& log, Ticket& ticket);
+// Gives the ticket that the record is about, or null if it is about none.
+const Ticket* replay_ticket(Kind kind, Bytes record, Tickets& tickets);
+
+// For a tool, which passes it the records of a session's journal.
+class TicketFinder {
+public:
+    explicit TicketFinder(std::string cl_ord_id) : cl_ord_id_(std::move(cl_ord_id)) {}
+
+    // A change holds only a part of its order, so one reading finds the order, and a second all
+    // that was said of it.
+    void on_first_reading(Kind kind, Bytes record);
+    void on_second_reading(Kind kind, Bytes record);
+    [[nodiscard]] bool has_found() const { return number_ != 0; }
+    [[nodiscard]] const std::string& client() const { return client_; }
+    [[nodiscard]] const Ticket& ticket() { return found_[number_]; }
+
+private:
+    std::string cl_ord_id_;
+    std::string client_;
+    std::uint64_t number_ = 0;
+    Tickets found_;
+};
+
+}  // namespace headroom::fix

@@ -1,0 +1,385 @@
+// A FIX session whose keepers are slow, and whose gateway is lost at any moment.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "fix/ticket_records.h"
+#include "frontend/fix_rig.h"
+#include "support/results.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
+const fix::SessionName name{0, "firm"};
+
+class FixTakeover : public testing::Test, public FixRig {
+protected:
+    FixTakeover() {
+        log_on();
+        replies();
+    }
+
+    [[nodiscard]] bool has_left(const Order& order) {
+        return order.id.sequence <= backend->sent_through.at(order.id.connection);
+    }
+    void lose_the_machine(std::uint32_t successor = 0) {
+        crash();
+        reboot();
+        start(++incarnation_, successor);
+    }
+    void resend(int number, char type, const std::string& fields) {
+        const int last_sent = std::exchange(sequence, number - 1);
+        send(type, "43=Y|122=20270115-12:00:00|" + fields);
+        sequence = last_sent;
+    }
+    std::string status_of(const std::string& cl_ord_id) {
+        send('H', "11=" + cl_ord_id + "|");
+        return replies({39, 14}).at(0);
+    }
+
+private:
+    std::uint64_t incarnation_ = 101;
+};
+
+TEST_F(FixTakeover, AnAnswerWaitsForNoSync) {
+    send('D', "11=rests|" + terms);
+    backend->acknowledge();
+    replies();
+    send('D', "11=fills|" + terms);
+    replies();
+    keepers.holds_syncs = true;
+    backend->acknowledge();
+    backend->report(2, ReportKind::fill, 4);
+    EXPECT_THAT(replies(), IsEmpty());
+    send('D', "11=a|" + terms);
+    send('D', "11=big|1=A0|55=XYZ|54=1|40=1|38=5000|");
+    send('G', "11=b|41=rests|" + terms);
+    send('G', "11=c|41=fills|" + terms);
+    EXPECT_THAT(replies(), ElementsAre("8 a A A", "8 big 8 8", "8 b E E"));
+    finish_syncs();
+    EXPECT_THAT(replies(), ElementsAre("8 fills 0 0", "8 fills F 1", "8 c E E"))
+        << "but none overtakes a report of its own order";
+}
+
+TEST_F(FixTakeover, NoOrderLeavesBeforeItsClOrdIdIsSaved) {
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    keepers.save();
+    send('D', "11=waits|20002=1000|" + terms);
+    run();
+    EXPECT_TRUE(has_left(backend->checked.at(0)));
+    EXPECT_FALSE(has_left(backend->checked.at(1)));
+    keepers.save();
+    run();
+    EXPECT_TRUE(has_left(backend->checked.at(1)));
+}
+
+TEST_F(FixTakeover, NoCancelWaitsForTheKeepers) {
+    send('D', "11=rests|" + terms);
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    send('F', "11=ca|41=a|");
+    send('D', "11=b|18=o|" + terms);
+    send('q', "11=all|530=7|");
+    send('D', "11=c|18=o|" + terms);
+    session.reset();
+    run();
+    EXPECT_THAT(backend->cancelled, ElementsAre(backend->token(2), backend->token(1),
+                                                backend->token(3), backend->token(4)));
+}
+
+TEST_F(FixTakeover, ALogoutIsAnsweredAfterTheRequestsBeforeIt) {
+    send('D', "11=a|" + terms);
+    keepers.holds_syncs = true;
+    send('H', "11=a|");
+    send('5', "");
+    EXPECT_FALSE(session->ended);
+    finish_syncs();
+    feed("");
+    EXPECT_THAT(replies({150}), ElementsAre("8 A", "8 I", "5"));
+    EXPECT_TRUE(session->ended);
+}
+
+TEST_F(FixTakeover, NoNumberIsUsedBeforeItIsReservedOrUsedTwice) {
+    keepers.holds_syncs = true;
+    for (int count = 0; count < 12'000; ++count) send('1', "112=x|");
+    const int highest = std::stoi(received().back()[34]);
+    EXPECT_GT(highest, 5000);
+    EXPECT_LT(highest, 12'000);
+    lose_the_machine();
+    log_on();
+    EXPECT_GT(std::stoi(received().at(0)[34]), highest);
+}
+
+TEST_F(FixTakeover, ARequestThatWasAnsweredButNotSavedIsRejectedAndNeverChecked) {
+    send('D', "11=rests|" + terms);
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    send('G', "11=b|41=rests|" + terms);
+    const Message answer = received().at(1);
+    lose_the_machine();
+    log_on();
+    EXPECT_THAT(replies({7}), ElementsAre("A", "2 3"));
+    resend(3, 'D', "11=a|" + terms);
+    resend(4, 'G', "11=b|41=rests|" + terms);
+    send('D', "97=Y|11=c|" + terms);
+    const std::vector<Message> refusals = received();
+    ASSERT_THAT(refusals, SizeIs(3));
+    for (const Message& each : refusals) EXPECT_THAT(each.at(58), HasSubstr("gateway_down"));
+    EXPECT_GT(std::stoull(refusals[0].at(17)), std::stoull(answer.at(17)));
+    EXPECT_GT(std::stoull(refusals[0].at(37)), std::stoull(answer.at(37)));
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST_F(FixTakeover, AnOrderThatWasFirstSentSinceIsCheckedWhenItIsResent) {
+    lose_the_machine();
+    log_on();
+    pass(2s);
+    send('D', "43=Y|122=20270115-12:00:01|11=a|" + terms);
+    EXPECT_THAT(replies(), ElementsAre("A", "8 a A A"));
+}
+
+TEST_F(FixTakeover, ATradeThatMayHaveLeftComesAgainFlaggedAndUnderItsExecId) {
+    send('D', "11=a|" + terms);
+    backend->acknowledge();
+    replies();
+    keepers.holds_syncs = true;
+    backend->report(1, ReportKind::fill, 4);
+    run();
+    keepers.save();
+    const Message trade = received().at(0);
+    lose_the_machine();
+    log_on(fmt::format("789={}|", std::stoi(trade.at(34)) + 1));
+    EXPECT_THAT(replies({150, 97, 17}), testing::Contains("8 F Y " + trade.at(17)));
+    EXPECT_EQ(status_of("a"), "8 1 4");
+}
+
+TEST_F(FixTakeover, AnotherGatewayTakesTheSessionWithItsOrders) {
+    send('D', "11=a|" + terms);
+    backend->acknowledge();
+    replies();
+    const OrderId id = backend->checked.at(0).id;
+    const Token token = backend->token(1);
+    lose_the_machine(1);
+    keepers.refusal = ScriptedKeepers::State::occupied;
+    log_on();
+    EXPECT_THAT(session->complaint, HasSubstr("another gateway holds its session"));
+    keepers.refusal.reset();
+    --sequence;
+    log_on();
+    backend->records[id] = {Fate::approved, true, {}, 6, 4, Price{99'000'000}};
+    EXPECT_THAT(replies({49, 150}), ElementsAre("A HEADROOM0", "8 HEADROOM0 F"));
+    send('D', "11=a|" + terms);
+    send('F', "11=b|41=a|");
+    EXPECT_THAT(replies(), ElementsAre("8 a 8 1", "8 b 6 6"));
+    EXPECT_THAT(backend->cancelled, ElementsAre(token));
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST_F(FixTakeover, OnlyItsOwnGatewayBeginsASession) {
+    client = test_clients[1];
+    lose_the_machine(1);
+    log_on();
+    EXPECT_THAT(session->complaint, HasSubstr("HEADROOM0 has not begun its session"));
+    EXPECT_THAT(session->output, IsEmpty());
+}
+
+TEST_F(FixTakeover, AHolderThatIsFencedLetsNothingLeaveAndGivesItsOrdersUp) {
+    const auto rival = keepers.take(name, false);
+    send('D', "11=a|" + terms);
+    run();
+    EXPECT_FALSE(has_left(backend->checked.at(0)));
+    EXPECT_THAT(session->complaint, HasSubstr("another gateway has taken its session"));
+    EXPECT_THAT(keepers.sealed, ElementsAre(backend->life));
+}
+
+TEST_F(FixTakeover, ALogonWaitsForTheKeepersForAWhile) {
+    keepers.refusal = ScriptedKeepers::State::taking;
+    lose_the_machine();
+    log_on();
+    EXPECT_FALSE(session->ended);
+    pass(11s);
+    feed("");
+    EXPECT_THAT(session->complaint, HasSubstr("the keepers have not given"));
+}
+
+TEST_F(FixTakeover, ABatchOfManyEntriesCountsWholeOrNotAtAll) {
+    constexpr int count = 3000;
+    for (int number = 0; number < count; ++number)
+        send('D', fmt::format("11={}|{}", number, terms));
+    replies();
+    keepers.holds_syncs = true;
+    send('q', "11=all|530=7|");
+    ScriptedKeepers::Journal& journal = keepers.journals[name];
+    ASSERT_GT(journal.entries.size(), journal.saved + 2);
+    journal.saved += 2;
+    for (int restarts = 0; restarts < 2; ++restarts) {
+        lose_the_machine();
+        sequence = 0;
+        log_on("141=Y|");
+        replies();
+        EXPECT_EQ(status_of("0"), "8 A 0");
+    }
+}
+
+TEST_F(FixTakeover, AReplacementTakesNoMoreRoomForThoseBeforeIt) {
+    constexpr int count = 250;
+    send('D', "11=r0|" + terms);
+    for (int number = 1; number <= count; ++number) {
+        send('G', fmt::format("11=r{}|41=r{}|{}", number, number - 1, terms));
+        backend->acknowledge();
+        backend->report(number + 1, ReportKind::amended);
+        EXPECT_EQ(replies({150}).back(), "8 5");
+    }
+    EXPECT_LT(keepers.journals[name].bytes(), count * 2500);
+    fix::TicketFinder finder("r100");
+    for (auto on_record :
+         {&fix::TicketFinder::on_first_reading, &fix::TicketFinder::on_second_reading}) {
+        fix::BatchReader reader(std::bind_front(on_record, &finder));
+        for (const Buffer& entry : keepers.journals[name].entries)
+            support::must(reader.take(entry));
+    }
+    ASSERT_THAT(finder.ticket().legs, SizeIs(count + 1));
+    for (int number = 0; number <= count; ++number) {
+        EXPECT_EQ(finder.ticket().legs[number].name, fmt::format("r{}", number));
+        EXPECT_EQ(finder.ticket().legs[number].token, backend->token(number + 1));
+    }
+    for (int restarts = 0; restarts < 2; ++restarts) {
+        lose_the_machine();
+        log_on();
+        replies();
+        for (const char* each : {"r0", "r100", "r250"}) EXPECT_EQ(status_of(each), "8 0 0");
+    }
+}
+
+TEST_F(FixTakeover, TheJournalShrinksToWhatIsRemembered) {
+    send('D', "11=rests|" + terms);
+    for (int number = 0; number < 500; ++number) send('D', fmt::format("11={}|55=NONE|", number));
+    replies();
+    sequence = 0;
+    log_on("141=Y|");
+    replies();
+    session.reset();
+    pass(25h);
+    pass(1h);
+    EXPECT_LT(keepers.journals[name].bytes(), 1000U);
+    lose_the_machine();
+    log_on();
+    replies();
+    EXPECT_EQ(status_of("rests"), "8 A 0");
+}
+
+// A client that follows the manual, on keepers that save when they like.
+class Chaos : public FixRig {
+public:
+    explicit Chaos(std::uint64_t seed) : random_(seed) { reconnect(); }
+
+    void step() {
+        keepers.holds_syncs = true;
+        const std::uint64_t dice = random_() % 100;
+        if (dice < 30) {
+            const std::string order = fmt::format("11={}|{}", random_() % 40, terms);
+            send('D', (random_() % 2 == 0 ? "97=Y|" : "") + order);
+        } else if (dice < 50) {
+            trade();
+        } else if (dice < 70) {
+            keepers.save();
+        } else if (dice < 80) {
+            backend->acknowledge();
+        } else if (dice < 82) {
+            pass(20min);  // It rewrites the journal.
+            reconnect();
+        } else if (dice < 86) {
+            take_over();
+        }
+        run();
+        note_departures();
+        if (random_() % 3 != 0) listen();
+    }
+    void take_over() {
+        note_departures();
+        const std::vector<Order> checked = backend->checked;
+        crash();
+        for (const Order& order : checked) records_.try_emplace(order.id, Outcome{Fate::absent});
+        start(++incarnation_, random_() % 2);
+        reconnect();
+    }
+    void expect_all_told_once() {
+        take_over();
+        for (int turn = 0; turn < 3; ++turn) listen();
+        for (const auto& [cl_ord_id, ids] : left_) {
+            ASSERT_THAT(ids, SizeIs(1)) << cl_ord_id;
+            EXPECT_EQ(std::ssize(told_[cl_ord_id]), records_[*ids.begin()].filled) << cl_ord_id;
+        }
+    }
+    [[nodiscard]] std::size_t orders_that_left() const { return left_.size(); }
+
+private:
+    void reconnect() {
+        finish_syncs();
+        sequence = 0;
+        log_on("141=Y|");
+        tell_records();
+    }
+    void tell_records() {
+        for (auto& [id, outcome] : records_) {
+            outcome.reclaimed = id.connection.incarnation != backend->life;
+        }
+        backend->records = records_;
+        backend->trades = trades_;
+    }
+    void note_departures() {
+        for (std::size_t index = 0; index < backend->checked.size(); ++index) {
+            const OrderId id = backend->checked[index].id;
+            if (id.sequence > backend->sent_through[id.connection]) continue;
+            left_[backend->labels[index].cl_ord_id].insert(id);
+            records_.try_emplace(
+                id, Outcome{Fate::approved, false, {.token = backend->token(index + 1)}, 10});
+        }
+    }
+    void trade() {
+        if (records_.empty()) return;
+        auto& [id, outcome] =
+            *std::next(records_.begin(), static_cast<int>(random_() % records_.size()));
+        if (outcome.resting == 0) return;
+        --outcome.resting, ++outcome.filled;
+        trades_[id].push_back({outcome.answer.token, Price{99'000'000}, 1});
+        if (id.connection.incarnation == backend->life) backend->report(trades_[id].back());
+        tell_records();
+    }
+    void listen() {
+        for (Message& message : received()) {
+            const bool is_new =
+                message[150] != "F" || told_[message[11]].insert(message[17]).second;
+            EXPECT_TRUE(is_new || message[97] == "Y") << message[11];
+        }
+    }
+
+    std::mt19937_64 random_;
+    std::uint64_t incarnation_ = 101;
+    std::map<OrderId, Outcome> records_;
+    std::map<OrderId, std::vector<Report>> trades_;
+    std::map<std::string, std::set<OrderId>> left_;
+    std::map<std::string, std::set<std::string>> told_;  // ExecIDs by ClOrdID.
+};
+
+TEST(FixChaos, NoClOrdIdLeavesTwiceAndEveryFillIsToldOnceWheneverAMachineIsLost) {
+    std::size_t orders = 0;
+    for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+        SCOPED_TRACE(seed);
+        Chaos chaos(seed);
+        for (int step = 0; step < 300; ++step) chaos.step();
+        chaos.expect_all_told_once();
+        orders += chaos.orders_that_left();
+    }
+    EXPECT_GT(orders, 400U);
+}
+
+}  // namespace
+}  // namespace headroom::frontend

@@ -1,0 +1,91 @@
+// Keepers that save when a test lets them. tests/journal has the real ones.
+#pragma once
+
+#include <map>
+
+#include "fix/keepers.h"
+
+namespace headroom::frontend {
+
+class ScriptedKeepers final : public fix::Keepers {
+public:
+    using State = fix::SessionJournal::State;
+
+    struct Journal {
+        std::vector<Buffer> entries;
+        std::size_t dropped = 0;
+        std::size_t saved = 0;
+        int takeovers = 0;
+
+        [[nodiscard]] std::size_t bytes() const {
+            std::size_t sum = 0;
+            for (std::size_t index = dropped; index < entries.size(); ++index) {
+                sum += entries[index].size();
+            }
+            return sum;
+        }
+    };
+
+    // What was not saved is lost.
+    std::unique_ptr<fix::SessionJournal> take(const fix::SessionName& name,
+                                              bool may_begin) override {
+        if (!may_begin && !journals.contains(name)) {
+            return std::make_unique<Hold>(*this, nullptr, State::absent);
+        }
+        if (refusal) return std::make_unique<Hold>(*this, nullptr, *refusal);
+        Journal& journal = journals[name];
+        journal.entries.resize(journal.saved);
+        ++journal.takeovers;
+        return std::make_unique<Hold>(*this, &journal, State::held);
+    }
+    void seal(Incarnation incarnation) override { sealed.push_back(incarnation); }
+
+    // Those that have been sent.
+    void save() {
+        for (auto& [name, journal] : journals) journal.saved = journal.entries.size();
+    }
+
+    bool holds_syncs = false;
+    std::optional<State> refusal;
+    std::map<fix::SessionName, Journal> journals;
+    std::vector<Incarnation> sealed;
+
+private:
+    class Hold final : public fix::SessionJournal {
+    public:
+        Hold(ScriptedKeepers& keepers, Journal* journal, State state)
+            : keepers_(keepers),
+              journal_(journal),
+              state_(state),
+              takeover_(journal != nullptr ? journal->takeovers : 0),
+              inherited_(journal != nullptr ? journal->saved : 0) {}
+
+        [[nodiscard]] State state() const override {
+            return journal_ != nullptr && journal_->takeovers != takeover_ ? State::lost : state_;
+        }
+        [[nodiscard]] std::vector<Buffer> take_earlier() override {
+            return {journal_->entries.begin() + static_cast<std::ptrdiff_t>(journal_->dropped),
+                    journal_->entries.end()};
+        }
+        void append(Buffer entry) override {
+            if (state() != State::held) return;
+            journal_->entries.push_back(std::move(entry));
+            if (!keepers_.holds_syncs) journal_->saved = journal_->entries.size();
+        }
+        [[nodiscard]] journal::Index saved() const override {
+            return state() == State::held ? journal_->saved - inherited_ : 0;
+        }
+        void drop_before(journal::Index entry) override {
+            journal_->dropped = inherited_ + entry - 1;
+        }
+
+    private:
+        ScriptedKeepers& keepers_;
+        Journal* journal_;
+        State state_;
+        int takeover_;
+        std::size_t inherited_;
+    };
+};
+
+}  // namespace headroom::frontend
