@@ -100,7 +100,7 @@ std::array<std::uint64_t, 3> Bookings::keys_of(const Event& event) {
 Result<> Bookings::book(Instant now, const Arrival& arrival) {
     const Event& event = arrival.event;
     if (event.news == News::missed) return tl::unexpected(event.cause);
-    const Tickets::Named order = orders_.find(event);
+    const Tickets::Named order = attribution_.find(event);
     name_fills_after(event, order.ticket);
     if (order.ticket == nullptr) {
         const Result<bool> is_theirs = is_for_sibling(event);
@@ -225,12 +225,12 @@ bool Bookings::would_change(const Trade& fill, const Event& event) {
     if (event.news == News::bust) return fill.quantity != 0;
     return fill.quantity != event.quantity || fill.price != event.price ||
            (fill.origin == Origin::outside && !follows_v4_ &&
-            !orders_.check_terms(event, fill.account, fill.instrument, fill.side));
+            !attribution_.check_terms(event, fill.account, fill.instrument, fill.side));
 }
 
 // A broker's drop copy often has all of the firm's trades, whichever session made them.
 Result<bool> Bookings::is_for_sibling(const Event& event) {
-    const auto sibling = orders_.sibling_of(event);
+    const auto sibling = attribution_.sibling_of(event);
     if (!sibling) return false;
     const adapter::DropCopy sharing = circumstances_.siblings.drop_copy;
     if (sharing == adapter::DropCopy::own) return false;
@@ -317,7 +317,7 @@ Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named
         post(now, trade);
     } else {
         const Ticket& ticket = *order.ticket;
-        if (auto checked = orders_.check_terms(event, ticket); !checked) return checked;
+        if (auto checked = attribution_.check_terms(event, ticket); !checked) return checked;
         if (auto checked = check_price(event, ticket.terms.request.instrument, &ticket); !checked) {
             return checked;
         }
@@ -348,7 +348,7 @@ Result<> Bookings::adopt(Instant now, Trade& trade, const Event& event, Tickets:
         trade.origin != Origin::outside || trade.is_dismissed != 0) {
         return {};
     }
-    if (auto checked = orders_.check_terms(event, *order.ticket); !checked) return checked;
+    if (auto checked = attribution_.check_terms(event, *order.ticket); !checked) return checked;
     const OrderRequest& terms = order.ticket->terms.request;
     const Trade stood = trade;
     post(now, trade, true);
@@ -483,7 +483,7 @@ Result<Trade> Bookings::after_undoing(const Trade& fill, const Event& event) {
     }
     // Some venues give a bust the other side.
     const Side side = event.news == News::bust ? event.side : fill.side;
-    return orders_.check_terms(event, fill.account, fill.instrument, side).map([&] {
+    return attribution_.check_terms(event, fill.account, fill.instrument, side).map([&] {
         return after;
     });
 }
@@ -530,7 +530,7 @@ void Bookings::post(Instant now, const Trade& trade, bool reversed) {
 }
 
 bool Bookings::is_overdue(const Event& event) {
-    const Ticket* ticket = event.news == News::fill ? orders_.find(event).ticket : nullptr;
+    const Ticket* ticket = event.news == News::fill ? attribution_.find(event).ticket : nullptr;
     return ticket != nullptr && ticket->is_overdue;
 }
 
@@ -540,14 +540,14 @@ void Bookings::count_for_order(Instant now, const Arrival& arrival) {
         event.quantity > order_quantity_max || is_dismissed(arrival)) {
         return;
     }
-    const Tickets::Named order = orders_.find(event);
+    const Tickets::Named order = attribution_.find(event);
     name_fills_after(event, order.ticket);
     if (!event.undoes.empty()) return count_undoing(now, event, order.ticket);
     if (order.ticket == nullptr || event.quantity == 0) return;
     Ticket& ticket = *order.ticket;
     const OrderRequest& terms = ticket.terms.request;
     if (!ticket.has_room_for(event.quantity, event.filled)) return;
-    if (event.news != News::fill || !ticket.is_open() || !orders_.check_terms(event, ticket) ||
+    if (event.news != News::fill || !ticket.is_open() || !attribution_.check_terms(event, ticket) ||
         !check_price(event, terms.instrument, &ticket)) {
         return orders_.count_by_hand(now, ticket, event.quantity);
     }
@@ -587,7 +587,7 @@ void Bookings::count_undoing(Instant now, const Event& event, const Ticket* name
 
 void Bookings::dismiss(const Arrival& arrival) {
     if (arrival.event.news == News::missed) return;
-    const Ticket* ticket = orders_.find(arrival.event).ticket;
+    const Ticket* ticket = attribution_.find(arrival.event).ticket;
     if (!follows_v4_ && !arrival.event.undoes.empty()) {
         const auto undone = find_undone(arrival.event, ticket);
         if (undone) trades_[*undone].is_corrected = corrected_by_hand;
@@ -605,9 +605,9 @@ std::vector<AccountId> Bookings::accounts_of(const Event& event) {
     }
     std::set<AccountId> accounts;
     if (const auto stated = reference_.find_account(event.account)) accounts.insert(*stated);
-    if (const Ticket* ticket = orders_.find(event).ticket) {
+    if (const Ticket* ticket = attribution_.find(event).ticket) {
         const OrderRequest& terms = ticket->terms.request;
-        if (orders_.is_for_holder(terms)) accounts.insert(terms.account);
+        if (attribution_.is_for_holder(terms)) accounts.insert(terms.account);
     } else if (!event.undoes.empty()) {
         for (const Trades::Number number : trades_.named(Trades::key_of(event.undoes))) {
             const Trades::Number fill = trades_.fill_of(number);

@@ -32,6 +32,7 @@ public:
         : reference_(reference),
           securities_(securities),
           orders_(orders),
+          attribution_(orders.attribution()),
           clearing_(clearing),
           circumstances_(circumstances) {}
 
@@ -90,6 +91,7 @@ private:
     const Reference& reference_;
     SecurityIndex& securities_;
     PlacedOrders& orders_;
+    Attribution& attribution_;
     venue::Clearing& clearing_;
     const Circumstances& circumstances_;
     Trades trades_;

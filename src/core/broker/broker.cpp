@@ -313,7 +313,7 @@ private:
 
     // Under an amend, only the venue's count says that it is time to give them to their order.
     void claim_fills(Instant now, const adapter::Event& state, bool lacks_fills) {
-        const auto [ticket, version] = orders_.find(state);
+        const auto [ticket, version] = orders_.attribution().find(state);
         if (ticket == nullptr || (follows_v5_ && !ticket->is_open())) return;
         if (ticket->is_amending() && !lacks_fills) return;
         const std::uint64_t number = ticket->number;
@@ -322,7 +322,7 @@ private:
             follows_v5_ ? std::vector{state.venue_id} : orders_.venue_ids_of(*ticket);
         for (Arrival& fill : unclaimed_.take(number, names, reference_.date())) {
             if (follows_v5_) orders_.set_venue_id(number, state.venue_id);
-            if (orders_.find(fill.event).ticket == nullptr) continue;
+            if (orders_.attribution().find(fill.event).ticket == nullptr) continue;
             // Its total says whether it is the amend's. A last fill would pass by the name alone.
             if (names_amend && fill.event.open != 0) fill.event.id = state.id;
             if (orders_.overtakes_an_answer(fill.event)) {
@@ -377,8 +377,9 @@ private:
             }
             if (with_stand_ins && !std::exchange(fill.is_booked, true)) {
                 Arrival stand_in = fill.arrival;
-                stand_in.event = orders_.as_outside_trade(stand_in.event);
-                if (!orders_.may_owe_old_fills(*orders_.find(fill.arrival.event).ticket))
+                stand_in.event = orders_.attribution().as_outside_trade(stand_in.event);
+                if (!orders_.may_owe_old_fills(
+                        *orders_.attribution().find(fill.arrival.event).ticket))
                     stand_in.edition = reference_.edition();
                 book(now, stand_in);
             }

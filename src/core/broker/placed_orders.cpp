@@ -17,12 +17,6 @@ using venue::OpenOrder;
 constexpr Duration amend_patience = 8s;   // The wait after the third question.
 constexpr Duration answer_patience = 1s;  // And before the first.
 
-// An order's end may be near the venue's midnight, after which its name may be another's.
-bool may_follow_its_end(const adapter::Event& event, const OrderRequest& terms) {
-    return event.id.empty() && adapter::is_trade(event.news) &&
-           is_within({.quantity = event.filled, .price = event.price}, terms, 0);
-}
-
 bool is_named_by_v1(const Ticket& ticket) {
     return !RequestName::is_signed(Tickets::id_of(ticket, 0));
 }
@@ -44,12 +38,13 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
     : Orders(settings, around.reference.accounts().size() + settings.additions_max, logins,
              clearing, observer),
       host_(around.host),
-      index_(around.index),
       reference_(around.reference),
       securities_(around.securities),
       stops_(around.stops),
       outlet_(around.outlet),
       circumstances_(around.circumstances),
+      attribution_(tickets_, reference_, securities_, circumstances_, settings.topology,
+                   around.index),
       orphans_(host_, reference_, stops_, outlet_) {}
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
@@ -57,13 +52,8 @@ bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
     const Extent known = reference_.extent();
     return state_ == State::up && !circumstances_.heard.may_miss_a_split() &&
            !closing_.contains(login.place) && !stops_.refuses(request.account) &&
-           raw(request.account) < known.accounts && is_for_holder(request) &&
+           raw(request.account) < known.accounts && attribution_.is_for_holder(request) &&
            reference_.is_listed(request.instrument);
-}
-
-bool PlacedOrders::is_for_holder(const OrderRequest& request) const {
-    return (request.flags & OrderRequest::flags_for(UINT8_MAX)) ==
-           OrderRequest::flags_for(reference_.generation_at(request.account));
 }
 
 void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
@@ -338,29 +328,9 @@ bool PlacedOrders::may_owe_old_fills(const Ticket& ticket) const {
     return ticket.proof != Proof::given || ticket.last_contract == superseded_contract;
 }
 
-Tickets::Named PlacedOrders::find(const adapter::Event& event) {
-    Tickets::Named named = tickets_.find(event.id);
-    if (!event.is_verbatim) {
-        const bool is_given =
-            named.ticket != nullptr && named.version <= named.ticket->last_version;
-        return is_given ? named : Tickets::Named{};
-    }
-    if (named.ticket != nullptr || event.news == News::rejected) return named;
-    if (named = tickets_.find(event.replaces); named.ticket != nullptr) return named;
-    // An order from outside may have the venue's name of one of ours from another day.
-    Ticket* ticket =
-        tickets_.is_an_adapters(event.id) ? nullptr : tickets_.find_by_venue_id(event.venue_id);
-    if (ticket == nullptr || !check_terms(event, *ticket)) return {};
-    const OrderRequest& terms = ticket->terms.request;
-    if (!ticket->is_open() && !may_follow_its_end(event, terms)) return {};
-    const bool is_ours = (event.account.empty() || reference_.find_account(event.account)) &&
-                         securities_.find(event.security, terms.instrument) == terms.instrument;
-    return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};
-}
-
 std::vector<venue::Slot> PlacedOrders::slots_like(const adapter::Event& fill) {
     if (follows_v4_ || fill.news != News::fill || !fill.is_verbatim || !fill.id.empty() ||
-        find(fill).ticket != nullptr) {
+        attribution_.find(fill).ticket != nullptr) {
         return {};
     }
     const auto account = reference_.find_account(fill.account);
@@ -398,19 +368,12 @@ std::vector<std::string> PlacedOrders::venue_ids_of(const Ticket& ticket) const 
 
 bool PlacedOrders::overtakes_an_answer(const adapter::Event& fill) {
     if (follows_v5_ || fill.news != News::fill || !fill.is_verbatim) return false;
-    const auto [ticket, version] = find(fill);
+    const auto [ticket, version] = attribution_.find(fill);
     return ticket != nullptr && ticket->is_amending() && !ticket->has_ended &&
            ticket->filled + fill.quantity >= ticket->terms.request.quantity &&
-           ticket->has_room_for(fill.quantity, fill.filled) && check_terms(fill, *ticket) &&
+           ticket->has_room_for(fill.quantity, fill.filled) &&
+           attribution_.check_terms(fill, *ticket) &&
            !shows_amend(*ticket, version, fill, follows_v4_, follows_v5_);
-}
-
-adapter::Event PlacedOrders::as_outside_trade(adapter::Event fill) {
-    const OrderRequest& terms = find(fill).ticket->terms.request;
-    fill.id = fill.replaces = fill.venue_id = {};
-    fill.account = reference_.account(terms.account).name;
-    fill.security = security_of(reference_, terms.instrument);
-    return fill;
 }
 
 bool PlacedOrders::may_yet_claim(const adapter::Event& fill, std::uint64_t last_ticket) {
@@ -427,40 +390,12 @@ bool PlacedOrders::may_yet_claim(const adapter::Event& fill, std::uint64_t last_
     return is_awaited && is_any_reduce_only;
 }
 
-std::optional<std::uint32_t> PlacedOrders::sibling_of(const adapter::Event& event) {
-    const std::uint32_t siblings = circumstances_.siblings.adapters;
-    const auto id = siblings != 0 ? securities_.find(event.security) : std::nullopt;
-    if (!id) return std::nullopt;
-    const std::uint32_t home = exchange_of(topology_, *id, reference_.contract(*id));
-    const std::uint32_t adapters = siblings | 1U << index_;
-    const std::uint32_t owner = (adapters >> home & 1) != 0 ? home : std::countr_zero(adapters);
-    return owner != index_ ? std::optional(owner) : std::nullopt;
-}
-
-// A venue may put the firm's own account in a report, and name a derivative by its root alone.
-Result<> PlacedOrders::check_terms(const adapter::Event& event, AccountId account,
-                                   InstrumentId instrument, Side side) {
-    if (!event.is_verbatim) return {};
-    if (event.side != side) return failure("its side is not the one that is booked");
-    if (reference_.find_account(event.account).value_or(account) != account) {
-        return failure("it is booked for account {:?}", reference_.account(account).name);
-    }
-    if (!reference_.is_listed(instrument)) return {};
-    const InstrumentId named = securities_.find(event.security, instrument).value_or(instrument);
-    if (named == instrument || named == reference_.contract(instrument).underlying) return {};
-    return failure("it is booked in {:?}", reference_.instrument(instrument).symbol);
-}
-
-Result<> PlacedOrders::check_terms(const adapter::Event& event, const Ticket& ticket) {
-    const OrderRequest& terms = ticket.terms.request;
-    if (!is_for_holder(terms)) return failure("its order's account is gone");
-    return check_terms(event, terms.account, terms.instrument, terms.side);
-}
-
 void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_price) {
-    const auto [found, version] = find(said);
+    const auto [found, version] = attribution_.find(said);
     if (found == nullptr) {
-        if ((adapter::is_open(said.news) || said.news == News::listed) && sibling_of(said)) return;
+        if ((adapter::is_open(said.news) || said.news == News::listed) &&
+            attribution_.sibling_of(said))
+            return;
         return orphans_.on_event(said, tickets_.is_an_adapters(said.id));
     }
     if (said.news == News::listed) return;
@@ -812,7 +747,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     if (added > 0 && event.is_verbatim && ticket->is_amending()) {
         adapter::Event fill = event;
         fill.quantity = added;
-        if (shows_amend(*ticket, find(event).version, fill, follows_v4_, follows_v5_))
+        if (shows_amend(*ticket, attribution_.find(event).version, fill, follows_v4_, follows_v5_))
             settle_amend(now, *ticket, true);
     }
     const bool replaces = before.quantity > 0 && after.quantity > 0;
@@ -895,7 +830,7 @@ void PlacedOrders::count_by_hand(Instant now, Ticket& ticket, Quantity lots) {
 }
 
 bool PlacedOrders::lacks_fills(const adapter::Event& event) {
-    const Ticket* ticket = find(event).ticket;
+    const Ticket* ticket = attribution_.find(event).ticket;
     return ticket != nullptr && ticket->lacks_fills();
 }
 

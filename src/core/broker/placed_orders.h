@@ -2,7 +2,7 @@
 // it is sent until the venue has said that it is over.
 #pragma once
 
-#include "broker/circumstances.h"
+#include "broker/attribution.h"
 #include "broker/orphans.h"
 #include "broker/security_index.h"
 #include "broker/tickets.h"
@@ -59,11 +59,7 @@ public:
     // For any news but a trade.
     void on_event(Instant now, const adapter::Event& said, Price stop_price);
 
-    // The order that the event is about, if it has one.
-    Tickets::Named find(const adapter::Event& event);
-    // The other adapter that has the event's instrument, if one does. The first adapter has those
-    // of simulated exchanges.
-    std::optional<std::uint32_t> sibling_of(const adapter::Event& event);
+    Attribution& attribution() { return attribution_; }
     [[nodiscard]] std::uint64_t last_ticket() const { return tickets_.last_number(); }
     Ticket* ticket(std::uint64_t number) { return tickets_.find(number); }
     // Whether a fill with no name should wait for the answer to an order up to `last_ticket`. As an
@@ -77,16 +73,11 @@ public:
     [[nodiscard]] std::uint64_t venue_ids_learned() const { return venue_ids_learned_; }
     // See OvertakingFill.
     bool overtakes_an_answer(const adapter::Event& fill);
-    adapter::Event as_outside_trade(adapter::Event fill);
     void on_new_day() { tickets_.on_new_day(); }
     // See Proof.
     void on_load();
     // False if each fill of it that is still to come is later than every cutoff.
     [[nodiscard]] bool may_owe_old_fills(const Ticket& ticket) const;
-    // Fails if the event names another side, or another account or instrument that is known.
-    Result<> check_terms(const adapter::Event& event, AccountId account, InstrumentId instrument,
-                         Side side);
-    Result<> check_terms(const adapter::Event& event, const Ticket& ticket);
     // Books it.
     void on_fill(Instant now, Tickets::Named order, const adapter::Event& fill);
     // Tells the order's gateway. Lots that a correction adds are booked as a fill, and returned.
@@ -107,8 +98,6 @@ public:
 
     // On an operator's word. False unless the order waits for the venue.
     bool end(Instant now, std::string_view id);
-    // It is for the account that has the place, as far as this adapter has heard.
-    [[nodiscard]] bool is_for_holder(const OrderRequest& request) const;
     void forget(const std::set<AccountId>& accounts) { tickets_.forget_ended(accounts); }
     // Of the orders that have ended. See superseded_contract.
     void supersede_if(const std::function<bool(InstrumentId)>& is_loaded);
@@ -190,13 +179,13 @@ private:
     Slot slot_of(const Ticket& ticket);
 
     Host& host_;
-    std::uint32_t index_;
     const Reference& reference_;
     SecurityIndex& securities_;
     Stops& stops_;
     Outlet& outlet_;
     const Circumstances& circumstances_;
     Tickets tickets_;
+    Attribution attribution_;
     Orphans orphans_;
     boost::unordered_flat_map<Slot, std::uint64_t> numbers_;
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
