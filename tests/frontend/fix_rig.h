@@ -43,7 +43,7 @@ public:
     // A new process. Any other is stopped in good order first.
     void start(std::uint64_t incarnation, std::uint32_t gateway = 0) {
         stop();
-        backend.emplace(incarnation);
+        backend.emplace(incarnation).is_strict = is_strict;
         switchboard_.emplace(*backend, test_clients.size());
         for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
         service = fix::make_service(
@@ -146,6 +146,7 @@ public:
     ScriptedKeepers keepers;
     Credentials client = test_clients[0];
     int sequence = 0;
+    bool is_strict = false;  // From the next start on.
     Instant now;
     std::int64_t wall_us = noon_us;
     std::string input;       // What the session has not taken yet.

@@ -182,6 +182,30 @@ TEST_F(FixTakeover, AnotherGatewayTakesTheSessionWithItsOrders) {
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
+TEST_F(FixTakeover, ItsOwnGatewayTakesItBackOnceItsHolderHasGoneAndExpiresItsOrders) {
+    send('D', "11=a|59=6|126=20270115-12:00:08|" + terms);
+    const Token token = backend->token(1);
+    keepers.refusal = ScriptedKeepers::State::occupied;
+    lose_the_machine();
+    for (int second = 0; second < 10; ++second) pass(1s);
+    EXPECT_THAT(backend->cancelled, IsEmpty());
+    keepers.refusal.reset();
+    for (int second = 0; second < 10; ++second) pass(1s);
+    EXPECT_THAT(backend->cancelled, ElementsAre(token));
+}
+
+TEST_F(FixTakeover, UnderAStricterSettingAnAnswerOutlivesItsMachine) {
+    is_strict = true;
+    lose_the_machine();
+    log_on();
+    replies();
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    EXPECT_THAT(replies(), IsEmpty());
+    keepers.save();
+    EXPECT_THAT(replies(), ElementsAre("8 a A A"));
+}
+
 TEST_F(FixTakeover, OnlyItsOwnGatewayBeginsASession) {
     client = test_clients[1];
     lose_the_machine(1);

@@ -4,12 +4,15 @@ namespace headroom::fix {
 
 using State = SessionJournal::State;
 
+constexpr Duration look_again_after = 5s;
+
 std::filesystem::path Holdings::old_file_of(const SessionName& name) const {
     return options_.old_folder / (name.client + ".fix");
 }
 
 void Holdings::claim_if_begun(frontend::Permit& permit) {
     const SessionName name{options_.gateway, permit.credentials().name};
+    if (holdings_.contains(name)) return;
     std::error_code error;
     const bool has_file = std::filesystem::exists(old_file_of(name), error) || error;
     holdings_[name] = {.permit = &permit, .journal = keepers_.take(name, has_file)};
@@ -43,6 +46,7 @@ bool Holdings::advance(Instant now, const SessionName& name, Holding& holding) {
     // The new holder follows orders in the records, which have them only after a reclaim.
     if (claim.counterparty->has_joined()) keepers_.seal(switchboard_.backend().incarnation());
     claim.counterparty.reset();
+    note_held_elsewhere(now, name, holding);
     claim.refusal = "another gateway has taken its session";
     options_.log(Severity::warning, fmt::format("FIX: {}: {}", name.client, claim.refusal));
     return false;
@@ -58,7 +62,10 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
         if (state == State::taking) return {};
         if (state == State::absent)
             return failure("{} has not begun its session", comp_id_of(name.home));
-        if (state != State::held) return failure("another gateway holds its session");
+        if (state != State::held) {
+            note_held_elsewhere(now, name, holding);
+            return failure("another gateway holds its session");
+        }
         std::optional<Beginning> beginning;
         if (is_home) beginning = {old_file_of(name), options_.has_lost_no_file};
         holding.store =
@@ -71,6 +78,11 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
     options_.log(Severity::alert,
                  fmt::format("FIX: can't open {}'s session: {}", name.client, store.error()));
     return tl::unexpected(store.error());
+}
+
+// Its client may be away when that gateway goes, and somebody must still expire its orders.
+void Holdings::note_held_elsewhere(Instant now, const SessionName& name, const Holding& holding) {
+    if (name.home == options_.gateway) elsewhere_[holding.permit] = now + look_again_after;
 }
 
 void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<Store> store) {
@@ -91,6 +103,10 @@ bool Holdings::on_turn() {
 }
 
 void Holdings::on_tick(Instant now) {
+    std::erase_if(elsewhere_, [&](const auto& each) {
+        if (now >= each.second) claim_if_begun(*each.first);
+        return now >= each.second;
+    });
     for (auto next = holdings_.begin(); next != holdings_.end();) {
         auto& [name, holding] = *next;
         if (!advance(now, name, holding)) {

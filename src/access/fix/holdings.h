@@ -39,12 +39,15 @@ private:
     [[nodiscard]] std::filesystem::path old_file_of(const SessionName& name) const;
     bool advance(Instant now, const SessionName& name, Holding& holding);
     Result<> take(Instant now, const SessionName& name, Holding& holding);
+    void note_held_elsewhere(Instant now, const SessionName& name, const Holding& holding);
     void serve(const SessionName& name, Holding& holding, std::unique_ptr<Store> store);
 
     frontend::Switchboard& switchboard_;
     Keepers& keepers_;
     ServiceOptions options_;
     std::map<SessionName, Holding> holdings_;
+    // Its own that another gateway holds, and when it looks again whether that one has gone.
+    std::map<frontend::Permit*, Instant> elsewhere_;
 };
 
 }  // namespace headroom::fix

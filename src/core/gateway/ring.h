@@ -22,9 +22,10 @@ namespace headroom::gateway {
 enum class Entry : std::uint8_t {
     answer,         // An approval or a denial.
     held_approval,  // The order may not leave until a `release` names it.
-    release,
-    withdrawal,  // The held approval was turned into a refusal.
-    wish,        // An order is waiting for budget.
+    release,        // With no serial in `related`: of the connection's orders up to `sequence`. See
+                    // Holdback.
+    withdrawal,     // The held approval was turned into a refusal.
+    wish,           // An order is waiting for budget.
     cancel,
     report,          // From the caller's own exchange connection.
     foreign_cancel,  // The caller knew that the token is another incarnation's.

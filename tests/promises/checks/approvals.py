@@ -2,7 +2,6 @@
 
 import collections
 import itertools
-import math
 
 import firm
 from checks.stops import excuses_a_new_life
