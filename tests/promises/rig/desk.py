@@ -10,6 +10,7 @@ import model
 import record
 from rig import history
 from rig.console import Console
+from rig.layout import EMBEDDED
 
 PATIENCE_S = 60
 WITHDRAWAL = 120_000 * firm.UNIT
@@ -108,8 +109,10 @@ def close_books(layout):
     finals = _books_once(console, lambda books: not books["exposure"], 5)
     for books in finals:
         log.write("final", **books)
-    log.write("left_open", orders=sum(each["open_orders"]
-                                      for each in console.get("overview")["gateways"]))
+    # The embedded gateway has ended with its client, so its count is unknown.
+    log.write("left_open", orders=sum(
+        each["open_orders"] for each in console.get("overview")["gateways"]
+        if each["open_orders"] is not None or f"gateway:{each['gateway']}" != EMBEDDED))
     log.write("actions", text=layout.command("actions").stdout)
     for table in record.EXPORTS:
         done = layout.command("export", table, layout.record / f"{table}.csv")
