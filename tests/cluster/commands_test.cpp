@@ -159,6 +159,7 @@ TEST_F(Commands, ANodeWhoseFilesMustBeSmallerThanAPipeStillJoins) {
 TEST_F(Commands, UpOutwaitsThePortRingAndDiskOfAKilledNode) {
     const std::string up = "up --only gateway:0,keeper:0";
     ASSERT_THAT(run(up), succeeds());
+    EXPECT_TRUE(runtime::is_listening(file().fix_address(0))) << "a part too waits for its ports";
     const auto lock = [](const config::Path& path) {
         Descriptor held(open(path.c_str(), O_RDONLY | O_CLOEXEC));
         EXPECT_TRUE(disk::lock_as_successor(held.get())) << path;

@@ -63,8 +63,8 @@ Result<> start_missing(const config::ClusterFile& file, Names names, Children& s
     return {};
 }
 
-// A part of a cluster can't open by itself, so then it is enough that its nodes answer. It stops
-// waiting if the keepers find a loss, and puts that in `loss`.
+// A part of a cluster can't open by itself, so then it is enough that its nodes answer, and that
+// its gateways listen. It stops waiting if the keepers find a loss, and puts that in `loss`.
 Result<> wait_ready(const config::ClusterFile& file, const Names& names, Children& started,
                     Duration timeout, Result<>& loss) {
     std::vector<NodeId> nodes, gateways;
@@ -91,7 +91,7 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
         // A node that has just been killed may still have held its lock at the first look.
         if (!answering)
             return start_missing(file, names, started).and_then([&] { return answering; });
-        if (!is_whole) return answering;
+        if (!is_whole) return check_taking_clients(file, started);
         if (loss = check_no_loss(*client, file); !loss) return Result<>{};
         if (auto open = check_taking_clients(file, started); !open) return open;
         return check_opened(*client, file).and_then([&] {
