@@ -1,4 +1,6 @@
 // What a what-if foresees, against what the real check and the next run then do.
+#include <random>
+
 #include "ledger/outlook.h"
 #include "scenario.h"
 
@@ -44,9 +46,9 @@ TEST_F(WhatIf, AnOfferOfAHoldingCountsAsAShortSaleOnceTheHoldingIsSold) {
     const AccountId holder = add_account(blueprint.firm, 28'000, {{alfa, 0, 6000}});
     start();
     ASSERT_EQ(reason(0, sale(holder, 6000), 1s), Reason::none);
-    EXPECT_NEAR(outlook(holder).room_after(run_of(100'000, 6000, 100)), 28'000, 10);
-    EXPECT_NEAR(outlook(holder).room_after(run_of(100'000, 0, 100)), 28'000, 10);
-    EXPECT_NEAR(outlook(holder).room_after(run_of(100'000, -1000, 100)), 16'000, 10);
+    EXPECT_NEAR(outlook(holder).room_after(run_of(100'000, 6000, 100)).min, 28'000, 10);
+    EXPECT_NEAR(outlook(holder).room_after(run_of(100'000, 0, 100)).min, 28'000, 10);
+    EXPECT_NEAR(outlook(holder).room_after(run_of(100'000, -1000, 100)).min, 16'000, 10);
 }
 
 TEST_F(WhatIf, AMoveChangesWhatOpenOrdersNeed) {
@@ -56,7 +58,7 @@ TEST_F(WhatIf, AMoveChangesWhatOpenOrdersNeed) {
     bid.price = price_near(100);
     ASSERT_EQ(reason(0, bid, 1s), Reason::none);
     // At 90 each share is bought 10 above the market, and has a margin of 10.80.
-    EXPECT_NEAR(outlook(bidder, 0.9).room_after(run_of(100'000, 0, 90)), 100'000 - 41'600, 10);
+    EXPECT_NEAR(outlook(bidder, 0.9).room_after(run_of(100'000, 0, 90)).min, 100'000 - 41'600, 10);
 }
 
 TEST_F(WhatIf, TheOrdersOfAGatewayThatHasEndedCountOnce) {
@@ -66,9 +68,26 @@ TEST_F(WhatIf, TheOrdersOfAGatewayThatHasEndedCountOnce) {
     world().run_for(100ms);
     cluster().apply(Fault::kill, gateway_node(1));
     world().run_for(3s);
-    EXPECT_NEAR(outlook(bidder).room_after(run_of(100'000, 0, 100)), 40'000, 10);
+    EXPECT_NEAR(outlook(bidder).room_after(run_of(100'000, 0, 100)).min, 40'000, 10);
     EXPECT_EQ(largest(order(bidder, 1)).max, 3333);
     cluster().apply(Fault::start, gateway_node(1));
+}
+
+TEST_F(WhatIf, WhatSilentGatewaysHoldGivesARangeAndNoPromiseInAStop) {
+    const AccountId bidder = add_account(blueprint.firm, 100'000, {{delta, 0, 1000}});
+    start();
+    ASSERT_EQ(reason(0, order(bidder, 100), 1s), Reason::none);
+    for (std::uint32_t index = 0; index < gateways; ++index)
+        cluster().apply(Fault::pause, gateway_node(index));
+    cluster().market().move({delta}, 0.94);
+    world().run_for(30s);
+    const ledger::Left left = outlook(bidder).room_after(run_of(100'000, 0, 100));
+    EXPECT_LT(left.min, 100'000 - 1200);
+    EXPECT_GE(left.max, 100'000 - 1200);
+    ASSERT_NE(detail(bidder).row.stop, Reason::none);
+    EXPECT_EQ(largest(order(bidder, 1)).min, 0);
+    for (std::uint32_t index = 0; index < gateways; ++index)
+        cluster().apply(Fault::resume, gateway_node(index));
 }
 
 TEST_F(WhatIf, NothingIsPromisedToAnAccountThatIsKilled) {
@@ -90,6 +109,55 @@ TEST_F(WhatIf, AnOrderThatNeedsOnlyMoneyIsForeseenToTheLot) {
     }
     EXPECT_EQ(largest(order(bidder, 1)).max, 0);
 }
+
+class SeededWhatIf : public WhatIf, public testing::WithParamInterface<int> {
+protected:
+    int below(int end) { return static_cast<int>(random_() % end); }
+    Order any_order(AccountId account) {
+        const InstrumentId instrument = instruments[below(instruments.size())];
+        Order made = below(2) == 0 ? order(account, 1, instrument) : sale(account, 1, instrument);
+        made.price = price_near(to_double(made.price) * (1 + 0.01 * (below(5) - 2)));
+        return made;
+    }
+
+    std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
+};
+
+// Each account has holdings, and gains open orders and fills on all gateways as it goes.
+TEST_P(SeededWhatIf, WhatItSaysFitsIsApprovedAndOneLotBeyondItsLargestIsNot) {
+    std::vector<AccountId> accounts;
+    while (accounts.size() < 6) {
+        std::vector<Position> positions;
+        for (const InstrumentId id : instruments) {
+            if (below(2) == 0) positions.push_back({id, 0, below(2000) - 1000});
+        }
+        accounts.push_back(add_account(blueprint.firm, below(4) * 7000, positions));
+    }
+    start();
+    int promises = 0;
+    for (const AccountId account : accounts) {
+        for (int step = 0; step < 5; ++step) {
+            SCOPED_TRACE(fmt::format("account {}, step {}", raw(account), step));
+            const Order next = any_order(account);
+            const std::uint32_t gateway = below(gateways);
+            const std::optional<Quantity> max = largest(next).max;
+            ASSERT_NE(reason(gateway, of(next, max.value() + 1), 300ms), Reason::none);
+            const ledger::LargestOrder fits = largest(next);
+            ASSERT_LE(fits.min, fits.max);
+            const Quantity lots = std::array{fits.min, fits.min, fits.min / 3, *fits.max}[below(4)];
+            if (lots == 0) continue;
+            const Order sent = of(next, lots);
+            const Reason answer = reason(gateway, below(3) == 0 ? filling(sent) : sent, 2s);
+            ASSERT_NE(verdict_of(answer), Verdict::block) << lots << " of " << *fits.max;
+            ASSERT_TRUE(lots > fits.min || answer == Reason::none) << lots << " of " << fits.min;
+            promises += lots <= fits.min ? 1 : 0;
+            world().run_for(50ms);
+        }
+    }
+    EXPECT_GE(promises, 3) << "a promise of nothing would always be kept";
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededWhatIf, testing::Range(0, 12));
 
 }  // namespace
 }  // namespace headroom::sim

@@ -56,7 +56,7 @@ void Outlook::add(const OpenLots& order, model::Losses& losses) const {
 }
 
 // The holdings are all in the outcome, as no price has moved since that run.
-double Outlook::room_after(const model::Outcome& run) {
+Left Outlook::room_after(const model::Outcome& run) {
     const AccountBook book{.closings = held_.closings,
                            .resting = held_.adopted,
                            .cap = held_.cap,
@@ -64,11 +64,12 @@ double Outlook::room_after(const model::Outcome& run) {
                            .outcome = run};
     Room room;
     room.value({reference_, book}, marks_);
-    double least = HUGE_VAL;
+    Left left;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
-        least = std::min(least, room.by_scenario()[s] - open_[s] - held_.unlisted[s]);
+        left.min = std::min(left.min, room.by_scenario()[s] - open_[s] - held_.unlisted[s]);
+        left.max = std::min(left.max, room.by_scenario()[s] - open_[s]);
     }
-    return least;
+    return left;
 }
 
 // The worst place for an order is a gateway with no other. It gets the money that the others'
@@ -79,7 +80,7 @@ LargestOrder Outlook::largest(InstrumentId instrument, Side side, Price price) c
     const auto [least, most] = std::ranges::minmax(held_.room);
     const double claimed = (on_budget_ + std::ranges::min(held_.unlisted)) * (1 + rounding);
     const double level = std::max(least + held_.depth, claimed);
-    const double money = std::max(0.0, std::min(least, held_.money) - claimed) * (1 - rounding);
+    const double money = std::max(0.0, held_.money - claimed) * (1 - rounding);
     // Weight moves between gateways by the probes alone, so slack that must be shared may not come.
     const bool is_shared = std::ranges::max(open_) > 0 || std::ranges::max(held_.unlisted) > 0;
     const double unlent = is_shared ? HUGE_VAL : unlent_part * (most + held_.depth - level);
@@ -91,12 +92,12 @@ LargestOrder Outlook::largest(InstrumentId instrument, Side side, Price price) c
         sure[s] =
             std::min(money_beside_slack * money + std::max(0.0, room - level - unlent), left[s]);
     }
-    const bool is_unsure = held_.stop != Reason::none || held_.has_doubts != 0;
-    const double on_money = std::min<double>(money / std::ranges::max(lot), order_quantity_max);
-    LargestOrder largest{.min = is_unsure ? 0
-                                          : std::max(lots_within(sure, lot),
-                                                     std::min(static_cast<Quantity>(on_money),
-                                                              lots_within(left, lot)))};
+    LargestOrder largest;
+    if (held_.stop == Reason::none && held_.has_doubts == 0) {
+        model::Losses money_alone;
+        for (std::size_t s = 0; s < scenarios_max; ++s) money_alone[s] = std::min(money, left[s]);
+        largest.min = std::max(lots_within(sure, lot), lots_within(money_alone, lot));
+    }
     if (!model::has_groups(marks_.model.source)) largest.max = lots_within(left, lot);
     return largest;
 }

@@ -19,6 +19,12 @@ struct LargestOrder {
     std::optional<Quantity> max;
 };
 
+// They differ by what is held for orders and fills that are not listed.
+struct Left {
+    double min = HUGE_VAL;
+    double max = HUGE_VAL;
+};
+
 class Outlook {
 public:
     // `ticks` has one for each instrument. The first two and `held` must outlive it.
@@ -26,7 +32,7 @@ public:
             const RoomView& held, std::span<const OpenLotsView> gateways);
 
     // What would be left in the worst scenario, once a run at these prices had found this.
-    [[nodiscard]] double room_after(const model::Outcome& run);
+    [[nodiscard]] Left room_after(const model::Outcome& run);
     // In the leader's present room, so these must be its prices.
     [[nodiscard]] LargestOrder largest(InstrumentId instrument, Side side, Price price) const;
 

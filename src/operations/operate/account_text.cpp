@@ -27,7 +27,7 @@ std::string figures_text(const AccountDetail& detail) {
         fmt::format("at most, and {} at least; {} is fills since the run",
                     money_text(row.exposure_min), money_text(row.unabsorbed - detail.adopted_use)));
     if (row.unaccounted != Money{})
-        line("unknown", row.unaccounted, "held by silent gateways, which may have spent any of it");
+        line("unknown", row.unaccounted, "held by silent gateways; any of it may be more exposure");
     line("moves", row.limit - row.capacity,
          fmt::format("what prices have cost since; the largest moved {:.2f}%", row.move * 100));
     line("room", row.room, fmt::format("what is left; {} is used", usage_text(usage_of(row))));

@@ -115,11 +115,11 @@ Result<model::Outcome> outcome_of(Session& session, AccountId account,
 }
 
 Figures figures_of(const model::Outcome& outcome, ledger::Outlook& outlook, Money cap) {
-    const double room = outlook.room_after(outcome);
+    const ledger::Left room = outlook.room_after(outcome);
     const double bound = 2 * to_double(money_max);
     return {outcome.equity, ledger::margin_of(outcome),
-            money_below(std::clamp(room, -bound, bound)),
-            usage_of(to_double(std::min(outcome.equity, cap)), room)};
+            money_below(std::clamp(room.min, -bound, bound)),
+            usage_of(to_double(std::min(outcome.equity, cap)), room.max)};
 }
 
 }  // namespace
