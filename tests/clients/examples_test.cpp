@@ -131,10 +131,11 @@ TEST_F(Examples, OtherKindsOfOrderByHand) {
     EXPECT_THAT(run("headroom order cancel-all A005 '' 2>&1"), EndsWith("exit 2\n"));
     EXPECT_EQ(run("headroom order cancel-all A005"), "cancelled     2 orders\nexit 0\n");
 
-    EXPECT_THAT(run("sh -c 'headroom export approvals kinds.csv && cat kinds.csv'"),
-                testing::AllOf(
-                    ContainsRegex("BOLT,buy,7,40,[^\n]*,day,,2,yes,no,,default,,,[0-9.]+\n"),
-                    ContainsRegex("BOLT,buy,8,45.45,[^\n]*,gtc,45,,no,no,,default,,,[0-9.]+\n")));
+    EXPECT_THAT(
+        run("sh -c 'headroom export approvals kinds.csv && cat kinds.csv'"),
+        testing::AllOf(
+            ContainsRegex("BOLT,buy,7,40,[^\n]*,day,,2,yes,no,,default,,,[0-9.]+,,,\n"),
+            ContainsRegex("BOLT,buy,8,45.45,[^\n]*,gtc,45,,no,no,,default,,,[0-9.]+,,,\n")));
     std::smatch found;
     ASSERT_TRUE(std::regex_search(sent, found, std::regex("order +(\\S+)\n"))) << sent;
     EXPECT_THAT(run("headroom explain " + found.str(1)), HasSubstr("handling  gtc, stop at 45\n"));

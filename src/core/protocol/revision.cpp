@@ -78,8 +78,9 @@ Result<> restate(Reference& reference, std::vector<RestatedAccount> accounts) {
             return failure("account {} or its kind is unknown", raw(each.id));
         }
         each.edition = reference.edition();
-        if (each.name.empty()) {
-            each.name = reference.account(each.id).name;
+        const std::string& present = reference.account(each.id).name;
+        if (each.name.empty() || each.name == present) {
+            each.name = present;
         } else if (auto valid = reference.check_new({each.name, each.desk}); !valid) {
             return valid;
         }
