@@ -157,7 +157,7 @@ TEST_F(Checkpointed, OneThatIsAheadOfTheKeepersForAMomentRaisesNoAlert) {
 
 TEST_F(Checkpointed, AnotherClustersIsIgnored) {
     site.disk(ledger(1)).wipe();
-    site.disk(ledger(1)).set_cluster(1);
+    for (const std::uint32_t index : {0, 1}) site.disk(ledger(index)).set_cluster(1);
     // It must follow, as a leader takes no checkpoints.
     world.start(ledger(0));
     ASSERT_TRUE(site.advances(journal_of_shard(0), 2s));

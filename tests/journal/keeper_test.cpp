@@ -222,6 +222,43 @@ TEST_F(Keepers, DamageOnEveryDiskIsRepairedFromTheOthers) {
     EXPECT_TRUE(site.logged("must come from another copy"));
 }
 
+TEST_F(Keepers, DamageThatNobodyReadsIsRepairedBeforeTheNextDiskHasAny) {
+    world.run_for(1s);
+    site.load.running = false;
+    world.run_for(100ms);
+    for (std::uint32_t index = 0; index < 3; ++index) {
+        site.crash(keeper(index));
+        MemoryDisk::Snapshot files = site.disk(keeper(index)).snapshot();
+        Buffer& records = files.at("bulk-0000000000.log").written;
+        std::fill_n(records.begin() + 1000, 20'000, 7);
+        Buffer& tables = files.at("bulk-0000000001.log").written;
+        std::fill(tables.end() - block_bytes, tables.end(), 7);
+        files.erase("bulk-0000000002.log");
+        site.disk(keeper(index)).rollback(files);
+        world.start(keeper(index));
+        world.run_for(10s);
+    }
+    EXPECT_TRUE(site.logged("bulk-0000000000.log is damaged; "));
+    EXPECT_TRUE(site.logged("bulk-0000000001.log is damaged; "));
+    EXPECT_TRUE(site.has_three_copies(journal));
+}
+
+TEST_F(Keepers, ScrubbingTakesLittleOfASlowDiskAndMendsWhatItCannotRead) {
+    world.run_for(2s);
+    site.load.running = false;
+    site.disk(keeper(0)).set_latency(50ms);
+    int reads = 0;
+    site.disk(keeper(0)).fail_when([&](const DiskRequest& job) {
+        reads += job.shuns_cache ? 1 : 0;
+        return job.file == "bulk-0000000000.log";
+    });
+    world.run_for(10s);
+    EXPECT_GT(reads, 2);
+    EXPECT_LE(reads * 50ms, 10000ms / 20);
+    EXPECT_TRUE(site.logged("Can't read, and will try again"));
+    EXPECT_TRUE(site.logged("Every copy is whole again"));
+}
+
 TEST_F(Keepers, DamageToTheOnlyCopyOfAnUnsavedEntryHoldsNobodyUp) {
     site.load.entry_bytes_max = 4000;
     for (const std::uint32_t index : {1, 2}) site.crash(keeper(index));

@@ -1,6 +1,5 @@
 // Folders that name no cluster, as an earlier release left them.
 #include "journal/site.h"
-#include "support/known_issue.h"
 
 namespace headroom::journal {
 namespace {
@@ -78,22 +77,35 @@ TEST_F(Unnamed, ANewClusterTakesNoKeepersFolder) {
     EXPECT_FALSE(site.leader(0));
 }
 
-TEST_F(Unnamed, ANewMachineTakesACheckpointFromAPeerButNotFromItsDisk) {
-    EXPECT_NE(digest_alone(true), 0);
-    EXPECT_EQ(digest_alone(false), 0);
-    world.start(ledger(2));
-    world.run_for(1s);
-    site.restart(ledger(1));
-    world.run_for(1s);
-    EXPECT_NE(digest_alone(false), 0);
+TEST_F(Unnamed, AnUpgradedClusterIgnoresAStrangersOldCheckpoint) {
+    site.disk(ledger(1)).rollback(other.disk(ledger(1)).snapshot());
+    EXPECT_EQ(digest_alone(true), 0);
+    site.crash(ledger(1));
+    start_all();
+    // Each replica checks that every entry follows from its state.
+    EXPECT_TRUE(site.advances(shard, 2s));
+    world.run_for(5s);
+    EXPECT_NE(digest_alone(true), 0) << "it has a checkpoint of its own by now";
 }
 
-using KnownIssuesOfUnnamed = Unnamed;
-
-TEST_F(KnownIssuesOfUnnamed, AnUpgradedClusterIgnoresAStrangersOldCheckpoint) {
-    site.disk(ledger(1)).rollback(other.disk(ledger(1)).snapshot());
+TEST_F(Unnamed, AnOldCheckpointIsKeptUntilAnOperatorVouchesForIt) {
+    auto files = site.disk(ledger(1)).snapshot();
+    EXPECT_EQ(digest_alone(true), 0);
+    site.crash(ledger(1));
+    auto old = files.extract("shard-0.checkpoint");
+    EXPECT_EQ(site.disk(ledger(1)).snapshot()[old.key()].written, old.mapped().written);
+    old.key() = "shard-0.vouched";
+    files.insert(std::move(old));
+    site.disk(ledger(1)).rollback(files);
+    EXPECT_EQ(digest_alone(false), 0);
     const std::uint64_t digest = digest_alone(true);
-    support::known_issue("old_checkpoint_of_another_cluster", [&] { EXPECT_EQ(digest, 0); });
+    EXPECT_NE(digest, 0);
+
+    site.disk(ledger(2)).wipe();
+    site.disk(ledger(2)).set_cluster(0x1d, false);
+    world.start(ledger(2));
+    world.run_for(1s);
+    EXPECT_EQ(site.ledger_node(2)->shard(0).digest(), digest);
 }
 
 }  // namespace

@@ -25,8 +25,12 @@ Checkpoints::Checkpoints(Host& host, Disk& disk, const Topology& topology, std::
         const std::uint32_t peer = topology.ledger_of(shard, rank);
         if (peer != node) peers_.push_back({Role::ledger, peer});
     }
-    reading_ =
-        disk_.start({.action = DiskAction::read, .file = file_, .size = checkpoint_bytes_max});
+    read(file_);
+}
+
+void Checkpoints::read(std::string file) {
+    reading_ = disk_.start(
+        {.action = DiskAction::read, .file = std::move(file), .size = checkpoint_bytes_max});
 }
 
 Bytes Checkpoints::state() const {
@@ -64,7 +68,7 @@ void Checkpoints::drop_draft() {
 // ask for the one in memory, and the disk's matters only when all of them have restarted, so most
 // are never written.
 void Checkpoints::keep(Buffer record) {
-    if ((kept_++ % saved_one_in != 0 && !must_save_) || job_ || reading_) {
+    if ((kept_++ % saved_one_in != 0 && !must_save_) || !may_save()) {
         record_ = std::make_shared<Buffer>(std::move(record));
     } else {
         job_ =
@@ -75,7 +79,7 @@ void Checkpoints::keep(Buffer record) {
     }
 }
 
-bool Checkpoints::adopt(Bytes record, bool may_be_unnamed) {
+bool Checkpoints::adopt(Bytes record, bool is_vouched_for) {
     const auto parsed = parse_record(record, 0);
     if (!parsed || parsed->size() != record.size() || parsed->header.version != format_version ||
         parsed->header.kind != RecordKind::checkpoint ||
@@ -84,7 +88,15 @@ bool Checkpoints::adopt(Bytes record, bool may_be_unnamed) {
                   fmt::format("Ignoring {}: it is damaged or of another version", file_));
         return false;
     }
-    if (!disk_.owns(parsed->header.saved) || (parsed->header.saved == 0 && !may_be_unnamed)) {
+    if (parsed->header.saved == 0 && disk_.cluster() != 0 && !is_vouched_for) {
+        has_unnamed_ = true;
+        host_.log(Severity::warning,
+                  fmt::format("Not using {}: it names no cluster. The books come from another "
+                              "ledger, or from the journal",
+                              file_));
+        return false;
+    }
+    if (!disk_.owns(parsed->header.saved)) {
         host_.log(Severity::alert, fmt::format("Ignoring {}: it is another cluster's", file_));
         return false;
     }
@@ -97,10 +109,25 @@ bool Checkpoints::adopt(Bytes record, bool may_be_unnamed) {
 void Checkpoints::finish_reading(Instant now) {
     if (!reading_ || !reading_->done()) return;
     saved_at_ = now;
-    if (stage_ == Stage::reading) stage_ = Stage::starting;
-    if (!rereader_.settled(now, reading_)) return;
-    const Job job = std::move(reading_);
-    if (job->absent || !adopt(job->data, disk_.owner().predates_ids)) return;
+    const bool has_failed = reading_->worth_repeating();
+    if (rereader_.settled(now, reading_)) on_read(std::exchange(reading_, nullptr));
+    if (stage_ != Stage::reading || (reading_ && !has_failed)) return;
+    stage_ = Stage::starting;
+    for (const auto& [asker, query] : std::exchange(early_queries_, {})) answer(asker, query);
+}
+
+// An operator vouches for a checkpoint that names no cluster by renaming it.
+void Checkpoints::on_read(const Job& job) {
+    const bool is_vouched_for = job->file != file_;
+    if (job->absent && !is_vouched_for && disk_.owner().predates_ids) {
+        return read(fmt::format("shard-{}.vouched", shard_));
+    }
+    if (job->absent || !adopt(job->data, is_vouched_for)) return;
+    if (is_vouched_for) {
+        const std::uint64_t cluster = disk_.cluster();
+        std::memcpy(job->data.data() + offsetof(RecordHeader, saved), &cluster, sizeof cluster);
+        close_record(job->data, 0);
+    }
     record_ = {job, &job->data};
     on_disk_ = index_;
 }
@@ -118,9 +145,6 @@ void Checkpoints::widen_search(const Topology& topology, std::uint32_t node) {
 
 void Checkpoints::on_tick(Instant now) {
     finish_reading(now);
-    if (stage_ != Stage::reading) {
-        for (const auto& [asker, query] : std::exchange(early_queries_, {})) answer(asker, query);
-    }
     if (job_ && job_->done()) {
         const Job job = std::move(job_);
         saved_at_ = now;
@@ -190,12 +214,7 @@ void Checkpoints::on_part(Instant now, NodeId from, const CheckpointPart& part) 
     retries_ = 0;
     if (pulled_.size() < part.size) return pull(now);
     stage_ = Stage::idle;
-    if (!adopt(pulled_, true)) return;
-    // A peer's may be from an earlier release.
-    const std::uint64_t cluster = disk_.cluster();
-    std::memcpy(pulled_.data() + offsetof(RecordHeader, saved), &cluster, sizeof cluster);
-    close_record(pulled_, 0);
-    keep(std::exchange(pulled_, {}));
+    if (adopt(pulled_, false)) keep(std::exchange(pulled_, {}));
 }
 
 }  // namespace headroom::journal

@@ -34,9 +34,14 @@ public:
     // When the last one was read from the disk or written to it, or failed to be.
     [[nodiscard]] Instant saved_at() const { return saved_at_; }
     // The replica has caught up without the disk's, so that may be replaced though it is unread.
-    void stop_reading() { reading_.reset(); }
+    void stop_reading() {
+        reading_.reset();
+        has_unnamed_ = false;
+    }
+    // The disk's names no cluster, so it may be another's. It is neither used nor replaced.
+    [[nodiscard]] bool has_unnamed() const { return has_unnamed_; }
     // The next checkpoint is to go to the disk, whether or not it is its turn.
-    void save_next() { must_save_ = !job_ && !reading_; }
+    void save_next() { must_save_ = may_save(); }
     [[nodiscard]] bool must_save() const { return must_save_; }
 
     // A checkpoint is tens of megabytes, and the same thread may be leading another shard. So it is
@@ -51,7 +56,10 @@ private:
     void answer(NodeId from, const CheckpointQuery& query);
     void on_part(Instant now, NodeId from, const CheckpointPart& part);
     void pull(Instant now);
-    bool adopt(Bytes record, bool may_be_unnamed);
+    void read(std::string file);
+    void on_read(const Job& job);
+    bool adopt(Bytes record, bool is_vouched_for);
+    [[nodiscard]] bool may_save() const { return !job_ && !reading_ && !has_unnamed_; }
     void keep(Buffer record);
     [[nodiscard]] Bytes record() const { return record_ ? Bytes(*record_) : Bytes{}; }
 
@@ -71,6 +79,7 @@ private:
     Index on_disk_ = 0;
     Instant saved_at_;
     bool must_save_ = false;
+    bool has_unnamed_ = false;
     std::uint64_t kept_ = 0;
     Buffer draft_;
     std::size_t parts_drafted_ = 0;

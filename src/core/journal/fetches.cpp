@@ -120,12 +120,9 @@ void Fetches::take_records(Reading& reading) {
     Bytes rest = job.data;
     std::vector<Buffer>& entries = reading.reply.entries;
     for (const Range place : job.ranges) {
-        const auto record = parse_record(rest.first(place.size), place.offset);
-        if (!record || record->header.kind != RecordKind::entry ||
-            record->header.journal != reading.reply.journal ||
-            Stamp{record->header.epoch, record->header.index} != wanted) {
-            return report_damage(reading, wanted.index, 1);
-        }
+        const auto record =
+            parse_entry(rest.first(place.size), place.offset, reading.reply.journal, wanted);
+        if (!record) return report_damage(reading, wanted.index, 1);
         entries.emplace_back(record->payload.begin(), record->payload.end());
         rest = rest.subspan(place.size);
         ++wanted.index;

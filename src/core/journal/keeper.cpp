@@ -8,6 +8,7 @@
 #include "journal/keeper_view.h"
 #include "journal/loader.h"
 #include "journal/repair.h"
+#include "journal/scrubber.h"
 
 namespace headroom::journal {
 
@@ -55,6 +56,7 @@ public:
           store_(host, disk, sizes),
           loader_(std::in_place, host, disk, store_, [this](JournalId id) { return holds(id); }),
           fetches_(host, disk, store_),
+          scrubber_(host, disk, store_),
           peers_(host, store_, topology_, index),
           repair_(host, store_, peers_, topology_, [this](Instant now, JournalId journal) {
               const Users& users = users_[journal];
@@ -119,6 +121,7 @@ public:
         if (claim_.busy()) claim_.finish(now);
         for (const Copy* copy : store_.on_tick(now)) on_synced(now, *copy);
         fetches_.on_tick(now);
+        scrubber_.on_tick(now);
         peers_.on_tick(now);
         const Instant next_repair = repair_.on_tick(now);
         acknowledge_some();
@@ -288,6 +291,7 @@ private:
     Store store_;
     std::optional<Loader> loader_;
     Fetches fetches_;
+    Scrubber scrubber_;
     Peers peers_;
     Repair repair_;
     std::map<JournalId, Users> users_;

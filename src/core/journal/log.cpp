@@ -231,6 +231,11 @@ std::set<JournalId> Log::retire_segments(const std::set<std::uint32_t>& needed) 
     return journals;
 }
 
+std::optional<std::uint32_t> Log::first_summarized_from(std::uint32_t number) const {
+    const auto found = table_offsets_.lower_bound(number);
+    return found == table_offsets_.end() ? std::nullopt : std::optional(found->first);
+}
+
 const SegmentImage* Log::image(std::uint32_t number) const {
     if (number == open_.number) return &open_;
     for (const Closed& closed : closed_) {

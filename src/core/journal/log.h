@@ -73,6 +73,8 @@ public:
     // files are removed after the next write, in which the caller must restate those journals.
     std::set<JournalId> retire_segments(const std::set<std::uint32_t>& needed);
 
+    [[nodiscard]] std::optional<std::uint32_t> first_summarized_from(std::uint32_t number) const;
+    [[nodiscard]] std::uint64_t image_bytes() const { return sizes_.image_bytes(); }
     // Null unless the segment is in memory.
     [[nodiscard]] const SegmentImage* image(std::uint32_t number) const;
     [[nodiscard]] std::uint64_t table_offset(std::uint32_t number, JournalId journal) const;

@@ -38,6 +38,14 @@ std::optional<Record> parse_record(Bytes bytes, std::size_t offset) {
     return record;
 }
 
+std::optional<Record> parse_entry(Bytes bytes, std::size_t offset, JournalId journal, Stamp stamp) {
+    const auto record = parse_record(bytes, offset);
+    const bool is_it = record && record->header.kind == RecordKind::entry &&
+                       record->header.journal == journal &&
+                       Stamp{record->header.epoch, record->header.index} == stamp;
+    return is_it ? record : std::nullopt;
+}
+
 std::optional<Record> find_record(Bytes file, std::size_t offset) {
     constexpr std::size_t magic_at = offsetof(RecordHeader, magic);
     for (; offset + sizeof(RecordHeader) <= file.size(); ++offset) {

@@ -57,6 +57,9 @@ void close_record(Buffer& file, std::size_t offset);
 // The record, of any version, at the front of `bytes`, which were read from `offset`.
 std::optional<Record> parse_record(Bytes bytes, std::size_t offset);
 
+// The same, if it is this entry.
+std::optional<Record> parse_entry(Bytes bytes, std::size_t offset, JournalId journal, Stamp stamp);
+
 // The first sound record at or after `offset`, so that damage costs only what it touches.
 std::optional<Record> find_record(Bytes file, std::size_t offset);
 

@@ -172,6 +172,12 @@ private:
                 fmt::format("Shard {} needs entry {}, which is in no archive, and no ledger has "
                             "a later checkpoint: put the old packs back, and restart the archivers",
                             raw(journal_), applied_ + 1));
+            if (checkpoints_.has_unnamed()) {
+                host_.log(Severity::alert,
+                          fmt::format("If shard-{0}.checkpoint is surely this cluster's, rename it "
+                                      "to shard-{0}.vouched, and restart this ledger",
+                                      raw(journal_)));
+            }
         }
         if (now < wide_search_at_) return;
         wide_search_at_ = now + stranded_search_interval;

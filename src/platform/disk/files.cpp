@@ -215,6 +215,11 @@ Result<> Files::read(DiskJob& job) {
     const off_t size = file ? lseek(file.get(), 0, SEEK_END) : -1;
     if (size < 0) return system_failure(path);
     job.data.resize(std::min(job.size, size - std::min<std::uint64_t>(size, job.offset)));
+    if (job.shuns_cache) {
+        posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+        posix_fadvise(file.get(), static_cast<off_t>(job.offset), static_cast<off_t>(job.size),
+                      POSIX_FADV_DONTNEED);
+    }
     if (!read_all(file.get(), job.data, job.offset)) return system_failure(path);
     return {};
 }
