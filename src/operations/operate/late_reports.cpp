@@ -7,6 +7,7 @@
 #include "archive/topics.h"
 #include "operate/approvals.h"
 #include "operate/journals.h"
+#include "operate/unheard_ends.h"
 
 namespace headroom::operate {
 namespace {
@@ -20,14 +21,18 @@ constexpr std::int64_t booked_within_us = 5'000'000;
 
 using Closings = std::map<std::uint32_t, Index>;  // The entry that has it, by exchange.
 
-// The fills in a gateway's own journal.
+// The trades in a gateway's own journal.
 struct Recorded {
-    using Terms = std::tuple<std::uint64_t, Quantity, std::int64_t>;
+    using Terms = std::tuple<std::uint64_t, Quantity, std::int64_t, ReportKind>;
+
+    static Terms terms_of(const Record& trade) {
+        return {trade.token.serial, trade.quantity, trade.price.micros, trade.report};
+    }
 
     // Each counts once. One from before a gap in the journal may have been in the gap.
-    bool take(const Record& fill) {
-        const auto found = counts.find({fill.token.serial, fill.quantity, fill.price.micros});
-        if (found == counts.end() || found->second == 0) return fill.wall_us < whole_from_us;
+    bool take(const Record& trade) {
+        const auto found = counts.find(terms_of(trade));
+        if (found == counts.end() || found->second == 0) return trade.wall_us < whole_from_us;
         --found->second;
         return true;
     }
@@ -36,17 +41,19 @@ struct Recorded {
     std::int64_t whole_from_us = 0;
 };
 
-Result<Recorded> read_recorded(Session& session, Incarnation incarnation) {
+Result<Recorded> read_recorded(Session& session, Incarnation incarnation, UnheardEnds& ends) {
     Recorded recorded;
     const auto count = [&](const Record& record) {
-        if (record.is_trade() && record.report != ReportKind::busted)
-            ++recorded.counts[{record.token.serial, record.quantity, record.price.micros}];
+        ends.on_record(record);
+        if (record.is_trade()) ++recorded.counts[Recorded::terms_of(record)];
     };
     Index last = 0;
     const auto visit = [&](const journal::Entry& entry) {
         return records::read_header(entry.bytes).and_then([&](const records::EntryHeader& head) {
-            if (std::exchange(last, entry.index) + 1 != entry.index)
+            if (std::exchange(last, entry.index) + 1 != entry.index) {
                 recorded.whole_from_us = head.wall_us + booked_within_us;
+                ends.on_gap();
+            }
             return records::visit_entry(entry.bytes, count);
         });
     };
@@ -55,16 +62,23 @@ Result<Recorded> read_recorded(Session& session, Incarnation incarnation) {
     });
 }
 
-Record report_of(const DropEvent& event, std::int64_t wall_ns) {
-    const bool is_fill = event.kind == DropKind::fill;
+std::optional<ReportKind> report_kind_of(DropKind kind) {
+    if (kind == DropKind::fill) return ReportKind::fill;
+    if (kind == DropKind::released) return ReportKind::cancelled;
+    if (kind == DropKind::busted || kind == DropKind::superseded) return ReportKind::busted;
+    return kind == DropKind::corrected ? std::optional(ReportKind::corrected) : std::nullopt;
+}
+
+Record report_of(const DropEvent& event, ReportKind kind, std::int64_t wall_ns) {
+    const bool is_trade = kind != ReportKind::cancelled;
     return {.kind = records::Kind::report,
-            .report = is_fill ? ReportKind::fill : ReportKind::cancelled,
+            .report = kind,
             .token = event.token,
             .quantity = event.quantity,
             .price = event.price,
             .wall_us = wall_ns / 1000,
-            .cause = is_fill ? CancelCause::exchange : event.cause(),
-            .asker = is_fill ? std::uint16_t{0} : event.asker()};
+            .cause = is_trade ? CancelCause::exchange : event.cause(),
+            .asker = is_trade ? std::uint16_t{0} : event.asker()};
 }
 
 template <class Visit>
@@ -87,7 +101,7 @@ bool has_a_time(const journal::Entry& entry) {
 class Search {
 public:
     Search(Session& session, std::uint32_t shard)
-        : session_(session), journal_(journal::journal_of_shard(shard)) {}
+        : session_(session), shard_(shard), journal_(journal::journal_of_shard(shard)) {}
 
     Result<LateReports> run(Stretch wanted) && {
         Result<> done = find_lives(wanted).and_then([&] { return find_closings(); });
@@ -135,16 +149,18 @@ private:
         journal::Sieve sieve;
         for (const Incarnation each : lives_) sieve.push_back(archive::about_life(each));
         return read_events(sieve, [&](Index at, const Dropped& dropped, const DropEvent& event) {
-            if (closes_login(event.kind) && lives_.contains(event.token.incarnation))
-                closings_[event.token.incarnation].try_emplace(dropped.exchange, at);
+            if (!closes_login(event.kind) || !lives_.contains(event.token.incarnation)) return;
+            closings_[event.token.incarnation].try_emplace(dropped.exchange, at);
+            if (at >= late_.entries.first) closing_now_.insert(event.token.incarnation);
         });
     }
 
     Result<> add_reports(Incarnation incarnation, const Closings& closings) {
         const Index first = late_.entries.first;
-        const bool closes_now =
-            std::ranges::any_of(closings, [&](const auto& each) { return each.second >= first; });
-        auto recorded = closes_now ? read_recorded(session_, incarnation) : Recorded{};
+        const bool closes_now = closing_now_.contains(incarnation);
+        UnheardEnds ends(session_.file().settings.topology, shard_, incarnation);
+        std::int64_t listed_at_us = 0;
+        auto recorded = closes_now ? read_recorded(session_, incarnation, ends) : Recorded{};
         if (!recorded) return tl::unexpected(recorded.error());
         boost::unordered_flat_set<std::pair<std::uint32_t, std::uint64_t>> fills_seen;
         std::set<std::uint32_t> closed;
@@ -152,24 +168,32 @@ private:
             const auto closing = closings.find(dropped.exchange);
             if (event.token.incarnation != incarnation || closing == closings.end()) return;
             if (closes_login(event.kind)) closed.insert(dropped.exchange);
-            const bool is_new_fill = event.kind == DropKind::fill &&
-                                     fills_seen.emplace(dropped.exchange, event.id).second;
-            if (!is_new_fill && event.kind != DropKind::released) return;
-            if (std::max(at, closing->second) < first) return;
-            const Record report = report_of(event, dropped.wall_ns);
-            if (!is_new_fill || closed.contains(dropped.exchange) || !recorded->take(report))
+            if (event.kind == DropKind::login_closed) listed_at_us = dropped.wall_ns / 1000;
+            if (event.kind == DropKind::fill &&
+                !fills_seen.emplace(dropped.exchange, event.id).second) {
+                return;
+            }
+            if (closes_now) ends.on_event(dropped.exchange, event);
+            const auto kind = report_kind_of(event.kind);
+            if (!kind || std::max(at, closing->second) < first) return;
+            const Record report = report_of(event, *kind, dropped.wall_ns);
+            if (!report.is_trade() || closed.contains(dropped.exchange) || !recorded->take(report))
                 late_.reports.push_back(report);
         };
-        return read_events(
-            {archive::about_serials(incarnation, 0, UINT64_MAX), archive::about_life(incarnation)},
-            visit);
+        const journal::Sieve sieve{archive::about_serials(incarnation, 0, UINT64_MAX),
+                                   archive::about_life(incarnation)};
+        return read_events(sieve, visit).map([&] {
+            std::ranges::copy(ends.ends(listed_at_us), std::back_inserter(late_.reports));
+        });
     }
 
     Session& session_;
+    std::uint32_t shard_;
     journal::JournalId journal_;
     LateReports late_;
     std::set<Incarnation> lives_;  // That the stretch says anything about.
     std::map<Incarnation, Closings> closings_;
+    std::set<Incarnation> closing_now_;  // The stretch has the end of its sums or of a list.
 };
 
 }  // namespace

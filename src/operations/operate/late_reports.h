@@ -1,4 +1,4 @@
-// The fills and cancels that only a shard's journal has, as their orders' gateway had ended.
+// The fills, busts and cancels that no gateway's journal has, as their orders' gateway had ended.
 //
 // A gateway hears nothing once an exchange has closed its login. It may have ended well before
 // that, and its journal is sealed by then. So a closing is the time to compare the two journals,
