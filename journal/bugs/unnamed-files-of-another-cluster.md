@@ -14,10 +14,11 @@ founded takes no unnamed keeper's folder or checkpoint at all.
 **Test:** `Unnamed.*`, `Archiving.PacksThatNameNoClusterAreServedOnlyIfTheKeepersKnowTheirEpochs` and
 `Founding.WhatAnEarlierReleaseStoredIsExpectedOnlyInItsDataFolderAndIsNotClaimedUnseen`.
 
-**Still open:** an upgraded cluster takes another's old checkpoint, if both have the same reference files
-(`AnUpgradedClusterIgnoresAStrangersOldCheckpoint`). It has an index but no epoch, and a gateway that it names need not
-have a journal. Distrusting every old checkpoint would make each upgrade replay the whole archive, and fail where packs
-have been moved away. The folders of exchanges, FIX gateways and keepers that hold no shard have nothing to compare either.
+**Checkpoints,** later: an old one has an index but no epoch, and a gateway that it names need not have a journal, so there is nothing
+to compare. It is no longer used. The books are replayed, once, and the file stays until that has succeeded. Where packs have been moved away
+the ledger alerts, and an operator can vouch for the file by renaming it (`Unnamed.AnUpgradedClusterIgnoresAStrangersOldCheckpoint`).
+
+**Still open:** the old folders of exchanges, FIX gateways and keepers that hold no shard have nothing to compare, and can't be rebuilt.
 
 **Cost:** A key in `founding.toml`. An archiver with old packs starts only once the keepers answer. A keeper's old
 folder that is moved to a new machine before its first start needs its `cluster-id` written by hand.
