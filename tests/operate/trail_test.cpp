@@ -3,7 +3,6 @@
 #include "csv/reader.h"
 #include "operate/floor.h"
 #include "operate/journals.h"
-#include "support/known_issue.h"
 #include "venue/script.h"
 
 namespace headroom::operate {
@@ -174,9 +173,10 @@ TEST_F(Trail, TheArchiveFolderHasACancelFromBeforeTheReclaim) {
     ASSERT_TRUE(open_orders_become(2));
     entrances_[0] = {};
     ASSERT_TRUE(eventually([&] { return account("A001").adopted.size() == 1; }));
-    const auto rows = archived({{"event"}, {"quantity"}});
-    support::known_issue("archive-lacks-cancels-before-a-reclaim",
-                         [&] { EXPECT_THAT(rows, testing::Contains("cancelled|7|")); });
+    for (int run = 0; run < 2; ++run) {
+        EXPECT_THAT(archived({{"event"}, {"quantity"}}),
+                    testing::UnorderedElementsAre("approve|7|", "approve|10|", "cancelled|7|"));
+    }
 }
 
 }  // namespace

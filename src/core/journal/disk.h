@@ -47,7 +47,7 @@ struct DiskRequest {
     std::uint64_t size = 0;
     Buffer data;
     std::vector<Range> ranges;  // In ascending order.
-    bool shuns_cache = false;  // A read is to test the disk, and not the system's memory of it.
+    bool shuns_cache = false;   // A read is to test the disk, and not the system's memory of it.
 };
 
 struct FileInfo {

@@ -101,14 +101,15 @@ void Scrubber::check_some(Instant now) {
 
 void Scrubber::end_segment() {
     if (!error_.empty()) {
-        host_.log(Severity::alert,
-                  fmt::format("Can't read, and will try again: {}. If it lasts, replace this keeper",
-                              std::exchange(error_, {})));
+        host_.log(
+            Severity::alert,
+            fmt::format("Can't read, and will try again: {}. If it lasts, replace this keeper",
+                        std::exchange(error_, {})));
     }
     if (damaged_ != 0) {
         host_.log(Severity::alert,
-                  fmt::format("{} is damaged; {} of its entries must come from another copy", file(),
-                              std::exchange(damaged_, 0)));
+                  fmt::format("{} is damaged; {} of its entries must come from another copy",
+                              file(), std::exchange(damaged_, 0)));
     }
     segment_.reset();
     bytes_.clear();
