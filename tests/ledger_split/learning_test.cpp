@@ -53,6 +53,18 @@ TEST(Flow, ALastingChangeOfScaleIsFollowed) {
     EXPECT_GT(flow.mean, 8e3);
 }
 
+TEST(Flow, RoomForALargeBasketOutlastsManySmallOrdersButNotAnHour) {
+    constexpr double basket = 360'000;
+    constexpr double spare = 600'000;
+    Flow flow{.used_max = basket};
+    for (int order = 0; order < 2000; ++order) see(flow, 12, 0.005);
+    EXPECT_GE(flow.burst(0, spare), basket);
+    EXPECT_LT(flow.burst(0, basket), basket);
+    EXPECT_EQ(std::max(0.0, flow.burst(basket, spare)), 0);
+    for (int second = 0; second < 3600; ++second) flow.learn({}, 1);
+    EXPECT_NEAR(flow.burst(0, spare), 1000 * 12, 1);
+}
+
 TEST(Flow, SumsThatAreNotNumbersAreIgnored) {
     const Flow flow = steady_flow();
     Sample sample;

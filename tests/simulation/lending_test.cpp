@@ -25,9 +25,10 @@ protected:
         return tickets;
     }
     // 300 orders in 1 ms, which take 60% of a limit of 600,000 and are then cancelled.
-    std::ptrdiff_t denied_of_basket(std::uint32_t gateway, AccountId account) {
+    std::ptrdiff_t denied_of_basket(std::uint32_t gateway, AccountId account,
+                                    std::size_t size = 300) {
         std::vector<const Ticket*> legs;
-        for (; legs.size() < 300; world().run_for(3us))
+        for (; legs.size() < size; world().run_for(3us))
             legs.push_back(&cluster().gateway(gateway).send(order(account, 100)));
         world().run_for(100ms);
         cluster().gateway(gateway).cancel_all(account, any_instrument);
@@ -87,16 +88,17 @@ TEST_F(Lending, AnAccountsFirstBasketPassesThoughItsLenderSleeps) {
     EXPECT_EQ(denied_of_basket(1, fund), 0);
 }
 
+// So many small orders follow that their sizes alone would leave room for only 70 legs. Whether the
+// last legs of an equal basket pass is a matter of timing, so the second is smaller.
 TEST_F(Lending, ABusyAccountsBasketIsRememberedUntilItsNext) {
     const AccountId fund = add_account(blueprint.firm, 600'000);
     start();
     ASSERT_EQ(denied_of_basket(0, fund), 0);
-    for (std::uint32_t turn = 0; turn < 2000; ++turn, world().run_for(5ms)) {
+    for (std::uint32_t turn = 0; turn < 8000; ++turn, world().run_for(1ms)) {
         const Ticket& small = ask(turn % 3, order(fund, 1));
         cluster().gateway(turn % 3).cancel(small.answer.value_or(Answer{}).token);
     }
-    // With a third of all seeds, up to 22 of the last legs find their budget elsewhere.
-    EXPECT_LE(denied_of_basket(1, fund), 30);
+    EXPECT_EQ(denied_of_basket(1, fund, 200), 0);
 }
 
 TEST_F(Lending, RivalsShareOneLimit) {
