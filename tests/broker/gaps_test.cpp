@@ -62,6 +62,13 @@ TEST_F(DropCopyGaps, ALongBreakInWhichTheVenueOnlyAnsweredIsNoLoss) {
     EXPECT_EQ(losses_, "");
 }
 
+TEST_F(DropCopyGaps, NoLengthOfABreakExplainsASkippedNumber) {
+    wall_s_ += 100;
+    reconnect(1);
+    settle();
+    EXPECT_THAT(losses_, HasSubstr("skipped 1 of"));
+}
+
 TEST_F(DropCopyGaps, AGapFilledTradeAmongHeartbeatsStopsTrading) {
     constexpr int answers = 2;
     constexpr int heartbeats = 3;
@@ -180,6 +187,16 @@ TEST_F(DropCopyGaps, AResetAfterABreakIsALoss) {
     next_logon();
     log_on(1, "Y");
     next("1");
+    EXPECT_THAT(losses_, HasSubstr("were reset"));
+}
+
+TEST_F(DropCopyGaps, AnUnansweredLogoutExcusesNoReset) {
+    wall_s_ = reset_s + 10;
+    next("5");
+    const Descriptor silent = std::move(link_);
+    ASSERT_FALSE(resets(next_logon()));
+    log_on(1);
+    agree_to_reset();
     EXPECT_THAT(losses_, HasSubstr("were reset"));
 }
 

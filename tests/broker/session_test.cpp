@@ -34,6 +34,9 @@ TEST_F(VenueSession, TakesATradeThatComesBeforeTheAnswerToItsLogout) {
     say(53, {'5'});
     ASSERT_TRUE(resets(next_logon()));
     EXPECT_EQ(reports_, 1);
+    log_on(1, "Y");
+    next("1");
+    EXPECT_THAT(losses_, HasSubstr("were reset"));
 }
 
 TEST_F(VenueSession, TakesATradeThatComesWhileItStops) {
