@@ -28,7 +28,7 @@ It runs the books alone, and not the whole simulated cluster, so a game is cheap
 | A reset lost a fill whose bust and next fill then came first. | both are held for an operator; the test allows that in 1% of games |
 | A reset lost reports of an order that also had a bust, or whose trades have no Price. | the position is right, but the client's open lots or its amend's outcome may not be; the test allows that |
 
-Two of the last 50,000 games still fail, as seeds 11,563 and 37,140. In both the position is right, and a client never hears of a nameless fill, after two or more resets during its order's life.
+Two of the last 50,000 games failed, and are not mended. In both the position is right, and a client never hears of a nameless fill, after two or more resets during its order's life.
 `VenueNames.ANamelessFillIsToldThoughOnlyCancelRejectsNameItsOrder` shows the first.
 
 It has no gateway that ends, no gap in the drop copy, and no order that rests through a load. Those have tests of their own.

@@ -12,13 +12,13 @@
 
 **Fix.**
 
-1. Such a fill is booked at once as an outside trade, and is given to its order when the venue has answered or has ended the order. Holding it would have stopped the account for a
-   common race, and delaying it would have kept it from the ledger for as long as the order session is down.
+1. Such a fill waits up to 0.5 s, until the venue has answered or has ended the order. Holding it would have stopped the account for a common race. The first try booked it at once as an
+   outside trade, and gave it to its order later. That made three rows of `export fills` of one execution, for 8 of 31,828 fills in a run under faults.
 2. The login closes with the order on its former terms, and the drop copy says that the amend is pending. Its outcome follows there. Cancelling the order when the venue takes the
    amend was [tried before](abandoned-amend-cancels-order.md), and costs the client an order that it wanted.
 3. An end that has the amend's OrderQty and Price, and not the former, accepts it.
 
-**Test.** `VenueNames.ALastFillThatOvertakesAReplacedIsBookedAtOnceAndToldAfterIt`, `VenueNames.AnAmendThatOutlivesItsLoginIsToldAsTheVenueTakesIt`, `ModelVenue.*`.
+**Test.** `VenueNames.ALastFillThatOvertakesAReplacedIsBookedOnceAndToldAfterIt`, `VenueNames.AnAmendThatOutlivesItsLoginIsToldAsTheVenueTakesIt`, `ModelVenue.*`.
 
-**Cost.** In the first case `export fills` has the trade three times: booked, taken back, and booked for its order. Two races are still told as a rejection, and the order is cancelled at
+**Cost.** Such a fill is up to 0.5 s late. If the order session is silent for longer, the amend is still rejected, though its order has filled whole either way. Two races are still told as a rejection, and the order is cancelled at
 once: a venue takes an amend after it has reported the order as filled, or an amend crosses a bust and is to no more than had filled with the busted lots.

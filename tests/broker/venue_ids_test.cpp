@@ -154,15 +154,14 @@ TEST_F(VenueNames, OrAfterHalfADayWhereNoneIsClosed) {
     EXPECT_EQ(new_reports(), Lines{});
 }
 
-TEST_F(VenueNames, ALastFillThatOvertakesAReplacedIsBookedAtOnceAndToldAfterIt) {
+TEST_F(VenueNames, ALastFillThatOvertakesAReplacedIsBookedOnceAndToldAfterIt) {
     amend_price();
     copy_says("17=a|39=2|32=10|14=10|151=0");
-    EXPECT_EQ(position(), 10);
     EXPECT_EQ(new_reports(), Lines{});
     says("11=@1-1|150=5|39=0|151=10|44=101");
     says("11=@1-1|17=a|150=F|39=2|32=10|31=100|14=10|151=0");
     EXPECT_EQ(new_reports(), (Lines{"amended 2 x10", "fill 2 x10"}));
-    EXPECT_EQ(position(), 10);
+    EXPECT_EQ(new_drops(), Lines{"fill 2 x10"});
     EXPECT_EQ(alerts_, 0);
 }
 
@@ -171,7 +170,17 @@ TEST_F(VenueNames, OrAfterTheRejectionIfThatIsTheAnswer) {
     copy_says("17=a|39=2|32=10|14=10|151=0");
     says("35=9|11=@1-1|41=@1|434=2|39=2");
     EXPECT_EQ(new_reports(), (Lines{"amend_rejected 2 x10", "fill 1 x10"}));
-    EXPECT_EQ(position(), 10);
+    EXPECT_EQ(new_drops(), Lines{"fill 1 x10"});
+}
+
+TEST_F(VenueNames, ButItWaitsNoLongerThanHalfASecondAndItsBustWaitsBehindIt) {
+    amend_price();
+    is_copy_ = true;
+    says("17=a|150=F|39=2|32=10|31=100|14=10|151=0");
+    says("19=a|150=H|39=2|14=0|151=0");
+    step(500ms);
+    EXPECT_EQ(new_drops(), (Lines{"fill 1 x10", "fill 0 x10"}));
+    EXPECT_EQ(alerts_, 0);
 }
 
 TEST_F(VenueNames, OrAfterAStatusIfTheAnswerIsLost) {

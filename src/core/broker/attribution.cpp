@@ -40,14 +40,6 @@ Tickets::Named Attribution::find(const adapter::Event& event) {
     return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};
 }
 
-adapter::Event Attribution::as_outside_trade(adapter::Event fill) {
-    const OrderRequest& terms = find(fill).ticket->terms.request;
-    fill.id = fill.replaces = fill.venue_id = {};
-    fill.account = reference_.account(terms.account).name;
-    fill.security = security_of(reference_, terms.instrument);
-    return fill;
-}
-
 std::optional<std::uint32_t> Attribution::sibling_of(const adapter::Event& event) {
     const std::uint32_t siblings = circumstances_.siblings.adapters;
     const auto id = siblings != 0 ? securities_.find(event.security) : std::nullopt;

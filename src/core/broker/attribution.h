@@ -21,8 +21,6 @@ public:
 
     // The order that the event is about, if it has one.
     Tickets::Named find(const adapter::Event& event);
-    // The same fill, with nothing left that names its order.
-    adapter::Event as_outside_trade(adapter::Event fill);
     // The other adapter that has the event's instrument, if one does. The first adapter has those
     // of simulated exchanges.
     std::optional<std::uint32_t> sibling_of(const adapter::Event& event);

@@ -80,7 +80,7 @@ public:
         if (orders_.is_up()) circumstances_.is_logged_out = false, v5_night_ = {};
         orders_.on_tick(now);
         book_early_fills(now);
-        book_overtaking_fills(now, true);
+        book_overtaking_fills(now);
         late_.on_tick(now, circumstances_.heard);
         held_.on_tick(now);
         if (!follows_v1_) stops_.tell_ledgers();
@@ -304,7 +304,7 @@ private:
         const std::uint64_t names = orders_.venue_ids_learned();
         orders_.on_event(now, event, stop_price);
         book_early_fills(now);
-        book_overtaking_fills(now, false);
+        book_overtaking_fills(now);
         const bool lacks_fills = !follows_v2_ && orders_.lacks_fills(event);
         if (lacks_fills || !follows_v5_) claim_fills(now, event, lacks_fills);
         // A fill that was held as a repeat may be among them. And a bust may have that OrderID.
@@ -325,11 +325,7 @@ private:
             if (orders_.attribution().find(fill.event).ticket == nullptr) continue;
             // Its total says whether it is the amend's. A last fill would pass by the name alone.
             if (names_amend && fill.event.open != 0) fill.event.id = state.id;
-            if (orders_.overtakes_an_answer(fill.event)) {
-                overtaking_fills_.push_back({fill, true});
-            } else {
-                held_.on_report(now, fill);
-            }
+            if (!waits_for_an_answer(now, fill)) held_.on_report(now, fill);
         }
     }
 
@@ -342,16 +338,13 @@ private:
     }
 
     void on_trade(Instant now, const adapter::Event& event) {
-        book_overtaking_fills(now, true);
         const Arrival arrival{
             event, reference_.date(),
             may_be_late(event) ? Arrival::before_the_night : reference_.edition()};
         if (orders_.may_be_unanswered(event)) unclaimed_.add({arrival, orders_.last_ticket()});
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
-        } else if (orders_.overtakes_an_answer(event)) {
-            overtaking_fills_.push_back({arrival});
-        } else {
+        } else if (!waits_for_an_answer(now, arrival)) {
             book(now, arrival);
         }
     }
@@ -367,23 +360,30 @@ private:
         late_.on_booked(now, std::move(trade));
     }
 
-    // One that has come the way that answers do is followed at once by its order's end, so it needs
-    // no stand-in.
-    void book_overtaking_fills(Instant now, bool with_stand_ins) {
+    [[nodiscard]] bool has_waiting_fill(std::uint64_t ticket) const {
+        return std::ranges::count(overtaking_fills_, ticket, &OvertakingFill::ticket) != 0;
+    }
+
+    bool waits_for_an_answer(Instant now, const Arrival& arrival) {
+        const Ticket* ticket = orders_.attribution().find(arrival.event).ticket;
+        if (ticket == nullptr ||
+            !(has_waiting_fill(ticket->number) || orders_.overtakes_an_answer(arrival.event))) {
+            return false;
+        }
+        overtaking_fills_.push_back({arrival, ticket->number, now});
+        return true;
+    }
+
+    void book_overtaking_fills(Instant now) {
         for (OvertakingFill& fill : std::exchange(overtaking_fills_, {})) {
-            if (!orders_.overtakes_an_answer(fill.arrival.event)) {
+            // A time from before the last boot may be any.
+            const bool is_recent = fill.since <= now && now - fill.since < OvertakingFill::wait_max;
+            if (has_waiting_fill(fill.ticket) ||
+                (is_recent && orders_.overtakes_an_answer(fill.arrival.event))) {
+                overtaking_fills_.push_back(std::move(fill));
+            } else {
                 book(now, fill.arrival);
-                continue;
             }
-            if (with_stand_ins && !std::exchange(fill.is_booked, true)) {
-                Arrival stand_in = fill.arrival;
-                stand_in.event = orders_.attribution().as_outside_trade(stand_in.event);
-                if (!orders_.may_owe_old_fills(
-                        *orders_.attribution().find(fill.arrival.event).ticket))
-                    stand_in.edition = reference_.edition();
-                book(now, stand_in);
-            }
-            overtaking_fills_.push_back(std::move(fill));
         }
     }
 

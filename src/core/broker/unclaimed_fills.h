@@ -18,10 +18,13 @@ struct EarlyFill {
 
 // The last fill of an order that has an unanswered amend, if it doesn't show which terms it was
 // made under. Given to the order, it would end it, and so reject an amend that the venue may have
-// taken. So it stands in the books as an outside trade until the venue has answered.
+// taken. So it waits a moment for the answer, and its order's later trades wait behind it.
 struct OvertakingFill {
+    static constexpr Duration wait_max = 500ms;
+
     Arrival arrival;
-    bool is_booked = false;
+    std::uint64_t ticket = 0;
+    Instant since;
 };
 
 class UnclaimedFills {
