@@ -45,6 +45,9 @@ before its check. The wait is in `fix/departures.h` and `gateway/holdback.h` alo
 - The first holdback let a patient order overtake a later one of its own connection. Nothing broke, but the check from outside infers an order's arrival from later ones', and now each connection keeps its order.
 - That check also showed what the design costs. In a run of 28 faults, 47 resent requests got another reason than their first denial, and some tens had Pending New, a saved approval
   and then Rejected. None had reached an exchange. Reading the dead gateway's journal could turn the last into New and Canceled, which would tell the client nothing more.
+- The fence was thought to be enough. It stops a stale holder's orders, but not its words: cut off from the keepers, it took a new Logon on its old reservation and called an order
+  unknown that had filled through its successor. An outside test found that; the model's client never goes back. Now a Logon, and any reply about an unknown order, waits for a fresh save.
+  A lease by the clock would have needed a write several times a second from every session.
 - Under the stricter answer settings an answer must outlive its machine, so there it waits for the session's journal too.
 
 ## What it costs

@@ -223,6 +223,31 @@ TEST_F(FixTakeover, AHolderThatIsFencedLetsNothingLeaveAndGivesItsOrdersUp) {
     EXPECT_THAT(keepers.sealed, ElementsAre(backend->life));
 }
 
+// To a holder that is cut off from the keepers, a takeover looks like a slow save.
+TEST_F(FixTakeover, AHolderThatCannotSaveAnswersNoLogon) {
+    send('D', "11=a|" + terms);
+    replies();
+    keepers.holds_syncs = true;
+    log_on("789=1|");
+    send('D', "11=big|1=A0|55=XYZ|54=1|40=1|38=5000|");
+    EXPECT_THAT(replies(), IsEmpty());
+    for (int count = 0; count < 10; ++count) pass(10s);
+    EXPECT_TRUE(session->ended) << "once its client has fallen silent";
+}
+
+TEST_F(FixTakeover, NorDoesItDenyAnOrderThatAnotherHolderMayKnow) {
+    for (const auto& [type, fields] : std::vector<std::pair<char, std::string>>{
+             {'H', "11=b|"},
+             {'F', "11=c|41=b|"},
+             {'D', "97=Y|11=b|1=A0|55=XYZ|54=1|40=1|38=5000|"}}) {
+        keepers.holds_syncs = true;
+        send(type, fields);
+        EXPECT_THAT(replies(), IsEmpty()) << type;
+        finish_syncs();
+        EXPECT_THAT(replies({39}), ElementsAre(testing::EndsWith(" 8"))) << type;
+    }
+}
+
 TEST_F(FixTakeover, ALogonWaitsForTheKeepersForAWhile) {
     keepers.refusal = ScriptedKeepers::State::taking;
     lose_the_machine();

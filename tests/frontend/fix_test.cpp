@@ -240,6 +240,25 @@ TEST_F(Fix, AReplacementInDoubtIsSettledFromTheRecords) {
     }
 }
 
+TEST_F(Fix, AReplacementThatTheVenueHoldsStaysPendingThroughARestart) {
+    open_order("a", 10);
+    send('G', "11=b|41=a|38=5|" + terms);
+    const std::vector<Order> orders = backend->checked;
+    const Token former = backend->token(1);
+    const Answer amend{.token = backend->token(2)};
+    start(102);
+    log_on();
+    backend->records[orders[0].id] = {Fate::approved, true, {}, 8, 2, Price{1'000'000}};
+    backend->records[orders[1].id] = {Fate::approved, true, amend};
+    backend->late_answers[orders[1].id] = lookup::LateAnswer::awaited;
+    EXPECT_THAT(replies(), ElementsAre("A", "8 a F E"));
+    backend->late_answers[orders[1].id] = lookup::LateAnswer::amended;
+    EXPECT_THAT(replies(), ElementsAre("8 b 5 1"));
+    send('F', "11=c|41=b|");
+    EXPECT_THAT(replies(), ElementsAre("8 c 6 6"));
+    EXPECT_THAT(backend->cancelled, testing::Each(former));
+}
+
 TEST_F(Fix, AStopOrAMarketOrderIsToldTheLimitThatItWasGiven) {
     backend->worst_price = price_near(105);
     send('D', "11=market|1=A0|55=XYZ|54=1|40=1|38=1|");

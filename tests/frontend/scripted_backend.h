@@ -106,6 +106,7 @@ public:
                              static_cast<std::int32_t>(reply.outcome.filled)}};
         }
         reply.filled_before = filled_before;
+        reply.late_answer = late_answers[question.id];
         return reply;
     }
 
@@ -156,6 +157,7 @@ public:
     std::map<OrderId, std::vector<lookup::Amendment>> amends;
     std::map<OrderId, std::vector<Report>> trades;  // If none, its record's total is one fill.
     std::optional<Quantity> filled_before;
+    std::map<OrderId, lookup::LateAnswer> late_answers;
 
 private:
     Answer decide(const Order& order) {

@@ -86,6 +86,7 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
     const std::string& name = message.field(tag::cl_ord_id);
     const Ticket* ticket = store_.find(name);
     if (ticket == nullptr) {
+        if (is_repeat(message)) store_.outbox().prove_tenure();
         const bool unsure = past_.may_hold(message) && store_.may_have_forgotten_any();
         if (unsure) lifecycle_.send(business_reject(message, maybe_forgotten));
         return unsure;
@@ -172,6 +173,7 @@ void Blotter::on_change(const Incoming& message, Change change) {
     const std::string& name = message.field(tag::cl_ord_id);
     const std::string& original = message.field(tag::orig_cl_ord_id);
     Ticket* ticket = store_.find(original);
+    if (ticket == nullptr) store_.outbox().prove_tenure();
     const auto refuse = [&](Objection objection, std::string text) {
         Outgoing reject = cancel_reject(ticket, change, name, original, objection, std::move(text));
         ticket != nullptr ? lifecycle_.owe(*ticket, std::move(reject))
@@ -296,6 +298,7 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
 
 void Blotter::on_status_request(const Incoming& message) {
     const Ticket* ticket = store_.find(message.field(tag::cl_ord_id));
+    if (ticket == nullptr) store_.outbox().prove_tenure();
     if (ticket != nullptr ? ticket->status == Status::unanswered
                           : store_.may_have_forgotten_any()) {
         return lifecycle_.send(

@@ -37,6 +37,7 @@ Result<> Counterparty::attach(Instant now, frontend::Session& connection, const 
     last_connection_ = connection_ = &connection;
     connection.wants_receipts = true;
     output_bytes_ = 0;
+    store_->outbox().prove_tenure();  // The client may have been at another gateway meanwhile.
     engine_.log_on(now, logon);
     publish();
     return {};
@@ -93,6 +94,9 @@ void Counterparty::on_tick(Instant now) {
     engine_.tick(now);
     count_receipts();
     blotter_.on_tick(connection_ != nullptr, wall_us_());
+    if (!closing_) return;
+    if (!closed_by_) closed_by_ = now + logout_waits_max;
+    if (now >= *closed_by_) drop_connection();
 }
 
 bool Counterparty::wind_up() {
@@ -149,6 +153,7 @@ void Counterparty::drop_connection() {
     std::exchange(connection_, nullptr)->ended = true;
     closing_ = false;
     logout_came_.reset();
+    closed_by_.reset();
     unsent_.clear();
     unreserved_.clear();
 }

@@ -63,6 +63,7 @@ private:
     std::deque<Unreserved> unreserved_;
     std::optional<Instant> logout_came_;
     bool closing_ = false;
+    std::optional<Instant> closed_by_;  // Even if its last messages still wait for the keepers.
 };
 
 }  // namespace headroom::fix

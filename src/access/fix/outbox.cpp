@@ -125,6 +125,12 @@ Outbox::Position Outbox::reserve() {
     return reservations_.front().position;
 }
 
+void Outbox::prove_tenure() {
+    reserved_before_ = 0;
+    reservations_.clear();
+    reserve();
+}
+
 void Outbox::give_back_numbers() {
     reservations_.clear();
     if (reserved_before_ != 0) log_.append(Kind::reserved, reserved_before_ = 0);

@@ -39,6 +39,9 @@ public:
 
     // The messages that have been numbered may leave once the log has saved up to the result.
     Position reserve();
+    // No later message leaves until a save has shown that the session is still this gateway's. One
+    // that is cut off from the keepers can't tell that it has been taken over.
+    void prove_tenure();
     // For a gateway that stops in good order, so that its client meets no gap.
     void give_back_numbers();
 
