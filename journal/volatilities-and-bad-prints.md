@@ -1,5 +1,7 @@
 # A volatility is a price, and a sudden gain must last
 
+[One rule for doubt](one-rule-for-doubt.md) has since replaced what this says of bad prints.
+
 ## The problem
 
 On an account of 100,000, with no fault:

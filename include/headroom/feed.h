@@ -12,7 +12,7 @@
 
 namespace headroom {
 
-// Anything but `taken` changes nothing.
+// Anything but `taken` changes no price and no volatility.
 enum class FeedResult : std::uint8_t {
     taken,
     unknown_symbol,
@@ -20,7 +20,8 @@ enum class FeedResult : std::uint8_t {
     bad_price,
     bad_volatility,
     no_underlying_price,
-    no_volatility_fits,
+    no_volatility_fits,  // If the price is under the model's value, the difference makes no room.
+    nothing_published,
 };
 std::string_view name_of(FeedResult result);
 
@@ -37,6 +38,9 @@ public:
     [[nodiscard]] FeedResult publish_price(std::string_view symbol, Price price);
     // Of an option: 0.3 is 30% a year. It takes effect as a price does.
     [[nodiscard]] FeedResult publish_volatility(std::string_view symbol, double volatility);
+    // Says that the symbol's last price or volatility is no bad print, which ends any doubt of it.
+    // Call it when a second source agrees, or trades have been made there.
+    [[nodiscard]] FeedResult confirm(std::string_view symbol);
 
     // Says that your source is alive and all its prices are published, as a stock's or a future's
     // price does. Call it every 50 ms in a quiet market: `price_age_max` after the last, all stops.

@@ -108,10 +108,6 @@ public:
     [[nodiscard]] std::optional<Answer> submit(const Order& amend, Duration patience,
                                                const Standing& replaced);
 
-    // True for an unmarked order that the right to close would spare a doubted jump of the price.
-    // Like a reduce-only order it may then need patience, as that right is fetched and not kept.
-    [[nodiscard]] bool wants_right(const Order& order) const;
-
     // A hint, for a caller that has more orders waiting: name the next before you check this one,
     // and its memory is fetched meanwhile. It changes no answer, and the order need never come.
     void expect(const Order& order) const;

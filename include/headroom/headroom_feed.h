@@ -17,9 +17,10 @@ typedef struct headroom_feed headroom_feed;
 headroom_feed* headroom_feed_open(const char* cluster_file, char* error, size_t error_size);
 void headroom_feed_close(headroom_feed* feed);
 
-// These two return NULL, or else why the value was not taken, such as "unknown_symbol".
+// These three return NULL, or else why the value was not taken, such as "unknown_symbol".
 const char* headroom_feed_price(headroom_feed* feed, const char* symbol, int64_t price);
 const char* headroom_feed_volatility(headroom_feed* feed, const char* symbol, double volatility);
+const char* headroom_feed_confirm(headroom_feed* feed, const char* symbol);
 
 void headroom_feed_heartbeat(headroom_feed* feed);
 size_t headroom_feed_volatilities_waiting(const headroom_feed* feed);

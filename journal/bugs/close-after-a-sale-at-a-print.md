@@ -32,3 +32,5 @@ probably because its right was granted twice. That was not traced.
 **Cost** All of it is for `gain_wait` after a lone jump. An embedded caller without patience has its first sale refused if it can't pay in full. An order in another
 instrument than the one held, such as a hedge, pays in full, and each lot of a hedged holding pays its share of what the hedges have gained. A reduce-only order is refused while unmarked ones hold the right. The ring has two new kinds of entry.
 A standalone gateway reads an instrument's line once more for each order. Speed was not measured.
+
+**Since then** [the one rule for doubt](../one-rule-for-doubt.md) spares no close, so all of this is gone, with its tests and what was left open. `BadPrint.NoHoldingSparesASaleAtALowPrint` and `SalesAtALowPrintOnAllGatewaysTogetherFitAtTheTruePrice` take their place.

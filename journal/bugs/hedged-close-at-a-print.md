@@ -25,3 +25,5 @@ If the print is false, it can so deepen the deficit by up to its own margin (`He
 
 **Cost** For `gain_wait` after a real lone jump, a hedged holder needs room for what its hedges have gained. An account with over 192 options is spared
 as before, since its sheet doesn't list them.
+
+**Since then** [the one rule for doubt](../one-rule-for-doubt.md) spares no close, so none deepens a deficit: `HedgedDeficit.IsNotDeepenedByASaleAtAFalsePrint`. Once the jump is confirmed, what a hedge has gained holds up no sale: `SellsAllInAConfirmedCrashIfItsHedgeHasGainedMore`. The old test of that had 55 puts, and selling the shares beside those really deepens the deficit.

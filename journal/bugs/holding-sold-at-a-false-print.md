@@ -1,4 +1,4 @@
-# A holding that is sold at a false print can leave a deficit (open)
+# A holding that is sold at a false print can leave a deficit
 
 **Found by** a review.
 
@@ -10,3 +10,5 @@
 The loss is no more than the print had shown. Nothing was built for it.
 
 **Test** `BadPrint.AHoldingThatIsSoldAtAFalsePrintLeavesNoDeficit`, which is expected to fail. `AHolderCanSellInARealCrash` holds the other side.
+
+**Closed** by [the one rule for doubt](../one-rule-for-doubt.md), which takes the other side: the sale is refused until the jump has lasted or is confirmed. The first test now passes, and the second became `AHolderCanSellInARealCrashOnceItHasLastedOrIsConfirmed`.

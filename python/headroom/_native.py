@@ -118,6 +118,7 @@ def library() -> c.CDLL:
     declare("feed_close", None, feed)
     declare("feed_price", c.c_char_p, feed, c.c_char_p, c.c_int64)
     declare("feed_volatility", c.c_char_p, feed, c.c_char_p, c.c_double)
+    declare("feed_confirm", c.c_char_p, feed, c.c_char_p)
     declare("feed_heartbeat", None, feed)
     declare("feed_volatilities_waiting", c.c_size_t, feed)
     return loaded

@@ -44,6 +44,10 @@ class Feed:
         """Of an option: 0.3 is 30% a year."""
         self._publish(self._library.headroom_feed_volatility, symbol, float(volatility))
 
+    def confirm(self, symbol: str) -> None:
+        """Says that its last price or volatility is no bad print, which ends any doubt of it."""
+        self._publish(self._library.headroom_feed_confirm, symbol)
+
     def heartbeat(self) -> None:
         """Says that the source is alive. Call it every 50 ms while no price comes."""
         self._library.headroom_feed_heartbeat(self._handle)
@@ -58,7 +62,7 @@ class Feed:
             raise HeadroomError("the feed is closed")
         return self._open
 
-    def _publish(self, call: Callable[..., bytes | None], symbol: str, value: float) -> None:
-        refusal = call(self._handle, b"" if "\0" in symbol else symbol.encode(), value)
+    def _publish(self, call: Callable[..., bytes | None], symbol: str, *value: float) -> None:
+        refusal = call(self._handle, b"" if "\0" in symbol else symbol.encode(), *value)
         if refusal is not None:
             raise ValueError(f"{symbol!r}: {refusal.decode()}")

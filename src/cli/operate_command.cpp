@@ -47,7 +47,8 @@ int print(const std::string& text) {
 // These may be urgent. The reference files take seconds to read in a large firm, and an edit may
 // have spoilt them, so the ledger is asked for any name.
 bool needs_no_files(std::string_view command) {
-    constexpr std::array commands{"kill", "close-day", "restrict", "controls", "cap", "withdraw"};
+    constexpr std::array commands{"kill", "close-day", "restrict",      "controls",
+                                  "cap",  "withdraw",  "confirm-prices"};
     return std::ranges::count(commands, command) != 0;
 }
 
@@ -261,6 +262,8 @@ void add_actions(Builder& builder) {
                                           {{"symbol", "The symbol"}}),
                        "--allow-closing", "Let reduce-only orders pass");
     builder.add_action("unrestrict", "Allow a symbol again", {{"symbol", "The symbol"}});
+    builder.add_field(builder.add_action("confirm-prices", "Say that a sudden move is real", {}),
+                      "symbol", "With its options; none for all");
     CLI::App& controls =
         builder.add_action("controls", "Change the controls named; 0 turns one off", {});
     builder.add_field(controls, "--account", "This account's own, besides the firm's");

@@ -42,7 +42,8 @@ protected:
     // Once the account trades again, and so has a run with the present data.
     double limit(const std::string& name) {
         const Answer answer = send({.account = name, .symbol = "FUND", .quantity = 1, .price = 1});
-        EXPECT_NE(answer.verdict, Verdict::refuse_unavailable);
+        EXPECT_NE(answer.verdict, Verdict::refuse_unavailable)
+            << name << ": " << name_of(answer.reason);
         return to_double(account(name).row.limit);
     }
     void edit(const std::string& file, const std::string& from, const std::string& to) {

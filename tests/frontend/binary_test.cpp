@@ -152,18 +152,6 @@ TEST_F(Binary, APatientOrderDoesNotHoldUpLaterOnes) {
     EXPECT_THAT(next_events(2), ElementsAre("2 saved", "1 saved"));
 }
 
-TEST_F(Binary, AnUnmarkedOrderThatWantsTheRightToCloseWaitsForIt) {
-    first.backend.is_in_doubt = true;
-    log_in();
-    submit({.quantity = 5});
-    until([&] { return !first.backend.checked.empty(); });
-    first.backend.is_in_doubt = false;
-    submit({.quantity = 5});
-    EXPECT_THAT(next_events(1), ElementsAre("2 none"));
-    first.backend.answer_waiting();
-    EXPECT_THAT(next_events(1), ElementsAre("1 none"));
-}
-
 TEST_F(Binary, AWrongSecretIsRefused) {
     client.emplace(ClientOptions{{first.address.text()}, "firm", "not-the-right-secret"}, *this);
     until([&] { return !client->last_error().empty(); });

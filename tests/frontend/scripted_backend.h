@@ -72,7 +72,6 @@ public:
         waiting_.push_back(order);
         return std::nullopt;
     }
-    [[nodiscard]] bool wants_right(const Order& /*order*/) const override { return is_in_doubt; }
     bool send_through(const OrderId& last) override {
         sent_through[last.connection] = last.sequence;
         return true;
@@ -134,7 +133,6 @@ public:
     Incarnation life;
     bool is_ready = true;
     bool is_strict = false;
-    bool is_in_doubt = false;
     bool has_room = true;
     bool takes_cancels = true;
     Price worst_price = market_price;  // Of each approval.

@@ -93,6 +93,7 @@ struct Desk : Listener {
     }
     PriceGuard::Moved move_to(double price) {
         ++place.sequence;
+        board.spans.tell(0, index_of(stock), FigureSpan::at(static_cast<float>(price)));
         return guard.on_prices(std::array{price_near(price)}, std::array{stock}, place);
     }
     // The agent has its turn each millisecond.

@@ -22,6 +22,7 @@ class Story {
 public:
     Story(std::uint64_t seed, const model::Model& model = model::stand_in)
         : dice(seed, underlyings, seed % 3 * 3), model_(model) {
+        valuer_.marks.doubts.begin(dice.reference, valuer_.prices(), 0);
         std::vector<Position> positions;
         for (int count = 0; count < static_cast<int>(seed % 7); ++count) {
             const InstrumentId id = dice.any();
@@ -97,8 +98,19 @@ public:
     }
     void add(const DropEvent& fill) { room.add_fill(dice.reference, fill, valuer_.marks); }
     void believe_every_price() {
-        for (std::uint32_t each = 0; each < underlyings; ++each) {
-            valuer_.marks.beliefs.confirm(InstrumentId{each}, dice.reference, valuer_.prices());
+        for (std::uint32_t each = 0; each < valuer_.prices().size(); ++each) {
+            valuer_.marks.doubts.confirm(each);
+        }
+    }
+    // Some prices and volatilities jump, and none of that is true.
+    void misprint() {
+        std::set<InstrumentId> ids{dice.any(), dice.any(), dice.any()};
+        for (const InstrumentId id : ids) {
+            const Contract& contract = dice.reference.contract(id);
+            const float figure = model::figure_of(contract, valuer_.prices()[raw(id)]);
+            const double step = dice.between(2.3, 6) * model::Scale::of(contract).range_at(figure);
+            const bool falls = step < figure && dice.chance(0.5);
+            valuer_.set(id, price_near(falls ? figure - step : figure + step));
         }
     }
     void look() { room.look(valuer_.marks); }
@@ -240,6 +252,24 @@ TEST_P(Rooms, AreNeverAboveTheTrueRoomOrTheRunsInAnyScenario) {
     }
 }
 
+// In a true deficit, orders may use its depth too.
+TEST_P(Rooms, AreNeverAboveTheTrueRoomUnderFalsePrints) {
+    for (std::uint64_t seed = 0; seed < 3000; ++seed) {
+        Story story(seed, *GetParam());
+        if (seed % 4 == 0) story.adopt(6);
+        for (int count = 0; count < 3; ++count) story.fill();
+        story.believe_every_price();
+        const Losses truth = story.true_room();
+        const double allowed = 4 * rounding(story) + std::max(0.0, -model::least(truth));
+        story.misprint();
+        if (story.dice.chance(0.3)) story.run();
+        story.value();
+        ASSERT_LE(excess(story.room.by_scenario(), truth) + story.room.depth_max(),
+                  allowed + 4 * rounding(story))
+            << seed;
+    }
+}
+
 // Inside the threshold a room rests on its run alone, but then any further move counts in full.
 TEST_P(Rooms, LessTheirDriftAreSoundAfterAnyMovesAndFills) {
     for (std::uint64_t seed = 0; seed < 9000; ++seed) {
@@ -342,6 +372,7 @@ TEST(Marks, TellANewFeedOfALoadsVolatilityAndNotOfYesterdaysTick) {
     while (!before.contract(option).is_option()) option = story.dice.any();
     const Books books(Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, before);
     Valuer valuer(books);
+    valuer.marks.doubts.begin(before, valuer.prices(), 0);
     valuer.set(option, price_near(2));
     Revision load{.extent = before.extent(), .edition = before.edition()};
     load.contracts.push_back({.instrument = option, .contract = before.contract(option)});

@@ -72,6 +72,35 @@ TEST_F(Published, ABadValueChangesNothingAndProvesNoLife) {
     EXPECT_EQ(inbox.volatilities_waiting(), 0U);
 }
 
+TEST_F(Published, AConfirmationStandsWhileThePriceKeepsNear) {
+    const auto is_confirmed = [&] {
+        inbox.take_ticks(ticks);
+        return prices::Remark{ticks.at(0).remark}.is_confirmed();
+    };
+    EXPECT_EQ(inbox.put_confirmation("NOPE"), FeedResult::unknown_symbol);
+    EXPECT_EQ(inbox.put_confirmation("ACME"), FeedResult::nothing_published);
+    ASSERT_EQ(price("ACME", 60), FeedResult::taken);
+    EXPECT_FALSE(is_confirmed());
+    ASSERT_EQ(inbox.put_confirmation("ACME"), FeedResult::taken);
+    EXPECT_TRUE(is_confirmed());
+    for (const auto& [amount, stands] : {std::pair{61, true}, {90, false}, {60, false}}) {
+        ASSERT_EQ(price("ACME", amount), FeedResult::taken);
+        EXPECT_EQ(is_confirmed(), stands) << amount;
+    }
+}
+
+TEST_F(Published, APriceUnderParityKeepsTheVolatilityAndTellsTheDiscount) {
+    ASSERT_EQ(price("ACME", 80), FeedResult::taken);
+    inbox.take_ticks(ticks);
+    EXPECT_EQ(price("ACME-P100", 12), FeedResult::no_volatility_fits);
+    EXPECT_EQ(take_tick(put), firm.contract(put).volatility);
+    EXPECT_NEAR(prices::Remark{ticks.at(0).remark}.discount(),
+                model::value_of(firm.contract(put), price_near(80)) - 12, 1e-4);
+    ASSERT_EQ(price("ACME-P100", 21), FeedResult::taken);
+    inbox.take_ticks(ticks);
+    EXPECT_EQ(ticks.at(0).remark, 0U);
+}
+
 TEST_F(Published, AnOptionsPriceBecomesItsVolatility) {
     ASSERT_EQ(price("ACME", 95), FeedResult::taken);
     for (const double amount : {4.99, 5.0, 99.0}) {

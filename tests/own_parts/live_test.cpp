@@ -116,6 +116,45 @@ TEST_F(OwnParts, AVolatilityOutlastsAFailoverAndItsFeedWithNoRevision) {
     EXPECT_EQ(revisions(), 0U);
 }
 
+TEST_F(OwnParts, AJumpIsChargedForUntilTheFeedOrAnOperatorConfirmsIt) {
+    config::ClusterFile file{.feeds = 0};
+    file.settings.gain_wait = 1h;
+    begin(file);
+    Feed feed(cluster_->file().path);
+    const std::jthread beating = beat(feed);
+    publish_all_but(feed, "");
+    ASSERT_TRUE(trades("A001"));
+    // Of a sale at the market, whose margin alone is 12%.
+    const auto costs = [&](double price, double charge) {
+        ++last_id_.sequence;
+        const Answer answer = gateway_->check(
+            {.id = last_id_,
+             .account = gateway_->find_account("A001").value_or(AccountId{}),
+             .instrument = gateway_->find_instrument("ACME").value_or(InstrumentId{}),
+             .side = Side::sell,
+             .quantity = 1,
+             .price = price_near(price)});
+        if (answer.verdict == Verdict::approve) std::ignore = gateway_->cancel(answer.token);
+        Listener deaf;
+        gateway_->poll(deaf);
+        return std::abs(to_double(answer.charge) - charge) < 0.01;
+    };
+    ASSERT_EQ(feed.publish_price("ACME", price_near(70)), FeedResult::taken);
+    ASSERT_TRUE(eventually([&] { return costs(70, 30 + 12); }));
+    ASSERT_EQ(feed.confirm("ACME"), FeedResult::taken);
+    EXPECT_TRUE(eventually([&] { return costs(70, 8.4); }));
+
+    ASSERT_EQ(feed.publish_price("ACME", price_near(50)), FeedResult::taken);
+    ASSERT_TRUE(eventually([&] { return costs(50, 20 + 8.4); }));
+    // The first may reach a leader before the price does.
+    const operate::Request word{"confirm-prices",
+                                {{"symbol", "ACME"}, {"who", "test"}, {"why", "news"}}};
+    EXPECT_TRUE(eventually([&] {
+        must(operate::perform(*session_, word, 30s));
+        return costs(50, 6);
+    }));
+}
+
 TEST_F(OwnParts, AnImportedStockWaitsUntilTheFeedHasPricedIt) {
     begin({.feeds = 0});
     Feed feed(cluster_->file().path);

@@ -30,15 +30,10 @@ protected:
         const Ticket* ticket = insist(0, order, 100ms);
         return ticket == nullptr ? NAN : to_double(ticket->answer.value_or(Answer{}).charge);
     }
-    // An order that can pay in full doesn't wait for the right to close. One that can't fetches it.
-    double charge_with_right(const Order& order, double price) {
-        world().run_for(50ms);
-        Order too_large = order;
-        too_large.quantity = 1'000'000;
-        too_large.price = price_near(price);
-        EXPECT_NE(reason(0, too_large), Reason::none);
-        world().run_for(30ms);
-        return charge(order, price);
+    // An operator says that all moves are real. It leaves time for the runs.
+    void confirm(Duration then = 3s) {
+        command({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+        world().run_for(then);
     }
 };
 

@@ -30,18 +30,17 @@ TEST_F(BadPrint, ALowVolatilityIsNoRoomForAWriter) {
 }
 
 // At the true price it has 26,000 for a fall of ALFA's sector, which a purchase of BRAVO loses in.
-TEST_F(BadPrint, AFalseDeficitLendsNoMoreSlackThanThereIs) {
+TEST_F(BadPrint, AFalseLossLendsNoMoreSlackThanThereIs) {
     const AccountId seller = add_account(blueprint.firm, 2000, {{alfa, 0, -1000}});
     start();
     print(alfa, 1000, 4s);
-    ASSERT_LT(detail(seller).row.limit, Money{});
     EXPECT_FALSE(insist(0, order(seller, 6000, bravo), 500ms));
     Order close = order(seller, 1000);
     close.closes = true;
-    EXPECT_EQ(reason(0, close, 500ms), Reason::none);
+    EXPECT_EQ(reason(0, close, 500ms), Reason::price_move);
 }
 
-TEST_F(BadPrint, AWriterInDeficitCanBuyItsPutsBackAfterARealCrash) {
+TEST_F(BadPrint, AWriterInDeficitCanBuyItsPutsBackAfterAConfirmedCrash) {
     Contract put = blueprint.firm.contract(alfa_put);
     put.strike = 85;
     put.expiry_days = 14;
@@ -49,8 +48,9 @@ TEST_F(BadPrint, AWriterInDeficitCanBuyItsPutsBackAfterARealCrash) {
     const AccountId writer = add_account(blueprint.firm, 25'000, {{far, 0, -1000}});
     start();
     print(alfa, 70, 4s);
-    ASSERT_LT(detail(writer).row.limit, Money{});
     EXPECT_FALSE(insist(0, sale(writer, 20'000, bravo), 200ms));
+    confirm(4s);
+    ASSERT_LT(detail(writer).row.limit, Money{});
     for (int turn = 0; turn < 2; ++turn) {
         Order close = filling(order(writer, 500, far));
         close.closes = true;
@@ -60,20 +60,22 @@ TEST_F(BadPrint, AWriterInDeficitCanBuyItsPutsBackAfterARealCrash) {
     EXPECT_EQ(position(writer, far), 0);
 }
 
-TEST_F(BadPrint, AShortCanBeClosedAfterARealJump) {
+TEST_F(BadPrint, AShortCanBeClosedOnceAJumpHasLasted) {
     const AccountId seller = add_account(blueprint.firm, 2000, {{alfa, 0, -1000}});
     start();
     print(alfa, 150, 4s);
     Order close = order(seller, 1000);
     close.closes = true;
+    EXPECT_EQ(reason(0, close, 500ms), Reason::price_move);
+    world().run_for(gain_wait);
     EXPECT_EQ(reason(0, close, 500ms), Reason::none);
 }
 
-// Once a part has filled, its sheet can't tell the rest from a hedge.
 TEST_F(BadPrint, AWriterThatHasTriedBeforeCanStillBuyItsPutsBack) {
     const AccountId writer = add_account(blueprint.firm, 5000, {{alfa_put, 0, -100}});
     start();
-    print(alfa, 70);
+    print(alfa, 70, 100ms);
+    confirm();
     ASSERT_LT(detail(writer).row.limit, Money{});
     Order close = order(writer, 100, alfa_put);
     close.closes = true;
@@ -91,8 +93,8 @@ TEST_F(BadPrint, AWriterThatHasTriedBeforeCanStillBuyItsPutsBack) {
     EXPECT_EQ(position(writer, alfa_put), 0);
 }
 
-// A print puts it in deficit, and makes its short leg seem to be all its risk. In truth each share
-// that it buys back adds 6 to its margin.
+// A print makes its short leg seem to be all its risk. In truth each share that it buys back adds 6
+// to its margin, and overpays by 100.
 class MisprintedPair : public BadPrint {
 protected:
     Quantity bought_back_with_a_limit_of(double limit) {
@@ -100,7 +102,6 @@ protected:
             add_account(blueprint.firm, limit, {{alfa, 0, -1000}, {bravo, 0, 2000}});
         start();
         print(alfa, 200);
-        EXPECT_LT(detail(paired).row.limit, Money{});
         Order slice = order(paired, 50);
         slice.closes = true;
         Quantity bought = 0;
@@ -110,20 +111,17 @@ protected:
 };
 
 TEST_F(MisprintedPair, ClosesNoMoreOfALegThanItsTrueRoomBears) {
-    const Quantity bought = bought_back_with_a_limit_of(3000);
-    EXPECT_LE(bought, 500);
-    EXPECT_GE(bought, 400);
+    EXPECT_LE(bought_back_with_a_limit_of(3000) * 106, 3000);
 }
 
-TEST_F(MisprintedPair, ClosesAllOfItIfThatFitsAtBothPrices) {
-    EXPECT_EQ(bought_back_with_a_limit_of(7000), 1000);
+TEST_F(MisprintedPair, ClosesAllOfItIfItHasRoomForTheJumpAndForWhatItOverpays) {
+    EXPECT_EQ(bought_back_with_a_limit_of(250'000), 1000);
 }
 
-// Its sale of the leg that is printed low is charged a tenth of what it can truly lose. Once that
-// has filled, its margin is 6 for each share of BRAVO.
+// Once its sale of the leg that is printed low has filled, its margin is 6 for each share of BRAVO.
 TEST_F(BadPrint, AReduceOnlySaleOfOneLegOfAPairMakesNoRoomAtTheTruePrice) {
     const AccountId paired =
-        add_account(blueprint.firm, 100'000, {{alfa, 0, 1000}, {bravo, 0, -2500}});
+        add_account(blueprint.firm, 130'000, {{alfa, 0, 1000}, {bravo, 0, -2500}});
     start();
     print(alfa, 10);
     Order close = closing(paired, 1000);
@@ -153,7 +151,7 @@ TEST_F(BadPrint, OptionsThatAreSoldAtAPrintHedgeNoMore) {
     EXPECT_TRUE(insist(0, offer, 500ms));
 }
 
-// Each run takes in a gain of under 1%.
+// Each purchase gains under 1%.
 TEST_F(BadPrint, SmallGainsDoNotAddUpOverRuns) {
     blueprint.settings.gain_wait = 60s;
     const AccountId buyer = add_account(blueprint.firm, 100'000);
@@ -165,7 +163,7 @@ TEST_F(BadPrint, SmallGainsDoNotAddUpOverRuns) {
         ASSERT_TRUE(insist(0, small, 100ms));
         world().run_for(2500ms);
     }
-    ASSERT_GT(detail(buyer).row.limit, money_below(106'000));
+    EXPECT_LT(detail(buyer).row.limit, money_below(101'000));
     EXPECT_FALSE(insist(0, order(buyer, 13'600, delta), 500ms));
     EXPECT_TRUE(insist(0, order(buyer, 12'000, delta), 500ms));
 }

@@ -259,9 +259,13 @@ TEST_F(DeficitProof, AShortPrintOfAVolatilityCancelsNothing) {
     for (int turn = 0; turn < 4; ++turn) rest(sale(writer, 30, alfa_call));
     cluster().market().set(alfa_call, price_near(1.5));
     world().run_for(3s);
-    EXPECT_TRUE(has_alerted(writer));
     EXPECT_EQ(open_orders(), 4);
     world().run_for(4s);
+    EXPECT_FALSE(has_alerted(writer));
+    EXPECT_EQ(open_orders(), 4);
+    command({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+    world().run_for(7s);
+    EXPECT_TRUE(has_alerted(writer));
     EXPECT_LT(open_orders(), 4);
 }
 

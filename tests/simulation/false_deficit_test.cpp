@@ -6,15 +6,14 @@ namespace headroom::sim {
 namespace {
 
 // At the true price it has 26,000 for a fall of ALFA's sector, and a share of BRAVO loses 6 in it.
-// The print claims 40,800. A higher one would hold the account to reduce-only orders.
-TEST_F(BadPrint, AFalseDeficitStillLendsTheSlackThatThereIs) {
+// The print leaves none, and would claim 40,800 as a deficit's slack.
+TEST_F(BadPrint, AFalseLossLendsNoSlackUntilItIsOver) {
     const AccountId seller = add_account(blueprint.firm, 2000, {{alfa, 0, -1000}});
     start();
     print(alfa, 170, 4s);
-    ASSERT_LT(detail(seller).row.limit, Money{});
-    EXPECT_FALSE(insist(0, order(seller, 4400, bravo), 500ms));
-    EXPECT_TRUE(insist(0, order(seller, 100, bravo), 500ms));
-    Quantity bought = 100;
+    EXPECT_EQ(reason(0, order(seller, 100, bravo), 500ms), Reason::price_move);
+    print(alfa, 100, 100ms);
+    Quantity bought = 0;
     while (ask(0, order(seller, 100, bravo), 200ms).approved()) bought += 100;
     EXPECT_LE(bought * 6, 26'000);
     EXPECT_GE(bought * 6, 13'000);
@@ -40,7 +39,7 @@ protected:
 
 TEST_P(FilledLeg, SoldAtALowPrintLeavesThePairWithinItsLimit) {
     const AccountId paired =
-        add_account(blueprint.firm, 100'000, {{alfa, 0, 1000}, {bravo, 0, -2500}});
+        add_account(blueprint.firm, 130'000, {{alfa, 0, 1000}, {bravo, 0, -2500}});
     start();
     print(alfa, 10);
     ASSERT_EQ(trade(closing(paired, 1000), 100), 1000);
@@ -51,17 +50,17 @@ TEST_P(FilledLeg, SoldAtALowPrintLeavesThePairWithinItsLimit) {
     EXPECT_EQ(position(paired, bravo), -2500 - sold);
 }
 
-// In truth each share that it buys back adds 6 to its margin, so it has room for 500.
+// In truth each share that it buys back adds 6 to its margin.
 TEST_P(FilledLeg, BoughtAtAHighPrintLeavesThePairWithinItsLimit) {
     const AccountId paired =
-        add_account(blueprint.firm, 3000, {{alfa, 0, -1000}, {bravo, 0, 2000}});
+        add_account(blueprint.firm, 125'000, {{alfa, 0, -1000}, {bravo, 0, 2000}});
     start();
     print(alfa, 200);
     Order close = order(paired, 50);
     close.closes = true;
     const Quantity closed = trade(close, 100);
     const Quantity bought = trade(order(paired, 50, bravo), 40);
-    EXPECT_GE(closed, GetParam() > 1s ? 400 : 50);  // What a fill gains by the print is withheld.
+    EXPECT_GE(closed, 400);
     EXPECT_GE(true_limit(paired), 0);
     EXPECT_EQ(position(paired), closed - 1000);
     EXPECT_EQ(position(paired, bravo), 2000 + bought);

@@ -1,4 +1,4 @@
-// A gain that is in doubt hides no real loss, and hedges still net in a real crash.
+// A gain that is in doubt hides no real loss, and hedges on one underlying still net.
 #include "bad_print.h"
 
 namespace headroom::sim {
@@ -130,13 +130,15 @@ TEST_F(BadPrint, AHedgeOnTheSameUnderlyingNets) {
     EXPECT_TRUE(may_spend(hedged));
 }
 
-TEST_F(BadPrint, ALongAndShortBookNetsInACrash) {
+TEST_F(BadPrint, ALongAndShortBookNetsOnceACrashIsConfirmed) {
     const AccountId neutral =
         add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {bravo, 0, -2500}});
     blueprint.run_time = 2s;
     start();
     cluster().market().move({alfa, bravo, corn, delta}, 0.6, 100ms);
     world().run_for(300ms);
+    EXPECT_FALSE(may_spend(neutral));
+    confirm(200ms);
     EXPECT_TRUE(may_spend(neutral));
 }
 
@@ -165,9 +167,10 @@ protected:
     }
 };
 
-TEST_F(WildCrash, AHolderSellsItsCalls) {
+TEST_F(WildCrash, AHolderSellsItsCallsOnceItIsConfirmed) {
     const AccountId holder = add_account(blueprint.firm, 5'000, {{alfa_call, 0, 100}});
     crash();
+    confirm();
     EXPECT_EQ(reason(0, closing(holder, 100, alfa_call), 500ms), Reason::none);
 }
 
@@ -175,6 +178,7 @@ TEST_F(WildCrash, OrAPartAtATimeAndThenTradesOn) {
     const AccountId holder = add_account(blueprint.firm, 5'000, {{alfa_call, 0, 100}});
     crash();
     EXPECT_EQ(reason(0, order(holder, 10, delta), 100ms), Reason::none);
+    confirm();
     for (std::uint32_t gateway = 0; gateway < 2; ++gateway) {
         EXPECT_EQ(reason(gateway, filling(closing(holder, 50, alfa_call)), 500ms), Reason::none);
         world().run_for(1s);
@@ -183,7 +187,7 @@ TEST_F(WildCrash, OrAPartAtATimeAndThenTradesOn) {
     EXPECT_EQ(reason(0, order(holder, 10, delta), 100ms), Reason::none);
 }
 
-TEST_F(WildCrash, TheSlackOfThatSaleServesNoOtherOrder) {
+TEST_F(WildCrash, ItsCallsLendNoSlackThoughItTriesToSellThem) {
     const AccountId holder = add_account(blueprint.firm, 1'000, {{alfa_call, 0, 100}});
     crash();
     const Order short_sale = sale(holder, 250, delta);
@@ -191,7 +195,7 @@ TEST_F(WildCrash, TheSlackOfThatSaleServesNoOtherOrder) {
     Order fleeting = closing(holder, 100, alfa_call);
     fleeting.price = price_near(1.5);
     fleeting.handling.time_in_force = TimeInForce::immediate_or_cancel;
-    EXPECT_EQ(reason(0, fleeting, 500ms), Reason::none);
+    EXPECT_EQ(verdict_of(reason(0, fleeting, 500ms)), Verdict::refuse_unavailable);
     EXPECT_FALSE(insist(0, short_sale, 1s));
     EXPECT_EQ(reason(0, sale(holder, 10, delta), 100ms), Reason::none);
 }
@@ -214,6 +218,7 @@ TEST_F(BadPrint, AWriterThatTriesToCloseIsRunBeforeIdleHolders) {
     blueprint.run_time = 1s;
     start();
     print(alfa, 140, 200ms);
+    confirm(0s);
     Order close = order(writer, 100, alfa_call);
     close.closes = true;
     close.price = price_near(model::value_of(blueprint.firm.contract(alfa_call), price_near(140)));

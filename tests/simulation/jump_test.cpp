@@ -27,8 +27,9 @@ TEST_F(Jump, ABadPrintIsNoRoomAndItsEndGivesTheLosersTheirsBack) {
     print(1);
     EXPECT_NEAR(limit(seller), 3000, 1);
     EXPECT_FALSE(may_spend(seller));
-    EXPECT_LT(limit(geared), 0);
-    print(100);
+    EXPECT_NE(reason(0, order(geared, 10, delta), 100ms), Reason::none);
+    print(100, 100ms);
+    EXPECT_EQ(reason(0, order(geared, 10, delta), 100ms), Reason::none);
     EXPECT_NEAR(limit(geared), 3000, 1);
 }
 

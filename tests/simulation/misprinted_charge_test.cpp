@@ -64,11 +64,13 @@ TEST_F(BadPrint, ADeadGatewaysOfferStaysChargedAtALowPrint) {
     EXPECT_TRUE(insist(1, sale(seller, 100, delta), 100ms));
 }
 
-TEST_F(BadPrint, ACrashOfTheWholeMarketAddsOnlyTheOldMargin) {
+TEST_F(BadPrint, ACrashOfTheWholeMarketIsChargedLikeAnyJumpUntilItIsConfirmed) {
     start();
     cluster().market().move({alfa, bravo, corn, delta}, 0.6, 100ms);
     world().run_for(300ms);
-    EXPECT_NEAR(charge(sale(roomy, 1), 60), 12, 0.1);
+    EXPECT_NEAR(charge(sale(roomy, 1), 60), 40 + 12, 0.1);
+    confirm(50ms);
+    EXPECT_NEAR(charge(sale(roomy, 1), 60), 7.2, 0.1);
 }
 
 TEST_F(BadPrint, AnOptionIsChargedForTheVolatilityThatHadLasted) {
@@ -109,51 +111,33 @@ TEST_F(BadPrint, AReduceOnlySaleOfAHedgeIsChargedForThePriceThatHadLasted) {
     EXPECT_GE(charge(closing(hedged, 1, alfa_put), 5), 0.99 * put);
 }
 
-TEST_F(BadPrint, SalesAtALowPrintThatTogetherExceedAHoldingPayForTheExcess) {
-    start();
-    print(alfa, 50, 50ms);
-    EXPECT_NEAR(charge_with_right(filling(sale(investor, 600)), 50), 600 * 12, 1);
-    world().run_for(5s);
-    EXPECT_NEAR(charge_with_right(sale(investor, 300), 50), 300 * 12, 1);
-    EXPECT_NEAR(charge_with_right(sale(investor, 100), 50), 100 * 12, 1);
-    EXPECT_GE(charge_with_right(sale(investor, 100), 50), 100 * 62);
-}
-
-TEST_F(BadPrint, AReduceOnlySaleAtALowPrintUsesUpTheHolding) {
-    start();
-    print(alfa, 50, 50ms);
-    EXPECT_NEAR(charge(closing(investor, 950), 50), 950 * 6, 1);
-    EXPECT_NEAR(charge_with_right(sale(investor, 100), 50), 50 * 12 + 50 * 62, 1);
-}
-
-// Each has lost next to nothing by the print.
-TEST_F(BadPrint, OnlyWhatALowPrintHasCostTheHoldingsExcusesASale) {
-    Contract call = blueprint.firm.contract(alfa_call);
-    call.strike = 150;
-    const InstrumentId far = blueprint.firm.add(Instrument{"FAR", "metals", call}).value();
-    const AccountId with_calls = add_account(blueprint.firm, 1e5, {{far, 0, 100}});
+TEST_F(BadPrint, NoHoldingSparesASaleAtALowPrint) {
     const AccountId hedged = add_account(blueprint.firm, 1e5, {{alfa, 0, 100}, {alfa_put, 0, 10}});
-    const AccountId bidder = add_account(blueprint.firm, 1e5);
     start();
-    ASSERT_FALSE(std::isnan(charge(order(bidder, 1000), 30)));
-    world().run_for(50ms);
-    cluster().apply(Fault::kill, gateway_node(0));
-    cluster().apply(Fault::start, gateway_node(0));
-    world().run_for(6s);
     print(alfa, 50, 50ms);
-    EXPECT_NEAR(charge_with_right(sale(with_calls, 100), 50), 100 * 62, 10);
-    EXPECT_NEAR(charge_with_right(sale(bidder, 100), 50), 100 * 62, 1);
-    EXPECT_NEAR(charge_with_right(sale(hedged, 80), 50), 80 * 62 - 0.8 * 640, 20);
+    for (const AccountId account : {investor, hedged}) {
+        EXPECT_NEAR(charge(sale(account, 40), 50), 40 * 62, 1);
+        EXPECT_NEAR(charge(closing(account, 40), 50), 40 * 62, 1);
+    }
 }
 
-TEST_F(BadPrint, OnlyItsOwnWriterIsExcusedABidAtAHighVolatility) {
+TEST_F(BadPrint, NorAWriterABidAtAHighVolatility) {
     const AccountId writer = add_account(blueprint.firm, 1e5, {{alfa_put, 0, -10}});
     start();
     print(alfa_put, 3, 50ms);
-    const double in_full = charge(order(roomy, 10, alfa_put), 30);
-    EXPECT_EQ(charge_with_right(order(investor, 10, alfa_put), 30), in_full);
-    EXPECT_LT(charge_with_right(order(writer, 10, alfa_put), 30), in_full / 2);
-    EXPECT_EQ(charge_with_right(order(writer, 10, alfa_put), 30), in_full);
+    Order close = order(writer, 10, alfa_put);
+    close.closes = true;
+    EXPECT_EQ(charge(close, 30), charge(order(roomy, 10, alfa_put), 30));
+}
+
+// At the print it has 16,000 of room, and 12,000 more where a sale loses.
+TEST_F(BadPrint, SalesAtALowPrintOnAllGatewaysTogetherFitAtTheTruePrice) {
+    const AccountId holder = add_account(blueprint.firm, 60'000, {{alfa, 0, 1000}});
+    start();
+    print(alfa, 50, 50ms);
+    Order offer = sale(holder, 300);
+    offer.price = price_near(50.01);
+    EXPECT_EQ(approved_of_rivals(offer, 1s), 300);
 }
 
 // What the short leg has lost by the print, the long one has gained.
@@ -166,7 +150,7 @@ TEST_F(BadPrint, ASpreadsShortLegIsBoughtBackAtAHighVolatilityForWhatItOverpays)
     print(lower, 3, 0s);
     print(alfa_put, 3, 50ms);
     const double in_full = charge(order(roomy, 5, alfa_put), 30);
-    EXPECT_GT(charge_with_right(order(spread, 5, alfa_put), 30), 0.95 * in_full);
+    EXPECT_GT(charge(order(spread, 5, alfa_put), 30), 0.95 * in_full);
     Order close = order(spread, 5, alfa_put);
     close.closes = true;
     EXPECT_GT(charge(close, 30), 0.95 * in_full);
@@ -201,11 +185,12 @@ TEST_F(BadPrint, ARiskReversalsShortLegIsBoughtBackAtAHighVolatilityForWhatItOve
     EXPECT_GT(charge(close, 30), 0.95 * charge(order(roomy, 10, alfa_call), 30));
 }
 
-TEST_F(BadPrint, ALightlyHedgedHolderInDeficitSellsAllInARealCrash) {
+TEST_F(BadPrint, ALightlyHedgedHolderInDeficitSellsAllInAConfirmedCrash) {
     const AccountId covered =
         add_account(blueprint.firm, 1'000, {{alfa, 0, 1000}, {alfa_call, 0, -30}});
     start();
-    print(alfa, 70);
+    print(alfa, 70, 100ms);
+    confirm();
     ASSERT_EQ(detail(covered).row.deficit, 1);
     EXPECT_EQ(reason(0, closing(covered, 1000), 500ms), Reason::none);
 }
@@ -216,7 +201,7 @@ TEST_F(BadPrint, ASpreadsShortLegIsBoughtBackNoFurtherThanItsTrueEquityGoes) {
     put.strike -= 1;
     const InstrumentId lower = blueprint.firm.add(Instrument{"LOWER", "metals", put}).value();
     const AccountId spread =
-        add_account(blueprint.firm, 9000, {{alfa_put, 0, -50}, {lower, 0, 50}});
+        add_account(blueprint.firm, 25'000, {{alfa_put, 0, -50}, {lower, 0, 50}});
     start();
     print(lower, 3, 0s);
     print(alfa_put, 3, 1s);
@@ -233,7 +218,7 @@ TEST_F(BadPrint, ASpreadsShortLegIsBoughtBackNoFurtherThanItsTrueEquityGoes) {
     }
     const auto bought = static_cast<double>(50 + position(spread, alfa_put));
     EXPECT_GT(bought, 0);
-    EXPECT_LE(bought * printed.multiplier * (price - truth), 9000);
+    EXPECT_LE(bought * printed.multiplier * (price - truth), 25'000);
 }
 
 class HedgedDeficit : public BadPrint {
@@ -244,6 +229,8 @@ protected:
             add_account(blueprint.firm, 0, {{alfa, 0, 1000}, {alfa_put, 0, puts}});
         start();
         print(alfa, 70);
+        EXPECT_EQ(detail(holder).row.deficit, 0);
+        confirm();
         EXPECT_EQ(detail(holder).row.deficit, 1);
         Order whole = closing(holder, 1000);
         whole.price = price_near(70);
@@ -251,13 +238,13 @@ protected:
     }
 };
 
-TEST_F(HedgedDeficit, SellsAllInARealCrashIfItsHedgeHasGainedLessThanTheMargin) {
+TEST_F(HedgedDeficit, SellsAllInAConfirmedCrashIfItsHedgeHasGainedLessThanTheMargin) {
     EXPECT_EQ(sell_all_with(28), Reason::none);
 }
 
-TEST_F(HedgedDeficit, SellsAllInARealCrashWhateverItsHedgeHasGained) {
-    const Reason answer = sell_all_with(55);
-    support::known_issue("hedged-close-at-a-print", [&] { EXPECT_EQ(answer, Reason::none); });
+// With over 50 puts, those that are left would need more margin than the hedged shares do.
+TEST_F(HedgedDeficit, SellsAllInAConfirmedCrashIfItsHedgeHasGainedMore) {
+    EXPECT_EQ(sell_all_with(45), Reason::none);
 }
 
 TEST_F(HedgedDeficit, IsNotDeepenedByASaleAtAFalsePrint) {
@@ -271,16 +258,17 @@ TEST_F(HedgedDeficit, IsNotDeepenedByASaleAtAFalsePrint) {
     world().run_for(100ms);
     print(alfa, 100, gain_wait);
     const double left = to_double(detail(holder).row.limit);
-    support::known_issue("hedged-close-deepens-deficit", [&] { EXPECT_GE(left, shown); });
+    EXPECT_GE(left, shown);
 }
 
-TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfARealCrashWithPlainOrders) {
+TEST_F(BadPrint, WritersAndCoveredHoldersGetOutOfAConfirmedCrashWithPlainOrders) {
     const AccountId writer = add_account(blueprint.firm, 25'000, {{alfa_put, 0, -100}});
     const AccountId covered =
         add_account(blueprint.firm, 33'000, {{alfa, 0, 1000}, {alfa_call, 0, -100}});
     start();
     print(alfa_put, 0.6, 0s);
     print(alfa, 70, 50ms);
+    confirm(50ms);
     EXPECT_EQ(reason(0, order(writer, 100, alfa_put), 200ms), Reason::none);
     EXPECT_EQ(reason(0, sale(covered, 900), 200ms), Reason::none);
 }
@@ -329,15 +317,55 @@ TEST_F(BadPrint, AHoldingThatIsSoldAtAFalsePrintLeavesNoDeficit) {
     world().run_for(100ms);
     print(alfa, 100, gain_wait);
     const double left = to_double(detail(geared).row.limit);
-    support::known_issue("holding-sold-at-a-false-print", [&] { EXPECT_GE(left, 0); });
+    EXPECT_GE(left, 0);
 }
 
-TEST_F(BadPrint, AHolderCanSellInARealCrash) {
+TEST_F(BadPrint, AHolderCanSellInARealCrashOnceItHasLastedOrIsConfirmed) {
     start();
     print(alfa, 70);
+    EXPECT_EQ(reason(0, sale(geared, 100), 100ms), Reason::price_move);
+    world().run_for(gain_wait);
     EXPECT_EQ(reason(0, sale(geared, 100), 100ms), Reason::none);
     print(alfa, 30);
+    EXPECT_EQ(reason(0, closing(geared, 100), 100ms), Reason::price_move);
+    confirm();
     EXPECT_EQ(reason(0, closing(geared, 100), 100ms), Reason::none);
+}
+
+TEST_F(BadPrint, APartlyHedgedHolderClosesInAConfirmedCrashBeforeItsNextRun) {
+    const AccountId holder =
+        add_account(blueprint.firm, 3000, {{alfa, 0, 1000}, {alfa_put, 0, 28}});
+    blueprint.run_time = 60s;
+    start();
+    print(alfa, 70, 1s);
+    confirm(100ms);
+    Order whole = closing(holder, 1000);
+    whole.price = price_near(70);
+    EXPECT_EQ(reason(0, whole, 500ms), Reason::none);
+}
+
+// It is run at 80, sells there, and ends with no position and 2,000 in cash.
+TEST_F(BadPrint, AHolderThatSoldAtTheBottomTradesOnBeforeItsNextRun) {
+    const AccountId holder = add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}});
+    start();
+    print(alfa, 80, gain_wait + 1s);
+    const auto set_workers = [&](Fault fault) {
+        for (const NodeId node : world().nodes()) {
+            if (node.role == Role::risk) cluster().apply(fault, node);
+        }
+    };
+    set_workers(Fault::pause);
+    Order whole = filling(closing(holder, 1000));
+    whole.price = price_near(80);
+    ASSERT_EQ(reason(0, whole, 500ms), Reason::none);
+    world().run_for(100ms);
+    print(alfa, 95, 1s);
+    EXPECT_EQ(detail(holder).row.deficit, 0);
+    const Reason before_the_run = reason(0, sale(holder, 1, delta), 500ms);
+    set_workers(Fault::resume);
+    EXPECT_TRUE(insist(0, sale(holder, 1, delta), 5s));
+    support::known_issue("rebound-after-a-sale", name_of(before_the_run),
+                         {.right = "none", .wrong = "price_move"});
 }
 
 }  // namespace

@@ -272,6 +272,8 @@ TEST_F(Storm, ATakeoverStopsOnlyThoseThatItHasCostTooMuch) {
     // It has lost 350, and its margin has grown by 42. A share of the other name takes 7.5.
     EXPECT_NE(reason(1, sale(small_short, 355, delta), 100ms), Reason::none);
     EXPECT_EQ(reason(1, sale(small_short, 330, delta), 100ms), Reason::none);
+    command({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+    world().run_for(50ms);
     EXPECT_EQ(reason(2, order(large_short, 100), 100ms), Reason::none);
 }
 

@@ -33,7 +33,6 @@ public:
                                   const Labels& labels) = 0;
     virtual std::optional<Answer> submit(const Order& order, Duration patience,
                                          const Standing& replaced) = 0;
-    [[nodiscard]] virtual bool wants_right(const Order& /*order*/) const { return false; }
     virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;
     virtual bool send_through(const OrderId& last) = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;

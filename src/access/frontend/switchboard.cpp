@@ -91,8 +91,7 @@ void Switchboard::submit(Permit& permit, Order order, Duration patience, const L
     } else if (order.replaces.token != Token{}) {
         reason = prepare_amend(order, replaced);
     }
-    if (order.closes || backend_.wants_right(order))
-        patience = std::max(patience, reduce_only_patience);
+    if (order.closes) patience = std::max(patience, reduce_only_patience);
     if (reason != Reason::none) {
         answer(order, {.verdict = verdict_of(reason), .reason = reason});
     } else if (const auto first = backend_.submit(order, patience, replaced)) {

@@ -213,9 +213,6 @@ std::optional<Answer> Gateway::submit(const Order& amend, Duration patience,
     if (parts_->is_forked()) return Answer{};
     return parts_->core.checker().submit(amend, patience, replaced);
 }
-bool Gateway::wants_right(const Order& order) const {
-    return parts_->core.checker().wants_right(order);
-}
 void Gateway::expect(const Order& order) const { parts_->core.checker().expect(order); }
 bool Gateway::send_through(const OrderId& last) {
     return !parts_->is_forked() && parts_->core.checker().send_through(last);

@@ -59,9 +59,6 @@ public:
                                  const Standing& replaced) override {
         return gateway_.submit(order, patience, replaced);
     }
-    [[nodiscard]] bool wants_right(const Order& order) const override {
-        return gateway_.wants_right(order);
-    }
     bool send_through(const OrderId& last) override { return gateway_.send_through(last); }
     bool cancel(const Token& token, AccountId account) override {
         return gateway_.cancel(token, account);

@@ -14,6 +14,7 @@
 #include "gateway/gap_line.h"
 #include "gateway/instrument_line.h"
 #include "gateway/sheet_table.h"
+#include "gateway/span_table.h"
 #include "gateway/tuning.h"
 #include "model/model.h"
 #include "protocol/budget.h"
@@ -121,7 +122,7 @@ struct Board {
           besides(accounts_max),
           instruments(instruments_max),
           closable(instruments_max),
-          before_jump(instruments_max),
+          spans(topology.shards, instruments_max),
           shards(topology.shards),
           lenders(topology.shards),
           moves(topology.shards, instruments_max),
@@ -139,12 +140,7 @@ struct Board {
     Table<InstrumentLine> instruments;
     // One bit for each shard on which a restriction lets reduce-only orders pass.
     Table<std::atomic<std::uint32_t>> closable;
-    struct BeforeJump {
-        model::Mark lasted;   // Or else a leader's word, or the first that were seen.
-        model::Mark latest;   // The last that were in no doubt.
-        model::Mark interim;  // In doubt themselves, or NaN. See model::LastingFigures.
-    };
-    Table<BeforeJump> before_jump;  // By index.
+    SpanTable spans;
     std::vector<ShardLine> shards;
     std::vector<LenderLine> lenders;  // By shard.
     std::atomic<std::uint32_t> account_count{0};
@@ -160,7 +156,6 @@ struct Board {
     std::atomic<bool> exchanges_tried{false};
     std::atomic<bool> foreign_cancels_full{false};
     std::atomic<std::uint32_t> contracts_version{0};  // It grows after any has changed.
-    std::atomic<int> market_way{0};  // -1 or 1 once most names have gone far down or up.
     MoveTable moves;
     SheetTable sheets;
     ClosingTable closings;

@@ -237,29 +237,21 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
     // A second record comes out of the reserve, and the next answer finds that much less room.
     const std::uint64_t serial =
         order.handling.is_plain() ? ring_.commit() : ring_.commit_with(order.handling);
-    const Misprint& misprint = judge_.misprint();
-    if (answer.reason != Reason::none) {
-        if (misprint.right_wanted != 0 && (entry == Entry::wish || may_pass_soon(answer.reason)))
-            record_right(Entry::excuse_wish, order, misprint.right_wanted);
-        return;
-    }
+    if (answer.reason != Reason::none) return;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
     if (const Quantity lots = judge_.take_traded()) [[unlikely]]
-        record_right(Entry::right, order, lots);
-    if (misprint.right_used != 0) [[unlikely]]
-        record_right(Entry::excuse, order, misprint.right_used, serial);
+        record_right(order, lots);
 }
 
 // It comes out of the reserve too. Until the agent reads it, the order only counts twice.
-void Checker::record_right(Entry entry, const Order& order, Quantity lots, std::uint64_t serial) {
+void Checker::record_right(const Order& order, Quantity lots) {
     ring_.push({.incarnation = order.id.connection.incarnation,
                 .decided = clock_(),
-                .related = serial,
                 .account = order.account,
                 .instrument = order.instrument,
                 .quantity = static_cast<std::int32_t>(lots),
-                .entry = entry,
+                .entry = Entry::right,
                 .side = order.side});
 }
 
@@ -275,17 +267,6 @@ std::optional<Money> Checker::room_left(const Order& order, const Answer& answer
                             .reason = answer.reason,
                             .side = order.side};
     return gateway::room_left(board_, denial, advice_on(board_, account));
-}
-
-bool Checker::wants_right(const Order& order) const {
-    const Order placed = in_place(order);
-    if (raw(placed.account) >= board_.account_count.load() ||
-        index_of(order.instrument) >= board_.instrument_count.load() || order.side > Side::sell) {
-        return false;
-    }
-    const InstrumentLine& line = board_.instruments[index_of(order.instrument)];
-    return line.is_for(order.instrument) &&
-           loss_if_misprinted(board_, line, board_.mark_of(line), placed, 0).right_wanted != 0;
 }
 
 bool Checker::send_through(const OrderId& last) {

@@ -37,7 +37,6 @@ public:
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience,
                                                const Standing& replaced = {});
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
-    [[nodiscard]] bool wants_right(const Order& order) const;
     // `about` is of Entry::labels or cancel_labels.
     [[nodiscard]] bool label(const RingRecord& about, std::string_view packed) {
         return ring_.push_with(about, packed, reserve_);
@@ -78,7 +77,7 @@ private:
     bool borrow(const Order& order, Reason reason, Answer& answer);
     void conclude(const Order& order, Reason reason, Answer& answer);
     void record(Entry entry, const Order& order, Answer& answer);
-    void record_right(Entry entry, const Order& order, Quantity lots, std::uint64_t serial = 0);
+    void record_right(const Order& order, Quantity lots);
     bool advance(Waiting& waiting, Instant now);
     bool settle_held(Waiting& waiting, Instant now);
     void remember(const Waiting& waiting);

@@ -19,17 +19,10 @@ public:
 
     // An order was refused, or is waiting.
     void want(Instant now, const ClosingKey& key, Quantity quantity, Bid bid = {});
-    // The same, for an order that any part of it would help.
-    void want_any_of(Instant now, const ClosingKey& key, Quantity quantity) {
-        want(now, key, quantity);
-        due_[key].smallest = 1;
-    }
     // The check has taken this much off the Board.
     void on_taken(Instant now, const ClosingKey& key, Quantity quantity);
     // Open orders hold this much more, or less. What the check has not taken is an overdraft.
     void hold(const ClosingKey& key, Quantity quantity);
-    // The same, but the ledger takes it for unspent.
-    void set_aside(const ClosingKey& key, Quantity quantity) { give_back(key, -quantity); }
     // Gives back all that the account has unspent.
     void give_up(AccountId account);
     void on_grant(Instant now, const ClosingGrant& grant);

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <atomic>
-#include <bit>
 
 #include "model/lot.h"
 
@@ -34,6 +33,7 @@ public:
         root_years_ = next.root_years;
         part_ = next.part;
         kind_ = next.kind;
+        underlying_ = index_of(contract.underlying);
     }
     [[nodiscard]] model::Specification specification() const {
         model::Specification own;
@@ -46,21 +46,8 @@ public:
         own.kind = kind_.load(relaxed);
         return own;
     }
-    // The last price of its underlying that had lasted, and about the last such volatility.
-    // With `has_rival`, none has lasted yet, and the first that were seen are far from these.
-    void believe(model::Mark mark, bool has_rival) {
-        believed_price_ = mark.underlying;
-        believed_volatility_ =
-            std::bit_cast<std::uint32_t>(std::abs(mark.volatility) * 1.004F) >> 16 |
-            (has_rival ? rival_bit : 0);
-    }
-    [[nodiscard]] bool has_rival_belief() const {
-        return (believed_volatility_.load(relaxed) & rival_bit) != 0;
-    }
-    [[nodiscard]] model::Mark believed() const {
-        const std::uint32_t upper_half = believed_volatility_.load(relaxed) & ~rival_bit;
-        return {believed_price_.load(relaxed), std::bit_cast<float>(upper_half << 16)};
-    }
+    // Its index.
+    [[nodiscard]] std::uint32_t underlying() const { return underlying_.load(relaxed); }
     [[nodiscard]] double multiplier() const { return multiplier_.load(relaxed); }
     [[nodiscard]] bool is_option() const { return kind_.load(relaxed) >= InstrumentKind::call; }
     [[nodiscard]] bool is_for(InstrumentId id) const {
@@ -69,10 +56,8 @@ public:
 
 private:
     static constexpr auto relaxed = std::memory_order_relaxed;
-    static constexpr std::uint32_t rival_bit = 1 << 15;  // In place of the volatility's sign.
 
     std::atomic<InstrumentKind> kind_{};
-    std::atomic<std::uint16_t> believed_volatility_{0x7fc0};  // Both are NaN until they are set.
     std::atomic<float> scan_range_{0};
     std::atomic<double> multiplier_{0};
     std::atomic<float> floor_{0};
@@ -80,7 +65,7 @@ private:
     std::atomic<float> strike_{0};
     std::atomic<float> root_years_{0};
     std::atomic<float> part_{1};
-    std::atomic<float> believed_price_{NAN};
+    std::atomic<std::uint32_t> underlying_{0};
 };
 static_assert(sizeof(InstrumentLine) == 64);
 

@@ -3,6 +3,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "gateway/cover.h"
+#include "gateway/jump_charge.h"
 #include "gateway/loss_check.h"
 #include "gateway/tuning.h"
 #include "protocol/exchange.h"
@@ -97,8 +98,7 @@ inline Judge::Basis Judge::basis_of(const Order& order) const {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const float guess = read_shared(board_.moves.guesses[instrument.slot.load(relaxed)]);
     const model::Mark mark = board_.mark_of(instrument);
-    const Quantity filled = order.replaces.token.serial != 0 ? replaced_.filled : 0;
-    return {mark, guess, loss_if_misprinted(board_, instrument, mark, order, filled), version};
+    return {mark, guess, loss_after_jump(board_, instrument, mark, order), version};
 }
 
 // A quiet name is charged for the worse of its last price and the guess.
@@ -111,7 +111,7 @@ inline model::LotQuote Judge::quote_of(const Order& order, const Basis& basis,
             specification.is_option()
                 ? model::quote_of(specification, mark, order.side, option_risks)
                 : model::linear_quote(specification, mark.underlying, order.side);
-        quote.loss = std::max<double>(quote.loss, basis.misprint.loss);
+        quote.loss = std::max<double>(quote.loss, basis.jump_loss);
         return quote;
     };
     if (basis.guess == 0) [[likely]]
@@ -284,40 +284,10 @@ void Judge::count_order(const Order& order) {
 
 Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
-    const Reason reason = spend_budget(line, order, answer);
-    if (basis_.misprint.right_wanted == 0) [[likely]]
-        return reason;
-    return spend_excuse(line, order, answer, reason);
-}
-
-// `reason` is how all else went. No block is proved while more of the right may come.
-Reason Judge::spend_excuse(AccountLine& line, const Order& order, const Answer& answer,
-                           Reason reason) {
-    const Misprint& misprint = basis_.misprint;
-    const ClosingKey key = excuse_of(order);
-    if (reason == Reason::deficit && misprint.right_used < misprint.right_wanted &&
-        !board_.closings.is_beyond(key, misprint.right_wanted)) {
-        return Reason::price_move;
-    }
-    if (reason != Reason::none || misprint.right_used == 0 ||
-        board_.closings.take(key, misprint.right_used) == Reason::none) {
-        return reason;
-    }
-    const Incarnation incarnation = order.id.connection.incarnation;
-    line.free_micros.fetch_add(answer.charge.micros);
-    if (const Quantity lots = take_traded())
-        board_.closings.drop({incarnation, {right_of(order), lots}});
-    if (answer.token.unit_charge == covered_charge) {
-        const Quantity lots = answer.charge.micros / covered_charge.micros;
-        board_.closings.drop({incarnation, {key.with(Right::cover), lots}});
-    }
-    return Reason::price_move;
-}
-
-inline Reason Judge::spend_budget(AccountLine& line, const Order& order, Answer& answer) {
     Reason reason = spend_money(line, order, answer);
-    // A charge that rests on a guess proves nothing.
-    if (reason == Reason::no_headroom && (basis_.guess != 0 || basis_.misprint.loss != 0)) {
+    // A charge that rests on a guess or a doubt proves nothing.
+    if ((reason == Reason::no_headroom && basis_.guess != 0) ||
+        ((reason == Reason::no_headroom || reason == Reason::deficit) && basis_.jump_loss != 0)) {
         reason = Reason::price_move;
     }
     if (reason != Reason::none && may_have_cover(board_.model.source, order.closes)) [[unlikely]]
@@ -345,8 +315,7 @@ Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer,
     const Bid bid = bid_of(order.handling, order.closes, order.side, answer.worst_price,
                            order.price == market_price, market_value(order));
     if (board_.closings.is_refused(key, lots, bid)) return with_right(reason);
-    if ((needs_right &&
-         board_.closings.held(right_of(order)) < lots - basis_.misprint.right_used) ||
+    if ((needs_right && board_.closings.held(right_of(order)) < lots) ||
         !board_.closings.take_cover(key, lots, bid)) {
         return with_right(Reason::budget_elsewhere);
     }
@@ -366,9 +335,8 @@ Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer,
 // `reason` is how the money went.
 Reason Judge::spend_right(AccountLine& line, const Order& order, const Answer& answer,
                           Reason reason) {
-    const Quantity lots = order.quantity -
-                          (order.replaces.token.serial != 0 ? order.replaces.quantity : 0) -
-                          basis_.misprint.right_used;
+    const Quantity lots =
+        order.quantity - (order.replaces.token.serial != 0 ? order.replaces.quantity : 0);
     if (lots <= 0) return reason;
     const ClosingKey key = right_of(order);
     if (reason != Reason::none) {
@@ -453,10 +421,7 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
     }
     by_scenario_.begin(order, replaced_.filled, answer.token.unit_charge, replaced, risks_);
     const std::int64_t charge = answer.charge.micros;
-    const bool may_reduce =
-        terms.reduces != 0 && (terms.only_closes == 0 || order.closes ||
-                               adds_nothing(order, replaced_, answer.worst_price));
-    for (int tries = 0; tries < 3 && (!is_stopped || may_reduce); ++tries) {
+    for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
         const std::optional<double> cost = by_scenario_.cost(is_stopped);
         const auto covers = [&](std::int64_t free) {
             const Money usable = Money{free} + borrower_.advance(order.account);
@@ -490,7 +455,7 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
 bool Judge::sells_off_worthless(const Order& order, const Answer& answer) const {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     if (!order.closes || order.side != Side::sell || !instrument.is_option() || basis_.guess != 0 ||
-        basis_.misprint != Misprint{}) {
+        basis_.jump_loss != 0) {
         return false;
     }
     return to_double(answer.worst_price) >= priced_by_.value &&

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/date.h"
-#include "gateway/believed_marks.h"
 #include "gateway/borrower.h"
 #include "gateway/rates.h"
 #include "gateway/scenario_check.h"
@@ -52,8 +51,6 @@ public:
 
     // How much of the right to trade the order took that was approved last. It tells only once.
     [[nodiscard]] Quantity take_traded() { return traded_ == 0 ? 0 : std::exchange(traded_, 0); }
-    // Of the order that was priced last, if it was approved or may pass soon.
-    [[nodiscard]] const Misprint& misprint() const { return basis_.misprint; }
 
 private:
     struct Counting {
@@ -71,7 +68,7 @@ private:
     struct Basis {
         model::Mark mark;
         float guess = 0;
-        Misprint misprint;
+        float jump_loss = 0;  // See loss_after_jump().
         std::uint32_t contracts_version = 0;
 
         friend bool operator==(const Basis&, const Basis&) = default;
@@ -90,8 +87,6 @@ private:
     Reason apply_counts(const AccountLine& line, const Order& order, std::uint32_t duplicates_max,
                         const Rates::Both& rates);
     void count_order(const Order& order);
-    Reason spend_budget(AccountLine& line, const Order& order, Answer& answer);
-    Reason spend_excuse(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);

@@ -1,7 +1,6 @@
 #include "gateway/life.h"
 
 #include "gateway/batches.h"
-#include "gateway/believed_marks.h"
 #include "gateway/cover.h"
 
 namespace headroom::gateway {
@@ -155,10 +154,10 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const Rules& rules : update.rules) {
         market.apply(update.shard, rules);
         market.follow(update.shard, rules.edition, orders_.claims());
-        market.inherit(update.shard, rules);
         for (ShardLink& link : links_) link.set_edition(market.edition());
         router_.set_edition(now, market.edition());
     }
+    market.take_spans(update.shard, update.spans);
     take_sheets(update);
     bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();
     // A stop comes before the grants that rest on it, and its end after any smaller slack.
@@ -336,13 +335,7 @@ void Life::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::right:
             return closings_.on_taken(record.decided, right_of(record), record.quantity);
         case Entry::excuse:
-            closings_.on_taken(record.decided, excuse_of(record), record.quantity);
-            purses_.make_due(record.account);
-            return orders_.excuse(record.related, record.quantity,
-                                  record.decided + around_.settings.gain_wait);
         case Entry::excuse_wish:
-            purses_.make_due(record.account);
-            return closings_.want_any_of(record.decided, excuse_of(record), record.quantity);
         case Entry::handling:
         case Entry::labels:
         case Entry::cancel_labels:
@@ -654,7 +647,6 @@ void Life::settle() {
 void Life::flush(Instant now) {
     orders_.claims().on_turn();
     purses_.refresh_in_turn(now);
-    orders_.expire_excuses(now);
     closings_.expire(now);
     watch_.ping(now);
     for (ShardLink& link : links_)

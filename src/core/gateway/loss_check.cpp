@@ -60,9 +60,7 @@ double unborne_loss(const Board& board, AccountId account, Terms terms, Instant 
         const std::uint64_t changes = published.changes();
         const std::uint32_t copies_begun = board.moves.copies_begun.load(acquire);
         const Terms latest = published.load();
-        if (latest.stop != terms.stop || latest.reduces != terms.reduces ||
-            latest.only_closes != terms.only_closes)
-            return HUGE_VAL;
+        if (latest.stop != terms.stop || latest.reduces != terms.reduces) return HUGE_VAL;
         const double loss = shortfall(board, account, latest, now, spare);
         if (published.changes() == changes &&
             board.moves.copies_begun.load(acquire) == copies_begun) {

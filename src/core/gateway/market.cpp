@@ -33,7 +33,6 @@ Market::Market(Host& host, const Settings& settings, Reference reference, Board&
       client_(host, settings, reference.opening_prices(settings.additions_max)),
       guard_(board, settings),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
-    believed_.begin(settings, *reference_);
     guard_.extend(*reference_, prices());
     board_.account_count.store(reference_->extent().accounts);
 }
@@ -49,7 +48,6 @@ PriceGuard::Moved Market::on_tick(Instant now) {
     client_.take_changed(changed_);
     const PriceGuard::Moved moved = guard_.on_prices(prices(), changed_, client_.place());
     guard_.on_tick(now, client_.complete_at());
-    believed_.on_tick(now, *reference_, prices(), now < client_.fresh_until());
     publish(board_.prices_until,
             std::min(client_.fresh_until(), client_.complete_at() + blind_max_));
     return moved;
@@ -87,7 +85,6 @@ void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims)
         revised.push_back(each.instrument);
         client_.set_opening(each.instrument, opening_tick(each.contract));
     }
-    believed_.revise(*next, revised, prices());
     claims.revise(revised, [&] { guard_.revise(*next, revised, prices()); });
     for (const InstrumentId id : revised) {
         for (std::uint32_t each = 0; each < restrictions_.size(); ++each) {
@@ -97,6 +94,12 @@ void Market::follow(std::uint32_t shard, const Edition& edition, Claims& claims)
     }
     const std::lock_guard lock(reference_mutex_);
     reference_ = std::move(next);
+}
+
+void Market::take_spans(std::uint32_t shard, std::span<const InstrumentSpan> spans) {
+    for (const auto& [id, span] : spans) {
+        if (reference_->is_listed(id)) board_.spans.tell(shard, index_of(id), span);
+    }
 }
 
 // It changes when an entry is added, or goes to another owner.
@@ -195,7 +198,6 @@ void Market::add_new(const Rules& rules) {
     for (const InstrumentId id : next->ids_beyond(known)) {
         client_.set_opening(id, opening_tick(next->contract(id)));
     }
-    believed_.extend(*next);
     guard_.extend(*next, prices());
     board_.account_count.store(static_cast<std::uint32_t>(next->accounts().size()));
     const std::lock_guard lock(reference_mutex_);

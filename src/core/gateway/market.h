@@ -4,10 +4,10 @@
 #include <memory>
 #include <mutex>
 
-#include "gateway/believed_marks.h"
 #include "gateway/claims.h"
 #include "gateway/price_guard.h"
 #include "prices/client.h"
+#include "protocol/figure_span.h"
 
 namespace headroom::gateway {
 
@@ -21,10 +21,8 @@ public:
     void apply(std::uint32_t shard, const Rules& rules);
     // After apply(). New contracts end every lease, and `claims` are marked by them.
     void follow(std::uint32_t shard, const Edition& edition, Claims& claims);
-    // After follow(). A gateway that starts during a bad print would take that for the truth.
-    void inherit(std::uint32_t shard, const Rules& rules) {
-        if (!rules.beliefs.empty() && agrees_with(shard)) believed_.inherit(*reference_, rules);
-    }
+    // After follow().
+    void take_spans(std::uint32_t shard, std::span<const InstrumentSpan> spans);
     // A shard's limits rest on its own contracts, so its lease counts only while they are ours.
     [[nodiscard]] bool agrees_with(std::uint32_t shard) const {
         return editions_[shard] == edition();
@@ -65,7 +63,6 @@ private:
     std::vector<Pointed> pointed_;
     prices::Client client_;
     PriceGuard guard_;
-    BelievedMarks believed_{board_};
     std::vector<InstrumentId> changed_;
     std::atomic<std::uint32_t> turns_{0};
     mutable std::mutex reference_mutex_;

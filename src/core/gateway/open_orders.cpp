@@ -69,30 +69,6 @@ void OpenOrders::set_cover(Place place, bool has_ended) {
     if (lots < before) purses_.make_due(order.account);
 }
 
-void OpenOrders::excuse(std::uint64_t serial, Quantity lots, Instant until) {
-    const Place place = by_serial_.find(serial);
-    if (place == SerialMap::none) return;
-    const Quantity traded = traded_by(place);
-    excused_.add(place, places_[place].key(Right::close), lots, lots_that_may_fill(place), until);
-    hold_to_trade(place, traded, traded_by(place));
-}
-
-void OpenOrders::expire_excuses(Instant now) {
-    excused_.for_each_expired(now, [this](Place place) {
-        const Quantity traded = traded_by(place);
-        excused_.follow(place, 0);
-        hold_to_trade(place, traded, traded_by(place));
-    });
-}
-
-// The ledger must hear of a fill no later than it gets the right back.
-void OpenOrders::follow_excuse(Place place, bool has_ended) {
-    const Quantity traded = traded_by(place);
-    if (!excused_.follow(place, has_ended ? 0 : lots_that_may_fill(place))) return;
-    if (!has_ended) hold_to_trade(place, traded, traded_by(place));
-    purses_.make_due(places_[place].account);
-}
-
 // Either the order or its pending amend may fill.
 Quantity OpenOrders::lots_that_may_fill(Place place) const {
     const OpenOrder& order = places_[place];
@@ -102,7 +78,7 @@ Quantity OpenOrders::lots_that_may_fill(Place place) const {
 
 Quantity OpenOrders::lots_beyond_closing(Place place) const {
     const OpenOrder& order = places_[place];
-    const Quantity closing = (order.closes ? order.open() : 0) + excused_.lots_of(place);
+    const Quantity closing = order.closes ? order.open() : 0;
     return std::max<Quantity>(0, lots_that_may_fill(place) - closing);
 }
 

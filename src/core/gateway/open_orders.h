@@ -12,7 +12,6 @@
 #include "gateway/claims.h"
 #include "gateway/closings.h"
 #include "gateway/ended_orders.h"
-#include "gateway/excused_lots.h"
 #include "gateway/purses.h"
 #include "gateway/successors.h"
 #include "protocol/open_lots.h"
@@ -36,8 +35,7 @@ public:
           places_(expected),
           claims_(places_, purses, prices, expected),
           ended_(expected / 2),
-          successors_(expected / 2),
-          excused_(closings) {
+          successors_(expected / 2) {
         by_serial_.reserve(2 * expected);
     }
 
@@ -56,8 +54,6 @@ public:
     void unshield(std::uint64_t serial, Price worst_price);
 
     // The order or amend with this serial, if it is open, holds `lots` of the right to close.
-    void excuse(std::uint64_t serial, Quantity lots, Instant until);
-    void expire_excuses(Instant now);
 
     // Zero is none. Orders that are open already count against it too.
     void set_position_max(AccountId account, Quantity position_max);
@@ -110,14 +106,10 @@ private:
     void hold_to_trade(Place place, Quantity before, Quantity after) {
         if (after != before) closings_.hold(places_[place].key(Right::trade), after - before);
     }
-    // Its cover, and the right that has excused it.
     void hold_backing(Place place, bool has_ended = false) {
-        if (!excused_.empty()) [[unlikely]]
-            follow_excuse(place, has_ended);
         if (!covers_.empty() || places_[place].unit_charge == covered_charge) [[unlikely]]
             set_cover(place, has_ended);
     }
-    void follow_excuse(Place place, bool has_ended);
     void set_cover(Place place, bool has_ended);
     [[nodiscard]] Money held_by(Place place);
     void on_open_report(Place place, const Report& report);
@@ -135,7 +127,6 @@ private:
     SerialMap by_serial_;
     EndedOrders ended_;
     Successors successors_;
-    ExcusedLots excused_;
     boost::unordered_flat_map<AccountId, Quantity> position_limits_;
     boost::unordered_flat_map<Place, Amend> amends_;
     boost::unordered_flat_map<Place, Quantity> covers_;

@@ -1,6 +1,7 @@
 #include "gateway/price_guard.h"
 
 #include "gateway/tuning.h"
+#include "model/figures.h"
 
 namespace headroom::gateway {
 
@@ -24,6 +25,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
         }
         line.slot = slot;
         line.cells = &underlyings_.cells(slot);
+        board_.spans.add(index_of(id), model::stated_figure(contract));
         line.set(contract);
         line.volatility = static_cast<float>(model::volatility_of(contract, prices[index_of(id)]));
         if (contract.is_option()) continue;
@@ -50,6 +52,7 @@ void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId
     for (const InstrumentId id : instruments) {
         const Contract& contract = reference.contract(id);
         InstrumentLine& line = board_.instruments[index_of(id)];
+        board_.spans.restate(index_of(id), model::stated_figure(contract));
         line.set(contract);
         line.volatility = static_cast<float>(model::volatility_of(contract, prices[index_of(id)]));
     }

@@ -145,20 +145,6 @@ std::optional<double> SheetTable::loss(AccountId account, const MoveTable& moves
     return loss;
 }
 
-Sensitivity SheetTable::sensitivity(AccountId account, std::uint32_t slot) const {
-    const Line& line = lines_[raw(account)];
-    const std::uint32_t version = line.version.load(acquire);
-    const std::uint32_t count = line.count.load(acquire);
-    if (count > rows_searched_max) return {};
-    Sensitivity sum{slot};
-    for (const Sensitivity& row : std::span(line.rows.load(acquire), count)) {
-        if (read_shared(row.slot) != slot) continue;
-        sum.fall += read_shared(row.fall);
-        sum.rise += read_shared(row.rise);
-    }
-    return version % 2 == 0 && line.version.load(acquire) == version ? sum : Sensitivity{};
-}
-
 bool SheetTable::may_hold_swung(AccountId account, const MoveTable& moves,
                                 std::uint32_t swings) const {
     bool lists_any = false;

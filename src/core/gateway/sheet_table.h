@@ -34,8 +34,6 @@ public:
     // being replaced, or it is large and the agent has not kept that loss.
     [[nodiscard]] std::optional<double> loss(AccountId account, const MoveTable& moves,
                                              MoveTable::Look look, bool unshared) const;
-    // Of all that it has on one underlying. Zero if that can't be told now.
-    [[nodiscard]] Sensitivity sensitivity(AccountId account, std::uint32_t slot) const;
     // Visits each of Sheet::held. False if there is no sheet, or it was being replaced.
     template <class Visit>
     [[nodiscard]] bool visit_held(AccountId account, Visit visit) const {

@@ -21,43 +21,12 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       turn_due_(now),
       reviews_max_(std::min(reviews_per_call, policies.slice_max)) {
     on_standing_changed(now);
-    marks_.beliefs.inherit(office.books.noted_figures(), office.books.reference(), marks_.ticks());
-    believe_arrivals();
 }
 
-void Budgets::age_prices(Instant now) {
-    const Books& books = office_.books;
-    believe_arrivals();
-    Beliefs::Notes notes =
-        marks_.beliefs.age(now, office_.settings.gain_wait, books.reference(), marks_.ticks(),
-                           now < market_.fresh_until(), books.noted_figures());
-    // The belief of a stock that waits is in the old shares.
-    const auto note = [&](auto& record) {
-        std::erase_if(record.figures,
-                      [&](const Figure& each) { return books.is_awaited(each.instrument); });
-        if (!record.figures.empty()) office_.commit(record);
-    };
-    note(notes.beliefs);
-    note(notes.interims);
-}
-
-// The word is for its close too, and needs no feed.
-void Budgets::believe(InstrumentId id) {
-    marks_.beliefs.confirm(id, office_.books.reference(), marks_.ticks());
-    records::ClosesDoubted left{office_.books.noted_figures().doubted_closes};
-    if (std::erase(left.underlyings, id) != 0) office_.commit(left);
-}
-
-void Budgets::believe_arrivals() {
-    const Books& books = office_.books;
-    const std::vector<AwaitedPrice>& awaited = books.standing().turnover.awaited;
-    if (std::ranges::equal(awaited_, awaited, {}, {}, &AwaitedPrice::underlying)) return;
-    for (const InstrumentId id : std::exchange(awaited_, {})) {
-        if (!books.reference().is_listed(id) || books.is_awaited(id)) continue;
-        if (const Price price = marks_.ticks()[index_of(id)]; is_near(books.close_of(id), price))
-            marks_.beliefs.on_arrived(id, books.reference().contract(id), price);
-    }
-    for (const AwaitedPrice& each : awaited) awaited_.push_back(each.underlying);
+void Budgets::watch_doubts(Instant now) {
+    if (!doubt_watch_.on_tick(now)) return;
+    for (AccountState& state : states_) Limits::on_book_changed(state.safety);
+    on_standing_changed(now);
 }
 
 void Budgets::on_standing_changed(Instant /*now*/) {
@@ -168,14 +137,6 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
         agenda_.add(now, books.place_of(shortage.account));
     }
     closings_.on_report(now, seat, report.closings);
-    // A right may cost adopted orders their place in the position, and the room must show that.
-    for (const ClosingUsage& usage : report.closings) {
-        const AccountId id = usage.key.account;
-        if (!books.owns(id) || !state(id).safety.room.has_new_closes(books.account(id))) continue;
-        agenda_.add(now, books.place_of(id));
-        if (!std::exchange(edit(id).safety.has_new_debt, true))
-            debtors_.push_back(books.place_of(id));
-    }
     covers_.on_report(seat, report.closings);
 }
 
@@ -329,6 +290,7 @@ void Budgets::settle_open_orders(Instant now) {
 }
 
 bool Budgets::work(Instant now, Instant exchanges_heard_at) {
+    watch_doubts(now);
     book_loans(now);
     if (allotments_.hear_heirs()) hurry_until_review_ = reviews_ + states_.size();
     leveller_.begin_round(now);

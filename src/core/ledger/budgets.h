@@ -6,6 +6,7 @@
 #include "ledger/allocation/closings.h"
 #include "ledger/allocation/leveller.h"
 #include "ledger/covers.h"
+#include "ledger/doubt_watch.h"
 #include "ledger/failover/understudy.h"
 #include "ledger/limits/lookout.h"
 #include "ledger/lookahead.h"
@@ -30,10 +31,10 @@ public:
     void on_prices(std::span<const InstrumentId> changed) {
         marks_.move(market_.prices(), changed, market_.place());
         marks_.keep_fresh(market_.fresh_until());
+        doubt_watch_.on_prices(changed);
     }
-    void age_prices(Instant now);
-    // An operator has said that its price is real.
-    void believe(InstrumentId id);
+    // See DoubtWatch::confirm().
+    void believe(std::optional<InstrumentId> id) { doubt_watch_.confirm(id); }
     void on_run(Instant now, records::RunCompleted run);
     void on_orders(const OrdersAnswer& answer) { limits_.inquests().on_answer(answer); }
     // The books have just taken in this event of a drop copy.
@@ -73,7 +74,7 @@ public:
 
 private:
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
-    void believe_arrivals();
+    void watch_doubts(Instant now);
     void book_loans(Instant now);
     void review(Instant now, AccountId id, Limits::Occasion occasion = Limits::Occasion::change);
     void finish_review(Instant now, AccountId id);
@@ -88,6 +89,7 @@ private:
     Rules take_rules(Session& session) const;
     void send_first_update(Instant now, Seat seat);
     void add_first_sheets(Session& session, std::ptrdiff_t& rows_left);
+    void add_spans(Session& session, BudgetUpdate& update) const;
     void send_update(Instant now, Seat seat, bool has_stops);
     void send_word(Instant now, Session& session);
 
@@ -95,7 +97,7 @@ private:
     Sessions& sessions_;
     prices::Client& market_;
     Marks marks_;
-    std::vector<InstrumentId> awaited_;  // As the books had them at the last turn.
+    DoubtWatch doubt_watch_{office_, market_, marks_};
     BlindSpots blind_spots_;
     AwaitedFills awaited_fills_{office_.books};
     Allotments allotments_;

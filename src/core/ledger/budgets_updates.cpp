@@ -22,14 +22,14 @@ static void update_draft(const Books& books, std::span<const AccountTerms> chang
     }
 }
 
-// The belief of a stock that waits may be in the old shares.
-static void add_beliefs(const Books& books, Rules& rules) {
-    for (const InstrumentId id : books.reference().ids_beyond({})) {
-        const std::optional<float> belief = books.noted_figures().belief_in(id);
-        if (belief && !books.is_awaited(id)) rules.beliefs.push_back({id, *belief});
-    }
-    for (const auto& [id, figure] : books.noted_figures().interims)
-        rules.interims.push_back({id, figure});
+// A session gets all spans once, in slices, and each change besides.
+void Budgets::add_spans(Session& session, BudgetUpdate& update) const {
+    constexpr std::size_t spans_per_update = 32'768;
+    const Doubts& doubts = marks_.doubts;
+    update.spans = doubt_watch_.changed_spans;
+    if (session.owes_everything) doubts.list_spans(0, SIZE_MAX, Grade::jump, update.spans);
+    session.spans_sent =
+        doubts.list_spans(session.spans_sent, spans_per_update, Grade::none, update.spans);
 }
 
 Rules Budgets::take_rules(Session& session) const {
@@ -42,7 +42,9 @@ Rules Budgets::take_rules(Session& session) const {
                 .edition = office_.books.reference().revised_since(session.edition),
                 .restated = office_.books.reference().restated_since(session.edition)};
     session.edition = std::max(session.edition, rules.edition.number);
-    session.told = rules.additions.end();
+    // A gateway drops the spans of instruments that it has yet to hear of.
+    if (std::exchange(session.told, rules.additions.end()) != rules.additions.end())
+        session.spans_sent = 0;
     const auto halt = standing.gateways.find(gateway_of(session.incarnation));
     rules.gateway_killed = halt != standing.gateways.end() && halt->second != Halt::none;
     return rules;
@@ -73,7 +75,8 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     update.confirm = 1;
     update.lends = allotments_.has_lender();
     update.rules = {take_rules(session)};
-    if (session.is_newcomer) add_beliefs(books, update.rules.front());
+    session.spans_sent = 0;
+    add_spans(session, update);
     sessions_.send(now, session, update);
 }
 
@@ -115,10 +118,12 @@ void Budgets::add_first_sheets(Session& session, std::ptrdiff_t& rows_left) {
 void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
     Session& session = sessions_.all()[seat];
     if (!rules_changed_ && update_.terms.empty() && update_.sheets.empty() &&
-        !session.owes_answer && session.changed_budgets.empty() && session.closings.empty()) {
+        !session.owes_answer && session.changed_budgets.empty() && session.closings.empty() &&
+        doubt_watch_.changed_spans.empty() && session.spans_sent >= marks_.ticks().size()) {
         return;
     }
     update_.rules.assign(rules_changed_ ? 1 : 0, rules_changed_ ? take_rules(session) : Rules{});
+    add_spans(session, update_);
     update_.budgets.clear();
     update_.slacks.clear();
     ahead().each(session.changed_budgets, seat, std::identity{},
@@ -167,6 +172,7 @@ void Budgets::send_updates(Instant now) {
     update_.terms.clear();
     update_.sheets.clear();
     word_.bounds.clear();
+    doubt_watch_.changed_spans.clear();
     rules_changed_ = false;
 }
 

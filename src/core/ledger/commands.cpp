@@ -223,8 +223,10 @@ Result<> Commands::check_revision(const Revision& revision) const {
 
 Result<> Commands::check_one(const Command& command) const {
     const Books& books = office_.books;
-    if (command.kind > CommandKind::note ||
-        (command.scope > Scope::firm && command.kind != CommandKind::set_own_controls)) {
+    const bool may_name_instrument = command.kind == CommandKind::set_own_controls ||
+                                     command.kind == CommandKind::confirm_prices;
+    if (command.kind > CommandKind::confirm_prices ||
+        command.scope > (may_name_instrument ? Scope::instrument : Scope::firm)) {
         return failure("the command is unknown");
     }
     if (command.who.empty() || command.why.empty()) {
@@ -269,6 +271,10 @@ Result<> Commands::check_one(const Command& command) const {
                 return failure("a cap must be from 0 to {}", to_double(money_max));
             }
             return {};
+        case CommandKind::confirm_prices:
+            if (command.scope == Scope::firm) return {};
+            if (command.scope != Scope::instrument) return failure("the command is unknown");
+            [[fallthrough]];
         case CommandKind::restrict:
             if (!books.reference().is_listed(InstrumentId{command.target})) {
                 return failure("there is no instrument {}", command.target);
@@ -437,6 +443,11 @@ void Commands::carry_out(Instant now, Command command) {
     }
     if (command.kind == CommandKind::restrict && command.flag == raw(Restriction::none)) {
         budgets_.believe(InstrumentId{command.target});
+    }
+    if (command.kind == CommandKind::confirm_prices) {
+        budgets_.believe(command.scope == Scope::firm
+                             ? std::nullopt
+                             : std::optional(InstrumentId{command.target}));
     }
     if ((command.kind == CommandKind::kill && command.flag != 0) ||
         command.kind == CommandKind::close_day || command.kind == CommandKind::revise) {

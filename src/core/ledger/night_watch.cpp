@@ -138,7 +138,7 @@ void NightWatch::note_closes() {
     office_.commit(record);
     records::ClosesDoubted doubted;
     for (const auto& [id, padding, close] : record.closes) {
-        if (beliefs_.is_lone_jump(id, close) && !office_.books.awaits_stated_price(id))
+        if (doubts_.is_jump_to(id, close) && !office_.books.awaits_stated_price(id))
             doubted.underlyings.push_back(id);
     }
     if (doubted.underlyings != office_.books.noted_figures().doubted_closes)
@@ -155,11 +155,11 @@ void NightWatch::settle_doubted_closes() {
     records::ClosesNoted mended;
     for (const InstrumentId id : books.noted_figures().doubted_closes) {
         const Price price = market_.prices()[index_of(id)];
-        if (!books.reference().is_listed(id) || !beliefs_.is_lone_jump(id, books.close_of(id)))
+        if (!books.reference().is_listed(id) || !doubts_.is_jump_to(id, books.close_of(id)))
             continue;
-        if (beliefs_.is_lone_jump(id, price)) {
+        if (doubts_.is_jump_to(id, price)) {
             doubted.underlyings.push_back(id);
-            before_close_[id] = beliefs_.believed_price(id);
+            before_close_[id] = doubts_.lasted(id);
             continue;
         }
         const auto from = [&](double other) { return std::abs(to_double(price) - other); };

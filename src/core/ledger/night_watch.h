@@ -8,15 +8,15 @@
 #pragma once
 
 #include "ledger/office.h"
-#include "ledger/prices/beliefs.h"
+#include "ledger/prices/doubts.h"
 #include "prices/client.h"
 
 namespace headroom::ledger {
 
 class NightWatch {
 public:
-    NightWatch(Office& office, const prices::Client& market, const Beliefs& beliefs)
-        : office_(office), market_(market), beliefs_(beliefs) {}
+    NightWatch(Office& office, const prices::Client& market, const Doubts& doubts)
+        : office_(office), market_(market), doubts_(doubts) {}
 
     // True if it has made some stock or account wait.
     [[nodiscard]] bool on_tick(Instant now);
@@ -39,7 +39,7 @@ private:
 
     Office& office_;
     const prices::Client& market_;
-    const Beliefs& beliefs_;
+    const Doubts& doubts_;
     boost::unordered_flat_map<InstrumentId, Watched> watched_;
     std::optional<std::pair<std::uint32_t, Extent>> listed_for_;  // The day that the night follows.
     std::optional<FeedPlace> seen_;

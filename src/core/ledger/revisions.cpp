@@ -104,25 +104,24 @@ void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const
     view.before_jumps = before_jumps(now);
 }
 
-// The belief of a stock that waits may be in other shares.
+// What had lasted of a stock that waits may be in other shares.
 std::vector<UnderlyingPrice> Revisions::before_jumps(Instant now) const {
     const Books& books = office_.books;
     const Marks& marks = budgets_.marks();
     const std::vector<InstrumentId>& doubted = books.noted_figures().doubted_closes;
     std::vector<UnderlyingPrice> all;
-    if (!marks.beliefs.has_any_jumped() && doubted.empty()) return all;
+    if (!marks.doubts.has_any(Grade::jump) && doubted.empty()) return all;
     for (const InstrumentId id : books.reference().ids_beyond({})) {
         if (index_of(id) >= marks.ticks().size()) continue;
         const Contract& contract = books.reference().contract(id);
-        const auto then = marks.beliefs.before_lone_jump(id, contract, marks.ticks());
-        if (contract.is_option()) {
-            if (then && then->contract.volatility != marks.live(id, contract).volatility)
-                all.push_back({id, 0, price_near(then->contract.volatility)});
-        } else if (!books.is_awaited(id) &&
-                   (marks.are_fresh(now) ? then.has_value()
-                                         : std::ranges::binary_search(doubted, id))) {
-            all.push_back({id, 0, price_near(marks.beliefs.believed_price(id))});
-        }
+        const float figure = model::figure_of(contract, marks.ticks()[index_of(id)]);
+        const bool has_jumped = marks.doubts.of(id, figure).grade == Grade::jump;
+        const bool is_doubted = contract.is_option()
+                                    ? has_jumped && !marks.doubts.is_restated(index_of(id))
+                                : marks.are_fresh(now) ? has_jumped
+                                                       : std::ranges::binary_search(doubted, id);
+        if (is_doubted && !books.is_awaited(id))
+            all.push_back({id, 0, price_near(marks.doubts.lasted(id))});
     }
     std::ranges::sort(all, {}, &UnderlyingPrice::underlying);
     return all;

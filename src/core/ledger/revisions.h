@@ -14,7 +14,7 @@ public:
           sessions_(sessions),
           budgets_(budgets),
           market_(market),
-          watch_(office, market, budgets.marks().beliefs) {}
+          watch_(office, market, budgets.marks().doubts) {}
 
     void on_tick(Instant now);
     void add_to(Instant now, ShardView& view, bool exchanges_heard) const;

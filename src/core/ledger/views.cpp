@@ -327,7 +327,7 @@ RoomView Views::of_room(Instant now, const RoomQuery& query) const {
                   .stop = !marks.are_fresh(now)       ? Reason::prices_stale
                           : safety.terms.lets_trade() ? Reason::none
                                                       : row.stop,
-                  .has_doubts = safety.room.has_jumps(),
+                  .has_doubts = safety.room.has_doubts(),
                   .cap = book.cap,
                   .closings = book.closings};
     std::ranges::copy_if(book.resting, std::back_inserter(view.adopted),

@@ -29,6 +29,7 @@ bool Board::admits_reused(InstrumentId id) {
         generations_[index] = generation_of(id);
         flags_[index / 64].reused |= bit_of(index);
         flags_[index / 64].ticked &= ~bit_of(index);
+        set_remark(index, {});
         note(index, true);
     }
     return generation_of(id) == generations_[index];
@@ -40,7 +41,17 @@ void Board::apply(const ChangesView& changes) {
         const std::uint32_t index = index_of(tick.underlying);
         flags_[index / 64].ticked |= bit_of(index);
         note(index, std::exchange(prices_[index], tick.price) != tick.price);
+        if (tick.remark != 0 || (flags_[index / 64].remarked & bit_of(index)) != 0) [[unlikely]]
+            set_remark(index, {tick.remark});
     });
+}
+
+void Board::set_remark(std::uint32_t index, Remark remark) {
+    note(index, std::exchange(remarks_[index], remark).bits != remark.bits);
+    flags_[index / 64].remarked |= bit_of(index);
+    if (remark.bits != 0) return;
+    remarks_.erase(index);
+    flags_[index / 64].remarked &= ~bit_of(index);
 }
 
 void Board::set_opening(InstrumentId underlying, Price price) {

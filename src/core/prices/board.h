@@ -3,6 +3,7 @@
 // A gateway's caches are cold at each turn, so a tick touches only its price and a few bits.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 #include <utility>
 #include <vector>
@@ -26,6 +27,10 @@ public:
         return index < prices_.size() && id_at(index) == id &&
                (flags_[index / 64].ticked & bit_of(index)) != 0;
     }
+    [[nodiscard]] Remark remark_on(InstrumentId id) const {
+        const auto found = remarks_.find(index_of(id));
+        return found != remarks_.end() && id_at(index_of(id)) == id ? found->second : Remark{};
+    }
     // Whose price is at this index.
     [[nodiscard]] InstrumentId id_at(std::uint32_t index) const {
         return instrument_id(index, is_reused(index) ? generations_[index] : 0);
@@ -37,6 +42,7 @@ private:
         std::uint64_t ticked = 0;
         std::uint64_t changed = 0;
         std::uint64_t reused = 0;  // Its generation is not the first.
+        std::uint64_t remarked = 0;
     };
     static constexpr std::uint64_t bit_of(std::uint32_t index) { return 1ULL << index % 64; }
 
@@ -46,10 +52,12 @@ private:
     bool admits(InstrumentId id);
     bool admits_reused(InstrumentId id);
     void note(std::uint32_t index, bool has_changed);
+    void set_remark(std::uint32_t index, Remark remark);
 
     std::vector<Price> prices_;
     std::vector<Flags> flags_;
     std::vector<std::uint16_t> generations_;
+    boost::unordered_flat_map<std::uint32_t, Remark> remarks_;  // By index.
     std::vector<std::uint32_t> changed_;  // With room for every index and one more.
     std::uint32_t changed_count_ = 0;
 };

@@ -35,6 +35,8 @@ std::span<const Price> Client::prices() const { return state_->board.prices(); }
 
 bool Client::has_ticked(InstrumentId id) const { return state_->board.has_ticked(id); }
 
+Remark Client::remark_on(InstrumentId id) const { return state_->board.remark_on(id); }
+
 InstrumentId Client::id_at(std::uint32_t index) const { return state_->board.id_at(index); }
 
 FeedPlace Client::place() const { return state_->follower.place(); }

@@ -5,8 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/feed_place.h"
-#include "protocol/node.h"
+#include "prices/protocol.h"
 #include "protocol/settings.h"
 
 namespace headroom::prices {
@@ -27,6 +26,8 @@ public:
 
     [[nodiscard]] std::span<const Price> prices() const;
     [[nodiscard]] bool has_ticked(InstrumentId id) const;
+    // A new one counts as a change.
+    [[nodiscard]] Remark remark_on(InstrumentId id) const;
     // Whose price is at this index.
     [[nodiscard]] InstrumentId id_at(std::uint32_t index) const;
     [[nodiscard]] FeedPlace place() const;

@@ -10,6 +10,7 @@
 // Moves prove how fresh they are, having made only one trip.
 #pragma once
 
+#include <bit>
 #include <vector>
 
 #include "protocol/feed_place.h"
@@ -32,15 +33,33 @@ inline constexpr Duration relay_lag_max = 10ms;
 static_assert(relay_lag_max > ping_interval * 5 / 8 + relay_ping_interval,
               "or a quiet market would look like a lag");
 
+// What the feed says of a figure besides. It stands until the next tick, so none can be missed.
+struct Remark {
+    static constexpr std::uint32_t confirmed_bit = 1U << 31;
+
+    std::uint32_t bits = 0;
+
+    static constexpr Remark of(bool is_confirmed, float discount) {
+        return {(is_confirmed ? confirmed_bit : 0) | std::bit_cast<std::uint32_t>(discount)};
+    }
+    // It is no bad print.
+    [[nodiscard]] constexpr bool is_confirmed() const { return (bits & confirmed_bit) != 0; }
+    // How much less than the model's value the market pays for a unit of an option. Never negative.
+    [[nodiscard]] constexpr float discount() const {
+        return std::bit_cast<float>(bits & ~confirmed_bit);
+    }
+};
+
 // An option's has its volatility for a price.
 struct Tick {
     InstrumentId underlying{};
-    std::uint32_t padding = 0;
+    std::uint32_t remark = 0;  // Remark::bits.
     Price price;
 };
 static_assert(sizeof(Tick) == 16);
 
-// A tick of the first generation, with a price under 8.7 million: its micros, and then its index.
+// A tick of the first generation, with no remark and a price under 8.7 million: its micros, and
+// then its index.
 struct ShortTick {
     std::int64_t bits = 0;
 
@@ -52,7 +71,7 @@ struct ShortTick {
     }
     static constexpr bool holds(const Tick& tick) {
         const Tick back = of(tick).whole();
-        return back.underlying == tick.underlying && back.price == tick.price;
+        return back.underlying == tick.underlying && back.price == tick.price && tick.remark == 0;
     }
 };
 

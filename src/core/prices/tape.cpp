@@ -32,7 +32,8 @@ void Tape::append(std::span<const Tick> ticks) {
         const std::uint32_t index = index_of(tick.underlying);
         const bool is_repeat = index < latest_.size() && changed_at_[index] != 0 &&
                                latest_[index].underlying == tick.underlying &&
-                               latest_[index].price == tick.price;
+                               latest_[index].price == tick.price &&
+                               latest_[index].remark == tick.remark;
         if (!is_repeat) put(tick);
     }
 }

@@ -10,6 +10,7 @@
 
 #include "protocol/closing.h"
 #include "protocol/feed_place.h"
+#include "protocol/figure_span.h"
 #include "protocol/loan.h"
 #include "protocol/node.h"
 #include "protocol/reference.h"
@@ -192,6 +193,7 @@ struct BudgetUpdate {
     std::vector<Repayment> repayments;
     std::vector<Budget> budgets;
     std::vector<ClosingGrant> closings;
+    std::vector<InstrumentSpan> spans;
 };
 
 // Goes ahead of updates that are waiting for the journal. It can only take away, so nothing in it

@@ -31,6 +31,7 @@ enum class CommandKind : std::uint8_t {
     revise,            // revision. desk: what it does, in words.
     set_own_controls,  // scope, target (or desk), controls.
     note,              // It changes nothing. desk: what happened, in words.
+    confirm_prices,    // scope: firm, or instrument with its target. Ends their doubt.
 };
 
 enum class Restriction : std::uint8_t { none, all, opening };

@@ -46,9 +46,6 @@ struct Rules {
     Additions additions;
     Edition edition;  // The shard's, with the contracts that the gateway lacks of it.
     std::vector<RestatedAccount> restated;  // Likewise.
-    // Only for a gateway that is new to the shard. See records::BeliefsNoted and InterimsNoted.
-    std::vector<Figure> beliefs;
-    std::vector<Figure> interims;
 };
 
 }  // namespace headroom

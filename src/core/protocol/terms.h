@@ -48,7 +48,7 @@ struct alignas(8) Terms {
     Reason stop = Reason::recalled;  // Unless it is none, no order may use a budget's money alone.
     std::uint8_t reduces = 0;  // In spite of a stop, one that loses only where slack is lent may.
     std::uint8_t full_in = 0;  // For a stop that blocks: a scenario with no room at all.
-    std::uint8_t only_closes = 0;  // `reduces` is for reduce-only orders alone.
+    std::uint8_t padding = 0;
 
     [[nodiscard]] constexpr bool lets_trade() const { return stop == Reason::none || reduces != 0; }
     friend constexpr bool operator==(const Terms&, const Terms&) = default;
@@ -63,7 +63,6 @@ constexpr Terms stricter_of(Terms terms, Terms bound) {
     terms.unlisted = std::max(terms.unlisted, bound.unlisted);
     if (bound.stop == Reason::none) return terms;
     terms.reduces = bound.reduces != 0 && (terms.stop == Reason::none || terms.reduces != 0);
-    terms.only_closes |= bound.only_closes;
     if (terms.stop == Reason::none) terms.stop = bound.stop;
     return terms;
 }

@@ -11,6 +11,7 @@
 #include "protocol/budget.h"
 #include "protocol/exchange.h"
 #include "protocol/operator.h"
+#include "records/figure_courses.h"
 
 namespace headroom::records {
 
@@ -214,14 +215,13 @@ struct VolatilitiesNoted {
     float change = 0;
 };
 
-// The last prices and volatilities that had lasted, or else the first that were seen, where those
-// have changed. See model::LastingFigures.
+// Only earlier releases wrote these two, in place of CoursesNoted. This has the last prices and
+// volatilities that had lasted, where those have changed.
 struct BeliefsNoted {
     std::vector<Figure> figures;
 };
 
-// Figures in doubt that have been left by another jump, where those have changed. NaN ends one. See
-// model::LastingFigures::interim().
+// Figures in doubt that have been left by another jump, where those have changed. NaN ends one.
 struct InterimsNoted {
     std::vector<Figure> figures;
 };
@@ -266,7 +266,7 @@ using ShardRecord =
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
                  PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
                  SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
-                 SlopeNoted, VenueNamed>;
+                 SlopeNoted, VenueNamed, CoursesNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

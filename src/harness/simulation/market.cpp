@@ -35,10 +35,10 @@ Market::Market(World& world, const Reference& firm)
 
 std::unique_ptr<venue::TickSource> Market::source() { return std::make_unique<Source>(*this); }
 
-void Market::set(InstrumentId underlying, Price price) {
+void Market::set(InstrumentId underlying, Price price, prices::Remark remark) {
     prices_[raw(underlying)] = price;
     if (world_.now() < halted_until_[raw(underlying)]) return;
-    unplayed_.push_back({underlying, 0, price});
+    unplayed_.push_back({underlying, remark.bits, price});
 }
 
 void Market::move(const Underlyings& moved, double factor, Duration length, Duration delay) {

@@ -44,7 +44,7 @@ public:
     [[nodiscard]] const Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] const Underlyings& options() const { return options_; }
 
-    void set(InstrumentId underlying, Price price);
+    void set(InstrumentId underlying, Price price, prices::Remark remark = {});
     [[nodiscard]] bool is_played() const { return unplayed_.empty(); }
     // Multiplies the prices by `factor`, in even steps from `delay` until `length` after that.
     void move(const Underlyings& moved, double factor, Duration length = {}, Duration delay = {});

@@ -9,6 +9,7 @@
 #include "simulation/faults.h"
 #include "simulation/firm.h"
 #include "simulation/late_import.h"
+#include "simulation/misprints.h"
 #include "simulation/night.h"
 #include "simulation/traders.h"
 
@@ -26,6 +27,7 @@ bool has_lenders(std::uint64_t seed) { return seed % 7 < 4; }
 bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
 bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
 bool shakes_volatilities(std::uint64_t seed) { return seed % 17 < 6; }
+bool misprints(std::uint64_t seed) { return seed % 19 < 8; }
 bool blinds(std::uint64_t seed) { return seed >= first_blinding_seed && seed % 13 < 9; }
 // The blinding faults move prices, which a night must not.
 bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
@@ -137,17 +139,24 @@ Result<> test_deficits(Cluster& cluster, Duration still_at) {
     return require_deficits_to_be_found(cluster);
 }
 
+Result<> settle(Cluster& cluster) {
+    return cluster.settle().map_error(
+        [](const std::string& cause) { return "no progress: " + cause; });
+}
+
+Result<> test_misprints(Cluster& cluster, const Traders& traders, Random& random) {
+    return settle(cluster).and_then(
+        [&] { return require_false_prints_to_make_no_room(cluster, traders, random); });
+}
+
 Result<> run_drills(Cluster& cluster, const Traders& traders, Random& random, Duration still_at) {
-    const auto settle = [&] {
-        return cluster.settle().map_error(
-            [](const std::string& cause) { return "no progress: " + cause; });
-    };
     cluster.world().run_for(std::max(still_at - cluster.world().now(), Duration{}));
     cluster.tool().confirm_doubted_prices();
     if (random.chance(0.5)) {
-        return settle().and_then([&] { return rush_at_the_limit(cluster, traders, random); });
+        return settle(cluster).and_then(
+            [&] { return rush_at_the_limit(cluster, traders, random); });
     }
-    return settle()
+    return settle(cluster)
         .and_then([&] { return require_room_to_be_usable(cluster, traders, random); })
         .and_then([&] { return require_prices_to_be_guarded(cluster, traders, random); });
 }
@@ -198,6 +207,8 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         .and_then([&] { return require_approvals(cluster, traders); })
         .and_then([&] { return blinds(seed) ? test_deficits(cluster, still_at) : Result<>{}; })
         .and_then([&] { return run_drills(cluster, traders, random, still_at); })
+        .and_then(
+            [&] { return misprints(seed) ? test_misprints(cluster, traders, random) : Result<>{}; })
         .and_then([&] { return deficits.check_cancels(); })
         .and_then([&] { return cluster.finish(); })
         .and_then(judge)

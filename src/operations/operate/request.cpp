@@ -161,6 +161,12 @@ Result<Command> parse(const Request& request, Session& session, Duration timeout
         if (action == "restrict")
             command.flag =
                 raw(fields.flag("allow_closing") ? Restriction::opening : Restriction::all);
+    } else if (action == "confirm-prices") {
+        command.kind = CommandKind::confirm_prices;
+        command.scope = fields.has("symbol") ? Scope::instrument : Scope::firm;
+        if (fields.has("symbol"))
+            command.target =
+                read_target(fields, "symbol", session, &Session::find_instrument, timeout);
     } else if (action == "controls") {
         read_owner(fields, session, command, timeout);
         if (!repeats_undigested(fields, command, session))
@@ -393,6 +399,7 @@ Result<bool> needs_second_operator(Session& session, const Request& request, con
     }
     // It also ends the wait for a split's new price, and the old one would multiply equity.
     if (request.action == "unrestrict") return true;
+    if (command.kind == CommandKind::confirm_prices) return true;
     if (command.kind == CommandKind::transfer) return command.amount > Money{};
     if (allows_closing(command))
         return is_wholly_restricted(session, InstrumentId{command.target}, timeout);

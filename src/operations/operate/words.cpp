@@ -209,6 +209,9 @@ std::string describe(const Command& command, const Reference& reference) {
             return "close the day";
         case CommandKind::open_day:
             return "open the next day";
+        case CommandKind::confirm_prices:
+            if (command.scope == Scope::firm) return "confirm all prices";
+            return "confirm the price of " + symbol_of(reference, InstrumentId{command.target});
         case CommandKind::revise:
         case CommandKind::note:
             return command.desk;

@@ -35,6 +35,10 @@ const char* headroom_feed_volatility(headroom_feed* feed, const char* symbol, do
     return refusal_of(feed->feed.publish_volatility(text_of(symbol), volatility));
 }
 
+const char* headroom_feed_confirm(headroom_feed* feed, const char* symbol) {
+    return refusal_of(feed->feed.confirm(text_of(symbol)));
+}
+
 void headroom_feed_heartbeat(headroom_feed* feed) { feed->feed.heartbeat(); }
 
 size_t headroom_feed_volatilities_waiting(const headroom_feed* feed) {

@@ -45,7 +45,8 @@ struct Feed::Parts {
         : session(std::move(opened)),
           founding(session.reference()),
           member(or_throw(directory::Member::join(session.file(), {Role::feed, 0}))),
-          server(member->loop(), inbox, checks, session.file().settings.tick),
+          server(member->loop(), inbox, checks, session.file().settings.tick,
+                 session.file().settings.topology.ledgers),
           serving(directory::start_quiet_thread([this] { member->loop().run(server); })) {
         // So that a wrong symbol is refused at once, if the cluster is up.
         check_names();
@@ -94,9 +95,9 @@ struct Feed::Parts {
 };
 
 std::string_view name_of(FeedResult result) {
-    static constexpr std::array<std::string_view, 7> names{
-        "taken",          "unknown_symbol",      "not_an_option",     "bad_price",
-        "bad_volatility", "no_underlying_price", "no_volatility_fits"};
+    static constexpr std::array<std::string_view, 8> names{
+        "taken",          "unknown_symbol",      "not_an_option",      "bad_price",
+        "bad_volatility", "no_underlying_price", "no_volatility_fits", "nothing_published"};
     return raw(result) < names.size() ? names[raw(result)] : "unknown";
 }
 
@@ -110,6 +111,7 @@ FeedResult Feed::publish_price(std::string_view symbol, Price price) {
 FeedResult Feed::publish_volatility(std::string_view symbol, double volatility) {
     return parts_->inbox.put_volatility(symbol, volatility);
 }
+FeedResult Feed::confirm(std::string_view symbol) { return parts_->inbox.put_confirmation(symbol); }
 void Feed::heartbeat() { parts_->inbox.put_heartbeat(runtime::now()); }
 std::size_t Feed::volatilities_waiting() const { return parts_->inbox.volatilities_waiting(); }
 

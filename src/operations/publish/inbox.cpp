@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "model/figures.h"
 #include "model/implied.h"
+#include "model/run.h"
 
 namespace headroom::publish {
 namespace {
@@ -119,6 +121,7 @@ void Inbox::take_early() {
             if (!id || reference_->contract(*id).is_option() != is_option) continue;
             if (value.price) take_price(symbol, *value.price);
             if (value.volatility) take_volatility(symbol, *value.volatility);
+            if (value.is_confirmed) take_confirmation(symbol);
         }
     }
 }
@@ -176,10 +179,32 @@ void Inbox::set_price(InstrumentId id, Price price) {
             price = contract.opening_price;
         }
     }
+    if (quote.confirmed &&
+        (quote.underlying != id ||
+         !model::Scale::of(contract).is_near(*quote.confirmed, model::figure_of(contract, price),
+                                             model::sudden_ranges))) {
+        quote.confirmed.reset();
+    }
     quote.underlying = id;
     quote.price = price;
     quote.implied_at = {};
-    if (!std::exchange(quote.is_new, true)) changed_.push_back(index_of(id));
+    quote.discount = 0;
+    make_new(id);
+}
+
+void Inbox::make_new(InstrumentId id) {
+    if (!std::exchange(quotes_[index_of(id)].is_new, true)) changed_.push_back(index_of(id));
+}
+
+// The volatility stays, as none is right, and a faint one would spare writers their margin.
+void Inbox::take_discount(InstrumentId option, Price underlying, Price price) {
+    Quote& quote = quotes_[index_of(option)];
+    const Contract contract =
+        model::at_tick(reference_->contract(option), is_priced(option) ? quote.price : Price{});
+    const double discount = model::value_of(contract, underlying) - to_double(price);
+    if (!(discount > 0)) return;
+    set_volatility(option, contract.volatility);
+    quote.discount = float_above(discount);
 }
 
 bool Inbox::is_priced(InstrumentId id) const {
@@ -218,7 +243,10 @@ FeedResult Inbox::take_price(std::string_view symbol, Price price, Instant alive
             return FeedResult::no_underlying_price;
         const Price underlying = quotes_[index_of(contract.underlying)].price;
         const auto volatility = model::implied_volatility(contract, underlying, price);
-        if (!volatility) return FeedResult::no_volatility_fits;
+        if (!volatility) {
+            take_discount(*id, underlying, price);
+            return FeedResult::no_volatility_fits;
+        }
         set_volatility(*id, *volatility);
         quotes_[index_of(*id)].implied_at = underlying;
         return FeedResult::taken;
@@ -234,6 +262,7 @@ FeedResult Inbox::put_volatility(std::string_view symbol, double volatility) {
     Early* early = early_for(symbol);
     if (early == nullptr) return FeedResult::unknown_symbol;
     early->volatility = volatility;
+    early->is_confirmed = false;
     return FeedResult::taken;
 }
 
@@ -248,6 +277,25 @@ FeedResult Inbox::take_volatility(std::string_view symbol, double volatility) {
     return FeedResult::taken;
 }
 
+FeedResult Inbox::put_confirmation(std::string_view symbol) {
+    const std::lock_guard lock(mutex_);
+    if (reference_) return take_confirmation(symbol);
+    const auto early = early_.find(symbol);
+    if (early == early_.end()) return FeedResult::nothing_published;
+    early->second.is_confirmed = true;
+    return FeedResult::taken;
+}
+
+FeedResult Inbox::take_confirmation(std::string_view symbol) {
+    const auto id = find(symbol);
+    if (!id) return FeedResult::unknown_symbol;
+    if (!is_priced(*id)) return FeedResult::nothing_published;
+    Quote& quote = quotes_[index_of(*id)];
+    quote.confirmed = model::figure_of(reference_->contract(*id), quote.price);
+    make_new(*id);
+    return FeedResult::taken;
+}
+
 void Inbox::put_heartbeat(Instant now) {
     const std::lock_guard lock(mutex_);
     alive_at_ = std::max(alive_at_, now);
@@ -257,8 +305,10 @@ Inbox::Taken Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
     ticks.clear();
     const std::lock_guard lock(mutex_);
     for (const std::uint32_t index : changed_) {
-        ticks.push_back({quotes_[index].underlying, 0, quotes_[index].price});
-        quotes_[index].is_new = false;
+        Quote& quote = quotes_[index];
+        const auto remark = prices::Remark::of(quote.confirmed.has_value(), quote.discount);
+        ticks.push_back({quote.underlying, remark.bits, quote.price});
+        quote.is_new = false;
     }
     changed_.clear();
     return {alive_at_, std::exchange(voids_rest_, false)};

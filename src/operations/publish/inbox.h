@@ -33,6 +33,7 @@ public:
 
     FeedResult put_price(Instant now, std::string_view symbol, Price price);
     FeedResult put_volatility(std::string_view symbol, double volatility);
+    FeedResult put_confirmation(std::string_view symbol);
     void put_heartbeat(Instant now);
 
     struct Taken {
@@ -56,11 +57,15 @@ private:
         Price given;       // The caller's, for which `price` may stand.
         Price outlived;    // A Contract::superseded_price() that the market has left behind.
         Price implied_at;  // For a volatility that came as a price: its underlying's at the time.
+        std::optional<float>
+            confirmed;       // The figure that the caller vouched for, while it is near.
+        float discount = 0;  // As in prices::Remark.
         bool is_new = false;
     };
     struct Early {
         std::optional<Price> price;
         std::optional<double> volatility;
+        bool is_confirmed = false;
     };
 
     void take(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited);
@@ -70,6 +75,9 @@ private:
     Early* early_for(std::string_view symbol);
     FeedResult take_price(std::string_view symbol, Price price, Instant alive_at = {});
     FeedResult take_volatility(std::string_view symbol, double volatility);
+    FeedResult take_confirmation(std::string_view symbol);
+    void take_discount(InstrumentId option, Price underlying, Price price);
+    void make_new(InstrumentId id);
     [[nodiscard]] bool is_in_present_shares(InstrumentId underlying) const;
     [[nodiscard]] bool was_misread(const Quote& option, const Contract& before) const;
     [[nodiscard]] bool is_priced(InstrumentId id) const;

@@ -128,6 +128,7 @@ public:
     void apply(const records::VolatilitiesNoted& record);
     void apply(const records::BeliefsNoted& record);
     void apply(const records::InterimsNoted& record);
+    void apply(const records::CoursesNoted& record) { noted_figures_.take(record); }
     void apply(const records::SuspicionNoted& record);
     void apply(const records::ClosingFiguresNoted& record);
     void apply(const records::GuessesNoted& record);

@@ -71,6 +71,7 @@ struct Doubts {
 struct Since4 {
     std::vector<records::SlopeNoted> slopes;
     Cutoffs cutoffs;
+    records::CoursesNoted courses;
 };
 
 struct FillTotalsV2 {
@@ -152,7 +153,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
     wire::put(out, Afterword{pairs_of(noted_figures_.at_close), pairs_of(noted_figures_.guesses)});
     wire::put(out, Doubts{pairs_of(noted_figures_.interims),
                           {noted_figures_.suspects.begin(), noted_figures_.suspects.end()}});
-    wire::put(out, Since4{noted_slopes_.all(), standing_.cutoffs});
+    wire::put(out, Since4{noted_slopes_.all(), standing_.cutoffs, noted_figures_.all_courses()});
     return true;
 }
 
@@ -185,6 +186,7 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
                       {afterword.guesses.begin(), afterword.guesses.end()},
                       {doubts.interims.begin(), doubts.interims.end()},
                       {doubts.suspects.begin(), doubts.suspects.end()}};
+    noted_figures_.take(since_4.courses);
     unconfirmed_growth_ = last.unconfirmed_growth;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
     noted_marks_ = rest.noted_marks;

@@ -125,6 +125,7 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::transfer:
         case CommandKind::cap_limit:
         case CommandKind::note:
+        case CommandKind::confirm_prices:
             break;
     }
 }

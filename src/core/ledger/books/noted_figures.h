@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "records/figure_courses.h"
 #include "records/shard_records.h"
 
 namespace headroom::ledger {
@@ -19,14 +20,42 @@ struct NotedFigures {
     std::map<InstrumentId, records::Guess> guesses;
     std::map<InstrumentId, float> interims;  // See records::InterimsNoted.
     std::set<AccountId> suspects;            // See records::SuspicionNoted.
+    // These three are as in records::CoursesNoted. The first is by index.
+    std::map<std::uint32_t, records::Course> courses;
+    std::map<InstrumentId, float> discounts;
+    std::uint64_t feed_life = 0;
 
+    void take(const records::CoursesNoted& record) {
+        feed_life = record.feed_life;
+        for (const records::Course& each : record.courses)
+            courses[index_of(each.instrument)] = each;
+        for (const auto [id, amount] : record.discounts) {
+            discounts[id] = amount;
+            if (amount == 0) discounts.erase(id);
+        }
+    }
+    [[nodiscard]] records::CoursesNoted all_courses() const {
+        records::CoursesNoted record{.feed_life = feed_life};
+        for (const auto& [index, course] : courses) record.courses.push_back(course);
+        for (const auto& [id, amount] : discounts) record.discounts.push_back({id, amount});
+        return record;
+    }
+    // Earlier releases noted a belief and an interim figure, and not the `stated` one.
+    [[nodiscard]] std::optional<records::Course> course_of(InstrumentId id, float stated) const {
+        if (const auto found = courses.find(index_of(id));
+            found != courses.end() && found->second.instrument == id) {
+            return found->second;
+        }
+        const std::optional<float> belief = belief_in(id);
+        if (!belief) return std::nullopt;
+        records::Course course{.instrument = id, .stated = stated, .stays = {{*belief, *belief}}};
+        if (const auto found = interims.find(id); found != interims.end())
+            course.stays.push_back({found->second, found->second});
+        return course;
+    }
     [[nodiscard]] std::optional<float> belief_in(InstrumentId id) const {
         if (index_of(id) >= beliefs.size() || std::isnan(beliefs[index_of(id)])) return {};
         return beliefs[index_of(id)];
-    }
-    [[nodiscard]] std::optional<float> interim_of(InstrumentId id) const {
-        const auto found = interims.find(id);
-        return found == interims.end() ? std::nullopt : std::optional(found->second);
     }
     [[nodiscard]] bool has_come_to(InstrumentId id, Price price) const {
         const auto found = followed.find(id);

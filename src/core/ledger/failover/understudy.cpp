@@ -9,7 +9,7 @@ constexpr std::size_t holdings_per_call = 4096;
 Understudy::Understudy(const model::Model& model, const Books& books, prices::Client& market)
     : marks(model), states(books.size()), books_(books) {
     marks.take_in(books.reference(), market);
-    marks.beliefs.inherit(books.noted_figures(), books.reference(), marks.ticks());
+    marks.inherit(books.noted_figures());
 }
 
 bool Understudy::survives(const records::Dropped& record) {

@@ -99,7 +99,6 @@ void Sessions::on_report(Instant now, Seat seat, const BudgetReport& report) {
     Session& session = sessions_[seat];
     if (report.sequence == 0) {
         session.number = report.session;
-        session.is_newcomer = report.seated == 0;
         session.open = session.owes_everything = true;
         session.reports = session.updates = session.updates_left = 0;
         session.updates_with_stops = 1;

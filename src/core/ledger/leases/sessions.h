@@ -23,7 +23,6 @@ struct Session {
     NodeId gateway;
     std::uint64_t number = 0;
     bool joined_now = false;
-    bool is_newcomer = false;  // It began with no update from this shard.
     bool open = false;
     bool owes_everything = false;  // Its first update has not been sent.
     bool owes_answer = false;
@@ -47,6 +46,7 @@ struct Session {
     std::uint64_t seeded_at_review = 0;  // A newcomer gets no lease before it has budgets.
     Extent told;                         // How much of the reference data its updates have carried.
     std::uint32_t edition = 0;           // Of the contracts that the gateway has, or is being sent.
+    std::uint32_t spans_sent = 0;        // The index up to which it has been sent all spans.
     std::size_t sheets_sent = 0;         // The accounts, by place, whose sheets it has been sent.
     BudgetUpdate draft;                  // Of its first update.
     std::vector<AccountId> changed_budgets;

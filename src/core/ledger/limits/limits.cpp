@@ -42,9 +42,9 @@ void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     if (event.kind != DropKind::fill) return;
     inquests_.on_fill(event);
     safety.listing.on_fill(books.reference(), event, marks_);
-    const Contract& contract = books.reference().contract(event.instrument);
     safety.needs_valuing = safety.needs_valuing || safety.room.is_cut() ||
-                           marks_.beliefs.has_lone_jump(event.instrument, contract, marks_.ticks());
+                           (marks_.doubts.has_any(Grade::wide) &&
+                            grade_of(event.instrument, books.reference(), marks_) >= Grade::wide);
     if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);
     safety.needs_summing = true;
     if (!books.seat_of(event.token.incarnation)) {
@@ -95,37 +95,12 @@ void Limits::look(Case& each) const {
     safety.slide_max = std::max(safety.slide, safety.slide_max > 1e-3 ? safety.slide_max : 0);
 }
 
-// In any scenario. Each order loses most in one of the probes.
-double Limits::open_at_most(const Case& each) const {
-    const Allocation& allocation = each.allocation;
-    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
-        if (office_.books.holders()[seat].stage != Stage::vacant && !allocation.weight_of(seat))
-            return HUGE_VAL;
-    }
-    return std::accumulate(allocation.open.begin(), allocation.open.end(),
-                           allocation.used_of(each.claimed));
-}
-
-// A gateway asks for the right to close when it refuses such an order, and keeps it for the retry.
-double Limits::refused_close(const Case& each) const {
-    double most = 0;
-    for (const Want& want : each.allocation.wants.all()) {
-        if (sessions_.all()[want.seat].has_unspent(each.book, Right::close))
-            most = std::max<double>(most, std::ranges::max(want.losses));
-    }
-    return most;
-}
-
 void Limits::value(Case& each) {
     Safety& safety = each.safety;
-    // While only reduce-only orders pass, the others can't grow.
-    if (!safety.room.is_only_for_closes())
-        safety.ordinary_orders = safety.room.has_jumps() ? open_at_most(each) : HUGE_VAL;
     const auto& pending = safety.pending_run;
     safety.value(each.now,
                  {office_.books.reference(), each.book, pending ? &*pending : nullptr,
-                  office_.settings.price_threshold, safety.ordinary_orders, refused_close(each),
-                  safety.room.is_only_for_closes()},
+                  office_.settings.price_threshold},
                  marks_);
     holdings_left_ -= static_cast<std::ptrdiff_t>(safety.room.holdings()) + 8;
 }
@@ -175,7 +150,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     }
     if (safety.stop_version == 0) safety.reckoned_at = now;
     look(each);
-    if (safety.needs_valuing || safety.room.has_new_closes(book) ||
+    if (safety.needs_valuing ||
         (occasion == Occasion::levelling && safety.room.has_new_guesses(marks_))) {
         value(each);
     }
@@ -259,17 +234,15 @@ Terms Limits::stop_of(const Case& each) const {
     // Gateways guard an open account against the moves since the last look, but not for ever.
     const bool has_prices = marks_.are_fresh(each.now);
     if (!has_prices && (!was_open || blind_spots_.is_deaf())) return {.stop = Reason::price_move};
-    if (!safety.room.is_only_for_closes() &&
-        (was_open ? each.left(now) + each.excused >= 0 : each.left(sure) >= 0)) {
+    if (was_open ? each.left(now) + each.excused >= 0 : each.left(sure) >= 0) {
         return {.stop = Reason::none};
     }
     const bool reduces = was_open || before.reduces != 0
                              ? each.left_where_lent(now) + each.excused >= 0
                              : each.left_where_lent(sure) >= 0;
-    const bool moved = safety.room.largest_move() > 0 || safety.room.drift() > 0;
-    Terms terms{.stop = moved ? Reason::price_move : Reason::recalled,
-                .reduces = reduces,
-                .only_closes = safety.room.is_only_for_closes()};
+    const bool moved =
+        safety.room.largest_move() > 0 || safety.room.drift() > 0 || safety.room.has_doubts();
+    Terms terms{.stop = moved ? Reason::price_move : Reason::recalled, .reduces = reduces};
     if (const auto full = full_scenario(each); full && has_prices) {
         terms.stop = safety.deficit_since != Instant{} ? Reason::deficit : Reason::no_headroom;
         terms.full_in = *full;
@@ -314,7 +287,6 @@ void Limits::set_fit(Case& each) const {
                                    ample_part_min * spare);
     const double burst = each.allocation.flow.burst(used, spare);
     fit.ceiling = used + std::min(spare - fit.cushion, std::max({ample, part, burst}));
-    if (safety.room.is_only_for_closes()) fit.ceiling = used;
     if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
     fit.leasable = fit.ceiling;
     fit.pledged = pledged(each);

@@ -99,8 +99,6 @@ private:
     };
 
     [[nodiscard]] double claimed_of(AccountId id, const AccountState& state) const;
-    [[nodiscard]] double open_at_most(const Case& each) const;
-    [[nodiscard]] double refused_close(const Case& each) const;
     void look(Case& each) const;
     void value(Case& each);
     [[nodiscard]] bool is_worth_valuing(const Case& each) const;

@@ -102,7 +102,7 @@ void Limits::watch_deficit(Case& each) {
                               (each.book.limit < Money{} ||
                                (is_suspect && (was_in_deficit || safety.run_at != Instant{})));
     set_deficit(each,
-                std::max(safety.proved_excess, by_positions ? -by_run.least_without_adopted : 0));
+                std::max(safety.proved_excess, by_positions ? safety.room.proved_deficit() : 0));
     const bool stands = safety.do_prices_count() && (is_suspect || is_noted);
     if (stands != is_noted) office_.commit(records::SuspicionNoted{each.id, stands});
 }
@@ -110,8 +110,7 @@ void Limits::watch_deficit(Case& each) {
 // A run may have been taken at the print, and then nothing has moved since the run.
 bool Limits::may_be_by_print(const Case& each, std::span<const RestingOrder> orders) const {
     const auto is_doubted = [&](InstrumentId id) {
-        return marks_.beliefs.doubts_any(id, office_.books.reference().contract(id),
-                                         marks_.ticks());
+        return grade_of(id, office_.books.reference(), marks_) >= Grade::wide;
     };
     const Safety& safety = each.safety;
     return safety.room.largest_move() > doubtful_move ||
@@ -133,8 +132,8 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     Ruling ruling = judge(basis, marks_, evidence.orders, counts ? Prices::count : Prices::excused);
     // Orders that went over a caller's own connection are known only to its gateway.
     for (std::size_t probe = 0; counts && evidence.orders.empty() && probe < probe_count; ++probe) {
-        const double excess =
-            state.allocation.proved_in(probe, book) - safety.room.by_run().probes[probe];
+        const double excess = state.allocation.proved_in(probe, book) -
+                              safety.room.by_run().probes[probe] - safety.room.hope();
         if (!evidence.is_whole || !book.resting.empty() || excess <= ruling.excess) continue;
         ruling = {excess, marks_.model.probes[probe]};
     }

@@ -170,9 +170,7 @@ void Limits::lend(Case& each) {
     const Room& room = safety.room;
     const SlackLoan::Capacity capacity = safety.capacities.now;
     const Duration age = each.now - safety.lent_at;
-    double least = safety.earmarked != 0 ? model::least(lendable(each)) : safety.least;
-    // A stopped account can spend no money alone, so its closes get that as slack.
-    if (room.is_only_for_closes()) least = std::min(least, each.claimed + room.drift());
+    const double least = safety.earmarked != 0 ? model::least(lendable(each)) : safety.least;
     const double unlent = least - room.drift() - each.claimed;
 
     // The loan is in the way if it takes much of the money's room, or no longer fits by itself.

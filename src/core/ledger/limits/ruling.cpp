@@ -170,6 +170,8 @@ Ruling judge(const Basis& basis, Marks& marks, std::span<const RestingOrder> ord
     valued.reserve(orders.size());
     Load load(basis.reference, std::move(rooms.groups));
     for (auto order = orders.rbegin(); order != orders.rend(); ++order) {
+        // Until a jump is over, nothing is known of what an order in it loses.
+        if (grade_of(order->instrument, basis.reference, marks) == Grade::jump) continue;
         load.add(valued.emplace_back(valuer.value(*order)), 1);
     }
     const auto [by_run, scenario] = load.most_over(rooms.by_run);

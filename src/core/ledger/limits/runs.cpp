@@ -1,7 +1,7 @@
 #include "ledger/limits/runs.h"
 
 #include "ledger/limits/outcomes.h"
-#include "ledger/prices/doubted_gains.h"
+#include "ledger/prices/sudden_gains.h"
 #include "model/own.h"
 
 namespace headroom::ledger {
@@ -17,11 +17,21 @@ constexpr Duration own_run_age_min = 200ms;
 constexpr double first_run_cost_s = 0.3;
 // While any run is overdue, one job in so many goes to the oldest, so that no account starves.
 constexpr std::uint64_t overdue_one_in = 4;
-// A run may make doubtful room of this part of equity, or a book of many names would starve.
-constexpr double doubtful_gain_part_max = 0.01;
+// A run may move the room in doubt by this part of equity, or a book of many names would starve.
+constexpr double doubtful_part_max = 0.01;
 constexpr Duration doubt_rest = 250ms;
 constexpr std::size_t doubts_per_call = 16;
 constexpr Duration doubt_warning_interval = 10s;
+
+double equity_at(const Basis& basis, std::span<const Price> ticks) {
+    double equity = to_double(basis.book.cash);
+    for (const Holding& holding : basis.book.holdings) {
+        const InstrumentId id = holding.instrument;
+        equity += static_cast<double>(holding.quantity) *
+                  Quote::of(id, basis.reference.contract(id), ticks).lot_value();
+    }
+    return equity;
+}
 
 }  // namespace
 
@@ -29,6 +39,9 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
     office_.commit(records::RunStarted{id});
     const AccountBook& book = office_.books.account(id);
     model::Portfolio portfolio{.cash = book.cash};
+    const double discount = budgets_.marks().discounts.on_holdings(
+        {office_.books.reference(), book}, /*with_lasted=*/true);
+    if (discount > 0) portfolio.cash = portfolio.cash - money_above(discount);
     for (const Position& position : book.positions()) {
         const Contract& contract = office_.books.reference().contract(position.instrument);
         const Price price = prices.empty() ? office_.books.close_of(contract.underlying)
@@ -79,7 +92,6 @@ bool Runs::on_tick(Instant now) {
     if (!heard_at_.empty() || workers_awaited_until_ == Instant{}) {
         workers_awaited_until_ = now + workers_awaited;
     }
-    budgets_.age_prices(now);
     open_books(now);
     run_batch(now);
     return next_to_open_ < office_.books.size() || !(batch_.empty() || heard_at_.empty());
@@ -140,7 +152,7 @@ std::optional<double> Runs::priority_of(Instant now, AccountId id, const RunCand
 }
 
 bool Runs::waits_for_prices(Instant now, AccountId id, std::span<const Price> market) {
-    if (!waits_for_the_feed(now, id, market) && !waits_out_a_jump(now, id, market)) return false;
+    if (!waits_for_the_feed(now, id, market) && !waits_out_a_doubt(id, market)) return false;
     doubted_until_.resize(office_.books.size());
     doubted_until_[office_.books.place_of(id)] = now + doubt_rest;
     return true;
@@ -160,22 +172,35 @@ bool Runs::waits_for_the_feed(Instant now, AccountId id, std::span<const Price> 
     return true;
 }
 
-// The room takes in every loss without a run, and only a run can turn a gain into room.
-bool Runs::waits_out_a_jump(Instant now, AccountId id, std::span<const Price> market) {
+// The room takes in every loss without a run. A run would turn a false gain into a limit, and a
+// false loss into a deficit.
+bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const {
     const Books& books = office_.books;
+    const Marks& marks = budgets_.marks();
     const AccountBook& book = books.account(id);
-    const auto [gain, worth] = run_in_doubt({books.reference(), book}, budgets_.marks(), market,
-                                            book.run_completed != 0 && !books.is_outdated(id));
-    if (gain <= doubtful_gain_part_max * worth) return false;
-    if (now >= warn_at_) {
-        warn_at_ = now + doubt_warning_interval;
-        office_.host.log(Severity::warning,
-                         fmt::format("account {} seems to have gained {:.2f} by a jump in prices; "
-                                     "that counts after gain_wait, or once you `unrestrict` the "
-                                     "symbol",
-                                     books.reference().account(id).name, gain));
+    const Basis basis{books.reference(), book};
+    const bool has_run = book.run_completed != 0 && !books.is_outdated(id);
+    // A deficit that no doubt explains must be found.
+    const Room& room = budgets_.state(id).safety.room;
+    const double discount = marks.discounts.on_holdings(basis, /*with_lasted=*/false);
+    if (has_run && discount == 0 && room.prospect() + room.hope() < 0) return false;
+
+    // With no run it can't trade at all, so it waits only for a jump.
+    DoubtedRoom doubted;
+    doubted.add_holdings(basis, marks, market, has_run ? Grade::wide : Grade::jump);
+    if (!has_run && doubted.grade() == Grade::none) return false;
+    const double equity = has_run ? to_double(book.outcome.equity + book.transfers_since_run)
+                                  : equity_at(basis, market);
+    const auto bounds = doubted.of_holdings(equity - to_double(book.cap), HUGE_VAL);
+    double gain = std::ranges::max(bounds.fear);
+    double loss = 0;
+    if (has_run) {
+        gain += std::max(0.0, sudden_gain_on_fills(basis, marks.doubts, market) +
+                                  sudden_gain_on_run(basis, marks.doubts, market));
+        loss = std::ranges::max(bounds.hope) + discount;
     }
-    return true;
+    const double worth = std::min(std::abs(equity), to_double(book.cap));
+    return std::max(gain, loss) > doubtful_part_max * worth;
 }
 
 // Of equals, the one that was chosen longest ago goes first.

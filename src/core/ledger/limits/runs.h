@@ -62,7 +62,7 @@ private:
                                                     const RunCandidate& each) const;
     [[nodiscard]] bool waits_for_prices(Instant now, AccountId id, std::span<const Price> market);
     [[nodiscard]] bool waits_for_the_feed(Instant now, AccountId id, std::span<const Price> market);
-    [[nodiscard]] bool waits_out_a_jump(Instant now, AccountId id, std::span<const Price> market);
+    [[nodiscard]] bool waits_out_a_doubt(AccountId id, std::span<const Price> market) const;
     [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count,
                                                 std::span<const Price> market);
     void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);

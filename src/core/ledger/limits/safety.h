@@ -97,7 +97,6 @@ struct Safety {
     Instant alerted_at;
     Instant moved_at;  // When its prices were last far from its run's.
 
-    double ordinary_orders = HUGE_VAL;  // As in Basis.
     Room room;
     Listing listing;
 

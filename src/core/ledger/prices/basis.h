@@ -11,9 +11,6 @@ struct Basis {
     const AccountBook& book;
     const records::RunCompleted* pending = nullptr;
     double threshold = 0;
-    double ordinary_orders = HUGE_VAL;  // The most that open ones lose which are not reduce-only.
-    double refused_close = 0;           // What a refused order loses that may be reduce-only.
-    bool was_only_for_closes = false;
 
     // What the run saw of a holding: its lots, its underlying's price and its contract.
     [[nodiscard]] Quantity lots_of(const Holding& holding) const {

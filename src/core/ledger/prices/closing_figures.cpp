@@ -31,7 +31,7 @@ std::optional<Price> closing_price(InstrumentId id, const Office& office, const 
     const Books& books = office.books;
     if (books.is_awaited(id)) return std::nullopt;
     if (const auto last = last_price_of(id, books, marks))
-        return marks.beliefs.is_lone_jump(id, *last) ? std::nullopt : last;
+        return marks.doubts.is_jump_to(id, *last) ? std::nullopt : last;
     const Price close = books.close_of(id);
     return was_last_at(office, marks.underlyings().slot_of(id), close) ? close : unknown_at_close;
 }
@@ -39,10 +39,13 @@ std::optional<Price> closing_price(InstrumentId id, const Office& office, const 
 std::optional<Price> closing_volatility(InstrumentId id, std::optional<Price> tick, bool is_fresh,
                                         const Office& office, const Marks& marks) {
     const Contract& option = office.books.reference().contract(id);
-    if (tick) {
+    if (tick && marks.ticks()[index_of(id)] > Price{}) {
         if (*tick == price_near(option.volatility)) return std::nullopt;
-        const auto then = marks.beliefs.before_lone_jump(id, option, marks.ticks());
-        return then && then->contract.volatility != to_double(*tick) ? Price{} : *tick;
+        const float volatility = marks.volatilities()[index_of(id)];
+        return marks.doubts.of(id, volatility).grade == Grade::jump &&
+                       !marks.doubts.is_restated(index_of(id))
+                   ? Price{}
+                   : *tick;
     }
     const std::vector<float>& noted = office.books.noted_volatilities().by_index;
     const bool had_left = !is_fresh && index_of(id) < noted.size() && noted[index_of(id)] != 0 &&
@@ -65,7 +68,7 @@ void note_last_prices(Office& office, const Marks& marks) {
         const std::optional<Price> last = last_price_of(id, books, marks);
         record.closes.push_back({id, 0, last.value_or(books.close_of(id))});
         has_news = has_news || (last && *last != books.close_of(id));
-        if (last && marks.beliefs.is_lone_jump(id, *last)) doubted.underlyings.push_back(id);
+        if (last && marks.doubts.is_jump_to(id, *last)) doubted.underlyings.push_back(id);
     }
     if (!has_news) return;
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);

@@ -21,16 +21,14 @@ void Marks::extend(const Reference& reference, std::span<const Price> market) {
     ticks_.resize(underlyings_.instruments());
     volatilities_.resize(ticks_.size());
     stated_.resize(ticks_.size());
-    is_restated_.resize(ticks_.size());
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
         const Price tick = ticks_[index_of(id)] = market[index_of(id)];
-        beliefs.add(id, contract, underlyings_.slot_of(id));
+        doubts.add(id, contract, underlyings_.slot_of(id));
+        doubts.on_figure(index_of(id), model::figure_of(contract, tick));
         stated_[index_of(id)] = contract.volatility;
-        is_restated_[index_of(id)] = false;
         if (contract.is_option()) {
             volatilities_[index_of(id)] = static_cast<float>(model::volatility_of(contract, tick));
-            has_ticked_volatilities_ = has_ticked_volatilities_ || tick > Price{};
             swings.specify(index_of(id), model::Specification(contract));
             swings.note(index_of(id), static_cast<float>(contract.volatility),
                         volatilities_[index_of(id)]);
@@ -51,10 +49,10 @@ void Marks::revise(const Reference& reference) {
     double change = 0;
     for (std::uint32_t index = 0; index < volatilities_.size(); ++index) {
         const Contract& contract = reference.contract(reference.id_at(index));
+        doubts.revise(reference.id_at(index), contract, ticks_[index]);
         if (volatilities_[index] == 0 || !contract.is_option()) continue;
         swings.specify(index, model::Specification(contract));
         if (std::exchange(stated_[index], contract.volatility) == contract.volatility) continue;
-        is_restated_[index] = true;
         if (ticks_[index] > Price{}) continue;
         change = std::max(change, set_volatility(index, contract.volatility));
     }
@@ -72,6 +70,7 @@ double Marks::set_volatility(std::uint32_t index, double volatility) {
 void Marks::move(std::span<const Price> market, std::span<const InstrumentId> changed,
                  FeedPlace place) {
     place_ = place;
+    doubts.on_feed(place.life);
     double change = 0;
     for (const InstrumentId id : changed) {
         const std::uint32_t index = index_of(id);
@@ -79,14 +78,11 @@ void Marks::move(std::span<const Price> market, std::span<const InstrumentId> ch
             prices_[underlyings_.slot_of(id)] = market[index];
         } else if (index < ticks_.size() && volatilities_[index] > 0 && market[index] > Price{}) {
             change = std::max(change, set_volatility(index, to_double(market[index])));
-            has_ticked_volatilities_ = true;
-            is_restated_[index] = false;
         } else {
             continue;
         }
         ticks_[index] = market[index];
-        beliefs.on_tick(id, market[index]);
-        jumps_ += beliefs.doubts(id, market[index]) ? 1 : 0;
+        doubts.on_figure(index, static_cast<float>(to_double(market[index])));
     }
     volatility_changes_ += change;
     swings.end_batch();
@@ -96,10 +92,15 @@ void Marks::move(std::span<const Price> market, std::span<const InstrumentId> ch
 
 std::vector<UnderlyingPrice> Marks::ticked_volatilities(const Reference& reference) const {
     std::vector<UnderlyingPrice> ticked;
-    for (std::uint32_t index = 0; has_ticked_volatilities_ && index < ticks_.size(); ++index) {
-        if (volatilities_[index] == 0 || ticks_[index] <= Price{}) continue;
-        const Price tick = is_restated_[index] ? price_near(stated_[index]) : ticks_[index];
-        ticked.push_back({reference.id_at(index), 0, tick});
+    for (std::uint32_t index = 0; index < ticks_.size(); ++index) {
+        if (volatilities_[index] == 0) continue;
+        Price tick = ticks_[index];
+        if (doubts.is_restated(index)) {
+            tick = price_near(stated_[index]);
+        } else if (tick <= Price{} && doubts.last(index) != stated_volatility(index)) {
+            tick = price_near(doubts.last(index));
+        }
+        if (tick > Price{}) ticked.push_back({reference.id_at(index), 0, tick});
     }
     return ticked;
 }

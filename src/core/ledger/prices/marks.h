@@ -5,7 +5,8 @@
 // for a small part of the looks that a sum of each tick's worst move would.
 #pragma once
 
-#include "ledger/prices/beliefs.h"
+#include "ledger/prices/discounts.h"
+#include "ledger/prices/doubts.h"
 #include "ledger/prices/guesses.h"
 #include "model/cell_values.h"
 #include "model/volatility_swings.h"
@@ -22,6 +23,10 @@ public:
     // Takes in new and revised contracts, and tells the market their opening prices.
     void take_in(const Reference& reference, prices::Client& market);
     void extend(const Reference& reference, std::span<const Price> market);
+    void inherit(const NotedFigures& noted) {
+        doubts.inherit(noted);
+        discounts.inherit(noted);
+    }
     // Drops what rests on older contracts.
     void revise(const Reference& reference);
     void move(std::span<const Price> market, std::span<const InstrumentId> changed,
@@ -43,15 +48,14 @@ public:
     [[nodiscard]] Contract live(InstrumentId id, const Contract& contract) const {
         return model::at_tick(contract, contract.is_option() ? ticks_[index_of(id)] : Price{});
     }
-    // Where an operator has set one since its tick, this has the operator's, as a feed will soon.
+    // The feed's last, even from before a restart of the cluster. Where an operator has set one
+    // since, this has the operator's, as a feed will soon.
     [[nodiscard]] std::vector<UnderlyingPrice> ticked_volatilities(
         const Reference& reference) const;
     // No volatility has changed by more than this has grown. See model::volatility_change().
     [[nodiscard]] double volatility_changes() const { return volatility_changes_; }
     // Since volatility_changes() was that.
     [[nodiscard]] double volatility_stretch_since(double changes) const;
-    // It grows with each tick that is in doubt.
-    [[nodiscard]] std::uint64_t jumps() const { return jumps_; }
     [[nodiscard]] std::uint32_t edition() const { return edition_; }
     [[nodiscard]] FeedPlace place() const { return place_; }
 
@@ -67,7 +71,8 @@ public:
     const model::Model& model;
     model::CellValues values;
     model::VolatilitySwings swings;  // Its path is volatility_changes().
-    Beliefs beliefs;
+    Doubts doubts;
+    Discounts discounts;
     Guesses guesses;
 
 private:
@@ -78,11 +83,8 @@ private:
     std::vector<InstrumentId> ids_;
     std::vector<Price> ticks_;
     std::vector<float> volatilities_;  // Zero for an underlying.
-    std::vector<double> stated_;       // The contracts' own,
-    std::vector<bool> is_restated_;    // and whether that has changed since the last tick.
-    bool has_ticked_volatilities_ = false;
+    std::vector<double> stated_;       // The contracts' own.
     double volatility_changes_ = 0;
-    std::uint64_t jumps_ = 0;
     FeedPlace place_;
     Instant fresh_until_;
     std::uint32_t edition_ = 0;

@@ -1,7 +1,6 @@
 #include "ledger/prices/room.h"
 
-#include "ledger/prices/doubted_gains.h"
-#include "ledger/prices/unspared.h"
+#include "ledger/prices/sudden_gains.h"
 #include "model/lot.h"
 #include "protocol/threshold.h"
 
@@ -12,6 +11,8 @@ using Part = model::GroupSums::Part;
 
 constexpr model::Cell still = model::cell_of({});
 constexpr std::ptrdiff_t holdings_ahead = 6;
+// Spans are floats, and options at present prices are valued a little low.
+constexpr double span_rounding = 1e-3;
 
 // About how much the value changes when the underlying moves by all of its price.
 double at_risk_of(const model::CellLosses& values, const Contract& contract) {
@@ -32,6 +33,21 @@ double worst_loss_of(const Contract& contract, double lots, const Marks& marks) 
     model::value_by_cell(contract, price, lots, values);
     const auto [least, most] = std::ranges::minmax(std::span(values).first(model::cell_count));
     return std::max(values[still] - least, most - values[still]);
+}
+
+// Lots that have closed some of the run's holding lose by a move that the holding gains by. The
+// loss counts at once and the gain only with a run, though the account has neither.
+double rebound_of(const Basis& basis, const Holding& holding, const Contract& contract,
+                  const Marks& marks) {
+    const Quantity seen = basis.lots_of(holding);
+    const auto closed =
+        static_cast<double>(seen - std::clamp(holding.quantity, std::min<Quantity>(seen, 0),
+                                              std::max<Quantity>(seen, 0)));
+    if (closed == 0) return 0;
+    const Contract& listed = basis.reference.contract(holding.instrument);
+    const Quote then{basis.as_run(holding, listed), basis.price_of(holding, listed)};
+    const double gain = worth_of(contract, closed, marks) - closed * then.lot_value();
+    return std::max(gain, 0.0) * (1 + contract.scan_range);
 }
 
 // The most that a unit's value changes in any cell, for each unit of volatility. By Black's formula
@@ -70,19 +86,6 @@ double move_since(const Slopes& slopes, const model::Underlyings& underlyings) {
         largest = std::max(largest, move / size);
     }
     return largest;
-}
-
-// Negative while it may rest on a fill that is not reported yet.
-Quantity surplus_of(const AccountBook& book) {
-    return book.counted_twice != 0 ? -surplus_rights(book) : surplus_rights(book);
-}
-
-Quantity rights_to_close(const AccountBook& book) {
-    Quantity sum = 0;
-    for (const ClosingStake& stake : book.closings) {
-        if (stake.key.right == Right::close) sum += stake.held();
-    }
-    return sum;
 }
 
 }  // namespace
@@ -157,7 +160,8 @@ static double value_adopted(const Lot& lot, const Contract& contract, Price pric
     return overstated;
 }
 
-void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use) {
+void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use,
+                       DoubtedRoom& doubted) {
     const Contract& listed = basis.reference.contract(lot.instrument);
     const Contract contract = marks.live(lot.instrument, listed);
     const Marks::Slot slot = marks.underlyings().slot_of(lot.instrument);
@@ -167,34 +171,14 @@ void Room::add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::
     groups_.add(Part::open_orders, lot.instrument, contract, losses);
     const double lots = sign_of(lot.side) * static_cast<double>(lot.quantity);
     watch(rest_, lot.instrument, contract, lots, true, marks);
-    double overpaid = 0;
-    double per_lot_max = 0;
-    for (const Beliefs::Origin origin : Beliefs::origins) {
-        const auto then =
-            marks.beliefs.before_lone_jump(lot.instrument, listed, marks.ticks(), origin);
-        if (!then) continue;
-        model::CellLosses more{};
-        value_adopted(lot, then->contract, then->price, more);
-        for (std::size_t cell = 0; cell < model::cells_max; ++cell) more[cell] -= losses[cell];
-        believed_.add_orders(origin, slot, more);
-        if (!(more[still] > 0)) continue;
-        overpaid = std::max({overpaid, more[still], more[model::worst_cell]});
-        const Lot eager{
-            .side = lot.side, .quantity = 1, .bid_min = lot.bid_max, .bid_max = lot.bid_max};
-        value_adopted(eager, then->contract, then->price, more);
-        const double margin = losses[model::worst_cell] - losses[still];
-        per_lot_max =
-            std::max({per_lot_max, more[still],
-                      more[model::worst_cell] - margin / static_cast<double>(lot.quantity)});
-    }
-    if (overpaid == 0) return;
-    closes_ = rights_to_close(basis.book);
-    const auto beyond = static_cast<double>(lots_beyond_position(basis.book, lot));
-    overpaid_by_adopted_ += std::min(overpaid, beyond * per_lot_max);
+    doubted.add_orders(lot.instrument, {contract, marks.price(slot)}, marks,
+                       [&](const Quote& quote, model::CellLosses& there) {
+                           value_adopted(lot, quote.contract, quote.price, there);
+                       });
 }
 
 // Cover counts like adopted orders, which are all at its worst price. False if there is none.
-bool Room::add_covered(const Basis& basis, Marks& marks, model::Losses& use) {
+bool Room::add_covered(const Basis& basis, Marks& marks, model::Losses& use, DoubtedRoom& doubted) {
     if (!model::has_groups(marks.model.source)) return false;
     bool has_any = false;
     for (const ClosingStake& stake : basis.book.closings) {
@@ -211,7 +195,7 @@ bool Room::add_covered(const Basis& basis, Marks& marks, model::Losses& use) {
                       .quantity = stake.held(),
                       .bid_min = worst,
                       .bid_max = worst};
-        add_adopted(basis, lot, marks, use);
+        add_adopted(basis, lot, marks, use, doubted);
         has_any = true;
     }
     return has_any;
@@ -289,6 +273,7 @@ Room::Filled Room::value_fills(const Basis& basis, Marks& marks, bool needs_gain
         add_lots(holding.instrument, contract, lots, marks, use);
         if (is_capped_ || needs_gain) filled.gain += worth_of(contract, lots, marks);
         filled.scan_range_max = std::max(filled.scan_range_max, contract.scan_range);
+        rebound_ += rebound_of(basis, holding, contract, marks);
         // A model that gives only a limit counts a trade that closes as more risk.
         if (marks.model.source == model::Source::limit && (lots > 0) != (seen > 0) && seen != 0) {
             overstated_ += 2 * worst_loss_of(contract, lots, marks);
@@ -315,11 +300,15 @@ void Room::take_costs(const model::Losses& costs, const model::Losses& adopted, 
 }
 
 // A gain that is in doubt is no room, but the want of it proves no deficit either.
-double Room::withhold(double gain) {
-    if (gain <= 0) return 0;
+void Room::withhold_gains_on_fills(const Basis& basis, const Marks& marks, double unearned) {
+    double gain = 0;
+    if (marks.doubts.has_any(Grade::sudden))
+        gain = sudden_gain_on_fills(basis, marks.doubts, marks.ticks());
+    if (gain > 0) gain += std::min(sudden_gain_on_run(basis, marks.doubts, marks.ticks()), 0.0);
+    gain = std::max(gain, 0.0) + marks.discounts.on_fills(basis) - unearned;
+    if (gain <= 0) return;
     unseen_ += gain;
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= gain; });
-    return gain;
 }
 
 // What quiet holdings would lose by following their markets, and the margin that a rise would add.
@@ -346,60 +335,31 @@ void Room::take_guesses(const Basis& basis, const Marks& marks) {
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= loss; });
 }
 
-// An order's own fill may be booked before its right is back, so a surplus grows only once gateways
-// have reported all fills. `open` is for the believed room, which has adopted orders' already.
-void Room::take_unspared(const Basis& basis, const Marks& marks, model::Losses& open) {
-    const double before = std::exchange(overpaid_by_surplus_, 0);
-    if (!marks.beliefs.has_any_jumped()) return;
-    surplus_ = surplus_of(basis.book);
-    overpaid_by_surplus_ = overpaid_by_surplus(basis, marks);
-    if (basis.book.counted_twice != 0)
-        overpaid_by_surplus_ = std::min(overpaid_by_surplus_, before);
-    const double overpaid = overpaid_by_surplus_ + overpaid_by_adopted_;
-    if (!(overpaid > 0)) return;
-    beliefs_ = marks.beliefs.version();
-    overstated_ += overpaid;
-    model::for_scenarios([&](std::size_t scenario) {
-        room_[scenario] -= overpaid;
-        open[scenario] += overpaid_by_surplus_;
-    });
-}
-
-// An account must be able to get out, if the jump is real. A sound one is held to reduce-only
-// orders for that only while it has some that need it.
-void Room::fit_believed(const Basis& basis, const BelievedRoom::Present& present,
-                        const Marks& marks) {
-    if (believed_.empty()) return;
-    beliefs_ = marks.beliefs.version();
-    is_cut_ = is_cut_ || depth_max_ > 0;
-    model::Losses bounded = room_;
-    double taken = believed_.bound(present, marks, bounded);
-    if (depth_max_ > 0) {
-        is_only_for_closes_ = believed_.hinders_closing(room_, bounded, depth_max_, marks);
-        if (is_only_for_closes_) {
-            bounded = room_;
-            taken = 0;
-        }
-        taken += believed_.bound_closes(present, marks, bounded);
-    } else if (taken > 0) {
-        closes_ = rights_to_close(basis.book);
-        const auto for_closes = believed_.for_wanted_closes(basis, present, marks, room_, bounded);
-        is_only_for_closes_ = for_closes.has_value();
-        is_cut_ = is_cut_ || is_only_for_closes_;
-        bounded = for_closes.value_or(bounded);
+// `present` is the positions' room at present prices, with all gains. Orders may use what can't
+// deepen a deficit, but only as much of one as is left if every jump is false.
+void Room::fit_doubts(const DoubtedRoom& doubted, const DoubtedRoom::Bounds& held,
+                      const model::Losses& present, const model::Losses& adopted) {
+    const DoubtedRoom::Bounds& orders = doubted.of_orders();
+    const auto short_at_best = [&](std::size_t s) { return -present[s] - held.hope[s]; };
+    const double depth = std::max(0.0, model::most_of([&](std::size_t s) {
+                                      return short_at_best(s) + held.fear_without_jumps[s];
+                                  }));
+    hope_ = model::most_of([&](std::size_t s) { return held.hope[s] + orders.hope[s]; });
+    if (doubted.grade() == Grade::jump)
+        deficit_at_best_ = model::most_of(short_at_best) - span_rounding * hope_;
+    double taken = 0;
+    for (std::size_t s = 0; s < scenarios_max; ++s) {
+        const double usable = present[s] - held.fear[s] + depth - adopted[s] - orders.fear[s];
+        const double cut = std::max(room_[s] + depth_max_ - usable, 0.0);
+        room_[s] -= cut;
+        taken = std::max(taken, cut);
     }
-    room_ = bounded;
-    overstated_ += taken;
-    believed_.clear();
-}
-
-bool Room::has_new_closes(const AccountBook& book) const {
-    return (closes_ && *closes_ != rights_to_close(book)) ||
-           (surplus_ && *surplus_ != surplus_of(book));
+    overstated_ += taken + hope_;
+    is_cut_ = is_cut_ || depth_max_ > 0 || depth > 0;
 }
 
 bool Room::has_new_guesses(const Marks& marks) {
-    if (beliefs_ && beliefs_ != marks.beliefs.version()) return true;
+    if (doubts_ && doubts_ != marks.doubts.version()) return true;
     if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
     const auto is_guessed = [&](const Slopes::Block& block) {
         return std::ranges::any_of(
@@ -414,12 +374,10 @@ void Room::clear(const Marks& marks) {
     held_.clear();
     rest_.clear();
     options_.clear();
-    jumps_ = marks.jumps();
-    beliefs_.reset();
-    closes_.reset();
-    surplus_.reset();
-    overpaid_by_adopted_ = 0;
-    is_cut_ = is_only_for_closes_ = false;
+    doubts_.reset();
+    deficit_at_best_ = HUGE_VAL;
+    hope_ = rebound_ = 0;
+    is_cut_ = false;
     overstated_ = 0;
     drift_ = doubt_ = unseen_ = gross_ = vega_ = vega_risen_ = at_risk_ = largest_move_ = 0;
 }
@@ -466,10 +424,11 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
         *unloaded = {room_, room_, (1 + scan_range_max) * std::max(-gain, 0.0), groups_};
     }
     use = {};
+    DoubtedRoom doubted;
     for (const Lot& lot : book.resting) {
-        if (lot.seat == adopted_seat) add_adopted(basis, lot, marks, use);
+        if (lot.seat == adopted_seat) add_adopted(basis, lot, marks, use, doubted);
     }
-    const bool has_cover = add_covered(basis, marks, use);
+    const bool has_cover = add_covered(basis, marks, use, doubted);
     spare(Part::open_orders, use);
     spare(Part::moves, moved.losses);
     groups_ = {};
@@ -484,8 +443,7 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
         by_run_.probes.fill(by_run_.least = by_run_.least_without_adopted);
     }
 
-    const double withheld =
-        valued_ > 0 ? withhold(marks.beliefs.gain_on_fills(basis, marks.ticks()) - unearned) : 0;
+    if (valued_ > 0) withhold_gains_on_fills(basis, marks, unearned);
 
     const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
     const bool counts = largest_move_ >= basis.threshold || valued_ > 0;
@@ -498,17 +456,20 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     }
     prospect_ = -model::most_of([&](std::size_t s) { return costs[s] - room_[s]; });
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
-    believed_.add_holdings(basis, marks);
+    if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
     model::Losses present;
-    for (std::size_t s = 0; !believed_.empty() && s < scenarios_max; ++s) {
-        present[s] = room_[s] + withheld - costs[s] + use[s];
+    for (std::size_t s = 0; doubted.grade() != Grade::none && s < scenarios_max; ++s) {
+        present[s] = room_[s] - costs[s] + use[s];
     }
     if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);
     take_guesses(basis, marks);
-    unseen_ += withhold_doubted_gains(
-        basis, marks, {costs, largest_move_, valued_ > 0, over_cap - moved.equity}, room_);
-    take_unspared(basis, marks, use);
-    fit_believed(basis, {present, use, over_cap - moved.equity, depth_max_}, marks);
+    if (doubted.grade() != Grade::none) {
+        doubts_ = marks.doubts.version();
+        const DoubtedRoom::Bounds held = doubted.of_holdings(over_cap - moved.equity, gain);
+        fit_doubts(doubted, held, present, use);
+        if (unloaded != nullptr)
+            model::for_scenarios([&](std::size_t s) { unloaded->present[s] += held.hope[s]; });
+    }
     // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can count.
     if (!(size_ < 8 * to_double(money_max)) || limit <= -to_double(money_max)) leave_none();
 }
@@ -535,8 +496,8 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
 // A gain on the run's holdings can't lift the room above the run's, and is left to a valuation.
 Slopes::Drift Room::Gauge::read(const Marks& marks) const {
     const float* prices = marks.underlyings().snapshot().data();
-    const Slopes::Drift of_run = marks.beliefs.drift_of(held, prices);
-    const Slopes::Drift since = marks.beliefs.drift_of(rest, prices);
+    const Slopes::Drift of_run = marks.doubts.drift_of(held, prices);
+    const Slopes::Drift since = marks.doubts.drift_of(rest, prices);
     const Slopes::Drift by_vega = drift_by_volatilities(options, marks);
     const double passed = of_run.doubt + by_vega.doubt > 0 || !rest.empty() ? let_pass : 0;
     return {std::max(0.0, of_run.loss + passed) + since.loss + by_vega.loss,
@@ -554,8 +515,8 @@ void Room::Gauge::prefetch() const {
 
 void Room::look(const Marks& marks) {
     const Slopes::Drift drift = gauge().read(marks);
-    // Only a valuation can tell whether fills have gained by a jump that is in doubt.
-    drift_ = jumps_ == marks.jumps() ? drift.loss : std::max(drift.loss, 0.0);
+    // Only a valuation can tell whether fills have gained by a sudden move.
+    drift_ = marks.doubts.has_any(Grade::sudden) ? std::max(drift.loss, 0.0) : drift.loss;
     doubt_ = drift.doubt + drift_ - drift.loss;
     vega_risen_ = model::volatility_shock * drift_by_volatilities(&options_, marks).doubt;
 }

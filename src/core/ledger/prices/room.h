@@ -8,7 +8,7 @@
 // The bound decides only when to value again: no account is held back by its pessimism.
 #pragma once
 
-#include "ledger/prices/believed_room.h"
+#include "ledger/prices/doubted_room.h"
 #include "ledger/prices/marks.h"
 #include "ledger/prices/slopes.h"
 #include "model/groups.h"
@@ -27,7 +27,7 @@ public:
     // With no open order in it.
     struct Unloaded {
         model::Losses by_run{};
-        model::Losses present{};   // As a new run would find it.
+        model::Losses present{};   // As a new run would find it, at the best of all jumps.
         double lost_on_fills = 0;  // The most that prices can have taken through the fills.
         model::GroupSums groups;   // With the fills.
     };
@@ -60,8 +60,6 @@ public:
     // Whether guesses at its prices, or doubts of them, are new since the valuation or the last
     // call.
     [[nodiscard]] bool has_new_guesses(const Marks& marks);
-    // Whether its doubts have cost it room, and rights to close have changed since the valuation.
-    [[nodiscard]] bool has_new_closes(const AccountBook& book) const;
 
     // As of the valuation and the fills since.
     [[nodiscard]] const model::Losses& by_scenario() const { return room_; }
@@ -77,10 +75,14 @@ public:
     // and a new valuation could find no more than about this on top.
     [[nodiscard]] double doubt() const { return doubt_ + unseen_; }
     // How much more room there may truly be than by_scenario() says. A block must allow for it.
-    [[nodiscard]] double room_missed() const { return doubt() - drift_ + overstated_; }
-    // Its slack may be false, and is needed all the same to close what has jumped.
-    [[nodiscard]] bool is_only_for_closes() const { return is_only_for_closes_; }
-    [[nodiscard]] bool has_jumps() const { return beliefs_.has_value(); }
+    [[nodiscard]] double room_missed() const { return doubt() - drift_ + overstated_ + rebound_; }
+    [[nodiscard]] bool has_doubts() const { return doubts_.has_value(); }
+    // As much of the positions' deficit by the run as holds wherever their jumps truly are.
+    [[nodiscard]] double proved_deficit() const {
+        return std::min(-by_run_.least_without_adopted - rebound_, deficit_at_best_);
+    }
+    // The most room that jumps hide in any scenario, if they are false.
+    [[nodiscard]] double hope() const { return hope_; }
     // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
     [[nodiscard]] bool is_cut() const { return is_cut_; }
     // New fills have made a look much dearer than it would be with them netted.
@@ -115,17 +117,18 @@ private:
     Moved value_moves(const Basis& basis, Marks& marks);
     Filled value_fills(const Basis& basis, Marks& marks, bool needs_gain, model::Losses& use);
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
-    double withhold(double gain);
     void take_guesses(const Basis& basis, const Marks& marks);
-    void take_unspared(const Basis& basis, const Marks& marks, model::Losses& open);
-    void fit_believed(const Basis& basis, const BelievedRoom::Present& present, const Marks& marks);
+    void withhold_gains_on_fills(const Basis& basis, const Marks& marks, double unearned);
+    void fit_doubts(const DoubtedRoom& doubted, const DoubtedRoom::Bounds& held,
+                    const model::Losses& present, const model::Losses& adopted);
     void clear(const Marks& marks);
     void leave_none();
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
                   model::Losses& use);
-    void add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use);
+    void add_adopted(const Basis& basis, const Lot& lot, Marks& marks, model::Losses& use,
+                     DoubtedRoom& doubted);
 
-    bool add_covered(const Basis& basis, Marks& marks, model::Losses& use);
+    bool add_covered(const Basis& basis, Marks& marks, model::Losses& use, DoubtedRoom& doubted);
     void spare(model::GroupSums::Part part, model::Losses& use) const;
 
     ByRun by_run_;
@@ -133,13 +136,11 @@ private:
     Slopes rest_;     // and then the others, with new fills last.
     Slopes options_;  // Of both, by their indexes in Marks::volatilities().
     std::size_t valued_ = 0;
-    std::uint64_t jumps_ = 0;  // As of the valuation.
     std::uint64_t guesses_ = 0;
-    std::optional<std::uint64_t> beliefs_;  // If it has anything that has jumped.
-    std::optional<Quantity> closes_;        // The rights that were out, if that jump took any room.
-    std::optional<Quantity> surplus_;       // Those beyond the positions, if any price had jumped.
-    double overpaid_by_surplus_ = 0;        // As in unspared.h.
-    double overpaid_by_adopted_ = 0;
+    std::optional<std::uint64_t> doubts_;  // Their version, if it has anything with a wide span.
+    double deficit_at_best_ = HUGE_VAL;
+    double hope_ = 0;
+    double rebound_ = 0;
     bool has_guessed_ = false;
     double drift_ = 0;
     double doubt_ = 0;
@@ -156,15 +157,13 @@ private:
     double prospect_ = 0;
     double depth_max_ = 0;
     bool is_cut_ = false;
-    bool is_only_for_closes_ = false;
     bool is_capped_ = false;
 
     // The run's options at the run's prices, in the order of the holdings.
     std::vector<model::CellLosses> run_options_;
     std::uint64_t run_options_of_ = 0;
 
-    model::GroupSums groups_;  // These two are only for a valuation.
-    BelievedRoom believed_;
+    model::GroupSums groups_;  // Only for a valuation.
 
     model::Losses room_{};
 };

@@ -1,0 +1,140 @@
+#include "ledger/doubt_watch.h"
+
+#include "ledger/prices/doubted_room.h"
+
+namespace headroom::ledger {
+namespace {
+
+// A print that is over at once needs no operator.
+constexpr Duration alert_delay = 250ms;
+constexpr Duration alert_interval = 10s;
+constexpr std::size_t named_max = 5;
+// To find those who wait takes a pass over all holdings, which must not stall the leader.
+constexpr std::size_t holdings_searched_max = 100'000;
+
+std::string some_of(std::vector<std::string> names, bool is_whole) {
+    const std::size_t more = names.size() - std::min(names.size(), named_max);
+    names.resize(names.size() - more);
+    if (!is_whole) names.emplace_back("and perhaps others");
+    if (is_whole && more > 0) names.push_back(fmt::format("and {} more", more));
+    return fmt::format("{}", fmt::join(names, ", "));
+}
+
+}  // namespace
+
+DoubtWatch::DoubtWatch(Office& office, const prices::Client& market, Marks& marks)
+    : office_(office), market_(market), marks_(marks) {
+    marks.inherit(office.books.noted_figures());
+    confirm_arrivals();
+}
+
+// A feed that starts takes over the volatilities, but knows nothing of their discounts.
+void DoubtWatch::on_prices(std::span<const InstrumentId> changed) {
+    if (!marks_.doubts.has_begun()) return;
+    for (const InstrumentId id : changed) {
+        if (index_of(id) >= marks_.ticks().size()) continue;
+        const prices::Remark remark = market_.remark_on(id);
+        if (remark.is_confirmed()) marks_.doubts.confirm(index_of(id));
+        if (remark.discount() > 0 || !marks_.doubts.is_feed_new())
+            marks_.discounts.set(id, remark.discount());
+    }
+}
+
+bool DoubtWatch::on_tick(Instant now) {
+    const Books& books = office_.books;
+    Doubts& doubts = marks_.doubts;
+    const bool is_fresh = marks_.are_fresh(now);
+    const bool begins = is_fresh && !doubts.has_begun();
+    if (begins) {
+        doubts.begin(books.reference(), marks_.ticks(), marks_.place().life);
+        on_prices(books.reference().ids_beyond({}));
+    }
+    confirm_arrivals();
+    // A stock that waits may still be quoted in its old shares.
+    doubts.age(now, office_.settings.gain_wait,
+               [&](InstrumentId id) { return is_fresh && !books.is_awaited(id); });
+    marks_.discounts.age(now, office_.settings.gain_wait, is_fresh);
+    pass_on();
+    if (!is_fresh || !doubts.has_any(Grade::jump)) {
+        alert_at_ = std::max(alert_at_, now + alert_delay);
+    } else if (now >= alert_at_ && !begins) {
+        alert(now);
+    }
+    return begins && doubts.has_any(Grade::sudden);
+}
+
+// The word is for a close too, and needs no feed.
+void DoubtWatch::confirm(std::optional<InstrumentId> id) {
+    const Reference& reference = office_.books.reference();
+    for (std::uint32_t index = 0; index < marks_.ticks().size(); ++index) {
+        const InstrumentId each = reference.id_at(index);
+        const bool is_named = id ? each == *id || reference.contract(each).underlying == *id
+                                 : !office_.books.is_awaited(each);
+        if (is_named) marks_.doubts.confirm(index);
+    }
+    pass_on();
+    records::ClosesDoubted left{office_.books.noted_figures().doubted_closes};
+    if (std::erase_if(left.underlyings,
+                      [&](InstrumentId each) { return each == id.value_or(each); }) != 0)
+        office_.commit(left);
+}
+
+// A stock has come to the price that an operator stated, as at a split.
+void DoubtWatch::confirm_arrivals() {
+    const Books& books = office_.books;
+    const std::vector<AwaitedPrice>& awaited = books.standing().turnover.awaited;
+    if (std::ranges::equal(awaited_, awaited, {}, {}, &AwaitedPrice::underlying)) return;
+    for (const InstrumentId id : std::exchange(awaited_, {})) {
+        if (!books.reference().is_listed(id) || books.is_awaited(id)) continue;
+        if (is_near(books.close_of(id), marks_.ticks()[index_of(id)]))
+            marks_.doubts.confirm(index_of(id));
+    }
+    for (const AwaitedPrice& each : awaited) awaited_.push_back(each.underlying);
+}
+
+void DoubtWatch::pass_on() {
+    const NotedFigures& noted = office_.books.noted_figures();
+    records::CoursesNoted record = marks_.doubts.take_news(changed_spans);
+    record.discounts = marks_.discounts.take_news(noted);
+    if (!record.courses.empty() || !record.discounts.empty() || record.feed_life != noted.feed_life)
+        office_.commit(record);
+}
+
+// A stock that waits for its new shares has an alert of its own.
+void DoubtWatch::alert(Instant now) {
+    alert_at_ = now + alert_interval;
+    const Books& books = office_.books;
+    const Reference& reference = books.reference();
+    std::vector<InstrumentSpan> spans;
+    marks_.doubts.list_spans(0, SIZE_MAX, Grade::jump, spans);
+    std::vector<std::string> figures;
+    for (const auto& [id, span] : spans) {
+        if (!reference.is_listed(id) || books.is_awaited(id)) continue;
+        figures.push_back(
+            fmt::format("{} ({} to {})", reference.instrument(id).symbol, span.low, span.high));
+    }
+    if (figures.empty()) return;
+    const auto has_jumped = [&](const Holding& holding) {
+        return holding.quantity != 0 &&
+               grade_of(holding.instrument, reference, marks_) == Grade::jump;
+    };
+    std::vector<std::string> holders;
+    std::size_t place = 0;
+    for (std::size_t searched = 0; place < books.size() && searched < holdings_searched_max;
+         ++place) {
+        const AccountId id = books.account_at(place);
+        searched += books.account(id).holdings.size();
+        if (std::ranges::any_of(books.account(id).holdings, has_jumped))
+            holders.push_back(reference.account(id).name);
+    }
+    const bool is_whole = place == books.size();
+    office_.host.log(
+        holders.empty() && is_whole ? Severity::warning : Severity::alert,
+        fmt::format(
+            "in doubt after a jump: {}; holders who wait: {}; that ends after gain_wait, or "
+            "with `confirm-prices` if the move is real",
+            some_of(figures, true),
+            holders.empty() && is_whole ? "none" : some_of(holders, is_whole)));
+}
+
+}  // namespace headroom::ledger

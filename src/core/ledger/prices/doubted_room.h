@@ -1,0 +1,75 @@
+// How much less, or more, room an account has if its wide spans and jumps are anywhere else.
+//
+// Each name may be wrong by itself, and so may each volatility. A price is right or wrong for all
+// that is held on its underlying, so a hedge nets there. This rests on all that the account has,
+// not on what has changed since its run, since a run may itself have been at the print.
+#pragma once
+
+#include "ledger/prices/basis.h"
+#include "ledger/prices/marks.h"
+#include "model/run.h"
+
+namespace headroom::ledger {
+
+// An instrument's two figures.
+struct Quote {
+    Contract contract;
+    Price price;  // Its underlying's.
+
+    // `ticks` are by index.
+    [[nodiscard]] static Quote of(InstrumentId id, const Contract& listed,
+                                  std::span<const Price> ticks) {
+        return {model::at_tick(listed, ticks[index_of(id)]), ticks[index_of(listed.underlying)]};
+    }
+    [[nodiscard]] double lot_value() const {
+        return contract.multiplier * model::value_of(contract, price);
+    }
+};
+
+// The doubts of both.
+struct QuoteDoubt {
+    Doubt price;
+    Doubt volatility;
+
+    // One below the `least` grade is taken to be where it is.
+    [[nodiscard]] static QuoteDoubt of(InstrumentId id, const Quote& now, const Doubts& doubts,
+                                       Grade least);
+    [[nodiscard]] Grade grade() const { return std::max(price.grade, volatility.grade); }
+};
+
+// The higher grade of an instrument's two figures.
+Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks);
+
+class DoubtedRoom {
+public:
+    // Both are at least zero in every scenario. Only a jump gives hope, as a lesser loss is
+    // believed.
+    struct Bounds {
+        model::Losses fear{};
+        model::Losses hope{};
+        model::Losses fear_without_jumps{};
+    };
+
+    void add_holdings(const Basis& basis, const Marks& marks, std::span<const Price> ticks,
+                      Grade least = Grade::wide);
+    // `losses_at` sets what some open orders lose at a quote.
+    using OrderLosses = std::function<void(const Quote&, model::CellLosses&)>;
+    void add_orders(InstrumentId id, const Quote& now, const Marks& marks,
+                    const OrderLosses& losses_at);
+
+    // The highest of all that were added.
+    [[nodiscard]] Grade grade() const { return grade_; }
+    // `over_cap` is the equity less the cap, and `gain_on_fills` what those since the run have
+    // made.
+    [[nodiscard]] Bounds of_holdings(double over_cap, double gain_on_fills) const;
+    [[nodiscard]] const Bounds& of_orders() const { return orders_; }
+
+private:
+    Bounds values_;   // Of the holdings,
+    Bounds margins_;  // and the same without their equity, which is all that counts above a cap.
+    Bounds orders_;
+    double fear_on_fills_ = 0;  // In equity.
+    Grade grade_ = Grade::none;
+};
+
+}  // namespace headroom::ledger

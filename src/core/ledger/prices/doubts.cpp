@@ -1,0 +1,264 @@
+#include "ledger/prices/doubts.h"
+
+namespace headroom::ledger {
+namespace {
+
+using model::sudden_ranges;
+using model::wide_ranges;
+
+// A figure that wanders stays out of messages and the journal. A restarted feed takes over the
+// noted volatilities, so those are kept about as near as `price_threshold` keeps a run's prices.
+constexpr float ranges_untold = 0.1;
+constexpr float volatility_ranges_unnoted = 0.02;
+// A shock makes every figure sudden, and is no time to fill the links. Only wide ones are pressing.
+constexpr std::size_t idle_notes_max = 32;
+constexpr std::size_t courses_per_record = 4096;
+
+}  // namespace
+
+void Doubts::add(InstrumentId id, const Contract& contract, Slot slot) {
+    const std::uint32_t index = index_of(id);
+    figures_.resize(std::max<std::size_t>(figures_.size(), index + 1));
+    is_wide_.resize(std::max<std::size_t>(is_wide_.size(), slot + 1));
+    set_grade(figures_[index], Grade::none);
+    const float stated = model::stated_figure(contract);
+    figures_[index] = {.id = id,
+                       .slot = contract.is_option() ? no_slot : slot,
+                       .scale = model::Scale::of(contract),
+                       .stated = stated,
+                       .noted = stated,
+                       .told = stated};
+    restart_at(index, stated);
+}
+
+void Doubts::revise(InstrumentId id, const Contract& contract, Price tick) {
+    const std::uint32_t index = index_of(id);
+    Figure& figure = figures_[index];
+    figure.scale = model::Scale::of(contract);
+    const float stated = model::stated_figure(contract);
+    if (std::exchange(figure.stated, stated) == stated) return;
+    figure.noted = figure.told = stated;
+    restart_at(index, stated);
+    is_feed_new_ = false;
+    on_figure(index, model::figure_of(contract, tick));
+    figure.is_restated = contract.is_option() && tick > Price{};
+    if (figure.is_noted || figure.is_restated) make_due(index, /*is_pressing=*/true);
+}
+
+void Doubts::inherit(const NotedFigures& noted) {
+    feed_life_ = noted.feed_life;
+    for (std::uint32_t index = 0; index < figures_.size(); ++index) {
+        Figure& figure = figures_[index];
+        const std::optional<records::Course> course = noted.course_of(figure.id, figure.stated);
+        if (!course) continue;
+        figure.is_noted = true;
+        if (course->stated != figure.stated) {
+            figure.is_restated = figure.slot == no_slot;
+            make_due(index, /*is_pressing=*/true);
+            continue;
+        }
+        past_.erase(index);
+        for (const records::Stay& stay : std::span(course->stays).first(course->stays.size() - 1)) {
+            past_[index].push_back({stay});
+        }
+        figure.stay = course->stays.back();
+        figure.noted = figure.told = figure.stay.last;
+        figure.spans_restart = course->spans_restart != 0;
+        figure.is_restated = course->is_restated != 0;
+        on_stays_changed(index);
+        figure.has_news = false;
+    }
+}
+
+void Doubts::begin(const Reference& reference, std::span<const Price> ticks,
+                   std::uint64_t feed_life) {
+    has_begun_ = true;
+    ++version_;
+    if (feed_life_ == 0) feed_life_ = feed_life;
+    on_feed(feed_life);
+    for (std::uint32_t index = 0; index < figures_.size(); ++index) {
+        see(index, model::figure_of(reference.contract(figures_[index].id), ticks[index]));
+    }
+}
+
+void Doubts::see(std::uint32_t index, float value) {
+    Figure& figure = figures_[index];
+    if (value == figure.stay.last) return;
+    if (std::exchange(figure.is_restated, false)) make_due(index, /*is_pressing=*/true);
+    const bool is_step = !figure.scale.is_near(figure.stay.first, value, sudden_ranges);
+    if (is_step) return step(index, value);
+    figure.stay.last = value;
+    if (figure.grade != Grade::none) set_grade(figure, grade_of(figure, figure.left.with(value)));
+}
+
+// A feed that has just started may give an old close, which would look like the end of a bad print.
+void Doubts::step(std::uint32_t index, float value) {
+    Figure& figure = figures_[index];
+    const bool was_wide = figure.grade >= Grade::wide;
+    const bool is_far = !figure.scale.is_near(figure.stay.last, value, wide_ranges);
+    const bool is_restart =
+        is_feed_new_ && !figure.scale.is_near(figure.stay.last, value, sudden_ranges);
+    std::vector<LeftStay>& past = past_[index];
+    const auto earlier = std::ranges::find_if(past, [&](const LeftStay& each) {
+        return figure.scale.is_near(each.stay.first, value, sudden_ranges);
+    });
+    if (earlier != past.end() && !is_restart) {
+        figure.stay = {earlier->stay.first, value};
+        past.erase(earlier, past.end());
+    } else {
+        past.push_back({figure.stay});
+        figure.stay = {value, value};
+        figure.spans_restart = figure.spans_restart || is_restart;
+    }
+    // Nothing has lasted while the figure leaps about.
+    for (LeftStay& each : past) each.left_at = is_far || is_restart ? unstamped : each.left_at;
+    figure.since = unstamped;
+    on_stays_changed(index);
+    if (was_wide || figure.grade >= Grade::wide) make_due(index, /*is_pressing=*/true);
+}
+
+void Doubts::confirm(std::uint32_t index) {
+    if (figures_[index].grade == Grade::none) return;
+    restart_at(index, figures_[index].stay.last);
+    make_due(index, /*is_pressing=*/true);
+}
+
+void Doubts::restart_at(std::uint32_t index, float value) {
+    past_.erase(index);
+    figures_[index].stay = {value, value};
+    figures_[index].since = unstamped;
+    on_stays_changed(index);
+    figures_[index].has_news = false;
+}
+
+void Doubts::age_figure(Instant now, Duration wait, std::uint32_t index, bool is_trusted) {
+    Figure& figure = figures_[index];
+    const auto has_lasted = [&](Instant& since) {
+        if (!is_trusted || since == unstamped) since = now;
+        return now - since >= wait;
+    };
+    const bool was_wide = figure.grade >= Grade::wide;
+    if (figure.grade != Grade::none) {
+        std::vector<LeftStay>& past = past_.at(index);
+        std::ptrdiff_t over = 0;
+        for (LeftStay& each : past) over += has_lasted(each.left_at) ? 1 : 0;
+        past.erase(past.begin(), past.begin() + over);
+        if (over > 0) on_stays_changed(index);
+    } else if (has_lasted(figure.since)) {
+        // So that a slow drift is never a step.
+        figure.stay.first = figure.stay.last;
+        figure.left = FigureSpan::at(figure.stay.last);
+        figure.since = now;
+    }
+    const float unnoted = figure.slot == no_slot ? volatility_ranges_unnoted : ranges_untold;
+    if (!figure.scale.is_near(figure.told, figure.stay.last, ranges_untold)) figure.has_news = true;
+    if (figure.has_news || !figure.scale.is_near(figure.noted, figure.stay.last, unnoted))
+        make_due(index, was_wide && figure.has_news);
+}
+
+void Doubts::on_stays_changed(std::uint32_t index) {
+    Figure& figure = figures_[index];
+    version_ += figure.grade >= Grade::wide ? 1 : 0;
+    figure.has_news = true;
+    const auto found = past_.find(index);
+    if (found == past_.end() || found->second.empty()) {
+        past_.erase(index);
+        figure.left = FigureSpan::at(figure.stay.first);
+        figure.spans_restart = false;
+        return set_grade(figure, Grade::none);
+    }
+    figure.left_from = found->second.front().stay.last;
+    figure.left = FigureSpan::at(found->second.front().stay.first).with(figure.stay.first);
+    for (const auto& [stay, left_at] : found->second) {
+        figure.left = figure.left.with(stay.first).with(stay.last);
+    }
+    set_grade(figure, grade_of(figure, figure.left.with(figure.stay.last)));
+}
+
+// Of a figure that has left a stay.
+Grade Doubts::grade_of(const Figure& figure, FigureSpan span) {
+    if (figure.scale.exceeds(span, model::jump_ranges)) return Grade::jump;
+    return figure.spans_restart || figure.scale.exceeds(span, wide_ranges) ? Grade::wide
+                                                                           : Grade::sudden;
+}
+
+void Doubts::set_grade(Figure& figure, Grade grade) {
+    const Grade before = std::exchange(figure.grade, grade);
+    if (before == grade) return;
+    for (int each = 1; each <= raw(before); ++each) --at_least_[each];
+    for (int each = 1; each <= raw(grade); ++each) ++at_least_[each];
+    if (figure.slot != no_slot) is_wide_[figure.slot] = grade >= Grade::wide;
+    version_ += std::max(before, grade) >= Grade::wide ? 1 : 0;
+}
+
+void Doubts::make_due(std::uint32_t index, bool is_pressing) {
+    Figure& figure = figures_[index];
+    figure.has_news = figure.has_news || is_pressing;
+    if (figure.is_due || (!is_pressing && due_.size() >= idle_notes_max)) return;
+    figure.is_due = true;
+    due_.push_back(index);
+}
+
+records::Course Doubts::course_of(std::uint32_t index) const {
+    const Figure& figure = figures_[index];
+    records::Course course{figure.id, figure.stated, figure.spans_restart, figure.is_restated, {}};
+    if (const auto found = past_.find(index); found != past_.end()) {
+        for (const LeftStay& each : found->second) course.stays.push_back(each.stay);
+    }
+    course.stays.push_back(figure.stay);
+    return course;
+}
+
+records::CoursesNoted Doubts::take_news(std::vector<InstrumentSpan>& spans) {
+    records::CoursesNoted record{.feed_life = feed_life_};
+    for (; !due_.empty() && record.courses.size() < courses_per_record; due_.pop_back()) {
+        Figure& figure = figures_[due_.back()];
+        if (!std::exchange(figure.is_due, false)) continue;
+        record.courses.push_back(course_of(due_.back()));
+        figure.noted = figure.stay.last;
+        if (!std::exchange(figure.has_news, false) && figure.is_noted) continue;
+        figure.is_noted = true;
+        figure.told = figure.stay.last;
+        spans.push_back({figure.id, figure.left.with(figure.stay.last)});
+    }
+    return record;
+}
+
+std::uint32_t Doubts::list_spans(std::uint32_t index, std::size_t count, Grade least,
+                                 std::vector<InstrumentSpan>& spans) const {
+    for (; index < figures_.size() && count > 0; ++index) {
+        const Figure& figure = figures_[index];
+        if (!figure.is_noted || figure.grade < least) continue;
+        spans.push_back({figure.id, figure.left.with(figure.stay.last)});
+        --count;
+    }
+    return index;
+}
+
+Doubt Doubts::of(InstrumentId id, float figure) const {
+    const Figure& known = figures_[index_of(id)];
+    if (known.grade == Grade::none && known.scale.is_near(known.stay.first, figure, sudden_ranges))
+        return {Grade::none, FigureSpan::at(figure)};
+    const FigureSpan span = known.left.with(known.stay.last).with(figure);
+    return {grade_of(known, span), span,
+            known.grade == Grade::none ? known.stay.last : known.left_from};
+}
+
+bool Doubts::is_jump_to(InstrumentId underlying, Price price) const {
+    return !figures_[index_of(underlying)].scale.is_near(
+        lasted(underlying), static_cast<float>(to_double(price)), model::jump_ranges);
+}
+
+double Doubts::gain_by_slopes(std::span<const Slopes::Block> blocks, const float* prices) const {
+    double gain = 0;
+    for (const Slopes::Block& block : blocks) {
+        for (std::size_t lane = 0; lane < Slopes::width; ++lane) {
+            if (!is_wide_[block.slots[lane]]) continue;
+            const double move = prices[block.slots[lane]] - block.prices[lane];
+            gain -= std::min(0.0, move < 0 ? -move * block.falls[lane] : move * block.rises[lane]);
+        }
+    }
+    return gain;
+}
+
+}  // namespace headroom::ledger

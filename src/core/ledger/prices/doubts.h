@@ -1,0 +1,150 @@
+// The one judge of which prices and volatilities are in doubt, for a shard's accounts.
+//
+// Until it has lasted, a false print looks like a real move. So a figure's course is kept as a list
+// of stays: it begins a new one with each sudden step, and may truly be at any that it has left in
+// the last `gain_wait`. A step back to one of those ends all that came after it.
+// See journal/one-rule-for-doubt.md.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "ledger/books/noted_figures.h"
+#include "ledger/prices/slopes.h"
+#include "model/figures.h"
+
+namespace headroom::ledger {
+
+// By the width of a figure's span. Each grade has the effects of those before it too.
+enum class Grade : std::uint8_t {
+    none,
+    sudden,  // What an account gains by all such figures together is no room.
+    wide,    // The room must hold anywhere in the span, so that its gain hides no loss either.
+    jump,    // Orders are charged at the worst of the span, and blocks must hold at the best.
+};
+
+struct Doubt {
+    Grade grade = Grade::none;
+    FigureSpan span;
+    float left_from = 0;  // The last that it showed before the doubt began.
+};
+
+// `ticks` are by index.
+class Doubts {
+public:
+    using Slot = model::Underlyings::Slot;
+
+    void add(InstrumentId id, const Contract& contract, Slot slot);
+    // A figure that an operator states counts as one that has lasted.
+    void revise(InstrumentId id, const Contract& contract, Price tick);
+    void inherit(const NotedFigures& noted);
+    // Call it once the ticks are fresh. Until then it ignores them, as they may be older than what
+    // it has inherited.
+    void begin(const Reference& reference, std::span<const Price> ticks, std::uint64_t feed_life);
+    [[nodiscard]] bool has_begun() const { return has_begun_; }
+
+    // Call it before each batch of ticks.
+    void on_feed(std::uint64_t life) {
+        if (has_begun_) is_feed_new_ = std::exchange(feed_life_, life) != life;
+    }
+    // Whether that batch is the first of a feed that has started anew.
+    [[nodiscard]] bool is_feed_new() const { return is_feed_new_; }
+    void on_figure(std::uint32_t index, float figure) {
+        if (has_begun_) see(index, figure);
+    }
+    // The figure that it saw last is true.
+    void confirm(std::uint32_t index);
+    // Looks at the next few figures. One that can't be trusted now begins its wait again.
+    void age(Instant now, Duration wait, auto can_be_trusted) {
+        if (now < age_at_) return;
+        age_at_ = now + age_interval;
+        for (std::size_t left = std::min(aged_at_once, figures_.size()); left > 0; --left) {
+            const auto index = static_cast<std::uint32_t>(next_aged_++ % figures_.size());
+            age_figure(now, wait, index, has_begun_ && can_be_trusted(figures_[index].id));
+        }
+    }
+    // What has changed for a successor, and for gateways. The spans are appended.
+    [[nodiscard]] records::CoursesNoted take_news(std::vector<InstrumentSpan>& spans);
+    // Appends the spans of so many figures from `index` on that have left their contracts', and of
+    // at least this grade. Gives the index to go on from.
+    std::uint32_t list_spans(std::uint32_t index, std::size_t count, Grade least,
+                             std::vector<InstrumentSpan>& spans) const;
+
+    // With its present figure, which this may have yet to see.
+    [[nodiscard]] Doubt of(InstrumentId id, float figure) const;
+    [[nodiscard]] float lasted(InstrumentId id) const { return figures_[index_of(id)].left.lasted; }
+    // Whether a price that it has had is by itself a jump from the last that lasted.
+    [[nodiscard]] bool is_jump_to(InstrumentId underlying, Price price) const;
+    // What this leader or an earlier one saw last.
+    [[nodiscard]] float last(std::uint32_t index) const { return figures_[index].stay.last; }
+    // An operator has stated an option's volatility since the feed's last word.
+    [[nodiscard]] bool is_restated(std::uint32_t index) const {
+        return figures_[index].is_restated;
+    }
+    // Whether any figure has at least this grade.
+    [[nodiscard]] bool has_any(Grade least) const { return at_least_[raw(least)] != 0; }
+    // It grows whenever a wide span or a jump begins, changes or ends.
+    [[nodiscard]] std::uint64_t version() const { return version_; }
+
+    // As Slopes::drift_of(), with no credit for what prices with wide spans have gained.
+    [[nodiscard]] Slopes::Drift drift_of(std::span<const Slopes::Block> blocks,
+                                         const float* prices) const {
+        const Slopes::Drift drift = Slopes::drift_of(blocks, prices);
+        const double gain = has_any(Grade::wide) ? gain_by_slopes(blocks, prices) : 0;
+        return {drift.loss + gain, drift.doubt + gain};
+    }
+
+private:
+    static constexpr std::size_t aged_at_once = 256;
+    static constexpr Duration age_interval = 4ms;
+    static constexpr Slot no_slot = UINT32_MAX;
+    static constexpr Instant unstamped = Instant::max();  // Until age() next comes to it.
+
+    struct Figure {
+        InstrumentId id{};
+        Slot slot = no_slot;  // Of an underlying.
+        model::Scale scale;
+        float stated = 0;
+        records::Stay stay;
+        FigureSpan left;      // Of its earlier stays, and the start of this one.
+        float left_from = 0;  // As in Doubt.
+        float noted = 0;      // What a successor, and gateways, have for `stay.last`.
+        float told = 0;
+        Instant since = unstamped;
+        Grade grade = Grade::none;
+        bool spans_restart = false;  // These two are as in records::Course.
+        bool is_restated = false;
+        bool is_noted = false;  // Ever.
+        bool is_due = false;    // To be noted,
+        bool has_news = false;  // and told.
+    };
+    struct LeftStay {
+        records::Stay stay;
+        Instant left_at = unstamped;
+    };
+
+    void see(std::uint32_t index, float value);
+    void step(std::uint32_t index, float value);
+    void age_figure(Instant now, Duration wait, std::uint32_t index, bool is_trusted);
+    void restart_at(std::uint32_t index, float value);
+    void on_stays_changed(std::uint32_t index);
+    void set_grade(Figure& figure, Grade grade);
+    [[nodiscard]] static Grade grade_of(const Figure& figure, FigureSpan span);
+    void make_due(std::uint32_t index, bool is_pressing);
+    [[nodiscard]] records::Course course_of(std::uint32_t index) const;
+    [[nodiscard]] double gain_by_slopes(std::span<const Slopes::Block> blocks,
+                                        const float* prices) const;
+
+    std::vector<Figure> figures_;                                           // By index.
+    boost::unordered_flat_map<std::uint32_t, std::vector<LeftStay>> past_;  // Of those in doubt.
+    std::vector<bool> is_wide_;                                             // By slot.
+    std::array<std::size_t, raw(Grade::jump) + 1> at_least_{};
+    std::vector<std::uint32_t> due_;
+    std::uint64_t feed_life_ = 0;
+    bool is_feed_new_ = false;
+    bool has_begun_ = false;
+    std::uint64_t version_ = 0;
+    std::size_t next_aged_ = 0;
+    Instant age_at_;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,18 @@
+// What an account has gained since its run by moves that are sudden and no more.
+//
+// They net against each other, or a shock of the whole market would stop every hedged book.
+#pragma once
+
+#include "ledger/prices/basis.h"
+#include "ledger/prices/marks.h"
+
+namespace headroom::ledger {
+
+// These are in equity, and `ticks` are by index.
+
+// On the fills since the run, which count without a new one. It is not below zero.
+double sudden_gain_on_fills(const Basis& basis, const Doubts& doubts, std::span<const Price> ticks);
+// On the run's holdings. A loss is negative.
+double sudden_gain_on_run(const Basis& basis, const Doubts& doubts, std::span<const Price> ticks);
+
+}  // namespace headroom::ledger

@@ -1,0 +1,109 @@
+// The course of one stock, which has lasted at 100 and has a scan range of 12%.
+#include "ledger/prices/doubts.h"
+
+#include <gtest/gtest.h>
+
+namespace headroom::ledger {
+namespace {
+
+constexpr Duration wait = 10s;
+constexpr InstrumentId stock{0};
+
+class Course : public testing::Test {
+protected:
+    Course() {
+        const Contract contract{.scan_range = 0.12, .opening_price = price_near(100)};
+        EXPECT_TRUE(reference.add({"ACME", "all", contract}));
+        lead();
+    }
+    // As a new leader, from what has been noted.
+    void lead() {
+        doubts = {};
+        doubts.add(stock, reference.contract(stock), 0);
+        doubts.inherit(noted);
+        doubts.begin(reference, std::array{price_near(shown)}, feed_life);
+    }
+    void show(float figure, Duration then = 100ms, bool is_fresh = true) {
+        doubts.on_feed(feed_life);
+        doubts.on_figure(0, shown = figure);
+        for (const Instant end = now + then; now < end; now += 10ms) {
+            doubts.age(now, wait, [&](InstrumentId /*id*/) { return is_fresh; });
+            noted.take(doubts.take_news(told));
+        }
+    }
+    [[nodiscard]] std::tuple<Grade, float, float> doubt() const {
+        const auto [grade, span, left_from] = doubts.of(stock, shown);
+        return {grade, span.low, span.high};
+    }
+    [[nodiscard]] Grade grade() const { return std::get<Grade>(doubt()); }
+
+    Reference reference;
+    NotedFigures noted;
+    Doubts doubts;
+    std::vector<InstrumentSpan> told;
+    std::uint64_t feed_life = 1;
+    float shown = 100;
+    Instant now{1s};
+};
+
+TEST_F(Course, IsGradedByItsWidth) {
+    for (const auto& [figure, expected] : {std::pair{97.F, Grade::none},
+                                           {95.F, Grade::sudden},
+                                           {112.F, Grade::sudden},
+                                           {113.F, Grade::wide},
+                                           {76.F, Grade::wide},
+                                           {125.F, Grade::jump}}) {
+        show(figure);
+        EXPECT_EQ(grade(), expected) << figure;
+        show(100);
+        EXPECT_FALSE(doubts.has_any(Grade::sudden)) << figure;
+    }
+}
+
+TEST_F(Course, ManySmallStepsAreAJumpButASlowDriftIsNothing) {
+    for (int figure = 99; figure >= 70; --figure) show(static_cast<float>(figure));
+    EXPECT_EQ(doubt(), std::tuple(Grade::jump, 70.F, 100.F));
+    for (int figure = 70; figure <= 100; ++figure) {
+        show(static_cast<float>(figure), wait + 1s);
+        EXPECT_EQ(grade(), Grade::none) << figure;
+    }
+}
+
+TEST_F(Course, AStepBackEndsOnlyWhatCameAfter) {
+    for (const float figure : {70.F, 700.F, 40.F}) show(figure);
+    EXPECT_EQ(doubt(), std::tuple(Grade::jump, 40.F, 700.F));
+    show(71);
+    EXPECT_EQ(doubt(), std::tuple(Grade::jump, 70.F, 100.F));
+    EXPECT_EQ(told.back().span.high, 100);
+}
+
+TEST_F(Course, NothingLastsWhileItLeapsAboutOrIsStale) {
+    for (const float figure : {140.F, 200.F, 140.F, 200.F}) show(figure, wait - 1s);
+    show(200, 2 * wait, /*is_fresh=*/false);
+    show(200, wait - 1s);
+    EXPECT_EQ(doubt(), std::tuple(Grade::jump, 100.F, 200.F));
+    show(200, 2s);
+    EXPECT_EQ(grade(), Grade::none);
+    EXPECT_EQ(told.back().span.low, 200);
+}
+
+TEST_F(Course, AnOldCloseFromANewFeedIsNoStepBackThoughTheLeaderIsNewToo) {
+    show(92);
+    ++feed_life;
+    shown = 100;
+    lead();
+    EXPECT_EQ(doubt(), std::tuple(Grade::wide, 92.F, 100.F));
+    show(100);
+    lead();
+    EXPECT_EQ(doubt(), std::tuple(Grade::wide, 92.F, 100.F));
+}
+
+TEST_F(Course, GoesOnFromTheNotesOfAnEarlierRelease) {
+    noted.beliefs = {200};
+    noted.interims[stock] = 50;
+    lead();
+    EXPECT_EQ(doubt(), std::tuple(Grade::jump, 50.F, 200.F));
+}
+
+}  // namespace
+}  // namespace headroom::ledger
