@@ -147,7 +147,9 @@ def changed_answer(story):
     for request in story.requests.values():
         answers = {(each["reason"], each.get("token"), each.get("charge"))
                    for each in request.events["answer"]}
-        if _is_called_never_left(story, request):
+        # Only under this setting does an answer go ahead of its save, and then not for long.
+        if (_is_called_never_left(story, request) and story.answer_when == "recorded"
+                and story.interruptions(request, DEATHS)):
             answers.discard(("gateway_down", None, None))
         if len(answers) > 1:
             yield f"{request} got different answers: {sorted(answers, key=str)}"

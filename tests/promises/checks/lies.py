@@ -546,11 +546,29 @@ def fix_end_unreported_at_a_loss(record, story):
     _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", order.scripted_end)
 
 
-def said_never_to_have_left_with_no_crash(record, story):
+def _said_never_to_have_left(record, story, answer_when, crash_after_s=None):
+    story.events["start"][0]["answer_when"] = answer_when
     order = _approved(story, lambda order: order.sent["way"] == "fix"
                       and not story.gateway_faults(order, order.sent["at"], order.answer["at"]))
-    record.events += [{**order.answer, "reason": "gateway_down"},
-                      {**order.answer, "event": "never_left"}]
+    at = order.answer["at"]
+    if crash_after_s is not None:
+        at += crash_after_s
+        _add_fault(record, "kill", f"gateway:{order.sent['gateway']}", at)
+        at += 1
+    record.events += [{**order.answer, "at": at, "reason": "gateway_down"},
+                      {**order.answer, "at": at, "event": "never_left"}]
+
+
+def said_never_to_have_left_with_no_crash(record, story):
+    _said_never_to_have_left(record, story, "recorded")
+
+
+def said_never_to_have_left_after_a_late_crash(record, story):
+    _said_never_to_have_left(record, story, "recorded", UNDER_WAY_S_MAX + 1)
+
+
+def said_never_to_have_left_under_a_stricter_setting(record, story):
+    _said_never_to_have_left(record, story, "saved", 0.001)
 
 
 def said_never_to_have_left_though_it_did(record, story):
@@ -914,7 +932,9 @@ LIES = {
     approvals.double_charge: (repeat_approved_afresh,),
     approvals.changed_answer: (repeat_answered_differently,
                                repeat_answered_differently_before_a_loss,
-                               said_never_to_have_left_with_no_crash),
+                               said_never_to_have_left_with_no_crash,
+                               said_never_to_have_left_after_a_late_crash,
+                               said_never_to_have_left_under_a_stricter_setting),
     approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
     approvals.unknown_to_its_exchange: (fill_of_an_order_never_sent,

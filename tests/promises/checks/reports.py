@@ -11,8 +11,6 @@ import math
 
 from checks.story import HEAD_START_S
 
-# How long an outage can keep a FIX gateway from learning of an order's end.
-
 
 def _scripted(story):
     """Orders that reached an exchange which will end them by itself."""
