@@ -58,6 +58,7 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
         return message.incarnation == incarnation_ && message.shard < links_.size();
     };
     if (recorder_.on_message(now, from, frame)) return;
+    if (mass_cancels_.on_message(now, from, frame, around_.ring.head(), next_position_)) return;
     host.dispatch(frame, report_batch_, [&](const ReportBatch& batch) {
         const std::span<const Report> fresh = router_.on_reports(now, from, batch);
         reports_.insert(reports_.end(), fresh.begin(), fresh.end());
@@ -446,9 +447,9 @@ void Life::reject_amend(std::uint64_t serial, const RingRecord& record) {
 }
 
 void Life::on_shortage(std::uint64_t serial, const RingRecord& record) {
-    if (record.entry != Entry::wish && raw(record.account) < around_.board.accounts.size()) {
-        around_.denials.add(record, purses_[record.account].free());
-    }
+    if (raw(record.account) >= around_.board.accounts.size()) return;
+    if (record.entry != Entry::wish) around_.denials.add(record, purses_[record.account].free());
+    if (index_of(record.instrument) >= around_.board.instrument_count.load()) return;
     const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere ||
                       record.reason == Reason::price_move || record.reason == Reason::recalled;
     if (!asks && record.reason != Reason::no_headroom) return;
@@ -567,17 +568,17 @@ std::vector<OrderRequest> Life::waiting_cancels() {
 
 void Life::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
     if (around_.own_exchange_connection) return;
+    const OrderRequest request{.serial = serial,
+                               .account = record.account,
+                               .instrument = record.instrument,
+                               .kind = RequestKind::mass_cancel};
     // A caller that asked an earlier incarnation hears of the restart instead.
     if (record.incarnation == incarnation_) {
         const auto unsent = holdback_.take_orders(record.account, record.instrument);
         for (const auto& parcel : unsent) end_unsent(parcel.request, CancelCause::mass_request);
-        mass_cancels_.on_asked(serial, around_.settings.topology.exchanges,
-                               static_cast<std::int32_t>(unsent.size()));
+        mass_cancels_.on_asked(request, static_cast<std::int32_t>(unsent.size()));
     }
-    router_.route_to_all({.serial = serial,
-                          .account = record.account,
-                          .instrument = record.instrument,
-                          .kind = RequestKind::mass_cancel});
+    router_.route_to_all(request);
 }
 
 void Life::on_report(const Report& report) {
@@ -652,6 +653,7 @@ void Life::flush(Instant now) {
     for (ShardLink& link : links_)
         around_.counts.refill_messages += link.flush(now, priced_to_) ? 1 : 0;
     for (const OrderRequest& cancel : foreign_cancels_.take_due(now)) router_.route_to_all(cancel);
+    mass_cancels_.on_tick(now);
     // Only a shard that knows this incarnation would close its logins after its death.
     if (known_to_a_shard_ && !around_.own_exchange_connection) router_.flush(now);
     recorder_.flush(now, next_position_);

@@ -119,7 +119,7 @@ private:
     Holdback holdback_;
     ExchangeWatch watch_;
     ForeignCancels foreign_cancels_;
-    MassCancels mass_cancels_;
+    MassCancels mass_cancels_{around_.host, around_.settings, router_, incarnation_};
     std::deque<ShardLink> links_;
     // By serial, until released.
     boost::unordered_flat_map<std::uint64_t, Router::Parcel> held_;

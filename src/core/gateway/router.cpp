@@ -88,6 +88,19 @@ bool Router::is_idle() const {
         logins_, [](const Login& login) { return login.requests.unconfirmed().empty(); });
 }
 
+std::vector<std::uint64_t> Router::ends() const {
+    std::vector<std::uint64_t> ends(logins_.size());
+    std::ranges::transform(logins_, ends.begin(),
+                           [](const Login& login) { return login.requests.end(); });
+    return ends;
+}
+
+bool Router::is_confirmed_to(std::span<const std::uint64_t> ends) const {
+    return std::ranges::equal(logins_, ends, [](const Login& login, std::uint64_t end) {
+        return login.requests.first() >= end;
+    });
+}
+
 void Router::withdraw(const std::function<bool(AccountId)>& is_stopped) {
     for (Login& login : logins_) {
         for (OrderRequest& request : login.requests.unconfirmed()) {

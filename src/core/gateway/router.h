@@ -57,6 +57,9 @@ public:
     // The cancels of single orders that no exchange has confirmed, as another login must send them.
     [[nodiscard]] std::vector<OrderRequest> waiting_cancels();
     [[nodiscard]] bool is_idle() const;
+    // How many requests it has had for each exchange.
+    [[nodiscard]] std::vector<std::uint64_t> ends() const;
+    [[nodiscard]] bool is_confirmed_to(std::span<const std::uint64_t> ends) const;
     // Withdraws the unconfirmed orders and amends of these accounts.
     void withdraw(const std::function<bool(AccountId)>& is_stopped);
     // Returns the reports that are new.

@@ -51,6 +51,9 @@ struct OrderRequest {
     // For a cancel: it may name any token that its order has had. Without it, as in the books of
     // earlier releases, only the two of the last amend count.
     static constexpr std::uint8_t any_token = 1;
+    // For a mass cancel: it takes only orders of the gateway whose login `replaces` names, and of
+    // that login only the serials up to `client_sequence`. Those being cancelled are left out.
+    static constexpr std::uint8_t sweep = 1;
     // The other flags are the low bits of the account's generation. An adapter that has yet to hear
     // of that one would send the order under a former holder's name.
     static constexpr std::uint8_t flags_for(std::uint8_t generation) { return generation << 2; }

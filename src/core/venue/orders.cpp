@@ -118,9 +118,20 @@ Slot Orders::slot_to_cancel(const Login& owner, const OrderRequest& cancel) cons
 }
 
 void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& request) {
-    const std::vector<Slot> slots = request.instrument == any_instrument
-                                        ? slots_beyond(request.account, Instant::max(), {}, false)
-                                        : book_.slots_in(request.account, request.instrument);
+    std::vector<Slot> slots = request.instrument == any_instrument
+                                  ? slots_beyond(request.account, Instant::max(), {}, false)
+                                  : book_.slots_in(request.account, request.instrument);
+    if ((request.flags & OrderRequest::sweep) != 0) {
+        const Incarnation swept{request.replaces};
+        std::erase_if(slots, [&](Slot slot) {
+            const OpenOrder& order = book_[slot];
+            const Incarnation login = logins_[order.login].id;
+            const bool is_later =
+                login == swept && std::min(order.serial, order.alias) > request.client_sequence;
+            return gateway_of(login) != gateway_of(swept) || is_later ||
+                   order.cause != raw(CancelCause::exchange);
+        });
+    }
     for (const Slot slot : slots) cancel_because(now, slot, CancelCause::mass_request, &asker);
     answer_mass_cancel(asker, {asker.id, request.serial}, slots);
 }
