@@ -95,6 +95,14 @@ public:
     [[nodiscard]] bool label_cancel_all(AccountId account, InstrumentId instrument,
                                         const Labels& labels);
 
+    // The check records its own denials, unless the gateway's queue is full. This is false then.
+    [[nodiscard]] bool can_record();
+    // Records an order that you denied yourself, `age` ago, or one that you denied because it could
+    // not be recorded. Its id needs a sequence, and must not be checked too. Use any_account and
+    // any_instrument for what it didn't name rightly. False if the queue is full: call again.
+    [[nodiscard]] bool record_denial(const Order& order, Reason reason, const Labels& labels,
+                                     Duration age = {});
+
     // Checks a new order or an amend, with no lock or allocation. If its budget is elsewhere, it
     // asks for a loan and spins for up to `loan_wait`; only that calls the system. Under the
     // stricter answer settings it spins until the record is safe or the configured deadline passes.
@@ -133,10 +141,10 @@ public:
     // cancel needs no lease, but waits until this incarnation has heard from a ledger once.
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
 
-    // Asks the exchanges to cancel every order of the account, through any gateway. One that is
-    // still on its way from another gateway is missed: to stop an account, use the kill switch.
-    // Each order is reported to its own sender. One `mass_cancelled` report follows under the token
-    // that this returns. Empty if the gateway's queue is full: call again.
+    // Asks the exchanges to cancel every order of the account, that any gateway has approved by
+    // now. Each is reported to its own sender. One `mass_cancelled` report follows under the token
+    // that this returns. It takes no later order of this gateway, nor of another once that has
+    // heard of it. Empty if the gateway's queue is full: call again.
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account,
                                                   InstrumentId instrument = any_instrument);
 

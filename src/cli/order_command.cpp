@@ -50,13 +50,14 @@ int exit_code_of(Verdict verdict) {
 class Narrator final : public ClientListener {
 public:
     void on_answer(const Order& order, const Answer& answer) override {
+        if (answer.verdict != Verdict::approve) status = exit_code_of(answer.verdict);
+        if (is_quiet) return;
         fmt::print("order         {}\n", text_of(order.id));
         print(answer);
         if (answer.verdict == Verdict::approve && order.price == market_price)
             fmt::print("limit         {}\n", decimal_of(answer.worst_price));
         if (const auto room = client->room_left(order.id))
             fmt::print("room left     {}\n", decimal_of(room->micros));
-        if (answer.verdict != Verdict::approve) status = exit_code_of(answer.verdict);
     }
     void on_acknowledged(const Order& /*order*/, const Answer& /*answer*/) override {
         fmt::print("acknowledged  saved on two machines\n");
@@ -104,6 +105,7 @@ public:
     std::optional<int> status;
     Quantity filled = 0;
     bool ended = false;
+    bool is_quiet = false;
 
 private:
     static void print(const Answer& answer) {
@@ -178,18 +180,24 @@ Result<int> send_order(const Errand& errand, Side side) {
     if (arguments.short_sale) order.short_sale = ShortSale::short_sale;
     if (arguments.short_exempt) order.short_sale = ShortSale::exempt;
     if (arguments.fill != 0) order.venue_data = venue::fill_after(0, arguments.fill);
-    const auto account = read_price("--price", arguments.price, order.price)
-                             .and_then([&] { return read_handling(arguments, order); })
-                             .and_then([&] { return errand.account(); });
-    if (!account) return tl::unexpected(account.error());
+    const auto read = read_price("--price", arguments.price, order.price).and_then([&] {
+        return read_handling(arguments, order);
+    });
+    if (!read) return tl::unexpected(read.error());
+    const auto account = errand.account();
     const auto instrument = errand.instrument();
-    if (!instrument) return tl::unexpected(instrument.error());
-    order.account = *account;
-    order.instrument = *instrument;
+    order.account = account.value_or(any_account);
+    order.instrument = instrument.value_or(any_instrument);
 
+    // One with an unknown name is sent too, so that the records have the attempt.
     const auto id = errand.client.submit(order, arguments.patience_ms * 1ms);
-    if (!id) return failure("not sent: {}", errand.client.last_error());
     Narrator& narrator = errand.narrator;
+    if (!account || !instrument) {
+        narrator.is_quiet = true;
+        if (id) errand.wait_until([&] { return narrator.status.has_value(); });
+        return tl::unexpected(account ? instrument.error() : account.error());
+    }
+    if (!id) return failure("not sent: {}", errand.client.last_error());
     if (!errand.wait_until([&] { return narrator.status.has_value(); })) {
         return failure("the order may be live; ask with `headroom order status {} {}`",
                        text_of(*id), arguments.account);

@@ -19,6 +19,12 @@ inline const std::vector<Credentials> test_clients = {
 // than 1,000 lots, and holds those with patience until answer_waiting().
 class ScriptedBackend final : public Backend {
 public:
+    struct Denial {
+        Order order;
+        Reason reason = Reason::none;
+        Labels labels;
+    };
+
     explicit ScriptedBackend(std::uint64_t incarnation, std::size_t connections_max = 8)
         : life(Incarnation{incarnation}), connections_max_(connections_max) {}
 
@@ -50,6 +56,12 @@ public:
     std::optional<std::chrono::sys_days> business_date() override { return today; }
     bool label(const OrderId& id, const Labels& given) override {
         (id.sequence == 0 ? client_labels : labels).push_back(given);
+        return has_room;
+    }
+    bool can_record() override { return has_room; }
+    bool record_denial(const Order& order, Reason reason, const Labels& given,
+                       Duration /*age*/) override {
+        if (has_room) denials.push_back({order, reason, given});
         return has_room;
     }
     void label_cancel(const Token& /*token*/, const Labels& given) override {
@@ -142,6 +154,7 @@ public:
     std::vector<Labels> client_labels;
     std::vector<Labels> labels;
     std::vector<Labels> cancel_labels;
+    std::vector<Denial> denials;
     std::vector<std::pair<std::string, std::string_view>> instruments{{"XYZ", "stock"}};
     std::map<std::pair<InstrumentId, Price>, std::vector<ListedOption>> options;
     std::vector<std::pair<AccountId, InstrumentId>> mass_cancels;

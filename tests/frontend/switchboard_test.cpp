@@ -43,6 +43,35 @@ protected:
     std::uint64_t sequence = 0;
 };
 
+TEST_F(Switchboards, WhatItDeniesItselfIsRecordedWithItsClient) {
+    Permit narrow{test_clients[1], backend};
+    const Labels labels{.cl_ord_id = "c1"};
+    switchboard.submit(narrow, {.id = {owners, 1}, .account = AccountId{1}}, {}, &labels);
+    switchboard.submit(permit, {.id = {owners, 2}, .replaces = {backend.token(9)}}, {});
+    switchboard.record_denial(narrow, "A1", "NOPE", {.quantity = 3}, Reason::unknown_account);
+    ASSERT_EQ(backend.denials.size(), 3U);
+    EXPECT_EQ(backend.denials[0].reason, Reason::not_permitted);
+    EXPECT_EQ(backend.denials[0].labels, (Labels{.client = "narrow", .cl_ord_id = "c1"}));
+    EXPECT_EQ(backend.denials[1].reason, Reason::invalid_order);
+    EXPECT_EQ(backend.denials[1].order.id, (OrderId{owners, 2}));
+    EXPECT_EQ(backend.denials[2].order.account, AccountId{1});
+    EXPECT_EQ(backend.denials[2].labels.text, "for A1 in NOPE");
+    EXPECT_NE(backend.denials[2].order.id.sequence, 0U);
+}
+
+TEST_F(Switchboards, DenialsWaitForAFullQueueAndTheOverflowIsCounted) {
+    submit();
+    backend.has_room = false;
+    for (std::size_t count = 0; count < DenialLog::waiting_max + 5; ++count) submit();
+    EXPECT_EQ(backend.checked.size(), 1U);
+    backend.has_room = true;
+    switchboard.poll();
+    ASSERT_EQ(backend.denials.size(), DenialLog::waiting_max + 1);
+    EXPECT_EQ(backend.denials.front().order.id.sequence, 2U);
+    EXPECT_EQ(backend.denials.front().reason, Reason::journal_behind);
+    EXPECT_EQ(backend.denials.back().labels.text, "and 5 more, which were too many to keep");
+}
+
 TEST_F(Switchboards, ACancelOfAnotherConnectionsOrderGetsOneAnswerHoweverThatEnds) {
     for (int order = 0; order < 3; ++order) submit();
     submit(backend.token(3));

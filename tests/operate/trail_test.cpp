@@ -179,5 +179,23 @@ TEST_F(Trail, TheArchiveFolderHasACancelFromBeforeTheReclaim) {
     }
 }
 
+TEST_F(Trail, TheArchiveFolderHasDenialsThatWereNeverJudged) {
+    Gateway& gateway = *entrances_[0].gateway;
+    const Connection connection = entrances_[0].connection;
+    Order order{.id = {connection, 1'000},
+                .account = any_account,
+                .instrument = gateway.find_instrument("ACME").value(),
+                .quantity = 3};
+    ASSERT_TRUE(gateway.record_denial(order, Reason::not_permitted,
+                                      {.client = "fund", .cl_ord_id = "c1", .text = "for B"}));
+    order.account = gateway.find_account("A001").value();
+    ++order.id.connection.number;
+    EXPECT_EQ(gateway.check(order).reason, Reason::stale_connection);
+    rest({});
+    EXPECT_THAT(archived({{"reason"}, {"account"}, {"symbol"}, {"client"}, {"cl_ord_id"}, {"why"}}),
+                testing::UnorderedElementsAre("not_permitted||ACME|fund|c1|for B|",
+                                              "stale_connection|A001|ACME||||", "|A001|ACME||||"));
+}
+
 }  // namespace
 }  // namespace headroom::operate

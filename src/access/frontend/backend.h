@@ -31,6 +31,9 @@ public:
     virtual void label_cancel(const Token& token, const Labels& labels) = 0;
     virtual void label_cancel_all(AccountId account, InstrumentId instrument,
                                   const Labels& labels) = 0;
+    virtual bool can_record() = 0;
+    virtual bool record_denial(const Order& order, Reason reason, const Labels& labels,
+                               Duration age) = 0;
     virtual std::optional<Answer> submit(const Order& order, Duration patience,
                                          const Standing& replaced) = 0;
     virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;

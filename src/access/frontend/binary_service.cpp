@@ -70,8 +70,12 @@ public:
         // A conversation of this incarnation is dropped only when all its approvals are saved.
         const bool vouched = switchboard.has_left(id.connection);
         const Outcome outcome = switchboard.look_up(permit, {id, inquiry.account, vouched}).outcome;
-        // An order for another's account was blocked with no record, and must be settled too.
-        return permit.allows(inquiry.account) || outcome.fate == Fate::absent ? outcome : Outcome{};
+        if (permit.allows(inquiry.account)) return outcome;
+        // An order for another's account must be settled too, with nothing told of that account.
+        const bool is_dead =
+            outcome.fate == Fate::absent ||
+            (outcome.fate == Fate::denied && outcome.answer.reason == Reason::not_permitted);
+        return {.fate = is_dead ? Fate::absent : Fate::unknown};
     }
 
     Switchboard& switchboard;
@@ -180,8 +184,11 @@ private:
         order.replaces.token = message.replaces;
         order.handling = handling;
         conversation_->set_wants_room(message.order.wants_room != 0);
-        conversation_->submit(order,
-                              std::min<Duration>(message.order.patience_us * 1us, patience_max));
+        const Duration patience = std::min<Duration>(message.order.patience_us * 1us, patience_max);
+        if (raw(order.account) != not_found && raw(order.instrument) != not_found) [[likely]]
+            return conversation_->submit(order, patience);
+        const Labels labels{.text = fmt::format("for {} in {}", sought_[0], sought_[1])};
+        conversation_->submit(order, patience, &labels);
     }
 
     void on(const Cancel& message) {
@@ -211,6 +218,7 @@ private:
 
     void on(const Find& find) {
         Found found{.request = find.request};
+        sought_[find.kind == NameKind::account ? 0 : 1] = find.name;
         if (find.kind == NameKind::account) {
             if (const auto id = permit_->find_account(find.name)) found.id = raw(*id);
         } else if (const auto id = service_.switchboard.backend().find_instrument(find.name)) {
@@ -224,6 +232,8 @@ private:
     Permit* permit_ = nullptr;
     std::optional<Login> login_;  // Proved, but not yet welcomed.
     std::shared_ptr<Conversation> conversation_;
+    // The last account and symbol. The record of an order for one that wasn't found names them.
+    std::array<std::string, 2> sought_;
     Instant heard_at_;
     Instant heartbeat_at_;
 };

@@ -68,11 +68,12 @@ Conversation::Memory* Conversation::recall(std::uint64_t sequence) {
     return found != answers_.end() && found->answer.sequence == sequence ? &*found : nullptr;
 }
 
-void Conversation::submit(const Order& order, Duration patience) {
+void Conversation::submit(const Order& order, Duration patience, const Labels* labels) {
     const std::uint64_t sequence = order.id.sequence;
     if (sequence <= sequence_spent_) {
         const Memory* first = recall(sequence);
         if (first == nullptr) {
+            switchboard_.record_denial(permit_, order, Reason::id_too_old);
             send(client::Answered{.sequence = sequence, .reason = Reason::id_too_old});
         } else if (!first->waiting) {
             client::Answered again = first->answer;
@@ -88,8 +89,9 @@ void Conversation::submit(const Order& order, Duration patience) {
     }
     answers_.push_back({.answer = {.sequence = sequence}});
     ++waiting_;
-    if (void_) return on_answer(order, {.reason = Reason::lease_expired});
-    switchboard_.submit(permit_, order, patience);
+    if (!void_) return switchboard_.submit(permit_, order, patience, labels);
+    switchboard_.record_denial(permit_, order, Reason::lease_expired);
+    on_answer(order, {.reason = Reason::lease_expired});
 }
 
 Outcome Conversation::inquire(const client::Inquiry& inquiry) {

@@ -42,7 +42,7 @@ public:
     [[nodiscard]] bool void_now() const { return void_; }
 
     void set_wants_room(bool wants) { wants_room_ = wants; }
-    void submit(const Order& order, Duration patience);
+    void submit(const Order& order, Duration patience, const Labels* labels = nullptr);
     // From here on, an id that has not arrived never will be checked.
     [[nodiscard]] Outcome inquire(const client::Inquiry& inquiry);
 

@@ -1,5 +1,7 @@
 #include "frontend/switchboard.h"
 
+#include <fmt/core.h>
+
 #include <boost/range/iterator_range_core.hpp>
 
 #include "protocol/exchange.h"
@@ -86,13 +88,14 @@ void Switchboard::submit(Permit& permit, Order order, Duration patience, const L
         reason = Reason::not_permitted;
     } else if (order.side != Side::buy && order.side != Side::sell) {
         reason = Reason::invalid_order;
-    } else if (!label(order.id, labels)) {
+    } else if (!denials_.flush() || !label(order.id, labels) || !backend_.can_record()) {
         reason = Reason::journal_behind;
     } else if (order.replaces.token != Token{}) {
         reason = prepare_amend(order, replaced);
     }
     if (order.closes) patience = std::max(patience, reduce_only_patience);
     if (reason != Reason::none) {
+        record_denial(permit, order, reason, labels != nullptr ? *labels : Labels{});
         answer(order, {.verdict = verdict_of(reason), .reason = reason});
     } else if (const auto first = backend_.submit(order, patience, replaced)) {
         settle(order, *first, false);
@@ -100,6 +103,24 @@ void Switchboard::submit(Permit& permit, Order order, Duration patience, const L
         unanswered_[{order.id.connection.number, order.id.sequence}] = {
             order.account, order.instrument, order.handling.cancel_on_disconnect};
     }
+}
+
+void Switchboard::record_denial(const Permit& permit, const Order& order, Reason reason,
+                                Labels labels) {
+    labels.client = permit.credentials().name;
+    denials_.add(order, reason, std::move(labels));
+}
+
+void Switchboard::record_denial(const Permit& permit, std::string_view account,
+                                std::string_view symbol, Order order, Reason reason,
+                                Labels labels) {
+    order.account = backend_.find_account(account).value_or(any_account);
+    order.instrument = backend_.find_instrument(symbol).value_or(any_instrument);
+    if (order.account == any_account || order.instrument == any_instrument) {
+        labels.text = fmt::format("for {} in {}{}{}", account, symbol,
+                                  labels.text.empty() ? "" : ": ", labels.text);
+    }
+    record_denial(permit, order, reason, std::move(labels));
 }
 
 // No order is checked that the records could not trace to its sender.
@@ -243,7 +264,8 @@ bool Switchboard::send_cancels() {
         }
     }
     send_mass_cancels();
-    return cancels_.empty() && unsent_foreign_cancels_.empty() && unsent_mass_cancels_.empty();
+    return denials_.flush() && cancels_.empty() && unsent_foreign_cancels_.empty() &&
+           unsent_mass_cancels_.empty();
 }
 
 std::size_t Switchboard::poll() {

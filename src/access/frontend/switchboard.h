@@ -12,6 +12,7 @@
 #include "base/serial_map.h"
 #include "base/slab.h"
 #include "client/protocol.h"
+#include "frontend/denial_log.h"
 #include "frontend/permit.h"
 #include "gateway/ended_orders.h"
 #include "gateway/successors.h"
@@ -48,6 +49,11 @@ public:
     // The answer goes to the trader's on_answer, possibly before this returns. An amend needs only
     // `replaces.token`, which must name an open order of the same connection.
     void submit(Permit& permit, Order order, Duration patience, const Labels* labels = nullptr);
+    // For an order or amend that a way in denies without submit(). It may lack an id.
+    void record_denial(const Permit& permit, const Order& order, Reason reason, Labels labels = {});
+    // The same, for one that has only the names that its client gave. They need not exist.
+    void record_denial(const Permit& permit, std::string_view account, std::string_view symbol,
+                       Order order, Reason reason, Labels labels = {});
     // Reason::none if the request is on its way. Any client of the account may cancel, under any
     // token that the order has had. An `asker` that did not send the order gets one report too.
     Reason cancel(Permit& permit, const Token& token, Labels labels = {},
@@ -72,7 +78,7 @@ public:
     void set_note(const Token& token, std::uint64_t note);
     [[nodiscard]] std::uint64_t note_of(const Token& token);
     std::size_t poll();
-    // False if some must wait for room in the gateway's queue.
+    // And the denials to be recorded. False if some must wait for room in the gateway's queue.
     bool send_cancels();
 
     // Makes some trader leave that needs its connection less than a new one does. False if none
@@ -169,11 +175,12 @@ private:
     void on_restart(Incarnation incarnation) override;
 
     Backend& backend_;
+    DenialLog denials_{backend_};
     Incarnation incarnation_;
     bool known_to_shards_ = false;
     Incarnation given_up_{};  // The last that the shards knew, once it has ended.
-    std::uint32_t dead_number_ =
-        UINT32_MAX;                  // A gateway's own numbers count up from the other end.
+    // A gateway's own numbers count up from the other end.
+    std::uint32_t dead_number_ = DenialLog::no_connection - 1;
     std::uint32_t next_number_ = 0;  // A connection from here on may yet be opened.
     lookup::Shares places_;
     boost::unordered_flat_map<std::uint32_t, Trader> traders_;

@@ -199,6 +199,14 @@ bool Gateway::label_cancel_all(AccountId account, InstrumentId instrument, const
                           .entry = gateway::Entry::cancel_labels},
                          labels);
 }
+bool Gateway::can_record() { return !parts_->is_forked() && parts_->core.checker().can_record(); }
+bool Gateway::record_denial(const Order& order, Reason reason, const Labels& labels, Duration age) {
+    if (reason == Reason::none || order.id.sequence == 0) {
+        throw std::invalid_argument("a denial needs a reason, and an id with a sequence");
+    }
+    return !parts_->is_forked() &&
+           parts_->core.checker().record_denial(order, reason, runtime::now() - age, pack(labels));
+}
 Answer Gateway::check(const Order& order) {
     return parts_->is_forked() ? Answer{} : parts_->core.checker().check(order);
 }

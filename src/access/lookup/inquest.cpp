@@ -245,6 +245,7 @@ void Inquest::end_scan() {
 
 void Inquest::note(const records::Record& record) {
     if (record.token.incarnation != incarnation_ || record.kind >= records::Kind::report) return;
+    if (record.is_of_spent_id()) return;
     const std::uint64_t serial = record.token.serial;
     if (record.kind == records::Kind::voided) {
         const auto approval = approvals_.find(serial);

@@ -53,6 +53,11 @@ public:
                           const Labels& labels) override {
         std::ignore = gateway_.label_cancel_all(account, instrument, labels);
     }
+    bool can_record() override { return gateway_.can_record(); }
+    bool record_denial(const Order& order, Reason reason, const Labels& labels,
+                       Duration age) override {
+        return gateway_.record_denial(order, reason, labels, age);
+    }
     std::optional<Connection> open_connection() override { return gateway_.open_connection(); }
     void close_connection(Connection connection) override { gateway_.close_connection(connection); }
     std::optional<Answer> submit(const Order& order, Duration patience,

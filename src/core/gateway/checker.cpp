@@ -140,7 +140,13 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
     warmer_.on_order(order);
     AnswerMemory* memory = memory_of(order.id.connection);
     if (memory == nullptr || !memory->is_new(order.id.sequence)) {
-        return answer_again(memory, order.id.sequence, answer);
+        const bool is_answered = answer_again(memory, order.id.sequence, answer);
+        if (is_answered && !answer.repeated) {
+            Order given = order;
+            given.account = full_id(order.account, generation);
+            record_denial(given, answer.reason, Instant{Duration{answer.decided_ns}});
+        }
+        return is_answered;
     }
     if (++checks_ % timed_one_in == 0) timed_from_ = clock_();
 
@@ -195,7 +201,8 @@ bool Checker::borrow(const Order& order, Reason reason, Answer& answer) {
     return outlook == Borrower::Outlook::worth_waiting;
 }
 
-void Checker::conclude(const Order& order, Reason reason, Answer& answer) {
+// False if a denial found no room in the ring.
+bool Checker::conclude(const Order& order, Reason reason, Answer& answer) {
     answer.reason = reason;
     answer.verdict = verdict_of(reason);
     if (may_pass_soon(reason)) {
@@ -203,12 +210,12 @@ void Checker::conclude(const Order& order, Reason reason, Answer& answer) {
     }
     if (reason == Reason::none) judge_.count_approval(order);
     const bool held = reason == Reason::none && answer_when_ != AnswerWhen::recorded;
-    record(held ? Entry::held_approval : Entry::answer, order, answer);
+    return record(held ? Entry::held_approval : Entry::answer, order, answer);
 }
 
-// An approval always finds room, as try_to_spend() saw it. A denial that doesn't is not recorded.
-void Checker::record(Entry entry, const Order& order, Answer& answer) {
-    if (!ring_.has_room(reserve_ + 1)) return;
+// An approval always finds room, as try_to_spend() saw it. A denial may not.
+bool Checker::record(Entry entry, const Order& order, Answer& answer) {
+    if (!can_record()) return false;
     Duration took{};
     if (timed_from_ != Instant{}) took = clock_() - std::exchange(timed_from_, Instant{});
     new (ring_.next()) RingRecord{
@@ -237,11 +244,45 @@ void Checker::record(Entry entry, const Order& order, Answer& answer) {
     // A second record comes out of the reserve, and the next answer finds that much less room.
     const std::uint64_t serial =
         order.handling.is_plain() ? ring_.commit() : ring_.commit_with(order.handling);
-    if (answer.reason != Reason::none) return;
+    if (answer.reason != Reason::none) return true;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
     if (const Quantity lots = judge_.take_traded()) [[unlikely]]
         record_right(order, lots);
+    return true;
+}
+
+bool Checker::record_denial(const Order& order, Reason reason, Instant decided,
+                            std::string_view labels) {
+    const RingRecord about{.incarnation = order.id.connection.incarnation,
+                           .sequence = order.id.sequence,
+                           .connection = order.id.connection.number,
+                           .entry = Entry::labels};
+    if (!can_record() || !ring_.push_with(about, labels, reserve_ + 1)) return false;
+    push_denial(order, reason, decided);
+    return true;
+}
+
+void Checker::push_denial(const Order& order, Reason reason, Instant decided) {
+    const bool is_market = order.price == market_price;
+    *ring_.next() = {
+        .incarnation = order.id.connection.incarnation,
+        .decided = decided,
+        .price = is_market ? Price{} : order.price,
+        .sequence = order.id.sequence,
+        .related = order.replaces.token.serial,
+        .account = without_generation(order.account),
+        .instrument = order.instrument,
+        .quantity =
+            static_cast<std::int32_t>(std::clamp<Quantity>(order.quantity, INT32_MIN, INT32_MAX)),
+        .connection = order.id.connection.number,
+        .reason = reason,
+        .side = order.side == Side::sell ? Side::sell : Side::buy,
+        .is_market = is_market,
+        .generation = generation_of(order.account),
+        .short_sale = order.short_sale,
+    };
+    order.handling.is_plain() ? ring_.commit() : ring_.commit_with(order.handling);
 }
 
 // It comes out of the reserve too. Until the agent reads it, the order only counts twice.
@@ -349,7 +390,13 @@ bool Checker::advance(Waiting& waiting, Instant now) {
         record(Entry::wish, waiting.order, answer);
         return false;
     }
-    conclude(waiting.order, reason, answer);
+    // Cancels leave a place in the ring for each order that waits.
+    if (!conclude(order, reason, answer) && ring_.has_room(waiting_.size() + 1)) {
+        Order denied = order;
+        denied.account = full_id(order.account, waiting.generation);
+        denied.handling = {};
+        push_denial(denied, reason, now);
+    }
     waiting.deadline = now + answer_deadline_;
     return reason != Reason::none || answer_when_ == AnswerWhen::recorded;
 }

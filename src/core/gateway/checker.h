@@ -42,6 +42,10 @@ public:
         return ring_.push_with(about, packed, reserve_);
     }
     [[nodiscard]] bool send_through(const OrderId& last);
+    [[nodiscard]] bool can_record() { return ring_.has_room(reserve_ + 1); }
+    // For an order that was not judged.
+    bool record_denial(const Order& order, Reason reason, Instant decided,
+                       std::string_view labels = {});
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
     // As cancel(), for the next process. `place` is the account without its generation.
     [[nodiscard]] bool leave_cancel(const Token& token, AccountId place);
@@ -75,8 +79,9 @@ private:
     Answer spin_for_answer(std::size_t others);
     Reason try_to_spend(const Order& order, Answer& answer);
     bool borrow(const Order& order, Reason reason, Answer& answer);
-    void conclude(const Order& order, Reason reason, Answer& answer);
-    void record(Entry entry, const Order& order, Answer& answer);
+    bool conclude(const Order& order, Reason reason, Answer& answer);
+    bool record(Entry entry, const Order& order, Answer& answer);
+    void push_denial(const Order& order, Reason reason, Instant decided);
     void record_right(const Order& order, Quantity lots);
     bool advance(Waiting& waiting, Instant now);
     bool settle_held(Waiting& waiting, Instant now);

@@ -53,6 +53,10 @@ struct Record {
         return kind == Kind::report && Report{.kind = report}.is_trade();
     }
     [[nodiscard]] bool is_answer() const { return kind == Kind::approval || kind == Kind::denial; }
+    // These two denials say nothing of what became of the id, which may have been used before.
+    [[nodiscard]] bool is_of_spent_id() const {
+        return reason == Reason::id_too_old || reason == Reason::stale_connection;
+    }
 
     friend bool operator==(const Record&, const Record&) = default;
 };

@@ -96,7 +96,8 @@ Result<> write_records(Session& session, Incarnation writer, const std::vector<R
             write_order(out, *session.reference(), record);
             out.text(short_sale_name(record.short_sale));
             write_handling(out, &record);
-            out.blank().blank().text(fix_fields_of(&record));
+            out.blank().text(record.kind == Kind::denial ? unpack_labels(record.labels).text : "");
+            out.text(fix_fields_of(&record));
         } else {
             write_event(out, *session.reference(), record, approvals.find(record.token),
                         cancellers);

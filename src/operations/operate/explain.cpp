@@ -31,7 +31,7 @@ Result<> search_journal(Session& session, Incarnation writer, const OrderId& id,
     const auto visit = [&](const Record& record, const records::EntryHeader& header) {
         if (record.token.incarnation != id.connection.incarnation) return;
         if (record.kind == Kind::approval || record.kind == Kind::denial) {
-            if (story.answer || order_id_of(record) != id) return;
+            if (story.answer || order_id_of(record) != id || record.is_of_spent_id()) return;
             story.answer = record;
             story.source = "saved in journal " + id_text(raw(writer));
         } else if (story.answer && record.token.serial == story.answer->token.serial) {

@@ -75,8 +75,8 @@ void write_order(csv::Writer& out, const Reference& reference, const records::Re
     const bool from_exchange = record.wall_us == 0;
     out.text(from_exchange ? "" : time_text(record.wall_us * 1000));
     out.integer(gateway_of(record.token.incarnation));
-    out.text(recorded_name(reference, record.account))
-        .text(symbol_of(reference, record.instrument));
+    out.text(record.account == any_account ? "" : recorded_name(reference, record.account));
+    out.text(record.instrument == any_instrument ? "" : symbol_of(reference, record.instrument));
     out.text(side_name(record.side)).integer(record.quantity).price(record.price);
     from_exchange ? out.blank() : out.micros(record.charge.micros);
     record.replaces == 0 ? out.blank() : out.integer(static_cast<std::int64_t>(record.replaces));
