@@ -6,12 +6,14 @@
 //   on_answer(approve), then on_lost          the approval died with its gateway, unsent.
 // An order that was in flight when a connection broke is *in doubt*. It is never sent again and
 // never refused on a guess: its answer waits until the cluster's records give it.
+// An order's reports go on after its gateway has ended. They then come from the records.
 //
 // One thread makes all calls. It must poll at least once a second to keep its connection.
 #pragma once
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -79,8 +81,11 @@ public:
                                                   InstrumentId instrument = any_instrument);
     // Call it from on_answer. It is Gateway::room_left, but empty if the answer is a repeat.
     [[nodiscard]] std::optional<Money> room_left(const OrderId& id) const;
-    // Asks, until it is known, what became of an order, such as one whose reports were missed.
+    // Asks, until it is known, what became of an order.
     void inquire(const OrderId& id, AccountId account);
+    // For an order that an earlier process sent, with the reports that it had under that token. The
+    // rest come once its incarnation has ended. Give an amended order's versions oldest first.
+    void follow(const Order& order, const Answer& answer, std::span<const Report> heard = {});
 
     // Sends what is queued, waits up to `timeout` for input, and calls the listener, which may
     // call submit, cancel and inquire. Returns how many messages it handled. Call it several times

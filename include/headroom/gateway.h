@@ -10,6 +10,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,7 +29,7 @@ public:
     virtual void on_acknowledged(std::uint64_t /*serial*/) {}
     virtual void on_report(const Report& /*report*/) {}
     // The cluster gave the last incarnation up for dead and adopted its resting orders. Its
-    // connections are void, and its orders report nothing more unless you cancel them. Open new
+    // connections are void, and its orders report nothing more unless you follow them. Open new
     // connections. Its approvals that are not acknowledged by now never will be, and only the
     // records say whether they left. Its cancels stand: repeat one to hear how it went. Repeat a
     // cancel_all that has had no report too.
@@ -151,6 +152,12 @@ public:
     // With own_exchange_connection: passes on each report once, in the exchange's order.
     // False if the gateway's queue is full: call again.
     [[nodiscard]] bool report(const Report& report);
+
+    // For an order of an incarnation that has ended, also an earlier process's, with the reports
+    // that you have had under its token. The rest come through poll(), from the records. Give an
+    // amended order's versions oldest first. It allocates, and so does poll() from then on. The
+    // first call starts a thread, and throws std::runtime_error if it can't.
+    void follow(const Order& order, const Answer& answer, std::span<const Report> heard = {});
 
     // Delivers a bounded batch of events, and returns how many. It also keeps the check's data in
     // the cache, so checks are fastest on a thread that polls whenever it has no order.

@@ -258,7 +258,7 @@ enum class CancelCause : std::uint8_t {
     contract_changed,  // By an expiry, a split, a delisting or a load.
     position_closed,   // It was reduce-only, and other fills left too little.
     exchange_control,
-    unrecorded,  // Only in the records of earlier releases.
+    unrecorded,  // Its gateway had ended, or the record is an earlier release's.
 };
 
 std::string_view name_of(CancelCause cause);

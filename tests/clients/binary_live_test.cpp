@@ -74,6 +74,8 @@ protected:
         eventually(
             [&] { return client.poll(20ms), live.position(account, instrument) >= expected; });
         EXPECT_EQ(live.position(account, instrument), expected);
+        eventually([&] { return client.poll(20ms), lots_heard >= expected; });
+        EXPECT_EQ(lots_heard, expected);
     }
 
     // The fault strikes with orders at every stage: answered, unread, and not yet sent.
@@ -107,6 +109,7 @@ protected:
     }
 
     void on_report(const Report& report) override {
+        if (report.kind == ReportKind::fill) lots_heard += report.quantity;
         if (report.kind == ReportKind::cancelled) cancels.emplace_back(report.token, Reason::none);
     }
     void on_cancel_refused(const Token& token, Reason reason) override {
@@ -137,6 +140,7 @@ protected:
     Client client{live.options, *this};
     std::map<OrderId, Story> stories;
     std::string victim;
+    Quantity lots_heard = 0;
 };
 
 TEST_F(BinaryLive, AGatewayIsKilledAndRestarted) {

@@ -179,6 +179,25 @@ TEST_F(Trail, TheArchiveFolderHasACancelFromBeforeTheReclaim) {
     }
 }
 
+TEST_F(Trail, AnEmbeddedGatewayFollowsTheOrdersOfOneThatHasEnded) {
+    struct Sender : Listener {
+        void on_report(const Report& report) override { heard.push_back(report); }
+        std::vector<Report> heard;
+    } sender;
+    const Answer answer = send({.quantity = 7});
+    wait_until_saved(answer);
+    ASSERT_TRUE(open_orders_become(1));
+    entrances_[0] = {};
+    Gateway& heir = *entrances_[1].gateway;
+    heir.follow({.id = last_id_, .account = heir.find_account("A001").value(), .quantity = 7},
+                answer);
+    ASSERT_EQ(run("kill account A001 --cancel --why test").exit_code, 0);
+    ASSERT_TRUE(eventually([&] { return heir.poll(sender), !sender.heard.empty(); }));
+    EXPECT_EQ(sender.heard[0].kind, ReportKind::cancelled);
+    EXPECT_EQ(sender.heard[0].token, answer.token);
+    EXPECT_EQ(sender.heard[0].quantity, 7);
+}
+
 TEST_F(Trail, TheArchiveFolderHasDenialsThatWereNeverJudged) {
     Gateway& gateway = *entrances_[0].gateway;
     const Connection connection = entrances_[0].connection;

@@ -1,1 +1,1 @@
-headroom_module(client hr_runtime hr_csv)
+headroom_module(client hr_lookup hr_runtime hr_csv)

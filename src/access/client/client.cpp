@@ -119,6 +119,7 @@ public:
         if (start >= inquire_at_) {
             repeat_cancels();
             inquire(start);
+            follow(start);
         }
         waits_.clear();
         for (Link& link : links_) {
@@ -160,6 +161,25 @@ private:
             if (link == nullptr) link = preferred_link();
             if (link == nullptr) return;
             link->send(inquiry_about(id, account));
+        }
+    }
+
+    // The listener must first have had the answers, which name the tokens.
+    void follow(Instant now) {
+        Link* link = preferred_link();
+        if (link == nullptr) return;
+        const auto has_ended = [this](Incarnation incarnation) {
+            return link_to(incarnation) == nullptr && !orders.has_unsettled(incarnation);
+        };
+        for (const lookup::Heard& heard : orders.follower().questions(now, has_ended)) {
+            link->send(to_wire(heard));
+        }
+    }
+
+    void on(Connection /*connection*/, const Followed& message) override {
+        for (const Report& report :
+             orders.follower().on_news(from_wire(message.follow), from_wire(message))) {
+            listener_.on_report(report);
         }
     }
 
@@ -216,7 +236,7 @@ private:
         } else if (report.kind == ReportKind::cancelled) {
             if (cancels_.is_told_already(orders.first_token(report.token))) return;
         }
-        listener_.on_report(report);
+        if (orders.follower().on_report(report)) listener_.on_report(report);
     }
     void on(Connection /*connection*/, const CancelRefused& message) override {
         cancels_.on_outcome(message.token);
@@ -297,6 +317,10 @@ std::optional<Money> Client::room_left(const OrderId& id) const {
 }
 
 void Client::inquire(const OrderId& id, AccountId account) { parts_->orders.inquire(id, account); }
+
+void Client::follow(const Order& order, const Answer& answer, std::span<const Report> heard) {
+    parts_->orders.follower().resume(order, answer, heard);
+}
 
 std::size_t Client::poll(Duration timeout) { return parts_->poll(timeout); }
 

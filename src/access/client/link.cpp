@@ -40,9 +40,10 @@ std::size_t Link::receive(Instant now) {
     std::size_t count = 0;
     while (trouble_.empty()) {
         Bytes& in = socket_->input();
-        const Parsed parsed = up_ ? take_frame<Answered, Acknowledged, Reported, Heartbeat, Finding,
-                                               CancelRefused, Found, Goodbye, RoomLeft>(in, handler)
-                                  : take_frame<Greeting, Welcome, Goodbye>(in, handler);
+        const Parsed parsed =
+            up_ ? take_frame<Answered, Acknowledged, Reported, Heartbeat, Finding, CancelRefused,
+                             Found, Goodbye, RoomLeft, Followed>(in, handler)
+                : take_frame<Greeting, Welcome, Goodbye>(in, handler);
         if (parsed == Parsed::malformed) trouble_ = "it sent a malformed frame";
         if (parsed != Parsed::handled) break;
         heard_at_ = now;

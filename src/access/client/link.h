@@ -23,6 +23,7 @@ public:
         virtual void on(Connection connection, const Reported& message) = 0;
         virtual void on(Connection connection, const CancelRefused& message) = 0;
         virtual void on(Connection connection, const Finding& message) = 0;
+        virtual void on(Connection connection, const Followed& message) = 0;
         virtual void on(Connection connection, const Found& message) = 0;
         // It has taken up its old connection. No report has been passed on yet.
         virtual void on_resumed(Link& link) = 0;

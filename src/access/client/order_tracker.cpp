@@ -24,6 +24,12 @@ std::vector<Order> OrderTracker::unanswered(Connection connection) const {
     return orders;
 }
 
+bool OrderTracker::has_unsettled(Incarnation incarnation) const {
+    return std::ranges::any_of(orders_, [&](const auto& each) {
+        return each.second.order.id.connection.incarnation == incarnation;
+    });
+}
+
 void OrderTracker::on_answer(const OrderId& id, const Answer& answer) {
     const auto found = orders_.find(id.sequence);
     if (found == orders_.end() || found->second.order.id != id || found->second.approval) return;
@@ -51,6 +57,7 @@ void OrderTracker::tell(const Order& order, const Answer& answer) {
             amends_.pop_front();
         }
     }
+    if (answer.verdict == Verdict::approve) follower_.on_approved(order, answer);
     listener_.on_answer(order, answer);
 }
 
@@ -88,6 +95,7 @@ void OrderTracker::settle(const Tracked& tracked, const Outcome& outcome) {
     if (outcome.fate == Fate::approved) {
         listener_.on_acknowledged(tracked.order, tracked.approval.value_or(answer));
     } else if (tracked.approval) {
+        follower_.on_lost(tracked.approval->token);
         listener_.on_lost(tracked.order, *tracked.approval);
     }
 }

@@ -8,6 +8,7 @@
 
 #include "client/protocol.h"
 #include "headroom/client.h"
+#include "lookup/follower.h"
 
 namespace headroom::client {
 
@@ -26,6 +27,10 @@ public:
         const auto first = doubts_.lower_bound({{incarnation, 0}, 0});
         return first != doubts_.end() && first->first.connection.incarnation == incarnation;
     }
+
+    // Some order that was sent to it has yet to reach one of its three ends.
+    [[nodiscard]] bool has_unsettled(Incarnation incarnation) const;
+    [[nodiscard]] lookup::Follower& follower() { return follower_; }
 
     [[nodiscard]] bool is_in_doubt(const OrderId& id) const { return doubts_.contains(id); }
     // The connection's orders in doubt whose answers the listener has not had, oldest first.
@@ -58,6 +63,7 @@ private:
     void settle(const Tracked& tracked, const Outcome& outcome);
 
     ClientListener& listener_;
+    lookup::Follower follower_;
     boost::unordered_flat_map<std::uint64_t, Tracked> orders_;    // By sequence.
     std::map<Connection, std::priority_queue<Unsaved>> unsaved_;  // Lowest serial first.
     std::map<OrderId, AccountId> doubts_;

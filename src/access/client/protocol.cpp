@@ -79,6 +79,38 @@ Finding to_wire(const Inquiry& inquiry, const Outcome& outcome) {
             .unsent = unsent};
 }
 
+Follow to_wire(const lookup::Heard& heard) {
+    const auto& [id, account, token, lots_before, lots, undoings, open] = heard;
+    const Inquiry inquiry{id.connection.incarnation, id.sequence, id.connection.number, account};
+    return {inquiry, token, lots_before, lots, open, undoings};
+}
+
+// The numbers are a client's, and are added up.
+lookup::Heard from_wire(const Follow& message) {
+    const auto bounded = [](Quantity lots) { return std::clamp<Quantity>(lots, 0, INT64_MAX / 4); };
+    return {message.inquiry.id(),         message.inquiry.account, message.token,
+            bounded(message.lots_before), bounded(message.lots),   message.undoings,
+            bounded(message.open)};
+}
+
+Followed to_wire(const Follow& follow, lookup::News news) {
+    return {.follow = follow,
+            .resting = news.resting,
+            .approved = news.is_approved,
+            .more = news.has_more,
+            .late_answer = news.late_answer,
+            .trades = std::move(news.trades)};
+}
+
+lookup::News from_wire(const Followed& message) {
+    return {true,
+            message.approved != 0,
+            message.more != 0,
+            message.late_answer,
+            message.resting,
+            message.trades};
+}
+
 Outcome from_wire(const Finding& message) {
     const Fate fate = message.fate <= Fate::approved ? message.fate : Fate::unknown;
     return {.fate = message.unsent != 0 ? Fate::unsent : fate,

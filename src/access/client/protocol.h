@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "base/wire.h"
 #include "headroom/outcome.h"
+#include "lookup/news.h"
 
 namespace headroom::client {
 
@@ -130,6 +131,19 @@ struct CancelAll {
     [[nodiscard]] Token token() const { return {.serial = request}; }
 };
 
+// For an order of an incarnation that has ended: what is there beyond what the client has heard
+// under this token? See lookup::Heard.
+struct Follow {
+    static constexpr std::uint16_t type = 16;
+    Inquiry inquiry;
+    Token token;
+    Quantity lots_before = 0;
+    Quantity lots = 0;
+    Quantity open = 0;
+    std::uint32_t undoings = 0;
+    std::uint32_t padding = 0;
+};
+
 struct Answered {
     static constexpr std::uint16_t type = 20;
     std::uint64_t sequence = 0;
@@ -175,6 +189,19 @@ struct RoomLeft {
     Money room;
 };
 
+// It is sent only once the records have the answer.
+struct Followed {
+    static constexpr std::uint16_t type = 26;
+    Follow follow;
+    Quantity resting = 0;
+    std::uint8_t approved = 0;
+    std::uint8_t more = 0;
+    lookup::LateAnswer late_answer = lookup::LateAnswer::none;
+    std::uint8_t padding = 0;
+    std::vector<Report> trades;
+};
+
+static_assert(sizeof(Follow) == 80);
 static_assert(sizeof(Greeting) == 40 && sizeof(Welcome) == 24 && sizeof(Submit) == 48);
 static_assert(sizeof(Amend) == 72 && sizeof(Inquiry) == 24 && sizeof(Answered) == 56);
 static_assert(sizeof(Reported) == 40 && sizeof(CancelRefused) == 32 && sizeof(Finding) == 112);
@@ -188,6 +215,10 @@ Answered to_wire(std::uint64_t sequence, const Answer& answer);
 Answer from_wire(const Answered& message);
 Finding to_wire(const Inquiry& inquiry, const Outcome& outcome);
 Outcome from_wire(const Finding& message);
+Follow to_wire(const lookup::Heard& heard);
+lookup::Heard from_wire(const Follow& message);
+Followed to_wire(const Follow& follow, lookup::News news);
+lookup::News from_wire(const Followed& message);
 
 // HMAC-SHA-256 of the nonce and the name, keyed with the secret, which so never travels.
 Proof prove(const Nonce& nonce, std::string_view name, std::string_view secret);

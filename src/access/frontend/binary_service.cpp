@@ -130,7 +130,7 @@ public:
             }
             const Parsed parsed = conversation_
                                       ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry, Find,
-                                                   Handled, CancelAll>(in, handler)
+                                                   Handled, CancelAll, Follow>(in, handler)
                                       : take_frame<Login>(in, handler);
             if (parsed == Parsed::malformed) end("malformed, oversized or unexpected frame");
             if (parsed != Parsed::handled) return false;
@@ -214,6 +214,14 @@ private:
 
     void on(const Inquiry& inquiry) {
         put_frame(output, to_wire(inquiry, service_.inquire(*permit_, inquiry)));
+    }
+
+    void on(const Follow& follow) {
+        const lookup::Heard heard = from_wire(follow);
+        if (!permit_->allows(heard.account)) return;
+        lookup::News news = lookup::news_in(
+            service_.switchboard.look_up(*permit_, lookup::question_about(heard)), heard);
+        if (news.is_known) put_frame(output, to_wire(follow, std::move(news)));
     }
 
     void on(const Find& find) {

@@ -1,1 +1,1 @@
-headroom_module(library hr_gateway hr_directory hr_csv)
+headroom_module(library hr_gateway hr_lookup hr_directory hr_csv)

@@ -13,6 +13,7 @@
 #include "directory/member.h"
 #include "gateway/core.h"
 #include "library/option_chains.h"
+#include "library/orphans.h"
 #include "library/ring_file.h"
 #include "model/own.h"
 #include "protocol/labels.h"
@@ -64,7 +65,8 @@ config::ClusterFile load_for(const GatewayOptions& options) {
 
 struct Gateway::Parts {
     Parts(const GatewayOptions& options, const config::ClusterFile& file)
-        : ring_file(or_throw(library::RingFile::open(file.gateway_ring_folder(options.index),
+        : cluster_file(file),
+          ring_file(or_throw(library::RingFile::open(file.gateway_ring_folder(options.index),
                                                      file.settings.ring_records))),
           ring(or_throw(gateway::Ring::attach(ring_file.memory()))),
           member(or_throw(directory::Member::join(file, {Role::gateway, options.index}))),
@@ -111,6 +113,7 @@ struct Gateway::Parts {
     }
 
     const std::uint32_t forks_at_start = watch_forks();
+    const config::ClusterFile cluster_file;
     library::RingFile ring_file;
     gateway::Ring ring;
     std::unique_ptr<directory::Member> member;
@@ -118,6 +121,7 @@ struct Gateway::Parts {
     gateway::Core core;
     std::shared_ptr<const Reference> reference;
     library::OptionChains options_by_terms;
+    std::unique_ptr<library::Orphans> orphans;
     std::thread agent;
 };
 
@@ -238,8 +242,17 @@ std::optional<Token> Gateway::cancel_all(AccountId account, InstrumentId instrum
 bool Gateway::report(const Report& report) {
     return !parts_->is_forked() && parts_->core.checker().report(report);
 }
+void Gateway::follow(const Order& order, const Answer& answer, std::span<const Report> heard) {
+    if (parts_->is_forked()) return;
+    if (!parts_->orphans)
+        parts_->orphans = std::make_unique<library::Orphans>(parts_->cluster_file);
+    parts_->orphans->follow(order, answer, heard);
+}
 std::size_t Gateway::poll(Listener& listener) {
-    return parts_->is_forked() ? 0 : parts_->core.checker().poll(listener);
+    if (parts_->is_forked()) return 0;
+    gateway::Checker& checker = parts_->core.checker();
+    return parts_->orphans ? parts_->orphans->poll(checker, incarnation(), listener)
+                           : checker.poll(listener);
 }
 
 }  // namespace headroom

@@ -1,0 +1,90 @@
+// Gives a sender the reports of its orders that their gateway did not live to pass on. It has no
+// I/O.
+//
+// It counts what the sender has heard of each order. Once the order's incarnation has ended, it
+// asks the records for the rest, again and again, since an order may rest for days.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <span>
+
+#include "base/units.h"
+#include "lookup/news.h"
+
+namespace headroom::lookup {
+
+class Follower {
+public:
+    // So many of the orders that ended last are followed for late fills and busts, for a day.
+    static constexpr std::size_t ended_max = 16'384;
+    static constexpr std::size_t questions_max = 1024;
+    static constexpr Duration ask_every = 50ms;
+
+    void on_approved(const Order& order, const Answer& answer);
+    // The same for one whose reports so far have come by another way.
+    void resume(const Order& order, const Answer& answer, std::span<const Report> heard);
+    // The approval was handed back.
+    void on_lost(const Token& token);
+    // For each report from a gateway. False if the sender must not get it, as the records tell it.
+    [[nodiscard]] bool on_report(const Report& report);
+
+    // Call it every `ask_every`, and ask these.
+    std::vector<Heard> questions(Instant now, const std::function<bool(Incarnation)>& has_ended);
+    // The reports to pass on.
+    std::vector<Report> on_news(const Heard& heard, const News& news);
+
+private:
+    struct Leg {
+        OrderId id;
+        Token token;
+        Quantity quantity = 0;
+        Price price;
+    };
+    struct Followed {
+        AccountId account{};
+        boost::container::small_vector<Leg, 1> legs;  // The one in force, and then its amends.
+        boost::container::small_vector<std::uint64_t, 1> serials;
+        // Of an amend that a venue took after the login's close. The records keep the former token.
+        std::optional<Token> told_as;
+        Quantity lots_before = 0;
+        Quantity lots = 0;
+        std::uint32_t undoings = 0;
+        bool has_ended = false;
+        bool is_adopted = false;  // The records have spoken, and its gateway no longer may.
+        bool is_scheduled = false;
+        // The present look, which takes the legs in turn.
+        std::size_t next_leg = 0;
+        Quantity resting = 0;
+        int askings_left = 0;
+    };
+    using Orders = boost::unordered_flat_map<std::uint64_t, std::shared_ptr<Followed>>;
+    struct Life {
+        Orders orders;  // Under each of their serials.
+        bool has_new = false;
+        std::optional<Instant> ended_at;
+    };
+
+    [[nodiscard]] std::shared_ptr<Followed> find(const Token& token) const;
+    [[nodiscard]] static Heard heard_of(const Followed& order);
+    void count(const std::shared_ptr<Followed>& order, const Report& report);
+    void end(const std::shared_ptr<Followed>& order);
+    void forget(const Followed& order);
+    void schedule(Instant now, Life& life);
+    void put_back(Instant now, const std::shared_ptr<Followed>& order);
+    void settle_amend(const std::shared_ptr<Followed>& order, const News& news,
+                      std::vector<Report>& reports);
+    void tell(const std::shared_ptr<Followed>& order, Report report, std::vector<Report>& reports);
+    void conclude(const std::shared_ptr<Followed>& order, std::vector<Report>& reports);
+
+    std::map<Incarnation, Life> lives_;
+    std::deque<std::weak_ptr<Followed>> ended_;
+    std::multimap<Instant, std::weak_ptr<Followed>> due_;
+    std::vector<std::weak_ptr<Followed>> asking_;
+};
+
+}  // namespace headroom::lookup

@@ -1,0 +1,134 @@
+#include "lookup/follower.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+namespace headroom::lookup {
+namespace {
+
+constexpr Incarnation life{101};
+
+class Following : public testing::Test {
+protected:
+    static Token token(std::uint64_t serial) { return {life, serial, Money{7}}; }
+    static Report report(std::uint64_t serial, ReportKind kind, std::int32_t lots) {
+        return {token(serial), Price{100}, lots, kind};
+    }
+    static Report fill(std::uint64_t serial, std::int32_t lots) {
+        return report(serial, ReportKind::fill, lots);
+    }
+    void approve(std::uint64_t serial, Quantity lots, std::uint64_t replaces = 0) {
+        Order order{.id = {{life, 1}, serial}, .quantity = lots};
+        if (replaces != 0) order.replaces.token = token(replaces);
+        follower.on_approved(order, {.verdict = Verdict::approve, .token = token(serial)});
+    }
+    Reply& record(std::uint64_t serial, Quantity resting, std::vector<Report> trades = {}) {
+        return records[serial] = {
+                   .outcome = {.fate = Fate::approved, .reclaimed = true, .resting = resting},
+                   .trades = std::move(trades)};
+    }
+    // What the sender is told in the next few seconds.
+    std::string told() {
+        constexpr std::array kinds{"fill", "cancelled", "rejected", "amended",  "amend_rejected",
+                                   "",     "",          "busted",   "corrected"};
+        std::string text;
+        for (const Instant end = now + 5s; now < end; now += Follower::ask_every) {
+            for (const Heard& heard : follower.questions(now, [&](auto) { return has_ended; })) {
+                const News news = news_in(records[heard.token.serial], heard);
+                for (const Report& each : follower.on_news(heard, news)) {
+                    text += fmt::format("{} {} of #{};", kinds.at(raw(each.kind)), each.quantity,
+                                        each.token.serial);
+                }
+            }
+        }
+        return text;
+    }
+
+    Follower follower;
+    std::map<std::uint64_t, Reply> records;
+    Instant now{1s};
+    bool has_ended = true;
+};
+
+TEST_F(Following, TellsEachMissedFillBustAndEndOnce) {
+    approve(1, 10);
+    ASSERT_TRUE(follower.on_report(fill(1, 3)));
+    EXPECT_EQ(told(), "");
+    record(1, 5, {fill(1, 1), fill(1, 2), fill(1, 2)});
+    EXPECT_EQ(told(), "fill 2 of #1;");
+    EXPECT_FALSE(follower.on_report(fill(1, 2))) << "the gateway was only paused";
+    record(1, 0, {fill(1, 1), fill(1, 2), fill(1, 2), fill(1, 1)});
+    EXPECT_EQ(told(), "fill 1 of #1;cancelled 4 of #1;");
+    EXPECT_FALSE(follower.on_report(report(1, ReportKind::cancelled, 4)));
+    records[1].trades.push_back(report(1, ReportKind::busted, 2));
+    EXPECT_EQ(told(), "busted 2 of #1;");
+    EXPECT_EQ(told(), "");
+}
+
+TEST_F(Following, AsksNothingWhileTheIncarnationLives) {
+    has_ended = false;
+    approve(1, 10);
+    record(1, 0, {fill(1, 10)});
+    EXPECT_EQ(told(), "");
+    has_ended = true;
+    EXPECT_EQ(told(), "fill 10 of #1;");
+}
+
+TEST_F(Following, AnEndThatACancelHasToldIsNotToldAgain) {
+    approve(1, 10);
+    record(1, 10);
+    EXPECT_EQ(told(), "");
+    EXPECT_TRUE(follower.on_report(report(1, ReportKind::cancelled, 9)));
+    record(1, 0, {fill(1, 1)});
+    EXPECT_EQ(told(), "fill 1 of #1;");
+}
+
+TEST_F(Following, APendingAmendGetsItsAnswer) {
+    for (const std::uint64_t serial : {1, 3, 5, 7}) {
+        approve(serial, 10);
+        approve(serial + 1, 20, serial);
+        record(serial, 10);
+        record(serial + 1, 0);
+    }
+    records[6].late_answer = records[8].late_answer = LateAnswer::awaited;
+    EXPECT_EQ(told().size(), 2 * std::string("amend_rejected 20 of #2;").size());
+    records[6].late_answer = LateAnswer::rejected;
+    EXPECT_EQ(told(), "amend_rejected 20 of #6;");
+    records[8].late_answer = LateAnswer::amended;
+    EXPECT_EQ(told(), "amended 20 of #8;");
+    record(7, 0, {fill(7, 15)});
+    EXPECT_EQ(told(), "fill 15 of #8;cancelled 5 of #8;");
+
+    approve(9, 10);
+    approve(10, 20, 9);
+    record(9, 0, {fill(9, 4)});
+    record(10, 0, {fill(10, 16)});
+    EXPECT_EQ(told(), "fill 4 of #9;amended 20 of #10;fill 16 of #10;");
+}
+
+TEST_F(Following, AnOrderThatNeverLeftIsRejectedUnlessItWasHandedBack) {
+    approve(1, 10);
+    approve(2, 10);
+    follower.on_lost(token(2));
+    records[1] = records[2] = {{.fate = Fate::absent}};
+    EXPECT_EQ(told(), "rejected 10 of #1;");
+}
+
+TEST_F(Following, FillsWhosePacksAreGoneAreNotToldAgain) {
+    approve(1, 10);
+    ASSERT_TRUE(follower.on_report(fill(1, 5)));
+    record(1, 1, {fill(1, 2), fill(1, 4)}).filled_before = 3;
+    EXPECT_EQ(told(), "fill 4 of #1;");
+}
+
+TEST_F(Following, ManyOrdersAndTradesAllGetTheirTurn) {
+    constexpr std::size_t orders = 3 * Follower::questions_max;
+    for (std::uint64_t serial = 1; serial <= orders; ++serial) {
+        approve(serial, 100);
+        record(serial, 80, std::vector(20, fill(serial, 1)));
+    }
+    EXPECT_EQ(std::ranges::count(told(), ';'), 20 * orders);
+}
+
+}  // namespace
+}  // namespace headroom::lookup
