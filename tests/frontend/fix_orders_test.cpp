@@ -93,6 +93,25 @@ TEST_F(FixOrders, AKindThatIsIncompleteOrUnsupportedNamesItsField) {
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
+TEST_F(FixOrders, EachThatIsTurnedAwayBeforeTheCheckIsRecorded) {
+    open_order("a", buy + "40=1|");
+    send('D', "11=b|1=NOBODY|55=XYZ|54=2|38=7|40=1|");
+    send('D', "11=c|" + buy + "40=P|");
+    send('D', "11=a|" + buy + "40=1|");
+    send('G', "11=d|41=none|" + buy + "40=1|");
+    send('F', "11=e|41=none|" + buy);
+    std::ignore = replies({11});
+    std::vector<std::string> recorded;
+    for (const auto& [order, reason, labels] : backend->denials) {
+        EXPECT_NE(labels.client, "");
+        recorded.push_back(fmt::format("{} {}", labels.cl_ord_id, name_of(reason)));
+    }
+    ASSERT_THAT(recorded, ElementsAre("b unknown_account", "c invalid_order", "a duplicate_order",
+                                      "d invalid_order"));
+    EXPECT_EQ(backend->denials[0].order.quantity, 7);
+    EXPECT_EQ(backend->denials[0].labels.text, "for NOBODY in XYZ");
+}
+
 TEST_F(FixOrders, AReplacementMovesAStopButNeverDropsItAndTheStoreKeepsIt) {
     open_order("a", buy + "40=3|99=8|59=1|");
     send('G', "11=b|41=a|" + buy + "40=1|59=1|");

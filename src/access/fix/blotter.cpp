@@ -64,11 +64,11 @@ bool Blotter::on_request(const Incoming& message) {
     if (type != "D" && type != "F" && type != "G" && type != "H" && type != "q") return false;
     const std::string& name = message.field(tag::cl_ord_id);
     if (name.size() > name_bytes_max) {
-        lifecycle_.send(business_reject(
-            message, fmt::format("ClOrdID(11) must have 1 to {} bytes", name_bytes_max)));
+        turn_away(message, Reason::invalid_order,
+                  fmt::format("ClOrdID(11) must have 1 to {} bytes", name_bytes_max));
     } else if (is_too_long(message)) {
-        lifecycle_.send(
-            business_reject(message, "Account, Symbol or a term of the instrument is too long"));
+        turn_away(message, Reason::invalid_order,
+                  "Account, Symbol or a term of the instrument is too long");
     } else if (type == "D") {
         on_new_order(message);
     } else if (type == "H") {
@@ -81,6 +81,21 @@ bool Blotter::on_request(const Incoming& message) {
     return true;
 }
 
+void Blotter::record_denial(const Incoming& message, Reason reason, const std::string& why) {
+    const std::string& type = message.field(tag::msg_type);
+    if (type != "D" && type != "G") return;
+    Instruction read = read_instruction(message).value_or(Instruction{});
+    read.labels.cl_ord_id = message.field(tag::cl_ord_id);
+    read.labels.text = why;
+    switchboard_.record_denial(permit_, message.field(tag::account), message.field(tag::symbol),
+                               read.order, reason, std::move(read.labels));
+}
+
+void Blotter::turn_away(const Incoming& message, Reason reason, const std::string& why) {
+    record_denial(message, reason, why);
+    lifecycle_.send(business_reject(message, why));
+}
+
 // A ClOrdID is acted on at most once.
 bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> change) {
     const std::string& name = message.field(tag::cl_ord_id);
@@ -88,9 +103,11 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
     if (ticket == nullptr) {
         if (is_repeat(message)) store_.outbox().prove_tenure();
         const bool unsure = past_.may_hold(message) && store_.may_have_forgotten_any();
-        if (unsure) lifecycle_.send(business_reject(message, maybe_forgotten));
+        if (unsure) turn_away(message, Reason::id_too_old, maybe_forgotten);
         return unsure;
     }
+    if (!is_repeat(message))
+        record_denial(message, Reason::duplicate_order, "its ClOrdID is in use");
     if (ticket->status == Status::unanswered) {
         if (!is_repeat(message)) lifecycle_.send(business_reject(message, still_in_doubt));
     } else if (is_repeat(message)) {
@@ -108,7 +125,7 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
 void Blotter::on_new_order(const Incoming& message) {
     if (answer_if_seen(message, std::nullopt)) return;
     if (store_.tickets().size() >= tickets_max) {
-        return lifecycle_.send(business_reject(message, text_of(Reason::too_many_orders)));
+        return turn_away(message, Reason::too_many_orders, text_of(Reason::too_many_orders));
     }
     Ticket& ticket = store_.add_ticket();
     ticket.account = message.field(tag::account);
@@ -132,6 +149,7 @@ void Blotter::on_new_order(const Incoming& message) {
     if (!instruction) {
         const Reason reason =
             is_unlisted ? if_leased(Reason::invalid_order) : Reason::invalid_order;
+        record_denial(message, reason, instruction.error());
         return lifecycle_.deny(ticket, reason, text_of(reason) + "; " + instruction.error());
     }
     leg.quantity = instruction->order.quantity;
@@ -140,6 +158,7 @@ void Blotter::on_new_order(const Incoming& message) {
     if (!instruction->order.handling.is_plain()) ticket.handlings = {instruction->order.handling};
     ticket.expires_us = instruction->expires_us;
     if (past_.may_hold(message)) {
+        record_denial(message, Reason::gateway_down, "an earlier gateway may have had it");
         return lifecycle_.deny(ticket, Reason::gateway_down,
                                text_of(Reason::gateway_down) + never_left);
     }
@@ -175,16 +194,17 @@ void Blotter::on_change(const Incoming& message, Change change) {
     Ticket* ticket = store_.find(original);
     if (ticket == nullptr) store_.outbox().prove_tenure();
     const auto refuse = [&](Objection objection, std::string text) {
+        record_denial(message, Reason::invalid_order, text);
         Outgoing reject = cancel_reject(ticket, change, name, original, objection, std::move(text));
         ticket != nullptr ? lifecycle_.owe(*ticket, std::move(reject))
                           : lifecycle_.send(std::move(reject));
     };
     if (ticket == nullptr && store_.may_have_forgotten_any()) {
-        return lifecycle_.send(business_reject(message, maybe_forgotten));
+        return turn_away(message, Reason::id_too_old, maybe_forgotten);
     }
     if (ticket == nullptr) return refuse(Objection::unknown_order, "unknown order");
     if (ticket->status == Status::unanswered && change == Change::replace) {
-        return lifecycle_.send(business_reject(message, still_in_doubt));
+        return turn_away(message, Reason::invalid_order, still_in_doubt);
     }
     if (ticket->ended()) return refuse(Objection::too_late, "the order has ended");
     if (!ticket->cancel_name.empty() || (ticket->replacing && change == Change::replace)) {
@@ -403,6 +423,8 @@ void Blotter::leave() {
 // Checks the ticket's last leg.
 void Blotter::check(Ticket& ticket, Instruction instruction) {
     const auto deny = [&](Reason reason) {
+        switchboard_.record_denial(permit_, ticket.account, ticket.listed_symbol(),
+                                   instruction.order, reason, instruction.labels);
         lifecycle_.answer(ticket, {.verdict = verdict_of(reason), .reason = reason});
     };
     const auto account = permit_.find_account(ticket.account);

@@ -45,6 +45,10 @@ private:
     // With the account and the side, by which a mass cancel chooses too.
     using Group = std::tuple<Listing, std::string, std::string>;
 
+    // For a request that is turned away unchecked. It does nothing unless that is an order or
+    // amend.
+    void record_denial(const Incoming& message, Reason reason, const std::string& why);
+    void turn_away(const Incoming& message, Reason reason, const std::string& why);
     void on_new_order(const Incoming& message);
     void on_change(const Incoming& message, Change change);
     void on_status_request(const Incoming& message);
