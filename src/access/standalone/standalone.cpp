@@ -106,7 +106,10 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     if (!options) return tl::unexpected(options.error());
     auto lookup = lookup::Lookup::start(file.settings, *options);
     if (!lookup) return tl::unexpected(lookup.error());
-    const auto keepers = fix::Keepers::start(file.settings, index, *options);
+    runtime::LoopOptions as_gateway = *options;  // A fault that cuts it off cuts its sessions off.
+    if (file.fault_hooks)
+        as_gateway.fault_file = file.fault_file(node_name({Role::gateway, index}));
+    const auto keepers = fix::Keepers::start(file.settings, index, std::move(as_gateway));
     if (!keepers) return tl::unexpected(keepers.error());
 
     ClusterBackend backend(file, index, std::move(*lookup));
