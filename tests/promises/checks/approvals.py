@@ -143,15 +143,18 @@ def double_charge(story):
                 if count > 1)
 
 
+def _may_be_denied_anew(story, request):
+    """FIX sends a denial ahead of its save, so after a crash it may give another reason."""
+    return (request.sent["way"] == "fix" and story.answer_when == "recorded"
+            and all(each["reason"] != "none" for each in request.events["answer"])
+            and story.interruptions(request, DEATHS))
+
+
 def changed_answer(story):
     for request in story.requests.values():
         answers = {(each["reason"], each.get("token"), each.get("charge"))
                    for each in request.events["answer"]}
-        # Only under this setting does an answer go ahead of its save, and then not for long.
-        if (_is_called_never_left(story, request) and story.answer_when == "recorded"
-                and story.interruptions(request, DEATHS)):
-            answers.discard(("gateway_down", None, None))
-        if len(answers) > 1:
+        if len(answers) > 1 and not _may_be_denied_anew(story, request):
             yield f"{request} got different answers: {sorted(answers, key=str)}"
 
 

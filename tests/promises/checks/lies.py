@@ -546,29 +546,32 @@ def fix_end_unreported_at_a_loss(record, story):
     _add_fault(record, "wipe", f"gateway:{order.sent['gateway']}", order.scripted_end)
 
 
-def _said_never_to_have_left(record, story, answer_when, crash_after_s=None):
+def _answered_anew(record, story, answer_when, crash_after_s=None, reason="unknown_account"):
     story.events["start"][0]["answer_when"] = answer_when
-    order = _approved(story, lambda order: order.sent["way"] == "fix"
-                      and not story.gateway_faults(order, order.sent["at"], order.answer["at"]))
-    at = order.answer["at"]
+    request = next(each for each in story.requests.values()
+                   if each.sent["way"] == "fix" and each.answer and not each.is_approved
+                   and not story.faults_after(each, DEATHS))
+    at = request.answer["at"]
     if crash_after_s is not None:
         at += crash_after_s
-        _add_fault(record, "kill", f"gateway:{order.sent['gateway']}", at)
-        at += 1
-    record.events += [{**order.answer, "at": at, "reason": "gateway_down"},
-                      {**order.answer, "at": at, "event": "never_left"}]
+        _add_fault(record, "kill", f"gateway:{request.sent['gateway']}", at)
+    record.events.append({**request.answer, "at": at + 1, "reason": reason})
 
 
-def said_never_to_have_left_with_no_crash(record, story):
-    _said_never_to_have_left(record, story, "recorded")
+def denied_anew_with_no_crash(record, story):
+    _answered_anew(record, story, "recorded")
 
 
-def said_never_to_have_left_after_a_late_crash(record, story):
-    _said_never_to_have_left(record, story, "recorded", UNDER_WAY_S_MAX + 1)
+def denied_anew_after_a_late_crash(record, story):
+    _answered_anew(record, story, "recorded", UNDER_WAY_S_MAX + 1)
 
 
-def said_never_to_have_left_under_a_stricter_setting(record, story):
-    _said_never_to_have_left(record, story, "saved", 0.001)
+def denied_anew_under_a_stricter_setting(record, story):
+    _answered_anew(record, story, "saved", 0.001)
+
+
+def denied_and_then_approved_after_a_crash(record, story):
+    _answered_anew(record, story, "recorded", 0.001, "none")
 
 
 def said_never_to_have_left_though_it_did(record, story):
@@ -932,9 +935,9 @@ LIES = {
     approvals.double_charge: (repeat_approved_afresh,),
     approvals.changed_answer: (repeat_answered_differently,
                                repeat_answered_differently_before_a_loss,
-                               said_never_to_have_left_with_no_crash,
-                               said_never_to_have_left_after_a_late_crash,
-                               said_never_to_have_left_under_a_stricter_setting),
+                               denied_anew_with_no_crash, denied_anew_after_a_late_crash,
+                               denied_anew_under_a_stricter_setting,
+                               denied_and_then_approved_after_a_crash),
     approvals.changed_fate: (called_approved_then_denied,),
     approvals.wrong_record: (quantity_misrecorded,),
     approvals.unknown_to_its_exchange: (fill_of_an_order_never_sent,
