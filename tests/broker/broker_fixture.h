@@ -69,6 +69,7 @@ protected:
         constexpr std::array asks{"order", "amend", "cancel", "status"};
         books_ = request.id.substr(0, 7);
         last_quantity_ = request.quantity;
+        last_labels_ = request.labels;
         const std::string replaces =
             request.replaces.empty() ? "" : " " + request.replaces.substr(7);
         requests_.push_back(asks.at(raw(request.ask)) + (" " + request.id.substr(7)) + replaces);
@@ -79,6 +80,7 @@ protected:
     std::string books_;
     Lines requests_;
     Quantity last_quantity_ = 0;
+    Labels last_labels_;
     int losses_ = 0;
 };
 

@@ -2,6 +2,7 @@
 #include "broker/matrices_fixture.h"
 #include "broker/order_ids.h"
 #include "broker/trades.h"
+#include "protocol/labels.h"
 #include "support/known_issue.h"
 
 namespace headroom::broker {
@@ -66,6 +67,15 @@ TEST_F(VenueNames, GoOnTheDropCopyWithEachOrderAmendAndTrade) {
     says("11=|37=X|17=c|150=F|39=2|32=1|31=100");
     EXPECT_EQ(recorded(), (Lines{"1 1|||", "1 1|V||", "2 1-1|||", "2 1-1|W||", "2 1-1|W|a|",
                                  "0 1-1|W|b|a", "0 |X|c|"}));
+}
+
+TEST_F(VenueNames, ACancelGoesOutWithItsOwnLabels) {
+    const Labels labels{.trader = "RISK", .fields = {{1028, "Y"}}};
+    const std::uint64_t place = requests_sent_++;
+    tell(venue::gateway,
+         LabelledBatch{{venue::login, 0, place, {cancel(1)}}, {{place, pack(labels)}}});
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+    EXPECT_EQ(last_labels_, labels);
 }
 
 TEST_F(VenueNames, AreKeptUntilALedgerHasSavedThem) {

@@ -52,6 +52,11 @@ TEST_F(Handled, AStopIsBoundedByTheCollarBeyondItsStopOrTheMarket) {
     EXPECT_EQ(send(stop(110), {}, Side::sell).worst_price, send({}, {}, Side::sell).worst_price);
 }
 
+TEST_F(Handled, AStopsLimitIsTheOneThatAVenueIsSent) {
+    EXPECT_EQ(send(stop(95.37), {}, Side::sell).worst_price, price_near(94.42));
+    EXPECT_EQ(send(stop(105.37), {}).worst_price, price_near(106.42));
+}
+
 TEST_F(Handled, AStopLimitsPriceCollarCountsFromItsStop) {
     board.shards[0].controls.price_collar = 0.05;
     EXPECT_EQ(send({}, 70, Side::sell).reason, Reason::price_collar);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "guest.h"
+#include "protocol/labels.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -50,6 +51,28 @@ TEST_F(Requests, SoDoesOneUnderAnAmendThatWasRejectedOrBuiltOnThat) {
     poll();
     EXPECT_THAT(kinds, ElementsAre(ReportKind::amend_rejected, ReportKind::amend_rejected,
                                    ReportKind::cancelled));
+}
+
+TEST_F(Requests, ACancelTakesItsOwnLabelsToTheExchange) {
+    start();
+    const Token token = approve(order(roomy, 10));
+    run_for(20ms);
+    std::vector<PlacedLabels> sent;
+    world().on_send = [&](NodeId, NodeId, Frame frame) {
+        if (frame.type == LabelledBatch::type)
+            sent = wire::decode<LabelledBatch>(frame.body).value().labels;
+        return true;
+    };
+    const Labels labels{.trader = "RISK", .fields = {{1028, "Y"}}};
+    ASSERT_TRUE(checker().label({.incarnation = token.incarnation,
+                                 .sequence = token.serial,
+                                 .entry = gateway::Entry::cancel_labels},
+                                pack(labels)));
+    ASSERT_TRUE(checker().cancel(token));
+    run_for(20ms);
+    world().on_send = {};
+    ASSERT_EQ(sent.size(), 1);
+    EXPECT_EQ(unpack_labels(sent.front().packed), labels);
 }
 
 struct FirstToken : Requests {

@@ -84,6 +84,12 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
     look_again_at(slot);
 }
 
+// No amend can follow it.
+void PlacedOrders::label_cancel(Slot slot, std::string_view labels) {
+    Ticket& ticket = ticket_in(slot);
+    ticket.labels = after_amend(ticket.labels, labels);
+}
+
 void PlacedOrders::cancel(Instant now, Slot slot) { want_cancel(now, ticket_in(slot)); }
 
 void PlacedOrders::cancel_for(Instant now, Slot slot, Login& asker, const Token& token) {

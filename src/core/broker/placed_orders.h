@@ -133,6 +133,7 @@ private:
                const Handling& handling) override;
     void amend(Instant now, Slot slot, const OrderRequest& request, const Handling& handling,
                bool fits) override;
+    void label_cancel(Slot slot, std::string_view labels) override;
     void cancel(Instant now, Slot slot) override;
     void cancel_for(Instant now, Slot slot, venue::Login& asker, const Token& token) override;
     void answer_mass_cancel(venue::Login& asker, const Token& token,

@@ -6,6 +6,7 @@
 #include "gateway/jump_charge.h"
 #include "gateway/loss_check.h"
 #include "gateway/tuning.h"
+#include "protocol/collar.h"
 #include "protocol/exchange.h"
 
 namespace headroom::gateway {
@@ -161,6 +162,13 @@ Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t g
         if (!(std::abs(value) > 0 && std::abs(value) <= price_max)) return Reason::no_price;
         const double collar = market_collar_ * std::abs(value) * sign_of(order.side);
         answer.worst_price = price_near(value + collar);
+        if (order.handling.is_stop()) [[unlikely]] {
+            // Its client is told the very limit that a venue is sent.
+            const bool is_stock = instrument.specification().kind == InstrumentKind::stock;
+            answer.worst_price =
+                limit_at({answer.worst_price, order.side, order.handling.stop_price, is_stock,
+                          instrument.is_option()});
+        }
     }
     charged_at_ = answer.worst_price;
     if (order.closes && order.handling.is_stop()) [[unlikely]] {

@@ -541,7 +541,9 @@ void Life::on_cancel(std::uint64_t serial) {
         if (const auto unsent = holdback_.take_order(token)) {
             return end_unsent(unsent->request, CancelCause::request);
         }
-        if (token != 0) router_.route_cancel(token, order->account, order->instrument);
+        if (token == 0) continue;
+        router_.route_cancel(token, order->account, order->instrument,
+                             recorder_.venue_labels_of_cancel(serial));
     }
 }
 

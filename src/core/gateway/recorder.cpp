@@ -81,11 +81,14 @@ void Recorder::add(std::uint64_t serial, const RingRecord& record) {
     } else if (record.entry == Entry::labels) {
         keep_labels(serial, record);
     } else if (record.entry == Entry::cancel_labels) {
+        std::string packed = ring_.text_at(serial - 1);
+        const bool is_passed = record.incarnation == incarnation_ && concerns_venue(packed);
+        cancel_labels_ = {record.sequence, is_passed ? packed : std::string()};
         entry_.add({.kind = records::Kind::cancel_request,
                     .token = {record.incarnation, record.sequence},
                     .account = record.account,
                     .instrument = record.instrument,
-                    .labels = ring_.text_at(serial - 1)});
+                    .labels = std::move(packed)});
     }
 }
 

@@ -25,6 +25,10 @@ public:
     void add(std::uint64_t serial, const RingRecord& record);
     // Those of the last answer that was added, if its venue needs any.
     [[nodiscard]] const std::string& venue_labels() const { return venue_labels_; }
+    // Those of the last cancel that was labelled, if it is for this serial.
+    [[nodiscard]] std::string venue_labels_of_cancel(std::uint64_t serial) const {
+        return cancel_labels_.first == serial ? cancel_labels_.second : std::string();
+    }
     void add(const Report& report);
     // Appends what was added. `serial` is the last that has been read from the ring.
     void flush(Instant now, std::uint64_t serial);
@@ -76,6 +80,7 @@ private:
     std::vector<Client> clients_;  // By connection, in the places that the check gives them.
     std::map<OrderId, std::string> awaiting_;  // Labels whose answers are still to come.
     std::string venue_labels_;
+    std::pair<std::uint64_t, std::string> cancel_labels_;
     bool has_labels_ = false;  // A caller that never gives any costs no look-up.
 };
 

@@ -55,9 +55,11 @@ void Router::route(Parcel parcel) {
 }
 
 // A caller may repeat a cancel for as long as an exchange is away.
-void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument) {
+void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument,
+                          std::string labels) {
     Login& login = logins_[board_.exchange_of(instrument)];
     if (login.overdue() && !login.cancels.insert(serial).second) return;
+    if (!labels.empty()) login.labels.push_back({login.requests.end(), std::move(labels)});
     login.requests.push({.serial = serial,
                          .account = account,
                          .instrument = instrument,

@@ -53,7 +53,8 @@ public:
             if (!is_repeat) login.requests.push(request);
         }
     }
-    void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument);
+    void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument,
+                      std::string labels);
     // The cancels of single orders that no exchange has confirmed, as another login must send them.
     [[nodiscard]] std::vector<OrderRequest> waiting_cancels();
     [[nodiscard]] bool is_idle() const;

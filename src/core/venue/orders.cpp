@@ -31,8 +31,9 @@ void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
     if (request.kind == RequestKind::cancel) {
         // An order that has ended needs no answer: the report of its end is on its way.
         const Slot slot = slot_to_cancel(login, request);
-        if (slot != no_slot) cancel_because(now, slot, CancelCause::request, &login);
-        return;
+        if (slot == no_slot) return;
+        if (!labels.empty()) label_cancel(slot, labels);
+        return cancel_because(now, slot, CancelCause::request, &login);
     }
     if (request.kind == RequestKind::foreign_cancel) return on_foreign_cancel(now, login, request);
     if (request.kind == RequestKind::mass_cancel) return on_mass_cancel(now, login, request);

@@ -100,6 +100,8 @@ protected:
     // It must be answered, now or later. One that doesn't fit must be rejected.
     virtual void amend(Instant now, Slot slot, const OrderRequest& request,
                        const Handling& handling, bool fits) = 0;
+    // Ahead of cancel(), if the request has labels for the venue. They are packed.
+    virtual void label_cancel(Slot /*slot*/, std::string_view /*labels*/) {}
     virtual void cancel(Instant now, Slot slot) = 0;
     virtual void cancel_for(Instant now, Slot slot, Login& asker, const Token& token) = 0;
     // The slots' orders have been told to cancel. `token` must be answered once they have ended.
