@@ -1,0 +1,102 @@
+# The journal
+
+One file for each key decision, with the options that were tried and their numbers. [bugs/](bugs/) has one for each bug.
+
+## Budgets
+
+- [Fragmentation: sixty budgets against one checker](fragmentation.md)
+- [Gateways pull their budget](pulling-budget.md)
+- [Asking within the deadline](lending.md)
+- [Counting by scenario](counting-by-scenario.md)
+- [Selling under a model that adds up its underlyings](cover.md)
+- [Position limits](position-limits.md)
+- [Charging a fill whose order has ended](late-fills.md)
+- [What a fill may lose before it is booked](fills-on-their-way.md)
+- [Amounts too large to count](large-amounts.md)
+
+## Prices
+
+- [Trading through a price shock](repricing-storms.md)
+- [Bounding the limit after a price move](shock-bounds-grid.md)
+- [Prices in money](prices-in-money.md)
+- [One bound for being blind](one-bound-for-blindness.md)
+- [A check of bounded work, and an uplift for open orders](bounded-check.md)
+- [A bound on unseen orders that netting can't shrink](unseen-orders.md)
+- [Telling a quiet feed from a dead one](price-freshness.md)
+- [Prices for 60 machines](price-traffic.md)
+- [A volatility is a price, and a sudden gain must last](volatilities-and-bad-prints.md)
+- [One rule for a price in doubt](one-rule-for-doubt.md)
+- [Which account gets the next risk core](run-scheduling.md)
+
+## Records and failures
+
+- [Answer against acknowledgement](answer-and-acknowledgement.md)
+- [Our own journal, with etcd only as a directory](own-journal-and-etcd.md)
+- [An etcd member never starts from its disk](etcd-members.md)
+- [A failover in the middle of a shock](failover.md)
+- [Leaders that are unseated before they have served](election-storms.md)
+- [Dead gateways, or a deaf centre?](dead-or-cut-off.md)
+- [Who stops an order that has grown stale](stale-orders.md)
+- [Settling an order in doubt](orders-in-doubt.md)
+- [Noticing that two keepers have lost data](losing-two-keepers.md)
+- [Six seconds without a fill, and nothing down](slow-disks.md)
+- [Keeping storage bounded](archive.md)
+- [Labels, causes and 256ths](trail.md)
+- [Changing a shard's stored formats](stored-formats.md)
+
+## Ways in and out
+
+- [Kinds of order, at no cost to plain ones](order-kinds.md)
+- [Sharing a gateway among clients](sharing-a-gateway.md)
+- [QuickFIX or our own FIX layer](fix-engine.md)
+- [FIX sessions on the keepers](fix-sessions-on-the-keepers.md)
+- [An adapter to a real venue](venue-adapter.md)
+- [A report is booked or held](venue-reports.md)
+- [Proving a drop copy complete](proving-the-drop-copy.md)
+- [Trades that come after a load, a split or an account's replacement](late-trades.md)
+- [A firm's own model and feed](a-firms-own-parts.md)
+- [The transport between nodes](transport.md)
+- [Shared memory between nodes on one machine](shared-memory-pipes.md)
+- [Encryption](encryption.md)
+- [Processes compare terms when they meet, and tools follow nodes that move](meeting-and-finding.md)
+
+## The desk and the night
+
+- [One order for commands on every shard](command-order.md)
+- [One command on many machines](one-command-on-many-machines.md)
+- [What the risk desk is shown, and who may raise a limit](risk-desk-figures.md)
+- [What-if, and the largest order that fits](what-if.md)
+- [Slow clients and the kill switch](slow-http-clients.md)
+- [Files that were misread in silence](misread-files.md)
+- [Changing contracts and books while the cluster runs](changing-reference-data.md)
+- [False money at night](false-money-at-night.md)
+- [A name changes only on somebody's word](new-names.md)
+- [Options that settle at the next morning's prices](morning-settlement.md)
+- [No rule can see a small split that nobody enters](splits-that-look-like-moves.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [Following the bottleneck](bottlenecks.md)
+- [The gateway's two threads](gateway-hot-path.md)
+- [Cold turns, and what made a shard's word late](cold-turns.md)
+- [What a leader's time goes on](leader-cost.md)
+- [What a ledger does when its inputs are large](large-ledgers.md)
+- [Where a keeper's time goes](keeper-latency.md)
+- [Sixty check threads on 32 cores](sharing-cores.md)
+- [Keeping the simulated exchange out of the measurements](exchange-tables.md)
+- [Separate machines: the size holds, and the links gave way first](separate-machines.md)
+- [What the fixes for correctness cost in speed](cost-of-the-fixes.md)
+- [Figures of release 4b40c14](first-release-figures.md)
+- [Figures of the release a579be9](second-release-figures.md)
+
+## Checking
+
+- [An audit that neither flatters nor cries wolf](audit.md)
+- [The audit counts by scenario](audit-by-scenario.md)
+- [The audit allows 50 ms of blindness](audit-blind-50ms.md)
+- [A seeded simulator, and what it found](simulator.md)
+- [Checks that can fail](seeds-that-judge-more.md)
+- [A seeded venue for the adapter's books](seeded-venue.md)
+- [Days shaped like real ones](market-days.md)
+- [What to build and check on two cores](small-machines.md)
