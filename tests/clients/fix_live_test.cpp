@@ -167,6 +167,8 @@ TEST_F(FixLive, ThroughAKillEveryOrderEndsOnceAndAsTheLedgerHasIt) {
     send("D", "0", again);
     expect_story("0", "A0FI");
     expect_story("slow", "A0F");
+    send("D", "later", fills);
+    expect_story("later", "A0F");
 
     Quantity filled = 0;
     for (const auto& [name, story] : stories()) {
