@@ -40,6 +40,9 @@ Ideas that were dropped before they were built:
 - Seed 269 went 5,783 over its limit at the true prices. Equity above a cap was let bear what fills had overpaid, which only a run may do.
 - In 3,000 random books under false prints, one had 52 too much room. It held a straddle, and its true price lay between the places that were tried. The last figure before the doubt is now one of them.
 - An account with a limit of exactly 0 was found in deficit at the best of a jump, by rounding.
+- Small gains were at first kept out only by putting off runs. But an account is run anyway in a deficit, or after a change, and a room of 1,000 then let 10,560 pass. The room now lacks what a run has seen of them too.
+- A discount under parity at first had no doubt once it had lasted. One false quote then tripled a room, or cancelled a sound order. The room now goes by the largest of the last `gain_wait`, and runs by one that has lasted.
+- Seed 1000027 went 139 over. A bid at a high print was netted by the print's scenarios, which are further apart than the true ones, so it seemed to lose too little in a rise. Its charge now has the difference.
 
 ## The cost
 

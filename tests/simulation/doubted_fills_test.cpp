@@ -60,11 +60,11 @@ TEST_F(DoubtedFills, NorIfAnotherAccountHasTradedAtThePrint) {
     EXPECT_FALSE(may_spend(richer));
 }
 
-// If the print is bad, the shares have lost 20,000 and need 4,800.
+// If the print is bad, the shares have lost 18,500 and need 4,440.
 TEST_F(DoubtedFills, ThoseAtAJumpKeepTheirChargeUntilItHasLasted) {
     start();
     print(alfa, 150, 100ms);
-    trade(order(trader, 400));
+    trade(order(trader, 370));
     for (int turn = 0; turn < 6; ++turn) {
         EXPECT_FALSE(may_spend(trader)) << turn;
         world().run_for(1s);

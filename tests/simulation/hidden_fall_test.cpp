@@ -88,7 +88,7 @@ TEST_F(LargeFall, NorIfItCameInTwoJumps) {
     start();
     for (const double price : {74, 50, 150}) print(alfa, price, 200ms);
     EXPECT_FALSE(ever_spends());
-    EXPECT_NEAR(charge(order(roomy, 1), 150), 100 + 6, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 150), 100 + 6 + 24, 0.01);
 }
 
 TEST_F(LargeFall, NorIfAWildPrintCameBeforeIt) {

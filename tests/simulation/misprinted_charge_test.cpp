@@ -17,12 +17,13 @@ TEST_F(BadPrint, ASaleIsChargedForThePriceThatHadLasted) {
     EXPECT_NEAR(charge(sale(roomy, 1), 10), 1.2, 0.01);
 }
 
+// The scenarios are 24 further apart at the print, and the charge must cover its true loss in each.
 TEST_F(BadPrint, ABidAtAHighPrintIsChargedForWhatItOverpays) {
     start();
     print(alfa, 200, 50ms);
-    EXPECT_NEAR(charge(order(roomy, 1), 200), 112, 0.01);
-    EXPECT_NEAR(charge(order(roomy, 1), 210), 122, 0.01);
-    EXPECT_NEAR(charge(order(roomy, 1), 150), 62, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 200), 112 + 24, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 210), 122 + 24, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 150), 62 + 24, 0.01);
     EXPECT_NEAR(charge(order(roomy, 1), 100), 24, 0.01);
     world().run_for(gain_wait + 1s);
     EXPECT_NEAR(charge(order(roomy, 1), 200), 24, 0.01);
@@ -279,7 +280,7 @@ TEST_F(BadPrint, AGatewayThatStartsDuringAPrintKnowsWhatHadLasted) {
     cluster().apply(Fault::kill, gateway_node(0));
     cluster().apply(Fault::start, gateway_node(0));
     world().run_for(3s);
-    EXPECT_NEAR(charge(order(roomy, 1), 300), 212, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 300), 212 + 48, 0.01);
     print(alfa, 100, 50ms);
     EXPECT_NEAR(charge(sale(roomy, 1), 100), 12, 0.01);
 }
@@ -288,7 +289,7 @@ TEST_F(BadPrint, ABidAtAHighPrintPaysFromWhereARealFallHadTakenThePrice) {
     start();
     print(alfa, 80, 50ms);
     print(alfa, 130, 50ms);
-    EXPECT_NEAR(charge(order(roomy, 1), 130), 50 + 9.6, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 130), 50 + 9.6 + 12, 0.01);
 }
 
 TEST_F(BadPrint, AfterTwoJumpsAnOrderPaysFromWhicheverPriceIsWorseForIt) {
@@ -296,7 +297,7 @@ TEST_F(BadPrint, AfterTwoJumpsAnOrderPaysFromWhicheverPriceIsWorseForIt) {
     print(alfa, 40, 50ms);
     print(alfa, 70, 50ms);
     for (int turn = 0; turn < 2; ++turn) {
-        EXPECT_NEAR(charge(order(roomy, 1), 70), 30 + 4.8, 0.01) << turn;
+        EXPECT_NEAR(charge(order(roomy, 1), 70), 30 + 4.8 + 7.2, 0.01) << turn;
         EXPECT_NEAR(charge(sale(roomy, 1), 70), 30 + 12, 0.01) << turn;
         world().run_for(50ms);
         cluster().apply(Fault::kill, gateway_node(0));

@@ -30,7 +30,15 @@ TEST_F(OneDoubt, ThreePrintsAreNoMoveOfTheMarket) {
     start();
     for (const InstrumentId id : {alfa, bravo, corn})
         print(id, 1.4 * to_double(cluster().market().price(id)), 50ms);
-    EXPECT_NEAR(charge(order(roomy, 1), 140), 40 + 12, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 140), 40 + 12 + 9.6, 0.01);
+}
+
+// An open bid counts in the highest scenario as its charge less the distance from the lowest.
+TEST_F(OneDoubt, ABidAtAHighPrintCountsItsTrueLossInEveryScenario) {
+    start();
+    print(alfa, 200, 50ms);
+    const double distance = 2 * 0.12 * 200;
+    EXPECT_GE(charge(order(roomy, 1), 200) - distance, 200 - 112);
 }
 
 class SmallGain : public OneDoubt, public testing::WithParamInterface<double> {};
@@ -55,6 +63,26 @@ TEST_P(SmallGain, NorOnFillsSinceTheRun) {
     EXPECT_FALSE(ever_spends(buyer));
     world().run_for(gain_wait);
     EXPECT_TRUE(ever_spends(buyer));
+}
+
+// An account in deficit is run in spite of a doubt. At the true price the deposit leaves it 1,000
+// short, whether it is long or short of the stock.
+TEST_P(SmallGain, NorThroughARunThatHasSeenIt) {
+    for (const Quantity lots : {1000, -1000})
+        add_account(blueprint.firm, -30'000, {{alfa, 0, lots}});
+    const auto last = static_cast<std::uint32_t>(blueprint.firm.accounts().size() - 1);
+    start();
+    for (const auto& [account, price] :
+         {std::pair{AccountId{last - 1}, GetParam()}, {AccountId{last}, 200 - GetParam()}}) {
+        print(alfa, price, 4s);
+        ASSERT_GT(limit(account), -25'000);
+        command(
+            {.kind = CommandKind::transfer, .target = raw(account), .amount = money_below(29'000)});
+        EXPECT_FALSE(insist(0, order(account, 10, delta), 1s)) << price;
+        print(alfa, price, gain_wait);
+        EXPECT_TRUE(insist(0, order(account, 10, delta), 1s)) << price;
+        print(alfa, 100, gain_wait + 3s);
+    }
 }
 
 INSTANTIATE_TEST_SUITE_P(, SmallGain, testing::Values(108, 123));
@@ -137,7 +165,8 @@ TEST_P(ConfirmedJump, EndsAtOnceOnEveryShardAndGateway) {
             EXPECT_NEAR(to_double(answer.charge), 0.12 * 60, 0.7);
         }
     }
-    EXPECT_NEAR(charge(order(roomy, 1, bravo), 80), GetParam() == Word::for_all ? 12 : 46, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1, bravo), 80), GetParam() == Word::for_all ? 12 : 46 + 12,
+                0.01);
     EXPECT_TRUE(insist(0, closing(geared, 1000), 2s));
 }
 
@@ -152,7 +181,7 @@ TEST_P(RestartInDoubt, KeepsBothEndsOfTheSpan) {
     restart_all(GetParam());
     world().run_for(5s);
     print(alfa, 70, 100ms);
-    EXPECT_NEAR(charge(order(roomy, 1), 70), 30 + 4.8, 0.01);
+    EXPECT_NEAR(charge(order(roomy, 1), 70), 30 + 4.8 + 7.2, 0.01);
     EXPECT_NEAR(charge(sale(roomy, 1), 70), 110 + 21.6, 0.01);
 }
 
@@ -245,7 +274,8 @@ TEST_F(Discount, IsNoRoomForABuyerBeforeOrAfterItsRunOrAFailover) {
     }
     EXPECT_LT(limit(buyer), 24'000);
     discount(0);
-    EXPECT_TRUE(insist(0, order(buyer, 3500, delta), 5s));
+    EXPECT_FALSE(insist(0, order(buyer, 3500, delta), gain_wait - 1s));
+    EXPECT_TRUE(insist(0, order(buyer, 3500, delta), 8s));
 }
 
 TEST_F(Discount, MakesNoDeficitUntilItHasLasted) {
@@ -254,8 +284,37 @@ TEST_F(Discount, MakesNoDeficitUntilItHasLasted) {
     discount(3);
     world().run_for(gain_wait - 2s);
     EXPECT_NEAR(limit(holder), 1000, 1);
-    world().run_for(6s);
+    world().run_for(8s);
     EXPECT_NEAR(limit(holder), 1000 - 3000, 1);
+}
+
+// A discount of 1 has lasted, and takes 5,000 of the holder's 10,000.
+class LastedDiscount : public Discount {
+protected:
+    void SetUp() override {
+        start();
+        discount(1);
+        world().run_for(gain_wait + 6s);
+        ASSERT_NEAR(limit(holder), 5000, 1);
+        ASSERT_TRUE(insist(0, order(holder, 100, delta), 100ms));
+    }
+
+    const AccountId holder = add_account(blueprint.firm, 10'000, {{alfa_put, 0, 500}});
+};
+
+TEST_F(LastedDiscount, IsNotLiftedByAFalseQuote) {
+    discount(0);
+    EXPECT_FALSE(insist(0, sale(holder, 1000, delta), 3s));
+    discount(1);
+    EXPECT_FALSE(insist(0, sale(holder, 1000, delta), 3s));
+    EXPECT_TRUE(insist(0, sale(holder, 500, delta), 100ms));
+}
+
+TEST_F(LastedDiscount, GrowsAtOnceForTheRoomButNotForADeficit) {
+    discount(4);
+    EXPECT_FALSE(insist(0, sale(holder, 100, delta), gain_wait - 2s));
+    EXPECT_NEAR(limit(holder), 5000, 1);
+    EXPECT_EQ(open_orders(), 1);
 }
 
 }  // namespace

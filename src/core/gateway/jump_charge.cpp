@@ -7,10 +7,12 @@ namespace headroom::gateway {
 float loss_within(const model::Specification& specification, model::Mark mark, MarkSpan span,
                   const Order& order) {
     model::RiskArray risks;
-    const model::LotQuote marked = model::quote_of(specification, mark, order.side, risks);
+    model::RiskArray marked_risks;
+    const model::LotQuote marked = model::quote_of(specification, mark, order.side, marked_risks);
     const double sign = sign_of(order.side);
     const double price = order.price == market_price ? marked.value : to_double(order.price);
     const double paid = std::min(sign * price, sign * marked.value);
+    const double through = sign * price - paid;
     double loss = marked.loss;
     for (const float underlying : {span.low.underlying, span.high.underlying}) {
         for (const float volatility : {span.low.volatility, span.high.volatility}) {
@@ -20,6 +22,12 @@ float loss_within(const model::Specification& specification, model::Mark mark, M
             // mark.
             if (order.side == Side::buy && truth.value >= marked.value) continue;
             loss = std::max(loss, truth.loss + std::max(paid - sign * truth.value, 0.0));
+            // An open order counts in each cell as its charge less the risks at the mark. Those may
+            // be further apart than the true ones, and must leave what it would truly lose.
+            for (int cell = 0; cell < model::cell_count; ++cell) {
+                const double there = paid - sign * truth.value + truth.loss - risks[cell];
+                if (there + through > 0) loss = std::max(loss, there + marked_risks[cell]);
+            }
         }
     }
     return loss > marked.loss ? float_above(loss) : 0;

@@ -53,7 +53,7 @@ bool DoubtWatch::on_tick(Instant now) {
     // A stock that waits may still be quoted in its old shares.
     doubts.age(now, office_.settings.gain_wait,
                [&](InstrumentId id) { return is_fresh && !books.is_awaited(id); });
-    marks_.discounts.age(now, office_.settings.gain_wait, is_fresh);
+    marks_.discounts.age(now, office_.host.wall_ns(), office_.settings.gain_wait, is_fresh);
     pass_on();
     if (!is_fresh || !doubts.has_any(Grade::jump)) {
         alert_at_ = std::max(alert_at_, now + alert_delay);

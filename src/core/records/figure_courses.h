@@ -22,11 +22,18 @@ struct Course {
     std::vector<Stay> stays;         // From the last that had lasted to the present one.
 };
 
+// For each unit. See ledger::Discounts.
+struct Discount {
+    InstrumentId option{};
+    float lasted = 0;
+    float most = 0;  // Zero ends it.
+};
+
 // The courses that have changed.
 struct CoursesNoted {
     std::uint64_t feed_life = 0;  // As in FeedPlace.
     std::vector<Course> courses;
-    std::vector<Figure> discounts;  // See ledger::Discounts.
+    std::vector<Discount> discounts;
 };
 
 }  // namespace headroom::records

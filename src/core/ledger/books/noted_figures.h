@@ -22,22 +22,22 @@ struct NotedFigures {
     std::set<AccountId> suspects;            // See records::SuspicionNoted.
     // These three are as in records::CoursesNoted. The first is by index.
     std::map<std::uint32_t, records::Course> courses;
-    std::map<InstrumentId, float> discounts;
+    std::map<InstrumentId, records::Discount> discounts;
     std::uint64_t feed_life = 0;
 
     void take(const records::CoursesNoted& record) {
         feed_life = record.feed_life;
         for (const records::Course& each : record.courses)
             courses[index_of(each.instrument)] = each;
-        for (const auto [id, amount] : record.discounts) {
-            discounts[id] = amount;
-            if (amount == 0) discounts.erase(id);
+        for (const records::Discount& each : record.discounts) {
+            discounts[each.option] = each;
+            if (each.most == 0) discounts.erase(each.option);
         }
     }
     [[nodiscard]] records::CoursesNoted all_courses() const {
         records::CoursesNoted record{.feed_life = feed_life};
         for (const auto& [index, course] : courses) record.courses.push_back(course);
-        for (const auto& [id, amount] : discounts) record.discounts.push_back({id, amount});
+        for (const auto& [id, each] : discounts) record.discounts.push_back(each);
         return record;
     }
     // Earlier releases noted a belief and an interim figure, and not the `stated` one.

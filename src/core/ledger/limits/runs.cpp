@@ -39,8 +39,8 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
     office_.commit(records::RunStarted{id});
     const AccountBook& book = office_.books.account(id);
     model::Portfolio portfolio{.cash = book.cash};
-    const double discount = budgets_.marks().discounts.on_holdings(
-        {office_.books.reference(), book}, /*with_lasted=*/true);
+    const double discount =
+        budgets_.marks().discounts.for_new_run({office_.books.reference(), book});
     if (discount > 0) portfolio.cash = portfolio.cash - money_above(discount);
     for (const Position& position : book.positions()) {
         const Contract& contract = office_.books.reference().contract(position.instrument);
@@ -182,8 +182,7 @@ bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const 
     const bool has_run = book.run_completed != 0 && !books.is_outdated(id);
     // A deficit that no doubt explains must be found.
     const Room& room = budgets_.state(id).safety.room;
-    const double discount = marks.discounts.on_holdings(basis, /*with_lasted=*/false);
-    if (has_run && discount == 0 && room.prospect() + room.hope() < 0) return false;
+    if (has_run && room.prospect() + room.hope() < 0) return false;
 
     // With no run it can't trade at all, so it waits only for a jump.
     DoubtedRoom doubted;
@@ -197,7 +196,8 @@ bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const 
     if (has_run) {
         gain += std::max(0.0, sudden_gain_on_fills(basis, marks.doubts, market) +
                                   sudden_gain_on_run(basis, marks.doubts, market));
-        loss = std::ranges::max(bounds.hope) + discount;
+        loss = std::ranges::max(bounds.hope);
+        gain += marks.discounts.on_new_fills(basis);
     }
     const double worth = std::min(std::abs(equity), to_double(book.cap));
     return std::max(gain, loss) > doubtful_part_max * worth;

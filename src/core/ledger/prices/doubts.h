@@ -72,6 +72,12 @@ public:
     // With its present figure, which this may have yet to see.
     [[nodiscard]] Doubt of(InstrumentId id, float figure) const;
     [[nodiscard]] float lasted(InstrumentId id) const { return figures_[index_of(id)].left.lasted; }
+    // Whether a figure that it has had is a sudden step from the last that lasted, and in doubt.
+    [[nodiscard]] bool is_step_to(InstrumentId id, float figure) const {
+        const Figure& known = figures_[index_of(id)];
+        return known.grade != Grade::none &&
+               !known.scale.is_near(known.left.lasted, figure, model::sudden_ranges);
+    }
     // Whether a price that it has had is by itself a jump from the last that lasted.
     [[nodiscard]] bool is_jump_to(InstrumentId underlying, Price price) const;
     // What this leader or an earlier one saw last.

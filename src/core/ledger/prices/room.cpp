@@ -300,12 +300,18 @@ void Room::take_costs(const model::Losses& costs, const model::Losses& adopted, 
 }
 
 // A gain that is in doubt is no room, but the want of it proves no deficit either.
-void Room::withhold_gains_on_fills(const Basis& basis, const Marks& marks, double unearned) {
+void Room::withhold_gains(const Basis& basis, const Marks& marks, double run_over_cap,
+                          double unearned) {
+    const Doubts& doubts = marks.doubts;
     double gain = 0;
-    if (marks.doubts.has_any(Grade::sudden))
-        gain = sudden_gain_on_fills(basis, marks.doubts, marks.ticks());
-    if (gain > 0) gain += std::min(sudden_gain_on_run(basis, marks.doubts, marks.ticks()), 0.0);
-    gain = std::max(gain, 0.0) + marks.discounts.on_fills(basis) - unearned;
+    if (doubts.has_any(Grade::sudden)) {
+        // Equity above a cap is no room anyway.
+        gain = sudden_gain_in_run(basis, doubts, marks.ticks());
+        gain -= std::clamp(run_over_cap, 0.0, std::max(gain, 0.0));
+        if (valued_ > 0) gain += sudden_gain_on_fills(basis, doubts, marks.ticks());
+    }
+    if (gain > 0) gain += std::min(sudden_gain_on_run(basis, doubts, marks.ticks()), 0.0);
+    gain = std::max(gain, 0.0) + marks.discounts.beyond_run(basis) - unearned;
     if (gain <= 0) return;
     unseen_ += gain;
     model::for_scenarios([&](std::size_t scenario) { room_[scenario] -= gain; });
@@ -360,6 +366,15 @@ void Room::fit_doubts(const DoubtedRoom& doubted, const DoubtedRoom::Bounds& hel
 
 bool Room::has_new_guesses(const Marks& marks) {
     if (doubts_ && doubts_ != marks.doubts.version()) return true;
+    if (const auto seen = std::exchange(discounts_, marks.discounts.version());
+        seen != discounts_) {
+        const auto has_grown = [&](std::uint32_t index) {
+            return marks.discounts.has_grown(index, seen);
+        };
+        for (const Slopes::Block& block : options_.blocks()) {
+            if (std::ranges::any_of(block.slots, has_grown)) return true;
+        }
+    }
     if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
     const auto is_guessed = [&](const Slopes::Block& block) {
         return std::ranges::any_of(
@@ -375,6 +390,7 @@ void Room::clear(const Marks& marks) {
     rest_.clear();
     options_.clear();
     doubts_.reset();
+    discounts_ = marks.discounts.version();
     deficit_at_best_ = HUGE_VAL;
     hope_ = rebound_ = 0;
     is_cut_ = false;
@@ -387,6 +403,17 @@ void Room::leave_none() {
     by_run_.probes.fill(by_run_.least);
     room_.fill(by_run_.least);
     depth_max_ = 0;
+}
+
+void Room::set_probes(const AccountBook& book, const model::Model& model, bool has_cover) {
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        by_run_.probes[probe] = room_[model.probes[probe]];
+    }
+    // Covered lots count twice while their fill is on its way, which proves no account full.
+    if (has_cover && (book.in_transit != 0 || book.counted_twice != 0)) {
+        unseen_ = by_run_.least_without_adopted - by_run_.least;
+        by_run_.probes.fill(by_run_.least = by_run_.least_without_adopted);
+    }
 }
 
 void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
@@ -434,16 +461,8 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     groups_ = {};
     if (has_cover || !book.resting.empty()) by_run_.least = take_use();
     valued_ = rest_.size();
-    for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        by_run_.probes[probe] = room_[marks.model.probes[probe]];
-    }
-    // Covered lots count twice while their fill is on its way, which proves no account full.
-    if (has_cover && (book.in_transit != 0 || book.counted_twice != 0)) {
-        unseen_ = by_run_.least_without_adopted - by_run_.least;
-        by_run_.probes.fill(by_run_.least = by_run_.least_without_adopted);
-    }
-
-    if (valued_ > 0) withhold_gains_on_fills(basis, marks, unearned);
+    set_probes(basis.book, marks.model, has_cover);
+    withhold_gains(basis, marks, run_over_cap, unearned);
 
     const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
     const bool counts = largest_move_ >= basis.threshold || valued_ > 0;

@@ -118,10 +118,12 @@ private:
     Filled value_fills(const Basis& basis, Marks& marks, bool needs_gain, model::Losses& use);
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);
     void take_guesses(const Basis& basis, const Marks& marks);
-    void withhold_gains_on_fills(const Basis& basis, const Marks& marks, double unearned);
+    void withhold_gains(const Basis& basis, const Marks& marks, double run_over_cap,
+                        double unearned);
     void fit_doubts(const DoubtedRoom& doubted, const DoubtedRoom::Bounds& held,
                     const model::Losses& present, const model::Losses& adopted);
     void clear(const Marks& marks);
+    void set_probes(const AccountBook& book, const model::Model& model, bool has_cover);
     void leave_none();
     void add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
                   model::Losses& use);
@@ -137,6 +139,7 @@ private:
     Slopes options_;  // Of both, by their indexes in Marks::volatilities().
     std::size_t valued_ = 0;
     std::uint64_t guesses_ = 0;
+    std::uint64_t discounts_ = 0;
     std::optional<std::uint64_t> doubts_;  // Their version, if it has anything with a wide span.
     double deficit_at_best_ = HUGE_VAL;
     double hope_ = 0;
