@@ -57,6 +57,7 @@ TEST_F(WhatIf, AMoveChangesWhatOpenOrdersNeed) {
     Order bid = order(bidder, 2000);
     bid.price = price_near(100);
     ASSERT_EQ(reason(0, bid, 1s), Reason::none);
+    world().run_for(50ms);  // Until the agent of its gateway lists it.
     // At 90 each share is bought 10 above the market, and has a margin of 10.80.
     EXPECT_NEAR(outlook(bidder, 0.9).room_after(run_of(100'000, 0, 90)).min, 100'000 - 41'600, 10);
 }
