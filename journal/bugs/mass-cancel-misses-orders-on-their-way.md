@@ -16,3 +16,6 @@
 
 **Cost.** The report waits for a round trip to every gateway, and each exchange gets one more request for each. If a gateway is down, or began within
 half a lease term, the report takes that long. One that can't be reached is swept whole.
+
+**A second way.** A FIX order waits in its gateway until its ClOrdID is saved, and the gateway told it as arrived all the same. With two keepers slow for 0.15 s, five of five such orders
+rested after the report. What has arrived now ends below the first order that waits. `Holdbacks.AWaitingOrderIsNotToldAsArrived` failed before.

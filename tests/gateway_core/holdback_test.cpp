@@ -1,6 +1,7 @@
 // Orders that are answered at once, and leave only when their caller says so.
 #include <gmock/gmock.h>
 
+#include "gateway/mass_cancels.h"
 #include "guest.h"
 
 namespace headroom::sim {
@@ -51,6 +52,29 @@ TEST_F(Holdbacks, OrdersLeaveUpToTheOneThatIsNamedAndNoOtherConnectionWaits) {
     EXPECT_EQ(resting_after(third.id), 3U);
     approve(third);
     EXPECT_EQ(resting_after(first.id), 4U) << "one that was let go before its approval";
+}
+
+// Another gateway's mass cancel waits for what has not arrived.
+TEST_F(Holdbacks, AWaitingOrderIsNotToldAsArrived) {
+    begin();
+    const NodeId asker{Role::gateway, 0};
+    gateway::TransitView told;
+    world().on_send = [&](NodeId, NodeId, Frame frame) {
+        if (frame.type == told.type) told = wire::decode<gateway::TransitView>(frame.body).value();
+        return true;
+    };
+    const auto arrived = [&] {
+        for (int turn = 0; turn < 3; ++turn, run_for(20ms))
+            world().host(asker).send(node, gateway::TransitQuery{});
+        return told.arrived;
+    };
+    const Order waiting = order(roomy, 10);
+    const Token token = approve(waiting);
+    EXPECT_LT(arrived(), token.serial);
+    EXPECT_GE(told.last_serial, token.serial);
+    ASSERT_EQ(resting_after(waiting.id), 1U);
+    EXPECT_GE(arrived(), token.serial);
+    world().on_send = nullptr;
 }
 
 TEST_F(Holdbacks, ACancelEndsAWaitingOrderAndFreesItsCharge) {

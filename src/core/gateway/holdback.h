@@ -21,6 +21,13 @@ public:
         return line != lines_.end() &&
                (sequence > line->second.sent_through || !line->second.parcels.empty());
     }
+    // The highest serial, up to `last`, below which nothing waits here.
+    [[nodiscard]] std::uint64_t passed_of(std::uint64_t last) const {
+        for (const auto& [connection, line] : lines_) {
+            if (!line.parcels.empty()) last = std::min(last, line.parcels.begin()->first - 1);
+        }
+        return last;
+    }
     void add(Parcel parcel) {
         lines_.at(parcel.request.connection)
             .parcels.emplace(parcel.request.serial, std::move(parcel));

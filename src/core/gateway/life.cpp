@@ -58,7 +58,11 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
         return message.incarnation == incarnation_ && message.shard < links_.size();
     };
     if (recorder_.on_message(now, from, frame)) return;
-    if (mass_cancels_.on_message(now, from, frame, around_.ring.head(), next_position_)) return;
+    if (from.role == Role::gateway &&
+        mass_cancels_.on_message(now, from, frame, around_.ring.head(),
+                                 holdback_.passed_of(next_position_))) {
+        return;
+    }
     host.dispatch(frame, report_batch_, [&](const ReportBatch& batch) {
         const std::span<const Report> fresh = router_.on_reports(now, from, batch);
         reports_.insert(reports_.end(), fresh.begin(), fresh.end());

@@ -39,7 +39,6 @@ std::optional<Report> MassCancels::on_answer(Report report) {
 
 bool MassCancels::on_message(Instant now, NodeId from, Frame frame, std::uint64_t head,
                              std::uint64_t routed) {
-    if (from.role != Role::gateway) return false;
     const auto on_query = [&](const TransitQuery& query) {
         const bool is_new = !predecessor_expired_at_ || now < *predecessor_expired_at_;
         host_.send(from, TransitView{query, incarnation_, head, arrived_up_to(routed), is_new});
