@@ -48,3 +48,18 @@ Ideas that were dropped before they were built:
 
 A close pays for the jump, and the room has lost it already. So a holder needs room for it twice, and some closes that would fit at either price are refused. To tell those apart, a gateway would need a budget
 for each end of each span. An operator's `confirm-prices`, or the feed's `confirm`, ends the wait.
+
+Valid orders missed per million in `experiment_storms`, one run each. The second column has this release's other changes, with the ledger's doubt switched off:
+
+| | bcb2ba6 | No doubt | This rule |
+| --- | --- | --- | --- |
+| `--workload shock` | 6,646 | | 6,616 |
+| `--workload day --rate 100000 --accounts 2000 --gateways 12`, seed 1 | 9,016 | 9,938 | 12,069 |
+| The same, seed 2 | 6,269 | 7,161 | 8,254 |
+
+So the 5% shock costs no more, but a day with gaps in single names does: 1,100 to 2,100 more per million.
+
+## Left open
+
+- A gateway marks a resting order at the print. That can prove its account full, and block another order that should only be refused: `OneDoubt.AnOrderThatRestsInAJumpedNameBlocksNoOther`.
+- An option's price that comes during a false print of its underlying implies a false volatility, which stands until the option's next quote, and so can last.

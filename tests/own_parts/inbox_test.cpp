@@ -101,6 +101,17 @@ TEST_F(Published, APriceUnderParityKeepsTheVolatilityAndTellsTheDiscount) {
     EXPECT_EQ(ticks.at(0).remark, 0U);
 }
 
+TEST_F(Published, ADiscountEndsWithThePrintOfTheUnderlyingThatMadeIt) {
+    const double at_100 = model::value_of(firm.contract(put), price_near(100));
+    ASSERT_EQ(price("ACME", 70), FeedResult::taken);
+    EXPECT_EQ(price("ACME-P100", at_100 + 0.01), FeedResult::no_volatility_fits);
+    inbox.take_ticks(ticks);
+    EXPECT_GT(prices::Remark{ticks.at(1).remark}.discount(), 20);
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    EXPECT_EQ(take_tick(put), firm.contract(put).volatility);
+    EXPECT_EQ(ticks.at(1).remark, 0U);
+}
+
 TEST_F(Published, AnOptionsPriceBecomesItsVolatility) {
     ASSERT_EQ(price("ACME", 95), FeedResult::taken);
     for (const double amount : {4.99, 5.0, 99.0}) {

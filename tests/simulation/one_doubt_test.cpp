@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "bad_print.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -119,6 +120,19 @@ TEST_F(OneDoubt, AJumpRefusesButNeitherBlocksNorCancelsUntilItHasLasted) {
     world().run_for(12s);
     EXPECT_EQ(reason(0, order(geared, 100), 100ms), Reason::deficit);
     EXPECT_EQ(open_orders(), 0);
+}
+
+// Its offer needs 12,000 of 15,000 at the true price, and its gateway marks it at the print.
+TEST_F(OneDoubt, AnOrderThatRestsInAJumpedNameBlocksNoOther) {
+    const AccountId seller = add_account(blueprint.firm, 15'000);
+    start();
+    ASSERT_TRUE(insist(0, sale(seller, 1000), 100ms));
+    print(alfa, 200, 2s);
+    const Reason answer = reason(0, sale(seller, 10, delta), 100ms);
+    EXPECT_EQ(detail(seller).row.deficit, 0);
+    EXPECT_EQ(open_orders(), 1);
+    support::known_issue("resting-order-at-a-print-blocks", name_of(answer),
+                         {.right = "price_move", .wrong = "no_headroom"});
 }
 
 // The fall of DELTA takes 13,200 of its room, and the print hides less than 500.
@@ -308,6 +322,14 @@ TEST_F(LastedDiscount, IsNotLiftedByAFalseQuote) {
     discount(1);
     EXPECT_FALSE(insist(0, sale(holder, 1000, delta), 3s));
     EXPECT_TRUE(insist(0, sale(holder, 500, delta), 100ms));
+}
+
+TEST_F(LastedDiscount, EndsWithARestartedFeedsFirstQuoteThatFits) {
+    cluster().apply(Fault::kill, Market::feed);
+    print(alfa_put, 0.31, 1s);
+    cluster().apply(Fault::start, Market::feed);
+    world().run_for(gain_wait + 8s);
+    EXPECT_GT(limit(holder), 9000);
 }
 
 TEST_F(LastedDiscount, GrowsAtOnceForTheRoomButNotForADeficit) {

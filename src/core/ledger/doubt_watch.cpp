@@ -28,15 +28,14 @@ DoubtWatch::DoubtWatch(Office& office, const prices::Client& market, Marks& mark
     confirm_arrivals();
 }
 
-// A feed that starts takes over the volatilities, but knows nothing of their discounts.
 void DoubtWatch::on_prices(std::span<const InstrumentId> changed) {
     if (!marks_.doubts.has_begun()) return;
     for (const InstrumentId id : changed) {
         if (index_of(id) >= marks_.ticks().size()) continue;
         const prices::Remark remark = market_.remark_on(id);
         if (remark.is_confirmed()) marks_.doubts.confirm(index_of(id));
-        if (remark.discount() > 0 || !marks_.doubts.is_feed_new())
-            marks_.discounts.set(id, remark.discount());
+        marks_.discounts.set(id, remark.discount(), marks_.volatilities()[index_of(id)],
+                             marks_.doubts.is_feed_new());
     }
 }
 

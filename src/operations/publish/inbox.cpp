@@ -46,6 +46,7 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
         reference_.reset();
         quotes_.clear();
         renamed_.clear();
+        underpriced_.clear();
         changed_.clear();
         voids_rest_ = true;
     }
@@ -189,6 +190,7 @@ void Inbox::set_price(InstrumentId id, Price price) {
     quote.price = price;
     quote.implied_at = {};
     quote.discount = 0;
+    underpriced_.erase(id);
     make_new(id);
 }
 
@@ -205,6 +207,21 @@ void Inbox::take_discount(InstrumentId option, Price underlying, Price price) {
     if (!(discount > 0)) return;
     set_volatility(option, contract.volatility);
     quote.discount = float_above(discount);
+    underpriced_[option] = {price, quote.discount};
+}
+
+// The underlying's price may have been a bad print, and its discount must not outlive that.
+void Inbox::follow_discounts() {
+    for (const auto& [id, quoted] : underpriced_) {
+        if (!reference_->is_listed(id)) continue;
+        Quote& quote = quotes_[index_of(id)];
+        const Contract contract = model::at_tick(reference_->contract(id), quote.price);
+        const Quote& underlying = quotes_[index_of(contract.underlying)];
+        if (!underlying.is_new) continue;
+        const double now = model::value_of(contract, underlying.price) - to_double(quoted.price);
+        const float discount = now > 0 ? std::min(float_above(now), quoted.discount) : 0;
+        if (std::exchange(quote.discount, discount) != discount) make_new(id);
+    }
 }
 
 bool Inbox::is_priced(InstrumentId id) const {
@@ -304,6 +321,7 @@ void Inbox::put_heartbeat(Instant now) {
 Inbox::Taken Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
     ticks.clear();
     const std::lock_guard lock(mutex_);
+    follow_discounts();
     for (const std::uint32_t index : changed_) {
         Quote& quote = quotes_[index];
         const auto remark = prices::Remark::of(quote.confirmed.has_value(), quote.discount);

@@ -77,6 +77,7 @@ private:
     FeedResult take_volatility(std::string_view symbol, double volatility);
     FeedResult take_confirmation(std::string_view symbol);
     void take_discount(InstrumentId option, Price underlying, Price price);
+    void follow_discounts();
     void make_new(InstrumentId id);
     [[nodiscard]] bool is_in_present_shares(InstrumentId underlying) const;
     [[nodiscard]] bool was_misread(const Quote& option, const Contract& before) const;
@@ -92,6 +93,12 @@ private:
     std::set<InstrumentId> renamed_;  // Those that have had no value under their new symbols.
     bool voids_rest_ = false;
     std::vector<Quote> quotes_;  // By index.
+    // Of the options whose last price was under the model's value.
+    struct Underpriced {
+        Price price;
+        float discount = 0;  // At the time.
+    };
+    std::map<InstrumentId, Underpriced> underpriced_;
     std::vector<std::uint32_t> changed_;
     Instant alive_at_;
 };

@@ -353,15 +353,18 @@ void Room::fit_doubts(const DoubtedRoom& doubted, const DoubtedRoom::Bounds& hel
     hope_ = model::most_of([&](std::size_t s) { return held.hope[s] + orders.hope[s]; });
     if (doubted.grade() == Grade::jump)
         deficit_at_best_ = model::most_of(short_at_best) - span_rounding * hope_;
+    is_cut_ = is_cut_ || depth_max_ > 0 || depth > 0;
+    // The depth that orders may not use comes off the depth, or the room would lack it twice.
+    const double depth_before = depth_max_;
+    depth_max_ = std::min(depth_max_, std::max(depth, -by_run_.least_without_adopted));
     double taken = 0;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
         const double usable = present[s] - held.fear[s] + depth - adopted[s] - orders.fear[s];
-        const double cut = std::max(room_[s] + depth_max_ - usable, 0.0);
-        room_[s] -= cut;
+        const double cut = std::max(room_[s] + depth_before - usable, 0.0);
+        room_[s] += depth_before - depth_max_ - cut;
         taken = std::max(taken, cut);
     }
     overstated_ += taken + hope_;
-    is_cut_ = is_cut_ || depth_max_ > 0 || depth > 0;
 }
 
 bool Room::has_new_guesses(const Marks& marks) {
