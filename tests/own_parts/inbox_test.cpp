@@ -3,6 +3,7 @@
 #include "cluster/sample.h"
 #include "model/run.h"
 #include "publish/inbox.h"
+#include "support/known_issue.h"
 
 namespace headroom::publish {
 namespace {
@@ -110,6 +111,16 @@ TEST_F(Published, ADiscountEndsWithThePrintOfTheUnderlyingThatMadeIt) {
     ASSERT_EQ(price("ACME", 100), FeedResult::taken);
     EXPECT_EQ(take_tick(put), firm.contract(put).volatility);
     EXPECT_EQ(ticks.at(1).remark, 0U);
+}
+
+TEST_F(Published, AVolatilityEndsWithThePrintOfTheUnderlyingThatImpliedIt) {
+    const Contract& contract = firm.contract(put);
+    ASSERT_EQ(price("ACME", 130), FeedResult::taken);
+    ASSERT_EQ(price("ACME-P100", model::value_of(contract, price_near(100))), FeedResult::taken);
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    const bool is_doubled = take_tick(put) > 2 * contract.volatility;
+    support::known_issue("volatility-from-a-false-print", is_doubled,
+                         {.right = false, .wrong = true});
 }
 
 TEST_F(Published, AnOptionsPriceBecomesItsVolatility) {
