@@ -36,3 +36,19 @@ On a quiet host, `5ea94e2` missed fewer than the release in every pair but two o
 | `shock` | **91,870** (52,363 to 116,574) | 62,252 | 41,620 | 8,453 | 109,742 (77,767 to 138,875) | 46,414 | 96,053 |
 | `day` | **122,579** (74,141 to 144,172) | 93,842 | 35,447 | 7,671 | 192,816 (165,731 to 212,835) | 147,562 | 74,331 |
 | `chaos` | **151,810** (145,324 to 173,103) | 115,783 | 68,145 | 9,709 | 155,523 (132,935 to 159,508) | 80,621 | 110,919 |
+
+## One rule for doubt, and slopes
+
+`0ded9d3` in turn with `bcb2ba6`, for 10 s at 60 gateways, on seeds 7101 to 7103. No run had a violation. Valid orders missed per million, by seed:
+
+| Workload | `bcb2ba6` | `0ded9d3` | Approved, millions: before | After |
+| --- | --- | --- | --- | --- |
+| `shock` | 155,791; 65,410; 50,749 | 152,815; 112,830; 118,786 | 19.4; 20.8; 21.2 | 19.4; 20.1; 20.2 |
+| `day` | 269,784; 211,321; 96,311 | 439,652; 358,940; 246,484 | 15.1; 16.3; 18.4 | 11.7; 13.4; 15.9 |
+| `full` | 68,128; 323,805; 100,708 | 121,315; 500,493; 204,442 | 19.1; 18.3; 18.4 | 18.1; 13.5; 16.5 |
+
+Eight pairs of nine are worse, by 1.5 to 2.6 times, and nearly all of the rise is `price_move`. On simulated time, where CPU costs nothing, `day` missed only a third more. So most of it is probably CPU.
+
+One profile of `experiment_storms --workload day --seed 7101 --seconds 2 --gateways 12 --rate 300000 --accounts 3000 --tick-rate 500000`, on a busy machine, had the ledgers at 5.1 cores, for 2.8 before.
+Valuations took over twice as long, and `DoubtedRoom::add_holdings` as much again. From reading, `Doubts::version()` is one number for all names, so any change of a wide span has every
+account with such a name valued again. A version for each name has not been tried.
