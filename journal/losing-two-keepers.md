@@ -18,6 +18,10 @@ Nothing can bring those entries back. The aim is to stop, and to let an operator
 A keeper with less than is remembered of it joins only if neither peer has less too. It copies no tail before both have reported, or the first
 to return would hide its loss from the second.
 
+The memory must be there before anything is saved. So joining a shard counts as having something: a new keeper notes it on its own disk, both peers
+note it on theirs, and only then does it vote or take entries. That costs a first start two more syncs in a row, and all three disks must be writable for it.
+Judging by the third keeper's entries instead would miss one that never got any, and would stop a young cluster that has lost one disk.
+
 That can't see three lost disks. So other nodes attest one saved entry each: a ledger from a small file, an archiver from its packs, a gateway
 from its ring. A gateway saves one empty entry in each incarnation, to have something to attest. If no copy has it, after both peers have answered
 two later surveys, the keepers stop.
@@ -31,6 +35,9 @@ trace of what was lost, so the operator moves it aside.
 
 - The memory was first written again after each start. A keeper that restarted twice within 0.2 s lost it with the segment's summary, fell back on
   the rule for old folders, and stopped a sound cluster: seed 31 of the chaos test. It is now in the summary's file. Seeds 1 to 100 and 301 to 500 pass.
+- The memory was first of saved entries only, so it reached the disk a survey and a write after the first entry. A keeper that stopped before that
+  remembered nothing, and two empty ones went on beside it without an alert. The outside test failed so once, on a busy machine. In simulation it took
+  a stop between 16 and 121 ms after the first start: 8 of the 25 moments that `YoungKeepers` tries.
 - Keepers ignored testimony while they read their disks. An empty ledger then founded a shard in the 100 ms before it was repeated.
 - A ledger that was still reading its checkpoint told its peers that it had none. That race was old, and one more file read made it show.
 
@@ -43,5 +50,5 @@ Two disks that are rolled back to a moment after the third's last look, with no 
 A damaged entry was found only by a reader, so three copies could rot one after the other. Keepers now read their full segments in turn, at 4 MB/s
 at most. Using the readers' path would have read a segment once for each of its journals, so it is read whole, and checked in memory. Packs are not scrubbed.
 
-**Tests.** `TwoLostDisks.*`, `ThreeLostDisks.*`, `LostDisks.*`, `Archiving.EmptyKeepersDoNotBeginAfresh*`, `Commands.TwoEmptyKeepersWaitForConsent`,
+**Tests.** `TwoLostDisks.*`, `ThreeLostDisks.*`, `LostDisks.*`, `YoungKeepers.*`, `Archiving.EmptyKeepersDoNotBeginAfresh*`, `Commands.TwoEmptyKeepersWaitForConsent`,
 `Keepers.DamageThatNobodyReadsIsRepairedBeforeTheNextDiskHasAny`.

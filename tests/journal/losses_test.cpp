@@ -156,6 +156,41 @@ TEST_F(LostDisks, OneBesideAKeeperThatIsOnlyBehindIsNoLoss) {
     EXPECT_FALSE(site.logged("Refusing to count"));
 }
 
+// Keeper 1 stops at each moment of the first start, so its disk may have no entry at all.
+class YoungKeepers : public testing::TestWithParam<int> {
+protected:
+    YoungKeepers() { site.world.run_for(GetParam() * GetParam() * 1ms); }
+
+    void restart_all_without(std::initializer_list<NodeId> disks) {
+        for (const NodeId node : nodes) site.crash(node);
+        for (const NodeId node : disks) site.disk(node).wipe();
+        for (const NodeId node : nodes) site.world.start(node);
+    }
+
+    Site site{static_cast<std::uint64_t>(GetParam()), {.gateways = 0, .shards = 1}};
+    std::vector<NodeId> nodes = site.world.nodes();
+    JournalId shard = journal_of_shard(0);
+};
+
+TEST_P(YoungKeepers, SaveNothingThatTwoCouldLoseUnnoticed) {
+    site.crash(keeper(1));
+    site.world.run_for(1s);
+    const bool has_saved = site.witness.last_saved(shard) != 0;
+    site.witness = {};
+    restart_all_without({keeper(0), keeper(2), ledger(0), ledger(1), ledger(2)});
+    const bool goes_on = site.world.run_until([&] { return site.leader(0).has_value(); }, 2s);
+    EXPECT_FALSE(has_saved && goes_on);
+    EXPECT_NE(goes_on, site.logged("keeper:0 and keeper:2 have both lost"));
+}
+
+TEST_P(YoungKeepers, NeedNobodyAfterAPowerCutThatTakesOneDisk) {
+    restart_all_without({keeper(GetParam() % 3)});
+    EXPECT_TRUE(site.advances(shard, 5s));
+    EXPECT_FALSE(site.logged("Refusing to count"));
+}
+
+INSTANTIATE_TEST_SUITE_P(AtAnyMoment, YoungKeepers, testing::Range(1, 26));
+
 class ThreeLostDisks : public LostDisks, public testing::WithParamInterface<Harm> {};
 
 TEST_P(ThreeLostDisks, AreNoticedByALedgerThatHasNoCheckpoint) {

@@ -139,7 +139,7 @@ private:
         peers_.on_tick(now);
         for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
             const JournalId journal = journal_of_shard(shard);
-            if (holds(journal) && !peers_.may_acknowledge(journal)) return false;
+            if (holds(journal) && !peers_.may_join(journal)) return false;
         }
         is_unproven_ = false;
         const std::string text = fmt::format("{:016x}\n", cluster_);

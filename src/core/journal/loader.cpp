@@ -199,9 +199,10 @@ void Loader::finish() {
         // With no memory of its peers, it takes it that each had the shard's first entry.
         if (!copy.holdings && is_shard(journal) && state.saved != 0) {
             for (std::size_t peer = 0; peer < copy_count; ++peer) {
-                store_.note_holding(copy, peer, 1);
+                store_.note_holding(copy, peer, extent(1, true));
             }
         }
+        copy.synced_holdings = copy.holdings.value_or(Holdings{});
         copy.fenced = state.promised;
         copy.synced = state.lineage.end();
     }

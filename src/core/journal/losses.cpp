@@ -61,11 +61,14 @@ std::optional<Losses::Shortfall> Losses::find_shortfall() const {
     for (const auto& [journal, views] : peers_.all_views()) {
         const auto own = Placement(topology_, journal).copy_on(self_);
         const Copy* copy = store_.find(journal);
-        if (!own || copy == nullptr || copy->state.lineage.last >= views[*own].owed) continue;
+        if (!own || copy == nullptr) continue;
+        const Holdings remembered = copy->remembered();
+        if (extent(copy->state.lineage.last, remembered[*own] != 0) >= views[*own].owed) continue;
         const auto boots = peers_.known_boots(journal);
         for (std::size_t other = 0; other < copy_count; ++other) {
-            const Index owed = std::max(views[other].owed, copy->remembered()[other]);
-            if (other != own && boots[other] != 0 && views[other].state.lineage.last < owed) {
+            const Peers::View& view = views[other];
+            const Index has = extent(view.state.lineage.last, view.remembered[other] != 0);
+            if (other != own && boots[other] != 0 && has < std::max(view.owed, remembered[other])) {
                 return Shortfall{journal, other, moment(journal)};
             }
         }

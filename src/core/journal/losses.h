@@ -6,7 +6,8 @@
 // are two kinds of evidence:
 //
 //   - Keepers remember how much each peer has had on its disk. One that starts with less has lost
-//     data. It counts, and copies from its peers, only if neither of them has less too.
+//     data. It counts, and copies from its peers, only if neither of them has less too. A shard
+//     gets no entry from a keeper until both peers have it on disk that this keeper has joined.
 //   - Other nodes attest entries that they know to be saved. No copy may lack all trace of one.
 //
 // Either can be an illusion, since what a keeper knows of a peer is a little old. So neither is

@@ -30,7 +30,36 @@ Peers::Peer& Peers::peer(std::uint32_t index) {
 }
 
 std::array<Boot, copy_count> Peers::boots(JournalId journal) {
-    return losses_.bars_counting() ? std::array<Boot, copy_count>{} : known_boots(journal);
+    if (losses_.bars_counting() || is_newcomer(journal)) return {};
+    return known_boots(journal);
+}
+
+bool Peers::is_newcomer(JournalId journal) const {
+    if (!is_shard(journal) || raw(journal) >= topology_.shards) return false;
+    const Copy* copy = store_.find(journal);
+    if (copy != nullptr && copy->state.lineage.last != 0) return false;
+    const auto own = Placement(topology_, journal).copy_on(self_);
+    const auto views = views_.find(journal);
+    if (!own || views == views_.end()) return true;
+    for (std::size_t other = 0; other < copy_count; ++other) {
+        if (other != own && views->second[other].remembered[*own] == 0) return true;
+    }
+    return false;
+}
+
+bool Peers::may_join(JournalId journal) {
+    return !losses_.bars_counting() && std::ranges::count(known_boots(journal), 0) == 0;
+}
+
+void Peers::join_shards() {
+    is_joining_ = false;
+    for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
+        const JournalId journal = journal_of_shard(shard);
+        const auto own = Placement(topology_, journal).copy_on(self_);
+        if (!own || !may_join(journal)) continue;
+        store_.note_holding(store_.copy(journal), *own, joined_extent);
+        is_joining_ = is_joining_ || is_newcomer(journal);
+    }
 }
 
 std::array<std::uint64_t, copy_count> Peers::reports(JournalId journal) {
@@ -102,7 +131,7 @@ void Peers::on_tick(Instant now) {
             other.early_report.reset();
             on_report(now, {Role::keeper, index}, report);
         }
-        if (losses_.awaits_reports()) {
+        if (is_joining_ || losses_.awaits_reports()) {
             other.ask_at = std::min(other.ask_at, now + first_survey_interval);
         }
         if (now < other.ask_at || other.early_report) continue;
@@ -180,7 +209,10 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
     other.changes = report.changes + 1;
     if (of_everything) {
         for (auto& [journal, views] : views_) {
-            if (const auto copy = shared_copy(journal, from)) views[*copy].state = {};
+            const auto copy = shared_copy(journal, from);
+            if (!copy) continue;
+            views[*copy].state = {};
+            views[*copy].remembered = {};
         }
     }
     for (ReportedCopy& copy : report.copies) take_copy(from, copy);
@@ -195,6 +227,7 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
     ++other.reports;
     if (!std::exchange(other.reported, true)) joined_at_ = now;
     losses_.review();
+    join_shards();
     const bool counts = all_reported() && !losses_.bars_counting();
     if (!std::exchange(counts_, counts) && counts) {
         joined_at_ = now;
@@ -206,7 +239,9 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
 void Peers::take_copy(NodeId from, ReportedCopy& copy) {
     const std::size_t sender = *shared_copy(copy.journal, from);
     learn(copy.journal, sender, std::move(copy.state));
-    store_.note_holding(store_.copy(copy.journal), sender, copy.on_disk);
+    views_[copy.journal][sender].remembered = copy.remembered;
+    store_.note_holding(store_.copy(copy.journal), sender,
+                        extent(copy.on_disk, copy.remembered[sender] != 0));
     if (peer(from.index).reported) return;
     for (std::size_t place = 0; place < copy_count; ++place) {
         Index& owed = views_[copy.journal][place].owed;

@@ -22,6 +22,7 @@ public:
         CopyState state;
         Stamp floor;     // This keeper may have vouched for entries up to here in an earlier run.
         Index owed = 0;  // When this keeper joined, another remembered that copy having this much.
+        Holdings remembered{};
     };
     using Views = std::array<View, copy_count>;
 
@@ -39,6 +40,8 @@ public:
     std::array<Boot, copy_count> known_boots(JournalId journal);
     // How often each has reported.
     std::array<std::uint64_t, copy_count> reports(JournalId journal);
+    // Both peers have reported, and no loss is in the way.
+    bool may_join(JournalId journal);
     bool may_acknowledge(JournalId journal);
     bool may_vote(JournalId journal);
     [[nodiscard]] bool all_reported() const;
@@ -70,6 +73,9 @@ private:
     void on_survey(Instant now, NodeId from, const Survey& survey);
     void on_report(Instant now, NodeId from, Report& report);
     void take_copy(NodeId from, ReportedCopy& copy);
+    void join_shards();
+    // It has no entry of the shard, and a peer might not notice if it lost its disk.
+    [[nodiscard]] bool is_newcomer(JournalId journal) const;
     bool is_from_stranger(NodeId from, const Report& report);
     [[nodiscard]] std::optional<std::size_t> shared_copy(JournalId journal, NodeId other) const;
 
@@ -85,6 +91,7 @@ private:
     std::uint64_t tails_lost_ = 0;
     bool loaded_ = false;
     bool counts_ = false;
+    bool is_joining_ = false;
 };
 
 }  // namespace headroom::journal

@@ -25,7 +25,9 @@ std::optional<Hole> find_hole(const Copy& copy, Index from) {
 
 Holdings Copy::remembered() const {
     Holdings most = holdings.value_or(Holdings{});
-    for (Index& each : most) each = std::min(each, state.saved);
+    for (std::size_t place = 0; place < copy_count; ++place) {
+        most[place] = std::min(most[place], extent(state.saved, synced_holdings[place] != 0));
+    }
     return most;
 }
 
@@ -67,6 +69,8 @@ void Store::note_holding(Copy& copy, std::size_t peer, Index on_disk) {
     if (!copy.holdings) copy.holdings.emplace();
     (*copy.holdings)[peer] = on_disk;
     unwritten_holdings_[home_log(copy.journal)].insert(copy.journal);
+    // A first start waits for this one.
+    if (on_disk != 0 && is_shard(copy.journal) && copy.state.saved == 0) put_state(copy);
 }
 
 // They go with a write that is due anyway, if there is one.
@@ -183,7 +187,10 @@ void Store::retire_segments(std::uint32_t id) {
 }
 
 void Store::put_state(Copy& copy) {
-    if (!copy.holdings) note_holding(copy, 0, 0);
+    if (!copy.holdings) {
+        copy.holdings.emplace();
+        unwritten_holdings_[home_log(copy.journal)].insert(copy.journal);
+    }
     put(copy, home_log(copy.journal), {.kind = RecordKind::state, .journal = copy.journal},
         wire::encode(copy.state));
     await_write(copy);
@@ -209,6 +216,7 @@ const std::vector<Copy*>& Store::on_tick(Instant now) {
             for (const Writing& written : writing_[id]) {
                 written.copy->fenced = written.promised;
                 written.copy->synced = written.end;
+                written.copy->synced_holdings = written.holdings;
                 written.copy->changed = ++changes_;
                 synced_.push_back(written.copy);
             }
@@ -224,7 +232,8 @@ const std::vector<Copy*>& Store::on_tick(Instant now) {
 void Store::write(Instant now, std::uint32_t id) {
     for (Copy* copy : unwritten_[id]) {
         copy->unwritten = false;
-        writing_[id].push_back({copy, copy->state.promised, copy->state.lineage.end()});
+        writing_[id].push_back({copy, copy->state.promised, copy->state.lineage.end(),
+                                copy->holdings.value_or(Holdings{})});
     }
     unwritten_[id].clear();
     Log& log = logs_[id];

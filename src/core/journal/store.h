@@ -10,6 +10,13 @@
 
 namespace headroom::journal {
 
+// How much a copy has, as Holdings count it. One with no entry has something too once its keeper
+// has joined, which tells a lost disk from a new one.
+inline constexpr Index joined_extent = 1;
+constexpr Index extent(Index last, bool has_joined) {
+    return last != 0 || has_joined ? joined_extent + last : 0;
+}
+
 struct Copy {
     JournalId journal{};
     CopyState state;  // It runs ahead of the disk.
@@ -21,13 +28,16 @@ struct Copy {
     std::uint64_t bytes = 0;
     std::uint64_t changed = 0;  // The store's count of changes, when the state last changed.
     bool unwritten = false;
-    // What the peers have reported. Empty in a copy that an earlier release left.
+    // What the peers have reported, and in its own place whether this keeper has joined. Empty in a
+    // copy that an earlier release left.
     std::optional<Holdings> holdings;
+    Holdings synced_holdings{};
 
     [[nodiscard]] Index saved_on_disk() const {
         return state.lineage.contains(synced) ? std::min(state.saved, synced.index) : 0;
     }
     // No more than this copy has itself, so a peer that has caught up with it owes nothing.
+    // That a keeper has joined is left out until it is synced.
     [[nodiscard]] Holdings remembered() const;
 };
 
@@ -61,7 +71,7 @@ public:
 
     void promise(Copy& copy, Epoch epoch);
     void mark_saved(Copy& copy, Index saved);
-    // A peer has had the saved entries up to here on its disk.
+    // A copy has had this extent on its disk.
     void note_holding(Copy& copy, std::size_t peer, Index on_disk);
     // Makes the copy follow `source`, whose last entries are given, dropping any that differ. The
     // caller has checked that the source is the current writer's, or ends later than the copy.
@@ -87,6 +97,7 @@ private:
         Copy* copy = nullptr;
         Epoch promised = 0;
         Stamp end;
+        Holdings holdings{};
     };
 
     void put_state(Copy& copy);
