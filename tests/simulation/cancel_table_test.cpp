@@ -97,6 +97,8 @@ TEST_P(CancelTable, Stands) {
         cancel(kind, {});
     }
     EXPECT_TRUE(world().run_until([&] { return ends() != 0; }, 5s));
+    // In the very instant of the cancel, an order can come before the question to its gateway.
+    if (kind == Kind::mass) world().run_for(1ms);
     lift(kind);
     ASSERT_TRUE(insist(1, order(account_, 10), 5s));
     world().run_for(1s);
