@@ -51,3 +51,8 @@ Seeds 4 to 9 had no violation either, nor had 13 to 15 with ledgers that stall f
 An option order that is counted by scenario is priced once or twice more, by the check and by the agent. That was not timed.
 
 An order is still refused at its first try if the budget lacks its charge and its slope is beyond the gateway's slack, as for the second leg of a strangle in a full account.
+
+## An allowance with no bound
+
+A stopped account that had a noted slope, but no loan of slack, was given what was left "where slack is lent", which is then infinite. The undefined-behaviour sanitizer found it,
+in seven test programs. Such an account now has no allowance.

@@ -123,9 +123,10 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     const double lent = safety.lent();
     const double beside = beside_claims(id, safety);
     const bool trades = is_open || (safety.terms.reduces != 0 && beside > 0);
-    const double unused = !trades   ? 0
-                          : is_open ? each.left(safety.capacities.now)
-                                    : each.left_where_lent(safety.capacities.now);
+    // With nothing lent, what is left "where lent" has no bound.
+    const double unused = is_open              ? each.left(safety.capacities.now)
+                          : trades && lent > 0 ? each.left_where_lent(safety.capacities.now)
+                                               : 0;
     const double left = std::max(0.0, unused - safety.room.let_pass());
     const BlindSpots::Unseen unseen = blind_spots_.of(id, state.allocation);
     const double gross = safety.room.gross() + safety.room.vega() + unseen.held;
