@@ -12,5 +12,4 @@ which also holds the denials that a full ring causes. A denial for a spent id de
 **Test.** `Switchboards.WhatItDeniesItselfIsRecordedWithItsClient`, `Switchboards.DenialsWaitForAFullQueueAndTheOverflowIsCounted`,
 `Trail.TheArchiveFolderHasDenialsThatWereNeverJudged`.
 
-**What no rule can do.** While nothing can be saved, every order is refused, and any memory for those refusals fills. A standalone gateway keeps 262,144 and counts the rest.
-An embedded check may not allocate, so its caller must keep them.
+**What no rule can do.** Keep them all [while nothing can be saved](denials-past-a-full-ring.md).

@@ -63,13 +63,24 @@ TEST_F(Switchboards, DenialsWaitForAFullQueueAndTheOverflowIsCounted) {
     submit();
     backend.has_room = false;
     for (std::size_t count = 0; count < DenialLog::waiting_max + 5; ++count) submit();
+    for (const std::uint64_t id : {1, 2, 3}) switchboard.submit(permit, {.id = {others, id}}, {});
     EXPECT_EQ(backend.checked.size(), 1U);
     backend.has_room = true;
     switchboard.poll();
-    ASSERT_EQ(backend.denials.size(), DenialLog::waiting_max + 1);
+    ASSERT_EQ(backend.denials.size(), DenialLog::waiting_max + 4);
     EXPECT_EQ(backend.denials.front().order.id.sequence, 2U);
     EXPECT_EQ(backend.denials.front().reason, Reason::journal_behind);
-    EXPECT_EQ(backend.denials.back().labels.text, "and 5 more, which were too many to keep");
+    std::vector<std::pair<OrderId, std::string>> ends;
+    for (const auto& each : std::span(backend.denials).last(4)) {
+        ends.emplace_back(each.order.id, each.labels.text);
+    }
+    EXPECT_THAT(
+        ends,
+        ElementsAre(
+            Pair(OrderId{others, 1}, ""),
+            Pair(OrderId{others, 3}, "1 earlier denials of this connection have no row"),
+            Pair(OrderId{owners, sequence - 4}, ""),
+            Pair(OrderId{owners, sequence}, "3 earlier denials of this connection have no row")));
 }
 
 TEST_F(Switchboards, ACancelOfAnotherConnectionsOrderGetsOneAnswerHoweverThatEnds) {

@@ -1,7 +1,5 @@
 #include "frontend/denial_log.h"
 
-#include <fmt/core.h>
-
 #include <utility>
 
 #include "runtime/clock.h"
@@ -14,25 +12,31 @@ Order DenialLog::with_id(Order order) {
 }
 
 void DenialLog::add(Order order, Reason reason, Labels labels) {
+    order = with_id(order);
+    Denial denial{order, reason, std::move(labels), runtime::now()};
     if (waiting_.size() < waiting_max) {
-        waiting_.push_back({with_id(order), reason, std::move(labels), runtime::now()});
+        waiting_.push_back(std::move(denial));
     } else {
-        ++left_out_;
+        omissions_.add(order.id.connection, std::move(denial));
     }
     flush();
 }
 
+bool DenialLog::record_one(const Denial& denial) {
+    return backend_.record_denial(denial.order, denial.reason, denial.labels,
+                                  runtime::now() - denial.at);
+}
+
 bool DenialLog::flush() {
     for (; !waiting_.empty(); waiting_.pop_front()) {
-        const Denial& next = waiting_.front();
-        if (!backend_.record_denial(next.order, next.reason, next.labels, runtime::now() - next.at))
-            return false;
+        if (!record_one(waiting_.front())) return false;
     }
-    if (left_out_ == 0) return true;
-    add({.account = any_account, .instrument = any_instrument}, Reason::journal_behind,
-        {.text =
-             fmt::format("and {} more, which were too many to keep", std::exchange(left_out_, 0))});
-    return waiting_.empty();
+    const auto record = [this](Denial denial, std::string_view note) {
+        if (!note.empty()) denial.labels.text = note;
+        return record_one(denial);
+    };
+    while (!omissions_.empty() && omissions_.hand_over_one(record)) continue;
+    return omissions_.empty();
 }
 
 }  // namespace headroom::frontend

@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "frontend/backend.h"
+#include "gateway/omissions.h"
 
 namespace headroom::frontend {
 
@@ -17,7 +18,8 @@ public:
     // one.
     static constexpr std::uint32_t no_connection = UINT32_MAX;
 
-    explicit DenialLog(Backend& backend) : backend_(backend) {}
+    explicit DenialLog(Backend& backend)
+        : backend_(backend), omissions_(backend.connections_max()) {}
 
     void add(Order order, Reason reason, Labels labels);
     // False if some must wait on.
@@ -32,11 +34,12 @@ private:
     };
 
     Order with_id(Order order);
+    bool record_one(const Denial& denial);
 
     Backend& backend_;
     std::deque<Denial> waiting_;
     std::uint64_t sequence_ = 0;
-    std::uint64_t left_out_ = 0;
+    gateway::Omissions<Denial> omissions_;
 };
 
 }  // namespace headroom::frontend

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "gateway/denials.h"
+#include "protocol/labels.h"
 
 namespace headroom::gateway {
 namespace {
@@ -47,6 +48,7 @@ Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& 
       loan_wait_(settings.loan_wait),
       answers_remembered_(settings.answers_remembered),
       reserve_(ring.capacity() / 8),
+      omissions_(settings.connections_max),
       connections_(std::bit_ceil(settings.connections_max)),
       waiting_(std::min<std::size_t>(reserve_ / 2, 16384), Waiting{}),
       acknowledged_(ring.head()),
@@ -138,14 +140,12 @@ bool Checker::answer_at_once(const Order& order, const Standing& replaced, Durat
 bool Checker::answer_in_place(const Order& order, const Standing& replaced, std::uint8_t generation,
                               Duration patience, Answer& answer) {
     warmer_.on_order(order);
+    if (!omissions_.empty()) [[unlikely]]
+        record_omission(reserve_);
     AnswerMemory* memory = memory_of(order.id.connection);
     if (memory == nullptr || !memory->is_new(order.id.sequence)) {
         const bool is_answered = answer_again(memory, order.id.sequence, answer);
-        if (is_answered && !answer.repeated) {
-            Order given = order;
-            given.account = full_id(order.account, generation);
-            record_denial(given, answer.reason, Instant{Duration{answer.decided_ns}});
-        }
+        if (is_answered && !answer.repeated) keep_denial(order, generation, answer, reserve_);
         return is_answered;
     }
     if (++checks_ % timed_one_in == 0) timed_from_ = clock_();
@@ -162,8 +162,8 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
     const bool borrows = borrow(order, reason, answer) && !waiting_.full();
     if (patient) {
         record(Entry::wish, order, answer);
-    } else if (!borrows) {
-        conclude(order, reason, answer);
+    } else if (!borrows && !conclude(order, reason, answer)) [[unlikely]] {
+        keep_denial(order, generation, answer, reserve_);
     }
     const bool waits =
         patient || borrows || (reason == Reason::none && answer_when_ != AnswerWhen::recorded);
@@ -254,16 +254,36 @@ bool Checker::record(Entry entry, const Order& order, Answer& answer) {
 
 bool Checker::record_denial(const Order& order, Reason reason, Instant decided,
                             std::string_view labels) {
+    return push_denial({order, reason, decided}, labels, reserve_);
+}
+
+void Checker::keep_denial(Order order, std::uint8_t generation, const Answer& answer,
+                          std::uint64_t spared) {
+    order.account = full_id(order.account, generation);
+    const Denial denial{order, answer.reason, Instant{Duration{answer.decided_ns}}};
+    if (!push_denial(denial, {}, spared)) omissions_.add(order.id.connection, denial);
+}
+
+bool Checker::record_omission(std::uint64_t spared) {
+    const auto record = [&](const Denial& denial, std::string_view note) {
+        PackedText packed;
+        return push_denial(denial, pack_text(note, packed), spared);
+    };
+    return ring_.has_room(spared + 1) && omissions_.hand_over_one(record);
+}
+
+void Checker::leave_omissions() {
+    while (!omissions_.empty() && record_omission(1)) continue;
+}
+
+// A second record, for the handling, takes one of the spared places.
+bool Checker::push_denial(const Denial& denial, std::string_view labels, std::uint64_t spared) {
+    const auto& [order, reason, decided] = denial;
     const RingRecord about{.incarnation = order.id.connection.incarnation,
                            .sequence = order.id.sequence,
                            .connection = order.id.connection.number,
                            .entry = Entry::labels};
-    if (!can_record() || !ring_.push_with(about, labels, reserve_ + 1)) return false;
-    push_denial(order, reason, decided);
-    return true;
-}
-
-void Checker::push_denial(const Order& order, Reason reason, Instant decided) {
+    if (!ring_.has_room(spared + 1) || !ring_.push_with(about, labels, spared + 1)) return false;
     const bool is_market = order.price == market_price;
     *ring_.next() = {
         .incarnation = order.id.connection.incarnation,
@@ -283,6 +303,7 @@ void Checker::push_denial(const Order& order, Reason reason, Instant decided) {
         .short_sale = order.short_sale,
     };
     order.handling.is_plain() ? ring_.commit() : ring_.commit_with(order.handling);
+    return true;
 }
 
 // It comes out of the reserve too. Until the agent reads it, the order only counts twice.
@@ -391,11 +412,8 @@ bool Checker::advance(Waiting& waiting, Instant now) {
         return false;
     }
     // Cancels leave a place in the ring for each order that waits.
-    if (!conclude(order, reason, answer) && ring_.has_room(waiting_.size() + 1)) {
-        Order denied = order;
-        denied.account = full_id(order.account, waiting.generation);
-        denied.handling = {};
-        push_denial(denied, reason, now);
+    if (!conclude(order, reason, answer)) {
+        keep_denial(order, waiting.generation, answer, waiting_.size() + 1);
     }
     waiting.deadline = now + answer_deadline_;
     return reason != Reason::none || answer_when_ == AnswerWhen::recorded;
@@ -458,6 +476,8 @@ std::size_t Checker::poll(Listener& listener) {
     const bool has_ended = board_.incarnation.load(std::memory_order_acquire) != announced_;
     if (has_ended) saved = saved_at_end_.load();
     const std::uint64_t owed = saved;
+    if (!omissions_.empty()) [[unlikely]]
+        record_omission(reserve_);
     borrower_.collect();
     std::size_t events = waiting_.empty() ? 0 : poll_waiting(listener);
     if (saved > acknowledged_ && answer_when_ != AnswerWhen::recorded) {

@@ -9,6 +9,7 @@
 
 #include "gateway/answer_memory.h"
 #include "gateway/judge.h"
+#include "gateway/omissions.h"
 #include "gateway/ring.h"
 #include "gateway/warmer.h"
 #include "headroom/gateway.h"
@@ -49,6 +50,8 @@ public:
     [[nodiscard]] bool cancel(const Token& token, AccountId account = any_account);
     // As cancel(), for the next process. `place` is the account without its generation.
     [[nodiscard]] bool leave_cancel(const Token& token, AccountId place);
+    // Likewise what it has kept of the denials that found no room.
+    void leave_omissions();
     [[nodiscard]] std::optional<Token> cancel_all(AccountId account, InstrumentId instrument);
     [[nodiscard]] bool report(const Report& report);
     std::size_t poll(Listener& listener);
@@ -69,6 +72,12 @@ private:
         [[nodiscard]] bool only_borrows() const { return !is_patient && answer.token.serial == 0; }
     };
 
+    struct Denial {
+        Order order;  // With its account's generation.
+        Reason reason = Reason::none;
+        Instant decided;
+    };
+
     AnswerMemory* memory_of(Connection connection);
     bool answer_at_once(const Order& order, const Standing& replaced, Duration patience,
                         Answer& answer);
@@ -81,7 +90,11 @@ private:
     bool borrow(const Order& order, Reason reason, Answer& answer);
     bool conclude(const Order& order, Reason reason, Answer& answer);
     bool record(Entry entry, const Order& order, Answer& answer);
-    void push_denial(const Order& order, Reason reason, Instant decided);
+    // False if that would not leave room for `spared` other records.
+    bool push_denial(const Denial& denial, std::string_view labels, std::uint64_t spared);
+    void keep_denial(Order order, std::uint8_t generation, const Answer& answer,
+                     std::uint64_t spared);
+    bool record_omission(std::uint64_t spared);
     void record_right(const Order& order, Quantity lots);
     bool advance(Waiting& waiting, Instant now);
     bool settle_held(Waiting& waiting, Instant now);
@@ -102,6 +115,7 @@ private:
     // Answers stop short of a full ring by this much, which leaves room to cancel and withdraw.
     const std::uint64_t reserve_;
 
+    Omissions<Denial> omissions_;
     std::vector<AnswerMemory> connections_;
     std::uint32_t next_connection_ = 0;
     boost::circular_buffer<Waiting> waiting_;

@@ -56,6 +56,7 @@ void Core::bequeath_cancels() {
                                     "orders may stay open");
         }
     }
+    checker_.leave_omissions();
 }
 
 Instant Core::on_tick(Instant now) {

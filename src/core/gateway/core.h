@@ -28,7 +28,7 @@ public:
 
     [[nodiscard]] Checker& checker() { return checker_; }
     // Once both threads have stopped: leaves the cancels that no exchange has confirmed in the
-    // ring, for the next process.
+    // ring, for the next process, and then the count of any denials that found no room.
     void bequeath_cancels();
     // From any thread.
     [[nodiscard]] std::uint64_t routed_serial() const { return around_.routed_serial.load(); }

@@ -41,6 +41,12 @@ std::string pack(const Labels& labels) {
     return packed;
 }
 
+std::string_view pack_text(std::string_view text, PackedText& room) {
+    if (text.empty()) return {};
+    char* start = std::fill_n(room.data(), room.size() - Labels::bytes_max, between);
+    return {room.data(), std::ranges::copy(shortened(text), start).out};
+}
+
 Labels unpack_labels(std::string_view packed) {
     Labels labels;
     boost::pfr::for_each_field(labels, [&](auto& field) {

@@ -2,6 +2,7 @@
 // Empty fields at the end are left out, so a new one may only be added there.
 #pragma once
 
+#include <array>
 #include <string_view>
 
 #include "headroom/labels.h"
@@ -9,6 +10,9 @@
 namespace headroom {
 
 std::string pack(const Labels& labels);
+// Labels that have only this printable text, with no allocation. The result lies in `room`.
+using PackedText = std::array<char, 2 + Labels::bytes_max>;
+std::string_view pack_text(std::string_view text, PackedText& room);
 Labels unpack_labels(std::string_view packed);
 
 // Gives them this client, unless they name their own.
