@@ -1,1 +1,1 @@
-headroom_test(journal hr_journal hr_world)
+headroom_test(journal hr_broker hr_world)

@@ -1,2 +1,3 @@
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
-headroom_module(broker hr_venue PkgConfig::XXHASH)
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
+headroom_module(broker hr_journal hr_venue PkgConfig::XXHASH PkgConfig::ZSTD)

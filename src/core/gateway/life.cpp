@@ -67,6 +67,7 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
         const std::span<const Report> fresh = router_.on_reports(now, from, batch);
         reports_.insert(reports_.end(), fresh.begin(), fresh.end());
     });
+    host.dispatch<RequestsQuery>(frame, [&](const auto& query) { router_.on_query(from, query); });
     host.dispatch<ExchangePong>(frame, [&](const ExchangePong& pong) {
         watch_.on_pong(now, from, pong);
         publish_routes(now);

@@ -164,6 +164,13 @@ std::span<const Report> Router::on_reports(Instant now, NodeId from, const Repor
     return fresh;
 }
 
+void Router::on_query(NodeId from, const RequestsQuery& query) {
+    if (query.login != incarnation_ || from.index >= logins_.size()) return;
+    StreamSender<OrderRequest>& requests = logins_[from.index].requests;
+    requests.rewind();
+    host_.send(from, RequestsEnd{query, requests.end()});
+}
+
 void Router::send_batch(std::uint32_t exchange) {
     Login& login = logins_[exchange];
     std::vector<PlacedLabels> labels;

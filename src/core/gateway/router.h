@@ -12,6 +12,7 @@
 #include "gateway/board.h"
 #include "gateway/ring.h"
 #include "protocol/exchange.h"
+#include "protocol/requests_end.h"
 #include "protocol/settings.h"
 #include "protocol/stream.h"
 
@@ -65,6 +66,7 @@ public:
     void withdraw(const std::function<bool(AccountId)>& is_stopped);
     // Returns the reports that are new.
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
+    void on_query(NodeId from, const RequestsQuery& query);
     void set_edition(Instant now, std::uint32_t edition);
     void flush(Instant now);
     void prefetch() const { prefetch_start(logins_, SIZE_MAX); }

@@ -20,6 +20,10 @@ constexpr Incarnation incarnation_of(JournalId journal) { return Incarnation{raw
 constexpr JournalId journal_of_session(std::uint32_t home, std::uint64_t name_hash) {
     return journal_of(make_incarnation(home, 1, name_hash));
 }
+// An adapter's books pass from holder to holder in the same way.
+constexpr JournalId journal_of_adapter(std::uint32_t exchange) {
+    return journal_of_session(exchange, 0);
+}
 constexpr bool is_session(JournalId journal) { return keepers_of(incarnation_of(journal)) == 1; }
 // Only such a journal is sealed by a takeover. In the others, the one that took over writes on.
 constexpr bool has_one_writer(JournalId journal) {

@@ -26,7 +26,26 @@ Tenure::Tenure(Host& host, const Settings& settings, JournalId journal, std::uin
       settings_(at_a_gateways_pace(settings)),
       journal_(journal),
       gateway_(gateway),
-      may_begin_(may_begin) {}
+      may_begin_(may_begin),
+      // By then the shards have given the holder's incarnation up.
+      patience_(std::max(settings_.lease_term * 3 / 2, settings_.leader_timeout)) {}
+
+void Tenure::stand_by(Duration patience) {
+    patience_ = patience;
+    settings_.leader_heartbeat = ask_interval;
+    stands_by_ = true;
+    begin_reading();
+}
+
+// The votes may be from before the holder whose entries have just been read.
+void Tenure::allow_bid(bool may_bid) {
+    if (std::exchange(may_bid_, may_bid) != may_bid) ballot_.reset();
+}
+
+void Tenure::begin_reading() {
+    if (cursor_) return;
+    cursor_.emplace(host_, settings_.topology, journal_, 1, Archives{.on_loss = OnLoss::skip});
+}
 
 bool Tenure::on_message(Instant now, NodeId from, Frame frame) {
     return (takeover_ && takeover_->on_message(now, from, frame)) ||
@@ -39,10 +58,10 @@ void Tenure::on_tick(Instant now) {
     if (state_ > State::held) return;
     if (!takeover_) look(now);
     if (takeover_ && !takeover_->won()) bid(now);
+    if (cursor_) read(now);
     if (!takeover_ || !takeover_->won()) return;
     // A leader would give up when the keepers fall silent. A session has no better place to go.
     takeover_->appender().on_tick(now);
-    if (state_ == State::taking) read(now);
     if (dropper_) dropper_->on_tick(now);
     if (takeover_->appender().sealed()) state_ = State::lost;
 }
@@ -52,11 +71,10 @@ void Tenure::look(Instant now) {
     ballot_->on_tick(now);
     if (!ballot_->best_of_quorum([](const Vote&) { return true; })) return heard_since_.reset();
     const Epoch promised = ballot_->highest_promise();
-    // By then the shards have given the holder's incarnation up.
-    const Duration patience = std::max(settings_.lease_term * 3 / 2, settings_.leader_timeout);
+    if (!may_bid_) return;
     if (promised == 0 && !may_begin_) {
         state_ = State::absent;
-    } else if (promised == 0 || holder_in(promised) == gateway_ || ballot_->silent_for(patience)) {
+    } else if (promised == 0 || holder_in(promised) == gateway_ || ballot_->silent_for(patience_)) {
         const auto random = static_cast<std::uint32_t>(host_.random() >> (64 - random_bits));
         takeover_.emplace(host_, settings_, journal_, promised, now,
                           gateway_ << random_bits | random);
@@ -64,7 +82,7 @@ void Tenure::look(Instant now) {
         heard_since_.reset();
     } else if (!heard_since_) {
         heard_since_ = now;
-    } else if (now - *heard_since_ > patience + gateway_heartbeat) {
+    } else if (!stands_by_ && now - *heard_since_ > patience_ + gateway_heartbeat) {
         state_ = State::occupied;
     }
 }
@@ -74,7 +92,7 @@ void Tenure::bid(Instant now) {
     if (takeover_->lost()) return takeover_.reset();
     if (!takeover_->won()) return;
     inherited_ = takeover_->saved();
-    cursor_.emplace(host_, settings_.topology, journal_, 1, Archives{.on_loss = OnLoss::skip});
+    begin_reading();
     cursor_->accept(takeover_->appender().lineage());
     cursor_->prefer(takeover_->best_copy());
 }
@@ -82,10 +100,11 @@ void Tenure::bid(Instant now) {
 // With no archiver to ask, the cursor passes over nothing but what a holder has dropped.
 void Tenure::read(Instant now) {
     while (auto item = cursor_->next()) {
-        if (item->follows_loss) earlier_.clear();
+        if (item->follows_loss) earlier_.clear(), has_loss_ = true;
         if (!item->bytes.empty()) earlier_.push_back(std::move(item->bytes));
     }
-    if (cursor_->next_index() <= inherited_) return cursor_->on_tick(now);
+    if (!takeover_ || !takeover_->won() || cursor_->next_index() <= inherited_)
+        return cursor_->on_tick(now);
     cursor_.reset();
     state_ = State::held;
 }

@@ -1,5 +1,5 @@
-// One gateway's hold on a session's journal: it fences the last holder, reads all that was saved,
-// and writes on.
+// One gateway's hold on a session's journal, or an adapter's on its books: it fences the last
+// holder, reads all that was saved, and writes on.
 //
 // A holder that is well is left alone, as its orders would have nobody to report them. An epoch
 // names its gateway, so a restart need not wait to see that its own last process is silent. Safety
@@ -25,12 +25,22 @@ public:
     Tenure(Host& host, const Settings& settings, JournalId journal, std::uint32_t gateway,
            bool may_begin);
 
+    // Call it first. It then reads along while another holds the journal, for any time, and bids
+    // once that one has been silent for `patience`.
+    void stand_by(Duration patience);
+    void allow_bid(bool may_bid);
+
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
     [[nodiscard]] State state() const { return state_; }
 
+    // What it has read since the last call. That is all once it is held.
+    [[nodiscard]] std::vector<Buffer> take_earlier() { return std::exchange(earlier_, {}); }
+    // Whether entries were dropped between those that have been taken and the next.
+    [[nodiscard]] bool take_loss() { return std::exchange(has_loss_, false); }
+
     // The rest are for use once it is held. They count only its own entries, from 1.
-    [[nodiscard]] std::vector<Buffer> take_earlier() { return std::move(earlier_); }
+    [[nodiscard]] Duration unanswered_for() { return takeover_->appender().unanswered_for(); }
     void append(Instant now, Bytes entry);
     [[nodiscard]] Index saved() const { return takeover_->saved() - inherited_; }
     // Its later entries, which must be saved, have made all before this one needless.
@@ -39,6 +49,7 @@ public:
 private:
     void look(Instant now);
     void bid(Instant now);
+    void begin_reading();
     void read(Instant now);
 
     Host& host_;
@@ -46,6 +57,10 @@ private:
     JournalId journal_;
     std::uint32_t gateway_;
     bool may_begin_;
+    Duration patience_;
+    bool stands_by_ = false;
+    bool may_bid_ = true;
+    bool has_loss_ = false;
     State state_ = State::taking;
     std::optional<Ballot> ballot_;
     std::optional<Instant> heard_since_;  // Another gateway, without a break.

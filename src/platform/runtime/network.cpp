@@ -171,13 +171,23 @@ void Network::dial(Instant now, Peer& peer) {
     if (now < peer.dial_after || !peer.address) return;
     peer.dial_after = now + dial_period;
     if (locator_) locate(now, peer);
-    if (!in_state(peer.connections, State::greeting).empty()) return;
-    const auto attempts = in_state(peer.connections, State::dialling);
-    Descriptor nearby = dials_nearby_ ? dial_nearby(*peer.address) : Descriptor{};
-    Connection* attempt = adopt(nearby ? std::move(nearby) : begin_dial(*peer.address), peer.id);
-    if (attempt != nullptr) peer.connections.push_back(attempt);
-    if (attempts.size() > 1) attempts.back()->close();
+    dial_one(peer, /*is_standby=*/false);
+    if (peer.standby) dial_one(peer, /*is_standby=*/true);
     if (peer.connections.empty()) peer.waiting = {};
+}
+
+void Network::dial_one(Peer& peer, bool is_standby) {
+    const auto earlier = those(peer.connections, [&](const Connection& each) {
+        return (std::ranges::count(peer.to_standby, &each) != 0) == is_standby;
+    });
+    if (!in_state(earlier, State::greeting).empty()) return;
+    const auto attempts = in_state(earlier, State::dialling);
+    const sockaddr_in& address = is_standby ? *peer.standby : *peer.address;
+    Descriptor nearby = dials_nearby_ ? dial_nearby(address) : Descriptor{};
+    Connection* attempt = adopt(nearby ? std::move(nearby) : begin_dial(address), peer.id);
+    if (attempt != nullptr) peer.connections.push_back(attempt);
+    if (attempt != nullptr && is_standby) peer.to_standby.push_back(attempt);
+    if (attempts.size() > 1) attempts.back()->close();
 }
 
 void Network::locate(Instant now, Peer& peer) {
@@ -246,6 +256,7 @@ void Network::on_open(Peer& peer, Connection& connection) {
 
 void Network::on_closed(Peer& peer, Connection& connection) {
     std::erase(peer.connections, &connection);
+    std::erase(peer.to_standby, &connection);
     peer.refusal = connection.was_refused() ? connection.problem() : "";
     if (peer.route == &connection) {
         const auto others = in_state(peer.connections, State::open);

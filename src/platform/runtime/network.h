@@ -30,6 +30,8 @@ public:
 
     Result<> listen(const Address& address);
     void set_address(NodeId node, const sockaddr_in& address);
+    // The node may be there instead. Only one of the two listens for long.
+    void set_standby(NodeId node, const sockaddr_in& address) { peer(node).standby = address; }
     void send(NodeId to, Frame frame);
     // Delivers what has come, after waiting up to `timeout` for the poller or a pipe to be ready.
     void poll(Duration timeout);
@@ -45,6 +47,8 @@ private:
         NodeId id;
         std::optional<sockaddr_in> address;
         std::vector<Connection*> connections;  // Those not closed, oldest first.
+        std::optional<sockaddr_in> standby;
+        std::vector<Connection*> to_standby;  // Those of `connections` that were dialled there.
         Connection* route = nullptr;
         ByteQueue waiting;  // For a route.
         Instant waiting_since;
@@ -68,6 +72,7 @@ private:
     Peer& peer(NodeId id);
     Connection* adopt(Descriptor socket, std::optional<NodeId> dialled);
     void dial(Instant now, Peer& peer);
+    void dial_one(Peer& peer, bool is_standby);
     void locate(Instant now, Peer& peer);
     void on_open(Peer& peer, Connection& connection);
     void on_closed(Peer& peer, Connection& connection);
