@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "bad_print.h"
-#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -128,11 +127,21 @@ TEST_F(OneDoubt, AnOrderThatRestsInAJumpedNameBlocksNoOther) {
     start();
     ASSERT_TRUE(insist(0, sale(seller, 1000), 100ms));
     print(alfa, 200, 2s);
-    const Reason answer = reason(0, sale(seller, 10, delta), 100ms);
+    EXPECT_EQ(reason(0, sale(seller, 10, delta), 100ms), Reason::price_move);
+    EXPECT_EQ(reason(1, sale(seller, 10, delta), 100ms), Reason::price_move);
     EXPECT_EQ(detail(seller).row.deficit, 0);
     EXPECT_EQ(open_orders(), 1);
-    support::known_issue("resting-order-at-a-print-blocks", name_of(answer),
-                         {.right = "price_move", .wrong = "no_headroom"});
+    print(alfa, 100, 1s);
+    EXPECT_EQ(reason(1, sale(seller, 10, delta), 100ms), Reason::none);
+}
+
+TEST_F(OneDoubt, AnOrderThatRestsInAJumpedNameCountsOnceTheJumpHasLasted) {
+    const AccountId seller = add_account(blueprint.firm, 15'000);
+    start();
+    ASSERT_TRUE(insist(0, sale(seller, 1000), 100ms));
+    print(alfa, 200, 2s);
+    confirm();
+    EXPECT_EQ(open_orders(), 0);
 }
 
 // The fall of DELTA takes 13,200 of its room, and the print hides less than 500.

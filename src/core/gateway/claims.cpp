@@ -10,6 +10,7 @@ constexpr std::size_t bytes_ahead = 1024;
 // An account's rows have doubled on their way, and are seldom all in use.
 constexpr std::size_t rows_per_order = 2;
 constexpr std::size_t rows_moved_ahead = 2;
+constexpr std::size_t doubted_per_turn = 8;  // So many are looked at, on average.
 // More than a sum of rises can be off by, as a part of it.
 constexpr double rounding = 1e-5;
 
@@ -134,9 +135,16 @@ void Claims::put_on(Place place, Money least) {
                        multiplier * order.lots),
         order.slot, place};
     account_for(order, 1);
-    if (purse.counts())
-        add_to(*purse.tally, order, line, risks, prices_.cells(order.instrument), needed,
-               order.lots);
+    if (!unproved_.empty()) unproved_.erase(place);  // Its tally has begun anew.
+    if (!purse.counts()) return;
+    add_to(*purse.tally, order, line, risks, prices_.cells(order.instrument), needed, order.lots);
+    if (const MarkSpan span = prices_.span_of(order.account, order.instrument, order.mark);
+        span.is_jump()) [[unlikely]] {
+        const model::RoughCells losses = model::losses_of(risks, multiplier, needed, 1);
+        const double unproved =
+            double{unproved_within(line, order.side, losses, span)} * order.lots;
+        purse.tally->add_overheld(unproved_[place] = unproved);
+    }
 }
 
 // The same prices give the same losses, so the tally loses just what it gained.
@@ -150,6 +158,10 @@ void Claims::take_off(Place place) {
         book.swept = std::max(0.0, book.swept - std::max(0.0, risen - since_sweep));
     }
     const Purse& purse = purses_[order.account];
+    if (const auto doubted = unproved_.find(place); doubted != unproved_.end()) [[unlikely]] {
+        if (purse.counts()) purse.tally->add_overheld(-doubted->second);
+        unproved_.erase(doubted);
+    }
     if (!purse.counts()) return;
     const InstrumentLine& line = prices_.instrument(order.instrument);
     model::RiskArray risks;
@@ -325,7 +337,27 @@ void Claims::count(AccountId account) {
     sweep(account);
 }
 
+// An order is marked again once its print is over, or has lasted.
+void Claims::follow_doubts() {
+    to_mark_.clear();
+    for (const auto& [place, amount] : unproved_) {
+        const OpenOrder& order = orders_[place];
+        if (!prices_.span_of(order.account, order.instrument, prices_.mark(order.instrument))
+                 .is_jump())
+            to_mark_.push_back(place);
+    }
+    std::ranges::sort(to_mark_);
+    for (const Place place : to_mark_) {
+        take_off(place);
+        put_on(place, least_of(orders_[place]));
+    }
+}
+
 void Claims::on_turn() {
+    if (!unproved_.empty() && ++turns_ > unproved_.size() / doubted_per_turn) {
+        turns_ = 0;
+        follow_doubts();
+    }
     remarks_left_ = std::min(remarks_left_ + tuning::remarks_per_turn, tuning::remarks_saved_max);
 }
 

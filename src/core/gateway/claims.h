@@ -9,6 +9,9 @@
 // The uplift is the same in every scenario. So an account that counts by scenario has its orders
 // marked again after all, a few in each turn. An order never holds less than its token says, since
 // an amend is charged only for the difference.
+//
+// A mark at a jump that is in doubt may be false. The order holds what it needs there, but proves
+// its account full only by what it needs at the best of the span.
 #pragma once
 
 #include <deque>
@@ -92,6 +95,7 @@ private:
     std::size_t remark(AccountId account);
     void mark_all(std::span<const Place> places);
     void follow_volatilities();
+    void follow_doubts();
     void prefetch_tally(AccountId account, InstrumentId instrument) const;
 
     Slab<OpenOrder>& orders_;
@@ -101,10 +105,13 @@ private:
     Table<Book> books_;
     std::vector<AccountSet> by_class_;  // Those that have open orders.
     AccountSet has_options_;
+    // What orders in a tally hold for a doubted mark alone.
+    boost::unordered_flat_map<Place, double> unproved_;
     std::vector<AccountId> due_;
     std::vector<Place> to_mark_;
     std::deque<AccountId> to_remark_;
     std::ptrdiff_t remarks_left_ = 0;
+    std::uint32_t turns_ = 0;
     std::uint32_t moves_ = 0;
     std::uint32_t opened_ = 0;
 };

@@ -33,4 +33,22 @@ float loss_within(const model::Specification& specification, model::Mark mark, M
     return loss > marked.loss ? float_above(loss) : 0;
 }
 
+// Somewhere in the span the order may be at the market, so its price proves no loss.
+float unproved_within(const InstrumentLine& line, Side side, const model::RoughCells& losses,
+                      MarkSpan span) {
+    float most = 0;
+    model::RiskArray risks;
+    for (const float underlying : {span.low.underlying, span.high.underlying}) {
+        for (const float volatility : {span.low.volatility, span.high.volatility}) {
+            const model::LotQuote truth =
+                model::quote_of(line.specification(), {underlying, volatility}, side, risks);
+            const model::RoughCells least = model::losses_of(
+                risks, line.multiplier(), money_above(truth.loss * line.multiplier()), 1);
+            for (std::size_t cell = 0; cell < model::cells_max; ++cell)
+                most = std::max(most, losses[cell] - least[cell]);
+        }
+    }
+    return most;
+}
+
 }  // namespace headroom::gateway

@@ -10,17 +10,22 @@ namespace headroom::gateway {
 struct MarkSpan {
     model::Mark low;
     model::Mark high;
+
+    [[nodiscard]] bool is_jump() const { return low != high; }
 };
 
 // What one unit can lose anywhere in the span, beside its distance through the mark.
 float loss_within(const model::Specification& specification, model::Mark mark, MarkSpan span,
                   const Order& order);
 
-// Zero unless a jump makes the order dearer. The mark counts with what the shard has told, so a
-// jump is charged for before the shard has seen it.
-inline float loss_after_jump(const Board& board, const InstrumentLine& line, model::Mark mark,
-                             const Order& order) {
-    const std::uint32_t shard = board.accounts[raw(order.account)].shard;
+// The most that one open lot, which counts with these `losses`, may truly lose less in any cell.
+float unproved_within(const InstrumentLine& line, Side side, const model::RoughCells& losses,
+                      MarkSpan span);
+
+// The mark counts with what the shard has told, so a jump shows before the shard has seen it.
+inline MarkSpan span_of(const Board& board, std::uint32_t shard, InstrumentId id,
+                        model::Mark mark) {
+    const InstrumentLine& line = board.instruments[index_of(id)];
     const model::Specification specification = line.specification();
     MarkSpan span{mark, mark};
     const auto widen = [&](float model::Mark::*figure, std::uint32_t index, model::Scale scale) {
@@ -32,8 +37,16 @@ inline float loss_after_jump(const Board& board, const InstrumentLine& line, mod
     };
     widen(&model::Mark::underlying, line.underlying(),
           {specification.scan_range, specification.floor});
-    if (specification.is_option()) widen(&model::Mark::volatility, index_of(order.instrument), {});
-    return span.low == span.high ? 0 : loss_within(specification, mark, span, order);
+    if (specification.is_option()) widen(&model::Mark::volatility, index_of(id), {});
+    return span;
+}
+
+// Zero unless a jump makes the order dearer.
+inline float loss_after_jump(const Board& board, const InstrumentLine& line, model::Mark mark,
+                             const Order& order) {
+    const std::uint32_t shard = board.accounts[raw(order.account)].shard;
+    const MarkSpan span = span_of(board, shard, order.instrument, mark);
+    return span.is_jump() ? loss_within(line.specification(), mark, span, order) : 0;
 }
 
 }  // namespace headroom::gateway

@@ -2,6 +2,7 @@
 // them. From that the check works out an account's loss, in loss_check.h.
 #pragma once
 
+#include "gateway/jump_charge.h"
 #include "gateway/large_sheets.h"
 #include "model/quiet_names.h"
 
@@ -43,6 +44,9 @@ public:
         const InstrumentLine& line = instrument(id);
         return {underlyings_.snapshot()[line.slot.load(std::memory_order_relaxed)],
                 line.volatility.load(std::memory_order_relaxed)};
+    }
+    [[nodiscard]] MarkSpan span_of(AccountId account, InstrumentId id, model::Mark mark) const {
+        return gateway::span_of(board_, board_.topology.shard_of(account), id, mark);
     }
     void prefetch_price(model::Underlyings::Slot slot) const {
         prefetch_to_read(&underlyings_.snapshot()[slot]);

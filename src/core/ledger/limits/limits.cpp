@@ -240,8 +240,9 @@ Terms Limits::stop_of(const Case& each) const {
     const bool reduces = was_open || before.reduces != 0
                              ? each.left_where_lent(now) + each.excused >= 0
                              : each.left_where_lent(sure) >= 0;
-    const bool moved =
-        safety.room.largest_move() > 0 || safety.room.drift() > 0 || safety.room.has_doubts();
+    // Only gateways know whether its open orders are in a name that has jumped.
+    const bool moved = safety.room.largest_move() > 0 || safety.room.drift() > 0 ||
+                       safety.room.has_doubts() || marks_.doubts.has_any(Grade::jump);
     Terms terms{.stop = moved ? Reason::price_move : Reason::recalled, .reduces = reduces};
     if (const auto full = full_scenario(each); full && has_prices) {
         terms.stop = safety.deficit_since != Instant{} ? Reason::deficit : Reason::no_headroom;
