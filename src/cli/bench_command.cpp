@@ -146,6 +146,10 @@ void add_bench(Commands& commands) {
     command.add_option("--round-trip-ms", options.round_trip_ms, "Added between any two nodes")
         ->check(CLI::Range(0.0, 1000.0));
     command
+        .add_option("--centre-trip-ms", options.centre_trip_ms,
+                    "Added between the ledgers and the gateways, exchanges and prices")
+        ->check(CLI::Range(0.0, 1000.0));
+    command
         .add_option("--round-trip-min-us", options.round_trip_min_us,
                     "No round trip between two nodes is faster")
         ->check(CLI::Range(0.0, 100.0))

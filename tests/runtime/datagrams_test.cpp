@@ -8,6 +8,7 @@
 #include "protocol/loan.h"
 #include "rig.h"
 #include "runtime/clock.h"
+#include "runtime/fault_injector.h"
 
 namespace headroom::runtime {
 namespace {
@@ -102,6 +103,19 @@ TEST_F(Couriers, ALinksDelayHoldsItBack) {
     open(asker_id)->send(left_id, LoanAsk{.number = 1});
     ASSERT_EQ(next_number<LoanAsk>(*lender), 1U);
     EXPECT_GE(now() - sent, 30ms);
+}
+
+TEST(CentreDelay, HoldsOnlyWhatLeavesOrEntersTheCentre) {
+    constexpr NodeId gateway{Role::gateway, 0};
+    FaultInjector ledger(left_id, nullptr, 1ms, 25ms);
+    for (const NodeId to : {gateway, right_id}) ledger.hold({}, to, {});
+    std::vector<NodeId> sent;
+    EXPECT_EQ(ledger.release(Instant{1ms}, [&](NodeId to, Frame) { sent.push_back(to); }),
+              Instant{26ms});
+    EXPECT_EQ(sent, std::vector{right_id});
+    const FaultInjector outside(gateway, nullptr, 0ms, 25ms);
+    EXPECT_EQ(outside.delay_to(left_id), 25ms);
+    EXPECT_FALSE(outside.delays_to({Role::prices, 0}));
 }
 
 TEST_F(Couriers, ATakenPortIsNamed) {

@@ -41,6 +41,7 @@ Json settings(const config::ClusterFile& file) {
               {"risk_workers", topology.risk_workers},
               {"exchanges", topology.exchanges},
               {"added_round_trip_ms", 2e3 * seconds_in(file.link_delay)},
+              {"added_centre_trip_ms", 2e3 * seconds_in(file.centre_delay)},
               {"round_trip_min_us", static_cast<double>(file.round_trip_min.count()) / 1e3},
               {"links", file.shared_memory ? "shared memory" : "sockets"}};
     visit_settings(file.settings, [&]<class Value>(const std::string& key, const Value& value) {
@@ -90,7 +91,9 @@ void add_measures(Json& facts, const RunFacts& run) {
     links["ledger_round_trip_us"] = spread_of(round_trips_us);
     const Json& idle = links["idle_round_trip_us"];
     const Json& settings = facts.at("settings");
-    const double added_us = settings.at("added_round_trip_ms").get<double>() * 1e3;
+    const double added_us = (settings.at("added_round_trip_ms").get<double>() +
+                             settings.at("added_centre_trip_ms").get<double>()) *
+                            1e3;
     links["floor_trip_us"] =
         std::max(settings.at("round_trip_min_us").get<double>(),
                  added_us + (idle.is_null() ? 0 : idle.at("p50").get<double>()));

@@ -22,6 +22,9 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
     if (options.round_trip_ms != 0) {
         file->link_delay = Duration(static_cast<std::int64_t>(options.round_trip_ms * 1e6 / 2));
     }
+    if (options.centre_trip_ms != 0) {
+        file->centre_delay = Duration(static_cast<std::int64_t>(options.centre_trip_ms * 1e6 / 2));
+    }
     const Duration least(std::llround(options.round_trip_min_us * 1e3));
     file->round_trip_min = std::max(file->round_trip_min, least);
     if (options.sockets) file->shared_memory = false;

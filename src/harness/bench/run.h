@@ -22,6 +22,7 @@ struct RunOptions {
     std::uint32_t shards = 0;
     std::uint32_t exchanges = 0;
     double round_trip_ms = 0;
+    double centre_trip_ms = 0;
     double round_trip_min_us = 10;  // Two network cards and a switch can hardly do better.
     bool sockets = false;
     bool archives = false;  // Runs an archiver that trims as soon as it may.

@@ -168,7 +168,8 @@ Result<> settle(const config::ClusterFile& file, runtime::Client& client, Durati
                             .map([](const Epochs&) {});
         if (!rest && runtime::now() > deadline) return rest;
         quiet_looks = rest ? quiet_looks + 1 : 0;
-        std::this_thread::sleep_for(file.settings.lease_renewal + 2 * file.link_delay);
+        std::this_thread::sleep_for(file.settings.lease_renewal +
+                                    2 * (file.link_delay + file.centre_delay));
     }
     return {};
 }

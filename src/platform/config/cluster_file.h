@@ -71,7 +71,8 @@ struct ClusterFile {
     // Days of light trading then turn over the keepers' files as minutes of the peak do. It costs
     // many more syncs and checkpoints, so it is only for tests. See journal/archive.md.
     bool small_files = false;
-    Duration link_delay{};  // One way, between any two nodes.
+    Duration link_delay{};    // One way, between any two nodes.
+    Duration centre_delay{};  // The same, between a ledger and any but its keepers and workers.
     // The bench sets it, so that one machine can't look better than several. Elsewhere it would
     // only slow a cluster down. See journal/shared-memory-pipes.md.
     Duration round_trip_min{};

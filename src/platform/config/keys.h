@@ -60,6 +60,7 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("testing", "fault_hooks", file.fault_hooks);
     visit("testing", "small_files", file.small_files);
     visit("testing", "link_delay", file.link_delay);
+    visit("testing", "centre_delay", file.centre_delay);
     visit("testing", "round_trip_min", file.round_trip_min);
     visit("testing", "shared_memory", file.shared_memory);
 }

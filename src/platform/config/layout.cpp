@@ -216,6 +216,7 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     }
     options.history_folder = file.history_folder;
     options.link_delay = file.link_delay;
+    options.centre_delay = file.centre_delay;
     options.hop_min = file.round_trip_min / 2;
     if (!file.fault_hooks) return options;
     if (auto allowed = check_fault_hooks(file); !allowed) return tl::unexpected(allowed.error());

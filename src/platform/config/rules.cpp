@@ -172,6 +172,7 @@ std::optional<Problem> find_problem(const ClusterFile& file) {
     check_sizes(rules, file.settings);
     check_model(rules, file);
     rules.within("testing.link_delay", file.link_delay, 0s, 1s);
+    rules.within("testing.centre_delay", file.centre_delay, 0s, 1s);
     rules.within("testing.round_trip_min", file.round_trip_min, 0s, 100us);
     check_places(rules, file);
     check_ports(rules, file);

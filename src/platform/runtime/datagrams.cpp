@@ -31,7 +31,7 @@ public:
           hop_min_(options.hop_min),
           shares_memory_(options.dial_nearby),
           socket_(std::move(socket)),
-          faults_(self_, std::move(faults), options.link_delay),
+          faults_(self_, std::move(faults), options.link_delay, options.centre_delay),
           ledgers_(std::move(ledgers)),
           held_(held_max, Arrival{}) {
         held_.clear();  // It was filled so that its pages are mapped.
@@ -117,7 +117,7 @@ private:
         faults_.refresh(sent);
         if (faults_.loses_to(to)) return std::nullopt;
         Datagram datagram{.sent = sent,
-                          .delay = std::max(faults_.delay(), hop_min_),
+                          .delay = std::max(faults_.delay_to(to), hop_min_),
                           .from = self_,
                           .type = frame.type,
                           .size = static_cast<std::uint16_t>(frame.body.size())};

@@ -11,8 +11,12 @@ namespace headroom::runtime {
 class FaultInjector {
 public:
     // `file` may be null.
-    FaultInjector(NodeId self, std::unique_ptr<FaultFile> file, Duration link_delay)
-        : self_(self), file_(std::move(file)), link_delay_(link_delay) {}
+    FaultInjector(NodeId self, std::unique_ptr<FaultFile> file, Duration link_delay,
+                  Duration centre_delay)
+        : self_(self),
+          file_(std::move(file)),
+          link_delay_(link_delay),
+          centre_delay_(centre_delay) {}
 
     void refresh(Instant real) {
         if (!file_) return;
@@ -39,22 +43,29 @@ public:
         return disk_delay_.load(std::memory_order_relaxed);
     }
 
-    [[nodiscard]] Duration delay() const { return link_delay_ + faults_.link_delay; }
+    [[nodiscard]] Duration delay_to(NodeId peer) const {
+        return link_delay_ + faults_.link_delay + (is_far(peer) ? centre_delay_ : Duration{});
+    }
     // Also true when a delay has just ended, so that new frames don't overtake held ones.
     [[nodiscard]] bool delays_to(NodeId peer) const {
-        return (delay() > Duration{} || !held_.empty()) && peer.role != Role::tool &&
-               self_.role != Role::tool;
+        return (delay_to(peer) > Duration{} || !held_[is_far(peer)].empty()) &&
+               peer.role != Role::tool && self_.role != Role::tool;
     }
     void hold(Instant real, NodeId to, Frame frame) {
-        held_.push_back({real + delay(), to, frame.type, {frame.body.begin(), frame.body.end()}});
+        held_[is_far(to)].push_back(
+            {real + delay_to(to), to, frame.type, {frame.body.begin(), frame.body.end()}});
     }
     // Passes on the frames that are due, and returns when the next one is.
     template <class Send>
     Instant release(Instant real, Send send) {
-        for (; !held_.empty() && held_.front().due <= real; held_.pop_front()) {
-            send(held_.front().to, Frame{held_.front().type, held_.front().body});
+        Instant next = Instant::max();
+        for (std::deque<Held>& held : held_) {
+            for (; !held.empty() && held.front().due <= real; held.pop_front()) {
+                send(held.front().to, Frame{held.front().type, held.front().body});
+            }
+            if (!held.empty()) next = std::min(next, held.front().due);
         }
-        return held_.empty() ? Instant::max() : held_.front().due;
+        return next;
     }
 
 private:
@@ -65,6 +76,12 @@ private:
         Buffer body;
     };
 
+    // Keepers and risk workers stand beside the ledgers.
+    [[nodiscard]] bool is_far(NodeId peer) const {
+        const Role other = self_.role == Role::ledger ? peer.role : self_.role;
+        return (self_.role == Role::ledger) != (peer.role == Role::ledger) &&
+               other != Role::keeper && other != Role::risk;
+    }
     [[nodiscard]] Duration drift_since(Instant real, std::int32_t ppm) const {
         return Duration{static_cast<std::int64_t>(seconds_in(real - drift_from_) * 1e3 * ppm)};
     }
@@ -72,11 +89,12 @@ private:
     NodeId self_;
     std::unique_ptr<FaultFile> file_;
     Duration link_delay_;
+    Duration centre_delay_;
     Faults faults_;
     Instant drift_from_;
     Duration drifted_{};
     std::atomic<Duration> disk_delay_{};
-    std::deque<Held> held_;
+    std::array<std::deque<Held>, 2> held_;  // By is_far().
 };
 
 }  // namespace headroom::runtime

@@ -40,8 +40,9 @@ struct LoopOptions {
     std::filesystem::path fault_file;      // If not empty, the loop obeys it (see faults.h).
     std::filesystem::path disk_folder;     // If not empty, pongs tell of its free space.
     Duration link_delay{};                 // Added to all that is sent to other nodes.
-    Duration hop_min{};                    // No frame arrives sooner; see hop.h.
-    bool dial_nearby = true;               // Reach peers on this machine through shared memory.
+    Duration centre_delay{};  // And this between a ledger and any but its keepers and workers.
+    Duration hop_min{};       // No frame arrives sooner; see hop.h.
+    bool dial_nearby = true;  // Reach peers on this machine through shared memory.
     // A peer that falls further behind than this loses its connection and what was queued.
     std::size_t queue_bytes_max = 2 * frame_bytes_max;
     std::shared_ptr<Locator> locator;  // If set, what it knows overrides `addresses`.
