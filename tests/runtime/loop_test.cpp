@@ -107,6 +107,18 @@ TEST_F(LoopTest, FindsAPeerThatStartsLateAndThenRestarts) {
     }
 }
 
+TEST_F(LoopTest, FindsAPeerAtItsStandbysAddressThoughAFrozenOneListensAtItsOwn) {
+    LoopOptions both = options(left_id), moved = options(right_id);
+    const Port other;
+    both.standbys[right_id] = moved.addresses[right_id] = other.address();
+    const auto frozen = support::must(Loop::open(options(right_id)));
+    Peer left(both);
+    left.send(right_id, {1});
+    settle(left);
+    Peer standby(moved);
+    EXPECT_TRUE(left.reach(standby));
+}
+
 TEST_F(LoopTest, SaysWhenAPeerHangsUp) {
     Peer left(options(left_id));
     {

@@ -8,8 +8,8 @@ namespace headroom {
 namespace {
 
 constexpr std::array<std::string_view, role_count> role_names{
-    "gateway",  "ledger", "keeper",  "risk", "prices",
-    "exchange", "feed",   "console", "tool", "archiver"};
+    "gateway", "ledger",  "keeper", "risk",     "prices", "exchange",
+    "feed",    "console", "tool",   "archiver", "standby"};
 constexpr std::array<std::string_view, 14> trace_names{
     "unknown",        "run_started",   "run_price",      "run_computed",     "run_completed",
     "run_closable",   "fill_saved",    "lease_renewed",  "reclaimed",        "leading",

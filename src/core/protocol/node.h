@@ -26,8 +26,9 @@ enum class Role : std::uint32_t {
     console,
     tool,
     archiver,  // Histories store these numbers, so new roles come last.
+    standby,   // Of the adapter with its index. While it serves, it is that exchange too.
 };
-inline constexpr std::uint32_t role_count = 10;
+inline constexpr std::uint32_t role_count = 11;
 
 struct NodeId {
     Role role = Role::tool;

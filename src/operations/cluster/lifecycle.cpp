@@ -180,13 +180,19 @@ Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Du
 Result<std::size_t> down(const config::ClusterFile& file, const Selection& selection) {
     auto rest = select(file, started_here(file), selection);
     if (!rest) return tl::unexpected(rest.error());
-    // Gateways go first, while their last records can still be saved.
-    Names gateways;
-    std::copy_if(rest->begin(), rest->end(), std::back_inserter(gateways),
-                 [](const std::string& name) { return config::role_of(name) == "gateway"; });
-    return stop_together(file, gateways).and_then([&](std::size_t first) {
-        return stop_together(file, *rest).map([&](std::size_t then) { return first + then; });
-    });
+    // Gateways go first and adapters next, while their last records can still be saved.
+    Names gateways, adapters;
+    for (const std::string& name : *rest) {
+        if (is_chosen({"gateway"}, name)) gateways.push_back(name);
+        if (is_chosen({"exchange", "standby"}, name)) adapters.push_back(name);
+    }
+    std::size_t count = 0;
+    for (const Names& group : {gateways, adapters, *rest}) {
+        const auto stopped = stop_together(file, group);
+        if (!stopped) return tl::unexpected(stopped.error());
+        count += *stopped;
+    }
+    return count;
 }
 
 }  // namespace headroom::cluster

@@ -19,10 +19,11 @@ using Path = std::filesystem::path;
 struct Placement {
     std::string host;
     std::uint16_t port = 0;
-    std::uint16_t fix_port = 0;     // Gateways.
-    std::uint16_t binary_port = 0;  // Gateways.
-    std::uint16_t http_port = 0;    // The console.
-    std::uint16_t peer_port = 0;    // etcd members.
+    std::uint16_t fix_port = 0;       // Gateways.
+    std::uint16_t binary_port = 0;    // Gateways.
+    std::uint16_t http_port = 0;      // The console.
+    std::uint16_t peer_port = 0;      // etcd members.
+    std::uint16_t exchange_port = 0;  // Standbys.
     std::vector<int> cpus;
     // An exchange with one of these is an adapter to a real venue: ours for FIX, or the firm's own.
     std::string venue_file;  // From the cluster file's folder.
@@ -99,6 +100,8 @@ struct ClusterFile {
     [[nodiscard]] runtime::Address fix_address(std::uint32_t gateway) const;
     [[nodiscard]] runtime::Address binary_address(std::uint32_t gateway) const;
     [[nodiscard]] runtime::Address console_address() const;
+    // Where the exchange is while its standby serves. Empty if it has none.
+    [[nodiscard]] std::optional<runtime::Address> standby_address(std::uint32_t exchange) const;
     [[nodiscard]] runtime::Address etcd_client_address(std::uint32_t member) const;
     [[nodiscard]] runtime::Address etcd_peer_address(std::uint32_t member) const;
 

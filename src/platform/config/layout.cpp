@@ -15,9 +15,9 @@ namespace {
 using runtime::Address;
 
 // Each comes after those that it would dial, so that few first attempts fail.
-constexpr std::array starting_order{Role::keeper,   Role::feed,     Role::prices,
-                                    Role::exchange, Role::ledger,   Role::risk,
-                                    Role::gateway,  Role::archiver, Role::console};
+constexpr std::array starting_order{Role::keeper,  Role::feed,   Role::prices,  Role::exchange,
+                                    Role::ledger,  Role::risk,   Role::gateway, Role::archiver,
+                                    Role::console, Role::standby};
 
 std::string file_name(std::string name) {
     std::replace(name.begin(), name.end(), ':', '-');
@@ -64,6 +64,8 @@ std::uint32_t ClusterFile::count(Role role) const {
             return consoles;
         case Role::archiver:
             return settings.archivers;
+        case Role::standby:
+            return nodes(role).size();
         case Role::tool:
             break;
     }
@@ -72,7 +74,11 @@ std::uint32_t ClusterFile::count(Role role) const {
 
 std::vector<NodeId> ClusterFile::nodes(Role role) const {
     std::vector<NodeId> all;
-    for (std::uint32_t index = 0; index < count(role); ++index) all.push_back({role, index});
+    const bool is_standby = role == Role::standby;  // It exists if it has a table.
+    for (std::uint32_t index = 0; index < count(is_standby ? Role::exchange : role); ++index) {
+        if (!is_standby || placements.contains(node_name({role, index})))
+            all.push_back({role, index});
+    }
     return all;
 }
 
@@ -107,6 +113,8 @@ std::vector<Address> ClusterFile::addresses_of(const std::string& name) const {
         return {etcd_client_address(member), etcd_peer_address(member)};
     }
     if (node->role == Role::console) return {address(*node), console_address()};
+    if (node->role == Role::standby)
+        return {address(*node), place(*this, *node, &Placement::exchange_port, 1)};
     if (node->role != Role::gateway) return {address(*node)};
     return {address(*node), binary_address(node->index), fix_address(node->index)};
 }
@@ -138,6 +146,11 @@ Address ClusterFile::fix_address(std::uint32_t gateway) const {
 
 Address ClusterFile::console_address() const {
     return place(*this, {Role::console, 0}, &Placement::http_port, 1);
+}
+
+std::optional<Address> ClusterFile::standby_address(std::uint32_t exchange) const {
+    const std::string name = node_name({Role::standby, exchange});
+    return placements.contains(name) ? std::optional(addresses_of(name).back()) : std::nullopt;
 }
 
 Address ClusterFile::etcd_client_address(std::uint32_t member) const {
@@ -202,6 +215,9 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     for (const Role role : starting_order) {
         for (const NodeId node : file.nodes(role)) options.addresses[node] = file.address(node);
     }
+    for (const NodeId node : file.nodes(Role::exchange)) {
+        if (const auto other = file.standby_address(node.index)) options.standbys[node] = *other;
+    }
     // With no simulated feed, the firm's own takes its place.
     options.addresses[{Role::feed, 0}] = file.address({Role::feed, 0});
     options.dial_nearby = file.shared_memory;
@@ -209,7 +225,7 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
     if (self.role == Role::keeper || self.role == Role::ledger || self.role == Role::archiver) {
         options.disk_folder = file.disk_folder(self);
     }
-    if (!options.disk_folder.empty() || self.role == Role::exchange) {
+    if (!options.disk_folder.empty() || self.role == Role::exchange || self.role == Role::standby) {
         const auto cluster = cluster_id(file);
         if (!cluster) return tl::unexpected(cluster.error());
         options.terms["the cluster that founding.toml names"] = cluster_text(*cluster);

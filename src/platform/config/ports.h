@@ -32,6 +32,9 @@ constexpr PortRange ports_of(Role role) {
             return {32, 32};
         case Role::exchange:
             return {64, exchanges_max};
+        case Role::standby:
+            return {80, 8,
+                    2};  // As itself, and as its exchange. Exchanges from 16 on have these too.
         case Role::keeper:
             return {96, 64};
         case Role::risk:

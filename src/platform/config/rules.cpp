@@ -135,6 +135,16 @@ void check_places(Rules& rules, const ClusterFile& file) {
         rules.require(placement.venue_file.empty() || placement.command.empty(), {"nodes." + name},
                       name + " can have a venue_file or a command, but not both");
     }
+    for (const NodeId standby : file.nodes(Role::standby)) {
+        const std::string name = node_name(standby);
+        const auto own = file.placements.find(node_name({Role::exchange, standby.index}));
+        rules.require(own != file.placements.end() && own->second.is_adapter(), {"nodes." + name},
+                      name + " needs an exchange with a venue_file or a command");
+        const Placement& placement = file.placements.at(name);
+        rules.require(standby.index < ports_of(Role::standby).nodes_max ||
+                          (placement.port != 0 && placement.exchange_port != 0),
+                      {"nodes." + name}, name + " needs a port and an exchange_port");
+    }
     const bool local = file.is_on_one_machine();
     for (const std::string& name : names) {
         rules.require(local || !runtime::Address{file.host_of(name)}.is_loopback(),

@@ -169,4 +169,15 @@ Result<std::unique_ptr<Member>> Member::join(const config::ClusterFile& file, No
     return std::make_unique<RegisteredMember>(file, std::move(*loop));
 }
 
+Result<std::unique_ptr<Member>> Member::stand_in(const config::ClusterFile& file, NodeId self) {
+    auto loop = config::loop_options(file, self).and_then([&](runtime::LoopOptions options) {
+        options.addresses[self] = options.standbys.at(self);
+        if (file.fault_hooks)
+            options.fault_file = file.fault_file(node_name({Role::standby, self.index}));
+        return runtime::Loop::open(std::move(options));
+    });
+    if (!loop) return tl::unexpected(loop.error());
+    return std::make_unique<RegisteredMember>(file, std::move(*loop));
+}
+
 }  // namespace headroom::directory

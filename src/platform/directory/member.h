@@ -10,6 +10,8 @@ public:
     // Listens, and starts a background thread that registers the node and looks for new ones. It
     // never waits for etcd, and works without it.
     static Result<std::unique_ptr<Member>> join(const config::ClusterFile& file, NodeId self);
+    // For a standby that serves as this exchange. The directory keeps the exchange's own address.
+    static Result<std::unique_ptr<Member>> stand_in(const config::ClusterFile& file, NodeId self);
     virtual ~Member() = default;
 
     virtual runtime::Loop& loop() = 0;

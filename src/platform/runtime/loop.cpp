@@ -80,6 +80,13 @@ public:
                 warn(fmt::format("{}: {}", node_name(node), resolved.error()));
             }
         }
+        for (const auto& [node, address] : options_.standbys) {
+            if (const auto resolved = resolve(address)) {
+                network_.set_standby(node, *resolved);
+            } else {
+                warn(fmt::format("the standby of {}: {}", node_name(node), resolved.error()));
+            }
+        }
         const auto own = addresses.find(self_);
         return own == addresses.end() ? Result<>{} : network_.listen(own->second);
     }

@@ -45,7 +45,8 @@ struct LoopOptions {
     bool dial_nearby = true;  // Reach peers on this machine through shared memory.
     // A peer that falls further behind than this loses its connection and what was queued.
     std::size_t queue_bytes_max = 2 * frame_bytes_max;
-    std::shared_ptr<Locator> locator;  // If set, what it knows overrides `addresses`.
+    std::shared_ptr<Locator> locator;    // If set, what it knows overrides `addresses`.
+    std::map<NodeId, Address> standbys;  // Where these nodes may be instead.
 };
 
 class Datagrams;
