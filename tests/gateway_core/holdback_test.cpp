@@ -111,5 +111,34 @@ TEST_F(Holdbacks, AnOrderThatHasWaitedTooLongNeverTrades) {
     EXPECT_THAT(kinds, ElementsAre(ReportKind::rejected));
 }
 
+using AtOnce = Guest;
+
+TEST_F(AtOnce, NoRequestWaitsForATickOrAConfirmation) {
+    start();
+    std::size_t sent = 0;
+    world().on_send = [&](NodeId from, NodeId /*to*/, Frame frame) {
+        if (from == node && frame.type == OrderBatch::type) {
+            sent += wire::decode<OrderBatch>(frame.body).value().requests.size();
+        }
+        return true;
+    };
+    const auto sent_by_now = [&] {
+        core->send_orders(world().clock(node));
+        return sent;
+    };
+    const Token first = checker().check(order(roomy, 1)).token;
+    EXPECT_EQ(sent_by_now(), 1U);
+    ASSERT_TRUE(checker().cancel(first));
+    EXPECT_EQ(sent_by_now(), 2U);
+
+    ASSERT_TRUE(checker().send_through({connection}));
+    const Order held = order(roomy, 1);
+    ASSERT_EQ(checker().check(held).verdict, Verdict::approve);
+    EXPECT_EQ(sent_by_now(), 2U);
+    ASSERT_TRUE(checker().send_through(held.id));
+    EXPECT_EQ(sent_by_now(), 3U);
+    world().on_send = {};
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -48,7 +48,7 @@ void Core::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Core::bequeath_cancels() {
-    for (const OrderRequest& cancel : life_->waiting_cancels()) {
+    for (const OrderRequest& cancel : life_->flow().waiting_cancels()) {
         const Token token{Incarnation{cancel.replaces}, cancel.serial, cancel.unit_charge};
         if (!checker_.leave_cancel(token, cancel.account)) {
             return around_.host.log(Severity::alert,
@@ -59,10 +59,15 @@ void Core::bequeath_cancels() {
     checker_.leave_omissions();
 }
 
+void Core::send_orders(Instant now) {
+    around_.sends_at_once = true;
+    life_->read_ring(now);
+}
+
 Instant Core::on_tick(Instant now) {
     life_->before_prices();
     const PriceGuard::Moved moved = market_.on_tick(now);
-    life_->take_reports();
+    life_->flow().take_reports();
     if (life_->ended()) {
         const Incarnation ended = board_.incarnation.load();
         around_.host.log(
@@ -72,10 +77,10 @@ Instant Core::on_tick(Instant now) {
         around_.host.trace(
             make_trace(TraceKind::incarnation_ended, index_, ended, around_.ring.tail()));
         checker_.note_end(ended);
-        const std::vector<OrderRequest> cancels = life_->waiting_cancels();
+        const std::vector<OrderRequest> cancels = life_->flow().waiting_cancels();
         life_.reset();
         life_ = begin_life();
-        life_->inherit(cancels);
+        life_->flow().inherit(cancels);
     }
     life_->on_prices(now, moved);
     const bool behind = life_->read_ring(now);

@@ -25,6 +25,8 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override;
     Instant on_tick(Instant now) override;
+    // Between ticks, for an agent that spins. From then on no request waits for others to join it.
+    void send_orders(Instant now);
 
     [[nodiscard]] Checker& checker() { return checker_; }
     // Once both threads have stopped: leaves the cancels that no exchange has confirmed in the

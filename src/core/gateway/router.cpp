@@ -187,13 +187,13 @@ void Router::set_edition(Instant now, std::uint32_t edition) {
     }
 }
 
-void Router::flush(Instant now) {
+void Router::flush(Instant now, bool may_gather) {
     batch_.login = incarnation_;
     for (std::uint32_t exchange = 0; exchange < logins_.size(); ++exchange) {
         Login& login = logins_[exchange];
         withdraw_stale(now, login);
         // A quiet login sends at once. A busy one gathers while its last batch is on the way.
-        if (login.requests.in_flight() && now - login.sent_at < gather_max_) continue;
+        if (may_gather && login.requests.in_flight() && now - login.sent_at < gather_max_) continue;
         do {
             batch_.first = login.requests.take_batch(now, batch_.requests);
             const Duration silence_max = login.owes_confirmation ? confirm_within : heartbeat;

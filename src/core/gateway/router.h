@@ -68,7 +68,7 @@ public:
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
     void on_query(NodeId from, const RequestsQuery& query);
     void set_edition(Instant now, std::uint32_t edition);
-    void flush(Instant now);
+    void flush(Instant now, bool may_gather);
     void prefetch() const { prefetch_start(logins_, SIZE_MAX); }
 
     // A bit for each exchange that has left a request unconfirmed for too long, or too many.

@@ -1,0 +1,349 @@
+#include "gateway/order_flow.h"
+
+#include "gateway/batches.h"
+#include "gateway/cover.h"
+
+namespace headroom::gateway {
+namespace {
+
+// About a millisecond of work, after which prices and leases get their turn.
+constexpr std::uint64_t records_per_turn = 512;
+
+OrderRequest foreign_cancel_of(const RingRecord& record) {
+    return {.serial = record.related,
+            .replaces = raw(record.incarnation),
+            .unit_charge = record.unit_charge,
+            .account = record.account,
+            .kind = RequestKind::foreign_cancel};
+}
+
+}  // namespace
+
+// Reading starts at the tail, so whatever the last incarnation left unsaved goes into this journal.
+OrderFlow::OrderFlow(Surroundings& around, Incarnation incarnation, Purses& purses,
+                     Closings& closings, OpenOrders& orders, Routing& routing)
+    : around_(around),
+      incarnation_(incarnation),
+      purses_(purses),
+      closings_(closings),
+      orders_(orders),
+      routing_(routing),
+      stops_(around, orders),
+      recorder_(around.host, around.settings, incarnation, around.ring, around.board,
+                around.counts),
+      foreign_cancels_(around.settings),
+      mass_cancels_(around.host, around.settings, routing.router(), incarnation),
+      next_position_(around.ring.tail()) {}
+
+void OrderFlow::on_message(Instant now, NodeId from, Frame frame) {
+    if (recorder_.on_message(now, from, frame)) return;
+    if (from.role == Role::gateway &&
+        mass_cancels_.on_message(now, from, frame, around_.ring.head(),
+                                 routing_.holdback().passed_of(next_position_))) {
+        return;
+    }
+    const std::span<const Report> fresh = routing_.on_message(now, from, frame);
+    reports_.insert(reports_.end(), fresh.begin(), fresh.end());
+}
+
+void OrderFlow::flush(Instant now) {
+    Router& router = routing_.router();
+    for (const OrderRequest& cancel : foreign_cancels_.take_due(now)) router.route_to_all(cancel);
+    mass_cancels_.on_tick(now);
+    routing_.on_tick(now);
+    recorder_.flush(now, next_position_);
+    if (router.is_idle()) publish(around_.routed_serial, next_position_);
+
+    Reason overload = Reason::none;
+    // Reports that the caller has not polled count too, or they would pile up all day.
+    if (orders_.size() + around_.undelivered.size() >= around_.settings.open_orders_max) {
+        overload = Reason::too_many_orders;
+    }
+    if (recorder_.backlog(now) > around_.settings.unsaved_age_max) {
+        overload = Reason::journal_behind;
+    }
+    if (!lost_count_) publish(around_.board.overload, overload);
+}
+
+bool OrderFlow::read_ring(Instant now) {
+    const std::uint64_t count = std::min(around_.ring.head() - next_position_, records_per_turn);
+    const std::uint64_t end = next_position_ + count;
+    if (count != 0) recorder_.set_clocks(now, around_.host.wall_ns());
+    while (next_position_ < end) read_records(std::min(end, next_position_ + tuning::batch_max));
+    return count == records_per_turn;
+}
+
+void OrderFlow::prefetch_records(std::uint64_t end) {
+    const Ring& ring = around_.ring;
+    const Board& board = around_.board;
+    for (std::uint64_t position = next_position_; position < end; ++position) {
+        ring.prefetch(position);
+    }
+    for (int stage = 0; stage < Claims::open_stages; ++stage) {
+        for (std::uint64_t position = next_position_; position < end; ++position) {
+            const RingRecord& record = ring.at(position);
+            if (record.entry > Entry::held_approval ||
+                raw(record.account) >= board.accounts.size() ||
+                index_of(record.instrument) >= board.instrument_count.load()) {
+                continue;
+            }
+            if (record.approves()) {
+                orders_.claims().prefetch_to_open(record.account, record.instrument, stage);
+                continue;
+            }
+            around_.denials.prefetch(record.account, stage);
+            if (stage != 0) continue;
+            purses_.prefetch(record.account);
+            prefetch_to_read(&board.accounts[raw(record.account)]);
+        }
+    }
+}
+
+void OrderFlow::read_records(std::uint64_t end) {
+    const Ring& ring = around_.ring;
+    prefetch_records(end);
+    while (next_position_ < end) {
+        const RingRecord& record = ring.at(next_position_);
+        const std::uint64_t serial = ++next_position_;
+        recorder_.add(serial, record);
+        if (record.incarnation == incarnation_) {
+            on_record(serial, record);
+        } else if (serial > around_.first_unseen) {
+            on_foreign_record(serial, record);
+        } else if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
+            // It may never have left, and a repeat does no harm.
+            route_foreign_cancel(foreign_cancel_of(record), false);
+        }
+    }
+    around_.first_unseen = std::max(around_.first_unseen, end);
+}
+
+void OrderFlow::on_foreign_record(std::uint64_t serial, const RingRecord& record) {
+    if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
+        // A caller that has not heard of the restart would take a report for the whole story.
+        route_foreign_cancel(foreign_cancel_of(record), record.entry == Entry::foreign_cancel);
+    } else if (record.entry == Entry::mass_cancel) {
+        on_mass_cancel(serial, record);
+    } else if (record.approves()) {
+        // Its incarnation ended without seeing this debit, and so took too much off the Board.
+        around_.board.accounts[raw(record.account)].free_micros.fetch_add(record.charge.micros);
+    }
+}
+
+void OrderFlow::on_record(std::uint64_t serial, const RingRecord& record) {
+    if (record.check_ns != 0) count_duration(around_.counts.check_ns, Duration{record.check_ns});
+    switch (record.entry) {
+        case Entry::answer:
+        case Entry::held_approval:
+            ++around_.counts.answers[raw(record.reason) % around_.counts.answers.size()];
+            return record.approves() ? on_approval(serial, record) : on_shortage(serial, record);
+        case Entry::wish:
+            return on_shortage(serial, record);
+        case Entry::release:
+            return record.related == 0 ? routing_.send_through(record) : on_held_settled(record);
+        case Entry::withdrawal:
+            return on_held_settled(record);
+        case Entry::cancel:
+        case Entry::foreign_cancel:
+            return on_cancel(record.related);
+        case Entry::mass_cancel:
+            return on_mass_cancel(serial, record);
+        case Entry::right:
+            return closings_.on_taken(record.decided, right_of(record), record.quantity);
+        case Entry::excuse:
+        case Entry::excuse_wish:
+        case Entry::handling:
+        case Entry::labels:
+        case Entry::cancel_labels:
+            return;
+        case Entry::report:
+            if (!around_.own_exchange_connection) return;
+            return on_report(
+                {{incarnation_, record.related}, record.price, record.quantity, record.report});
+    }
+}
+
+void OrderFlow::on_approval(std::uint64_t serial, const RingRecord& record) {
+    purses_.on_order(record);
+    around_.market.guard().on_order(record.account);
+    if (record.unit_charge == covered_charge) [[unlikely]] {
+        closings_.on_taken(record.decided, right_of(record).with(Right::cover),
+                           record.charge.micros / covered_charge.micros);
+    }
+    const RingRecord& claim =
+        record.closes && record.has_handling ? stops_.as_marked(serial, record) : record;
+    if (record.related == 0) {
+        orders_.add(serial, claim);
+    } else if (stops_.worsens_live_stop(serial, record) || !orders_.amend(serial, claim)) {
+        if (!around_.own_exchange_connection) return reject_amend(serial, record);
+        orders_.add_unfitting_amend(serial, claim);
+    }
+    if (record.has_handling) stops_.note(serial, record);
+    routing_.on_approval(serial, record, recorder_.venue_labels());
+}
+
+void OrderFlow::reject_amend(std::uint64_t serial, const RingRecord& record) {
+    const Report report{.token = {incarnation_, serial, record.unit_charge},
+                        .kind = ReportKind::amend_rejected};
+    recorder_.add(report);
+    orders_.on_amend_dropped(serial, record.related);
+    if (record.entry != Entry::held_approval) return deliver(report);
+    held_rejections_.emplace(serial, report);
+}
+
+void OrderFlow::on_shortage(std::uint64_t serial, const RingRecord& record) {
+    if (raw(record.account) >= around_.board.accounts.size()) return;
+    if (record.entry != Entry::wish) around_.denials.add(record, purses_[record.account].free());
+    if (index_of(record.instrument) >= around_.board.instrument_count.load()) return;
+    const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere ||
+                      record.reason == Reason::price_move || record.reason == Reason::recalled;
+    if (!asks && record.reason != Reason::no_headroom) return;
+    purses_.on_order(record);
+    around_.market.guard().on_order(record.account);
+    if (asks && (record.closes || orders_.is_limited(record.account))) want_right(record);
+    if (!asks || record.unit_charge <= Money{}) return;
+    if (may_have_cover(around_.board.model.source, record.closes)) want_cover(serial, record);
+    const bool waits = record.entry == Entry::wish;
+    if (!purses_.on_refusal(record.account, record.charge, waits)) return;
+    // An amend's extra charge is taken for so many more lots. One that is free may lack weight.
+    const Money charge = record.charge == Money{} ? record.unit_charge : record.charge;
+    const auto losses =
+        orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
+                                   to_double(charge) / to_double(record.unit_charge));
+    purses_.on_shortage(record.account, losses, around_.market.guard().cells(record.instrument),
+                        waits);
+}
+
+void OrderFlow::want_right(const RingRecord& record) {
+    const OpenOrder* old = record.related == 0 ? nullptr : orders_.find(record.related);
+    const Quantity lots = record.quantity - (old != nullptr ? old->quantity : 0);
+    if (lots <= 0 || (record.closes && record.related != 0)) return;
+    closings_.want(record.decided, right_of(record), lots);
+    // The ledger must know of any fill here that has added to the position.
+    purses_.make_due(record.account);
+}
+
+void OrderFlow::want_cover(std::uint64_t serial, const RingRecord& record) {
+    const OpenOrder* old = record.related == 0 ? nullptr : orders_.find(record.related);
+    if (record.related != 0 && (old == nullptr || old->unit_charge != covered_charge)) return;
+    const bool is_stopped =
+        around_.board.accounts[raw(record.account)].terms.load().stop != Reason::none;
+    if (!is_stopped && record.charge <= purses_[record.account].free()) return;
+    closings_.want(
+        record.decided, right_of(record).with(Right::cover),
+        std::max(0, record.quantity - (old != nullptr ? old->quantity : 0)),
+        bid_of(around_.ring.handling_at(serial - 1), record.closes, record.side, record.price,
+               record.is_market, around_.board.value_of(record.instrument)));
+}
+
+void OrderFlow::end_unsent(const OrderRequest& order, CancelCause cause) {
+    on_report({.token = {incarnation_, order.serial, order.unit_charge},
+               .price = order.price,
+               .quantity = order.quantity,
+               .kind = ReportKind::cancelled,
+               .cause_number = raw(cause),
+               .asker = static_cast<std::uint16_t>(gateway_of(incarnation_))});
+}
+
+void OrderFlow::on_held_settled(const RingRecord& record) {
+    if (const auto rejection = held_rejections_.extract(record.related)) {
+        if (record.entry == Entry::release) deliver(rejection.mapped());
+        return;
+    }
+    const bool is_withdrawn = record.entry == Entry::withdrawal;
+    if (routing_.settle_held(record.related, !is_withdrawn) && is_withdrawn) {
+        orders_.on_report({.token = {incarnation_, record.related}, .kind = ReportKind::rejected});
+    }
+}
+
+// With an amend on its way, either token may be the one in force when the cancel arrives.
+void OrderFlow::on_cancel(std::uint64_t serial) {
+    serial = orders_.latest_serial(serial);
+    const OpenOrder* order = orders_.find(serial);
+    if (around_.own_exchange_connection) return;
+    if (order == nullptr) {
+        // Its exchange still knows the token, if the order is open.
+        if (!orders_.may_have_forgotten_amend_of(serial)) return;
+        return routing_.router().route_to_all(
+            {.serial = serial, .account = any_account, .kind = RequestKind::cancel});
+    }
+    for (const std::uint64_t token : orders_.serials_of(serial)) {
+        if (const auto unsent = routing_.holdback().take_order(token)) {
+            return end_unsent(unsent->request, CancelCause::request);
+        }
+        if (token == 0) continue;
+        routing_.router().route_cancel(token, order->account, order->instrument,
+                                       recorder_.venue_labels_of_cancel(serial));
+    }
+}
+
+// New orders then take the places of those that ended, while they are still in the cache.
+void OrderFlow::take_reports() {
+    in_batches(std::span(reports_), [&](std::span<const Report> some) {
+        orders_.prefetch(some);
+        for (const Report& report : some) on_report(report);
+    });
+    reports_.clear();
+}
+
+void OrderFlow::route_foreign_cancel(const OrderRequest& cancel, bool is_awaited) {
+    if (around_.own_exchange_connection) return;
+    foreign_cancels_.on_sent(cancel, is_awaited);
+    routing_.router().route_to_all(cancel);
+}
+
+std::vector<OrderRequest> OrderFlow::waiting_cancels() {
+    std::vector<OrderRequest> cancels = routing_.router().waiting_cancels();
+    std::ranges::copy(foreign_cancels_.postponed(), std::back_inserter(cancels));
+    return cancels;
+}
+
+void OrderFlow::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
+    if (around_.own_exchange_connection) return;
+    const OrderRequest request{.serial = serial,
+                               .account = record.account,
+                               .instrument = record.instrument,
+                               .kind = RequestKind::mass_cancel};
+    // A caller that asked an earlier incarnation hears of the restart instead.
+    if (record.incarnation == incarnation_) {
+        const auto unsent = routing_.holdback().take_orders(record.account, record.instrument);
+        for (const auto& parcel : unsent) end_unsent(parcel.request, CancelCause::mass_request);
+        mass_cancels_.on_asked(request, static_cast<std::int32_t>(unsent.size()));
+    }
+    routing_.router().route_to_all(request);
+}
+
+void OrderFlow::on_report(const Report& report) {
+    if (report.kind == ReportKind::mass_cancelled) [[unlikely]] {
+        if (const auto total = mass_cancels_.on_answer(report)) deliver(*total);
+        return;
+    }
+    if (report.token.incarnation != incarnation_) [[unlikely]] {
+        // The ledger or the order's own gateway books it, from the exchange's own word.
+        if (const auto outcome = foreign_cancels_.on_report(report)) deliver(*outcome);
+        return;
+    }
+    // A bust or correction frees no charge here. The ledger books it from the drop copy.
+    if (report.kind > ReportKind::mass_cancelled) [[unlikely]] {
+        recorder_.add(report);
+        return deliver(report);
+    }
+    if (!orders_.on_report(report) && !std::exchange(lost_count_, true)) {
+        // The ledger's books are whole, and take over from those of an incarnation that has ended.
+        around_.board.overload.store(Reason::stale_connection);
+        around_.host.log(Severity::alert,
+                         fmt::format("a fill of {} came for serial {}, which is no order that this "
+                                     "gateway remembers; its incarnation ends",
+                                     report.quantity, report.token.serial));
+    }
+    recorder_.add(report);
+    deliver(report);
+}
+
+void OrderFlow::deliver(const Report& report) {
+    if (around_.deliver_reports && !around_.own_exchange_connection) {
+        around_.undelivered.push_back(report);
+    }
+}
+
+}  // namespace headroom::gateway

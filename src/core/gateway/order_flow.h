@@ -1,0 +1,72 @@
+// What the check thread asks for through the ring, and what the exchanges report: each goes to the
+// journal, to the books of open orders, and on to an exchange or back to the caller.
+#pragma once
+
+#include "gateway/foreign_cancels.h"
+#include "gateway/mass_cancels.h"
+#include "gateway/recorder.h"
+#include "gateway/routing.h"
+#include "gateway/stop_orders.h"
+
+namespace headroom::gateway {
+
+class OrderFlow {
+public:
+    OrderFlow(Surroundings& around, Incarnation incarnation, Purses& purses, Closings& closings,
+              OpenOrders& orders, Routing& routing);
+
+    void on_message(Instant now, NodeId from, Frame frame);
+    [[nodiscard]] bool has_unread() const { return around_.ring.head() != next_position_; }
+    // True if the ring may hold more than one turn can take.
+    bool read_ring(Instant now);
+    void note_prices() { recorder_.note_prices(); }
+    void watch_stops() { stops_.watch(); }
+    // Those that have come since the last turn, from all exchanges together.
+    void take_reports();
+    void flush(Instant now);
+
+    // A cancel outlives the incarnation that took it.
+    [[nodiscard]] std::vector<OrderRequest> waiting_cancels();
+    void inherit(std::span<const OrderRequest> cancels) {
+        for (const OrderRequest& cancel : cancels) route_foreign_cancel(cancel, false);
+    }
+
+    [[nodiscard]] bool must_end() const {
+        return recorder_.sealed() || routing_.router().closed() || lost_count_;
+    }
+
+private:
+    void prefetch_records(std::uint64_t end);
+    void read_records(std::uint64_t end);
+    void on_record(std::uint64_t serial, const RingRecord& record);
+    void on_foreign_record(std::uint64_t serial, const RingRecord& record);
+    void on_approval(std::uint64_t serial, const RingRecord& record);
+    void reject_amend(std::uint64_t serial, const RingRecord& record);
+    void on_shortage(std::uint64_t serial, const RingRecord& record);
+    void want_cover(std::uint64_t serial, const RingRecord& record);
+    void on_cancel(std::uint64_t serial);
+    void route_foreign_cancel(const OrderRequest& cancel, bool is_awaited);
+    void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
+    void want_right(const RingRecord& record);
+    void end_unsent(const OrderRequest& order, CancelCause cause);
+    void on_held_settled(const RingRecord& record);
+    void on_report(const Report& report);
+    void deliver(const Report& report);
+
+    Surroundings& around_;
+    const Incarnation incarnation_;
+    Purses& purses_;
+    Closings& closings_;
+    OpenOrders& orders_;
+    Routing& routing_;
+    StopOrders stops_;
+    Recorder recorder_;
+    ForeignCancels foreign_cancels_;
+    MassCancels mass_cancels_;
+    std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
+    std::uint64_t next_position_;
+    std::vector<Report> reports_;
+    bool lost_count_ = false;  // A fill came that it can't charge to any account.
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,132 @@
+#include "gateway/routing.h"
+
+namespace headroom::gateway {
+namespace {
+
+// It is not called ready before the exchanges have answered, or a first order would be refused.
+constexpr Duration first_answer_wait = 1s;
+
+}  // namespace
+
+Routing::Routing(Surroundings& around, Incarnation incarnation)
+    : around_(around),
+      router_(around.host, around.settings, around.board, incarnation),
+      watch_(around.host, around.settings, around.own_exchange_connection) {
+    around.board.unreachable.store(UINT32_MAX);
+    around.board.exchanges_tried.store(false);
+}
+
+std::span<const Report> Routing::on_message(Instant now, NodeId from, Frame frame) {
+    Host& host = around_.host;
+    std::span<const Report> fresh;
+    host.dispatch(frame, batch_,
+                  [&](const ReportBatch& batch) { fresh = router_.on_reports(now, from, batch); });
+    host.dispatch<RequestsQuery>(frame, [&](const auto& query) { router_.on_query(from, query); });
+    host.dispatch<ExchangePong>(frame, [&](const ExchangePong& pong) {
+        watch_.on_pong(now, from, pong);
+        publish_routes(now);
+    });
+    host.dispatch<FillsBehind>(frame,
+                               [&](FillsBehind behind) { watch_.on_behind(now, from, behind); });
+    return fresh;
+}
+
+void Routing::on_update(Instant now, const BudgetUpdate& update) {
+    known_to_a_shard_ = true;
+    if (update.lease_renewed == Instant{}) return;
+    watch_.on_lease(now, update.shard, update.lease_renewed);
+    publish_routes(now);
+}
+
+void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
+                          const std::string& labels) {
+    const auto parcel = [&] {
+        return Router::Parcel{Router::request_for(serial, record, expiry_of(record)),
+                              around_.ring.handling_at(serial - 1), labels};
+    };
+    if (record.entry == Entry::held_approval) {
+        held_.try_emplace(serial, parcel());
+    } else if (around_.own_exchange_connection) {
+        return;
+    } else if (record.has_handling || !labels.empty() ||
+               holdback_.holds(record.connection, record.sequence)) {
+        route(parcel());
+    } else {
+        router_.route(serial, record, expiry_of(record));
+    }
+}
+
+bool Routing::settle_held(std::uint64_t serial, bool may_leave) {
+    const auto held = held_.find(serial);
+    if (held == held_.end()) return false;
+    if (may_leave && !around_.own_exchange_connection) route(std::move(held->second));
+    held_.erase(held);
+    return true;
+}
+
+// Only a shard that knows this incarnation would close its logins after its death.
+void Routing::send(Instant now) {
+    if (known_to_a_shard_ && !around_.own_exchange_connection) {
+        router_.flush(now, /*may_gather=*/!around_.sends_at_once);
+    }
+}
+
+void Routing::on_tick(Instant now) {
+    watch_.ping(now);
+    send(now);
+    publish_routes(now);
+}
+
+void Routing::withdraw_killed(Instant now) {
+    router_.withdraw([this](AccountId account) { return is_killed(account); });
+    holdback_.withdraw([this](AccountId account) { return is_killed(account); });
+    for (auto& [serial, held] : held_) {
+        if (is_killed(held.request.account)) held.request.expires = withdrawn;
+    }
+    look_for_kills_until_ = now + order_age_max(around_.settings);
+}
+
+bool Routing::is_killed(AccountId account) const {
+    const AccountLine& line = around_.board.accounts[raw(account)];
+    return line.terms.load().stop == Reason::kill_switch ||
+           around_.board.shards[line.shard].killed.load();
+}
+
+std::uint32_t Routing::expiry_of(const RingRecord& approval) const {
+    // Only an approval from about the time of a kill can have missed it. For the others, a look
+    // would take the account's line from the check thread for nothing.
+    if (approval.decided < look_for_kills_until_ && is_killed(approval.account)) return withdrawn;
+    const Settings& settings = around_.settings;
+    const bool held = approval.entry == Entry::held_approval;
+    return watch_.expiry(settings.topology.shard_of(approval.account),
+                         around_.board.exchange_of(approval.instrument), approval.decided,
+                         order_age_max(settings) + (held ? settings.answer_deadline : Duration{}));
+}
+
+void Routing::publish_routes(Instant now) {
+    const std::uint32_t unreachable = watch_.unreachable(now) | router_.behind();
+    Board& board = around_.board;
+    if (unreachable != 0) publish(board.backlogged, unreachable & router_.busy(now));
+    publish(board.unreachable, unreachable);
+    for (std::uint32_t shard = 0; shard < board.shards.size(); ++shard) {
+        publish(board.shards[shard].fills_behind, watch_.fills_behind(now, shard));
+    }
+    publish(board.foreign_cancels_full, router_.any_full());
+    if (began_at_ == Instant{}) began_at_ = now;
+    if (unreachable == 0 || now - began_at_ > first_answer_wait) {
+        publish(board.exchanges_tried, true);
+    }
+}
+
+void Routing::route(Router::Parcel parcel) {
+    const bool waits = holdback_.holds(parcel.request.connection, parcel.request.client_sequence);
+    waits ? holdback_.add(std::move(parcel)) : router_.route(std::move(parcel));
+}
+
+void Routing::send_through(const RingRecord& release) {
+    for (Router::Parcel& parcel : holdback_.send_through(release.connection, release.sequence)) {
+        router_.route(std::move(parcel));
+    }
+}
+
+}  // namespace headroom::gateway

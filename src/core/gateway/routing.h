@@ -1,0 +1,54 @@
+// The way of approved orders to the exchanges: when each may leave, until when it may trade, and
+// which exchanges the check may approve for.
+#pragma once
+
+#include "gateway/exchange_watch.h"
+#include "gateway/holdback.h"
+#include "gateway/router.h"
+#include "gateway/surroundings.h"
+
+namespace headroom::gateway {
+
+class Routing {
+public:
+    Routing(Surroundings& around, Incarnation incarnation);
+
+    // Gives the reports that are new, which are valid until the next call.
+    std::span<const Report> on_message(Instant now, NodeId from, Frame frame);
+    // Call it before the update's lease goes on the Board.
+    void on_update(Instant now, const BudgetUpdate& update);
+    void withdraw_killed(Instant now);
+
+    void on_approval(std::uint64_t serial, const RingRecord& record, const std::string& labels);
+    // False unless a stricter answer setting was holding that approval.
+    bool settle_held(std::uint64_t serial, bool may_leave);
+    void send_through(const RingRecord& release);
+
+    void send(Instant now);
+    void on_tick(Instant now);
+    void prefetch() const {
+        router_.prefetch();
+        watch_.prefetch();
+    }
+
+    [[nodiscard]] Router& router() { return router_; }
+    [[nodiscard]] Holdback& holdback() { return holdback_; }
+
+private:
+    [[nodiscard]] bool is_killed(AccountId account) const;
+    [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval) const;
+    void publish_routes(Instant now);
+    void route(Router::Parcel parcel);
+
+    Surroundings& around_;
+    Router router_;
+    Holdback holdback_;
+    ExchangeWatch watch_;
+    boost::unordered_flat_map<std::uint64_t, Router::Parcel> held_;  // By serial.
+    ReportBatch batch_;                                              // It is kept for its memory.
+    Instant began_at_;
+    Instant look_for_kills_until_;
+    bool known_to_a_shard_ = false;
+};
+
+}  // namespace headroom::gateway

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <deque>
+
+#include "gateway/denials.h"
+#include "gateway/market.h"
+
+namespace headroom::gateway {
+
+// What the process lends to each of its incarnations.
+struct Surroundings {
+    Host& host;
+    const Settings& settings;
+    Board& board;
+    Ring ring;
+    Market& market;
+    bool own_exchange_connection = false;
+    bool deliver_reports = false;
+    bool sends_at_once = false;
+    std::deque<Report> undelivered;  // Waiting for room in the check thread's queue.
+    GatewayView counts;
+    std::uint64_t first_unseen = 0;  // No incarnation has read the ring from here on.
+    Denials denials{board, host.wall_ns()};
+    // For any thread: the exchanges have confirmed all that the ring asked of them up to here.
+    std::atomic<std::uint64_t> routed_serial{0};
+};
+
+}  // namespace headroom::gateway
