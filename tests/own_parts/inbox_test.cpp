@@ -3,7 +3,6 @@
 #include "cluster/sample.h"
 #include "model/run.h"
 #include "publish/inbox.h"
-#include "support/known_issue.h"
 
 namespace headroom::publish {
 namespace {
@@ -18,6 +17,20 @@ protected:
         inbox.take_ticks(ticks);
         const auto found = std::ranges::find(ticks, id, &prices::Tick::underlying);
         return found == ticks.end() ? 0 : to_double(found->price);
+    }
+    [[nodiscard]] prices::Remark remark_on(InstrumentId id) const {
+        const auto found = std::ranges::find(ticks, id, &prices::Tick::underlying);
+        return {ticks.at(found - ticks.begin()).remark};
+    }
+    // Gives the put's next tick.
+    double stock_at(double amount) {
+        EXPECT_EQ(price("ACME", amount), FeedResult::taken);
+        return take_tick(put);
+    }
+    void quote_put(double true_stock, double volatility) {
+        const Contract contract = model::at_tick(firm.contract(put), price_near(volatility));
+        EXPECT_EQ(price("ACME-P100", model::value_of(contract, price_near(true_stock))),
+                  FeedResult::taken);
     }
 
     [[nodiscard]] std::shared_ptr<const Reference> with_stock(const std::string& symbol) const {
@@ -114,13 +127,62 @@ TEST_F(Published, ADiscountEndsWithThePrintOfTheUnderlyingThatMadeIt) {
 }
 
 TEST_F(Published, AVolatilityEndsWithThePrintOfTheUnderlyingThatImpliedIt) {
-    const Contract& contract = firm.contract(put);
-    ASSERT_EQ(price("ACME", 130), FeedResult::taken);
-    ASSERT_EQ(price("ACME-P100", model::value_of(contract, price_near(100))), FeedResult::taken);
-    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
-    const bool is_doubled = take_tick(put) > 2 * contract.volatility;
-    support::known_issue("volatility-from-a-false-print", is_doubled,
-                         {.right = false, .wrong = true});
+    const double stated = firm.contract(put).volatility;
+    for (const double print : {130, 102, 97}) {
+        stock_at(print);
+        quote_put(100, stated);
+        quote_put(100, stated);
+        ASSERT_GT(std::abs(take_tick(put) / stated - 1), 0.1) << print;
+        EXPECT_NEAR(stock_at(100), stated, 1e-4) << print;
+    }
+}
+
+TEST_F(Published, WhatAQuoteSaysAtBothPricesOutlivesAPrint) {
+    stock_at(130);
+    quote_put(100, 0.5);
+    EXPECT_NEAR(stock_at(100), 0.5, 1e-4);
+}
+
+TEST_F(Published, ARealSpikeLeavesNoFalseVolatilityEither) {
+    stock_at(110);
+    quote_put(110, firm.contract(put).volatility);
+    EXPECT_NEAR(stock_at(100), firm.contract(put).volatility, 1e-4);
+}
+
+TEST_F(Published, AVolatilityComesBackAfterAFalsePrintOfTheOldPrice) {
+    stock_at(130);
+    quote_put(130, 0.5);
+    ASSERT_LT(stock_at(100), 0.4);
+    EXPECT_NEAR(stock_at(130), 0.5, 1e-4);
+}
+
+TEST_F(Published, AConfirmedPriceKeepsItsVolatility) {
+    stock_at(130);
+    quote_put(130, 0.5);
+    ASSERT_EQ(inbox.put_confirmation("ACME"), FeedResult::taken);
+    EXPECT_NEAR(stock_at(100), 0.5, 1e-4);
+}
+
+TEST_F(Published, AQuoteAheadOfItsUnderlyingsFallIsUnprovedUntilTheNext) {
+    stock_at(100);
+    quote_put(80, 0.4);
+    const double read = take_tick(put);
+    EXPECT_FALSE(remark_on(put).is_unproved());
+    EXPECT_EQ(stock_at(100.5), 0);
+    EXPECT_EQ(stock_at(80), read);
+    EXPECT_TRUE(remark_on(put).is_unproved());
+    quote_put(80, 0.4);
+    EXPECT_NEAR(take_tick(put), 0.4, 1e-4);
+    EXPECT_FALSE(remark_on(put).is_unproved());
+}
+
+TEST_F(Published, APrintThatMakesAQuoteFitEndsNoDiscount) {
+    stock_at(80);
+    ASSERT_EQ(price("ACME-P100", 12), FeedResult::no_volatility_fits);
+    stock_at(95);
+    ASSERT_EQ(price("ACME-P100", 12), FeedResult::taken);
+    EXPECT_EQ(stock_at(80), firm.contract(put).volatility);
+    EXPECT_GT(remark_on(put).discount(), 8);
 }
 
 TEST_F(Published, AnOptionsPriceBecomesItsVolatility) {
@@ -192,6 +254,10 @@ TEST_F(Published, AnEarlierFeedsVolatilityStandsOnlyWhereThereIsNoOther) {
                              UnderlyingPrice{put, 0, price_near(0.8)}});
     EXPECT_DOUBLE_EQ(take_tick(call), 0.4);
     EXPECT_EQ(ticks.back().price, price_near(0.8));
+    EXPECT_TRUE(prices::Remark{ticks.back().remark}.is_inherited());
+    ASSERT_EQ(inbox.put_volatility("ACME-P100", 0.8), FeedResult::taken);
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.8);
+    EXPECT_EQ(ticks.back().remark, 0U);
 }
 
 TEST_F(Published, AnOptionsPriceIsNotReadAgainstAStocksFromBeforeItsSplit) {

@@ -34,8 +34,8 @@ void DoubtWatch::on_prices(std::span<const InstrumentId> changed) {
         if (index_of(id) >= marks_.ticks().size()) continue;
         const prices::Remark remark = market_.remark_on(id);
         if (remark.is_confirmed()) marks_.doubts.confirm(index_of(id));
-        marks_.discounts.set(id, remark.discount(), marks_.volatilities()[index_of(id)],
-                             marks_.doubts.is_feed_new());
+        if (market_.has_ticked(id) && !remark.is_inherited())
+            marks_.discounts.set(id, remark.discount());
     }
 }
 
@@ -50,8 +50,9 @@ bool DoubtWatch::on_tick(Instant now) {
     }
     confirm_arrivals();
     // A stock that waits may still be quoted in its old shares.
-    doubts.age(now, office_.settings.gain_wait,
-               [&](InstrumentId id) { return is_fresh && !books.is_awaited(id); });
+    doubts.age(now, office_.settings.gain_wait, [&](InstrumentId id) {
+        return is_fresh && !books.is_awaited(id) && !market_.remark_on(id).is_unproved();
+    });
     marks_.discounts.age(now, office_.host.wall_ns(), office_.settings.gain_wait, is_fresh);
     pass_on();
     if (!is_fresh || !doubts.has_any(Grade::jump)) {

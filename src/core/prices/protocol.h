@@ -36,17 +36,26 @@ static_assert(relay_lag_max > ping_interval * 5 / 8 + relay_ping_interval,
 // What the feed says of a figure besides. It stands until the next tick, so none can be missed.
 struct Remark {
     static constexpr std::uint32_t confirmed_bit = 1U << 31;
+    static constexpr std::uint32_t unproved_bit = 1;
+    static constexpr std::uint32_t inherited_bit = 2;
+    static constexpr std::uint32_t low_bits = unproved_bit | inherited_bit;
 
     std::uint32_t bits = 0;
 
-    static constexpr Remark of(bool is_confirmed, float discount) {
-        return {(is_confirmed ? confirmed_bit : 0) | std::bit_cast<std::uint32_t>(discount)};
+    static constexpr Remark of(bool is_confirmed, float discount, std::uint32_t low = 0) {
+        const std::uint32_t rounded = std::bit_cast<std::uint32_t>(discount) + low_bits;
+        return {(is_confirmed ? confirmed_bit : 0) | (rounded & ~low_bits) | low};
     }
     // It is no bad print.
     [[nodiscard]] constexpr bool is_confirmed() const { return (bits & confirmed_bit) != 0; }
+    // The volatility was read against a price that its underlying has left, or may have been. That
+    // nothing replaces it is then no sign that it is true.
+    [[nodiscard]] constexpr bool is_unproved() const { return (bits & low_bits) != 0; }
+    // This feed has the volatility from the ledger, and knows nothing else of the option.
+    [[nodiscard]] constexpr bool is_inherited() const { return (bits & inherited_bit) != 0; }
     // How much less than the model's value the market pays for a unit of an option. Never negative.
     [[nodiscard]] constexpr float discount() const {
-        return std::bit_cast<float>(bits & ~confirmed_bit);
+        return std::bit_cast<float>(bits & ~(confirmed_bit | low_bits));
     }
 };
 

@@ -46,6 +46,7 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
         reference_.reset();
         quotes_.clear();
         renamed_.clear();
+        readings_ = {};
         underpriced_.clear();
         changed_.clear();
         voids_rest_ = true;
@@ -72,6 +73,7 @@ void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<Awaited
         const Contract& old = before->contract(quote.underlying);
         if (contract.is_option() &&
             (contract.volatility != old.volatility || was_misread(quote, old))) {
+            readings_.settle(quote.underlying, contract);
             set_volatility(quote.underlying, contract.volatility);
         }
     }
@@ -136,7 +138,9 @@ Inbox::Early* Inbox::early_for(std::string_view symbol) {
 void Inbox::inherit(std::span<const UnderlyingPrice> volatilities) {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, padding, tick] : volatilities) {
-        if (reference_->is_listed(id) && !is_priced(id)) set_price(id, tick);
+        if (!reference_->is_listed(id) || is_priced(id)) continue;
+        set_price(id, tick);
+        quotes_[index_of(id)].low_bits = prices::Remark::inherited_bit;
     }
 }
 
@@ -186,10 +190,15 @@ void Inbox::set_price(InstrumentId id, Price price) {
                                              model::sudden_ranges))) {
         quote.confirmed.reset();
     }
+    if (!contract.is_option()) {
+        const Price before = is_priced(id) ? quote.price : contract.opening_price;
+        for (const auto& each : readings_.on_price(contract, before, price)) take_unproved(each);
+    }
     quote.underlying = id;
     quote.price = price;
     quote.implied_at = {};
     quote.discount = 0;
+    quote.low_bits = 0;
     underpriced_.erase(id);
     make_new(id);
 }
@@ -198,14 +207,33 @@ void Inbox::make_new(InstrumentId id) {
     if (!std::exchange(quotes_[index_of(id)].is_new, true)) changed_.push_back(index_of(id));
 }
 
+void Inbox::take_unproved(const Readings::Unproved& unproved) {
+    const auto& [id, instead] = unproved;
+    if (!reference_->is_listed(id)) return;
+    if (instead) {
+        auto later = underpriced_.extract(id);
+        set_volatility(id, instead->volatility);
+        underpriced_.insert(std::move(later));
+        if (instead->underpriced) underpriced_.emplace(id, *instead->underpriced);
+    }
+    quotes_[index_of(id)].low_bits = prices::Remark::unproved_bit;
+    make_new(id);
+}
+
+Contract Inbox::as_quoted(InstrumentId option) const {
+    return model::at_tick(reference_->contract(option),
+                          is_priced(option) ? quotes_[index_of(option)].price : Price{});
+}
+
 // The volatility stays, as none is right, and a faint one would spare writers their margin.
 void Inbox::take_discount(InstrumentId option, Price underlying, Price price) {
     Quote& quote = quotes_[index_of(option)];
-    const Contract contract =
-        model::at_tick(reference_->contract(option), is_priced(option) ? quote.price : Price{});
+    const Contract contract = as_quoted(option);
     const double discount = model::value_of(contract, underlying) - to_double(price);
     if (!(discount > 0)) return;
+    const bool is_unproved = is_priced(option) && quote.low_bits != 0;
     set_volatility(option, contract.volatility);
+    if (is_unproved) quote.low_bits = prices::Remark::unproved_bit;
     quote.discount = float_above(discount);
     underpriced_[option] = {price, quote.discount};
 }
@@ -255,21 +283,28 @@ FeedResult Inbox::take_price(std::string_view symbol, Price price, Instant alive
     const Contract& contract = reference_->contract(*id);
     // Sources send 0 for "no quote", and that would put every holder in deficit.
     if (price <= Price{} && contract.kind != InstrumentKind::future) return FeedResult::bad_price;
-    if (contract.is_option()) {
-        if (!is_priced(contract.underlying) || !is_in_present_shares(contract.underlying))
-            return FeedResult::no_underlying_price;
-        const Price underlying = quotes_[index_of(contract.underlying)].price;
-        const auto volatility = model::implied_volatility(contract, underlying, price);
-        if (!volatility) {
-            take_discount(*id, underlying, price);
-            return FeedResult::no_volatility_fits;
-        }
-        set_volatility(*id, *volatility);
-        quotes_[index_of(*id)].implied_at = underlying;
-        return FeedResult::taken;
-    }
+    if (contract.is_option()) return take_option_price(*id, price);
     set_price(*id, price);
     alive_at_ = std::max(alive_at_, alive_at);
+    return FeedResult::taken;
+}
+
+FeedResult Inbox::take_option_price(InstrumentId id, Price price) {
+    const Contract contract = as_quoted(id);
+    if (!is_priced(contract.underlying) || !is_in_present_shares(contract.underlying))
+        return FeedResult::no_underlying_price;
+    const Price underlying = quotes_[index_of(contract.underlying)].price;
+    const auto volatility = model::implied_volatility(contract, underlying, price);
+    if (!volatility) {
+        take_discount(id, underlying, price);
+        return FeedResult::no_volatility_fits;
+    }
+    Readings::Worth before{contract.volatility};
+    if (const auto found = underpriced_.find(id); found != underpriced_.end())
+        before.underpriced = found->second;
+    readings_.on_quote(id, contract, price, *volatility, before);
+    set_volatility(id, *volatility);
+    quotes_[index_of(id)].implied_at = underlying;
     return FeedResult::taken;
 }
 
@@ -290,6 +325,7 @@ FeedResult Inbox::take_volatility(std::string_view symbol, double volatility) {
     if (!contract.is_option()) return FeedResult::not_an_option;
     contract.volatility = volatility;
     if (!check_contract(contract)) return FeedResult::bad_volatility;
+    readings_.settle(*id, contract);
     set_volatility(*id, volatility);
     return FeedResult::taken;
 }
@@ -309,6 +345,7 @@ FeedResult Inbox::take_confirmation(std::string_view symbol) {
     if (!is_priced(*id)) return FeedResult::nothing_published;
     Quote& quote = quotes_[index_of(*id)];
     quote.confirmed = model::figure_of(reference_->contract(*id), quote.price);
+    readings_.settle(*id, reference_->contract(*id));
     make_new(*id);
     return FeedResult::taken;
 }
@@ -324,7 +361,8 @@ Inbox::Taken Inbox::take_ticks(std::vector<prices::Tick>& ticks) {
     follow_discounts();
     for (const std::uint32_t index : changed_) {
         Quote& quote = quotes_[index];
-        const auto remark = prices::Remark::of(quote.confirmed.has_value(), quote.discount);
+        const auto remark =
+            prices::Remark::of(quote.confirmed.has_value(), quote.discount, quote.low_bits);
         ticks.push_back({quote.underlying, remark.bits, quote.price});
         quote.is_new = false;
     }

@@ -9,6 +9,7 @@
 #include "headroom/feed.h"
 #include "prices/protocol.h"
 #include "protocol/revision.h"
+#include "publish/readings.h"
 
 namespace headroom::publish {
 
@@ -59,7 +60,8 @@ private:
         Price implied_at;  // For a volatility that came as a price: its underlying's at the time.
         std::optional<float>
             confirmed;       // The figure that the caller vouched for, while it is near.
-        float discount = 0;  // As in prices::Remark.
+        float discount = 0;  // These two are as in prices::Remark.
+        std::uint32_t low_bits = 0;
         bool is_new = false;
     };
     struct Early {
@@ -76,12 +78,15 @@ private:
     FeedResult take_price(std::string_view symbol, Price price, Instant alive_at = {});
     FeedResult take_volatility(std::string_view symbol, double volatility);
     FeedResult take_confirmation(std::string_view symbol);
+    FeedResult take_option_price(InstrumentId id, Price price);
+    void take_unproved(const Readings::Unproved& unproved);
     void take_discount(InstrumentId option, Price underlying, Price price);
     void follow_discounts();
     void make_new(InstrumentId id);
     [[nodiscard]] bool is_in_present_shares(InstrumentId underlying) const;
     [[nodiscard]] bool was_misread(const Quote& option, const Contract& before) const;
     [[nodiscard]] bool is_priced(InstrumentId id) const;
+    [[nodiscard]] Contract as_quoted(InstrumentId option) const;
     void set_price(InstrumentId id, Price price);
     void set_volatility(InstrumentId id, double volatility);
 
@@ -93,11 +98,7 @@ private:
     std::set<InstrumentId> renamed_;  // Those that have had no value under their new symbols.
     bool voids_rest_ = false;
     std::vector<Quote> quotes_;  // By index.
-    // Of the options whose last price was under the model's value.
-    struct Underpriced {
-        Price price;
-        float discount = 0;  // At the time.
-    };
+    Readings readings_;
     std::map<InstrumentId, Underpriced> underpriced_;
     std::vector<std::uint32_t> changed_;
     Instant alive_at_;

@@ -31,19 +31,13 @@ void Discounts::inherit(const NotedFigures& noted) {
     for (const auto& [id, each] : noted.discounts) {
         Discount& discount = all_[id] = {.present = each.lasted, .lasted = each.lasted};
         if (each.lasted == 0) discount.present = each.most;
-        if (const auto course = noted.course_of(id, 0))
-            discount.volatility = course->stays.back().last;
         discount.seen.fill({each.lasted, each.most});
     }
 }
 
-// A feed that starts takes over the volatilities, but knows nothing of their discounts.
-void Discounts::set(InstrumentId option, float amount, float volatility, bool is_feed_new) {
+void Discounts::set(InstrumentId option, float amount) {
     if (!(amount > 0) && !all_.contains(option)) return;
     Discount& discount = all_[option];
-    const float before = std::exchange(discount.volatility, volatility);
-    const bool is_same = before == 0 || std::abs(volatility - before) <= part_unnoted * before;
-    if (is_feed_new && is_same && !(amount > 0)) return;
     if (amount > discount.of_late().most) {
         grown_at_.resize(std::max<std::size_t>(grown_at_.size(), index_of(option) + 1));
         grown_at_[index_of(option)] = ++version_;

@@ -17,7 +17,7 @@ class Discounts {
 public:
     void inherit(const NotedFigures& noted);
     // For each unit, and zero for a quote that fits.
-    void set(InstrumentId option, float amount, float volatility, bool is_feed_new);
+    void set(InstrumentId option, float amount);
     void age(Instant now, std::int64_t wall_ns, Duration wait, bool is_fresh);
     // Those that a successor would have wrong.
     [[nodiscard]] std::vector<records::Discount> take_news(const NotedFigures& noted);
@@ -45,7 +45,6 @@ private:
     struct Discount {
         float present = 0;
         float lasted = 0;
-        float volatility = 0;  // Of the last quote, or zero if no leader has noted it.
         std::array<Seen, parts + 1> seen{};  // The latest first.
         // From when on, by the wall clock, this leader's runs took how much.
         std::deque<std::pair<std::int64_t, float>> taken;

@@ -46,8 +46,6 @@ public:
     void on_feed(std::uint64_t life) {
         if (has_begun_) is_feed_new_ = std::exchange(feed_life_, life) != life;
     }
-    // Whether that batch is the first of a feed that has started anew.
-    [[nodiscard]] bool is_feed_new() const { return is_feed_new_; }
     void on_figure(std::uint32_t index, float figure) {
         if (has_begun_) see(index, figure);
     }
