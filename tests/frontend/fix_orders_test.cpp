@@ -131,6 +131,27 @@ TEST_F(FixOrders, AReplacementMovesAStopButNeverDropsItAndTheStoreKeepsIt) {
     EXPECT_THAT(replies({40, 59, 99}), ElementsAre("A", "8 3 1 6"));
 }
 
+TEST_F(FixOrders, AReplacementThatCrossesABustEndsItsOrder) {
+    open_order("a", buy + "40=1|");
+    send('G', "11=b|41=a|1=A0|55=XYZ|54=1|38=6|40=1|");
+    backend->acknowledge();
+    backend->report(1, ReportKind::fill, 7);
+    backend->report(1, ReportKind::busted, 7);
+    backend->report(2, ReportKind::amended, 6);
+    EXPECT_EQ(replies({150, 39, 38, 14, 151}).back(), "8 5 4 6 0 0");
+}
+
+TEST_F(FixOrders, AReplacementThatFollowsTheLastFillIsToldAndThenItsEnd) {
+    open_order("a", buy + "40=1|");
+    send('G', "11=b|41=a|1=A0|55=XYZ|54=1|38=25|40=1|");
+    backend->acknowledge();
+    backend->report(1, ReportKind::fill, 10);
+    std::ignore = replies({11});
+    backend->report(2, ReportKind::amended, 25);
+    backend->report(2, ReportKind::cancelled, 15);
+    EXPECT_THAT(replies({11, 150, 39, 151}), ElementsAre("8 b 5 1 15", "8 b 4 4 0"));
+}
+
 TEST_F(FixOrders, AnOptionIsFoundByItsTerms) {
     EXPECT_EQ(traded("55=XYZ|167=OPT|201=1|202=100.5|541=20270326|"), "C2");
     EXPECT_EQ(last[55] + " " + last[202] + " " + last[541], "XYZ 100.5 20270326");

@@ -83,6 +83,15 @@ TEST_F(Following, AnEndThatACancelHasToldIsNotToldAgain) {
     EXPECT_EQ(told(), "fill 1 of #1;");
 }
 
+TEST_F(Following, AnAmendToNoMoreThanHasFilledEndsItsOrder) {
+    approve(1, 10);
+    approve(2, 6, 1);
+    ASSERT_TRUE(follower.on_report(fill(1, 7)));
+    ASSERT_TRUE(follower.on_report(report(2, ReportKind::amended, 6)));
+    record(2, 0);
+    EXPECT_EQ(told(), "");
+}
+
 TEST_F(Following, APendingAmendGetsItsAnswer) {
     for (const std::uint64_t serial : {1, 3, 5, 7}) {
         approve(serial, 10);

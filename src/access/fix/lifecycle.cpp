@@ -319,6 +319,12 @@ void Lifecycle::replace(Ticket& ticket) {
     if (!std::exchange(ticket.replacing, false)) return;
     if (!ticket.handlings.empty()) ticket.handlings = {ticket.handlings.back()};
     if (!ticket.worst_prices.empty()) ticket.worst_prices.erase(ticket.worst_prices.begin());
+    // A real venue may take it when the order has as many fills already, or after its last.
+    if (ticket.filled < ticket.in_force().quantity) {
+        if (ticket.status == Status::filled) ticket.status = Status::partly_filled;
+    } else if (!ticket.ended()) {
+        ticket.status = ticket.undone == 0 ? Status::filled : Status::cancelled;
+    }
     announce(ticket, ExecType::replaced);
 }
 

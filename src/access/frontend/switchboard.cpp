@@ -369,6 +369,8 @@ void Switchboard::on_report(const Report& report) {
     const std::uint64_t replaces = order->replaces;
     if (report.kind == ReportKind::fill) {
         order->filled += report.quantity;
+        // The amend may be answered after this has ended the order.
+        if (OpenOrder* amend = find(order->successor)) amend->filled = order->filled;
         if (order->filled >= order->quantity) end(report.token.serial);
     } else if (report.kind == ReportKind::amended || report.kind == ReportKind::amend_rejected) {
         settle_amend(report, *order);
@@ -454,6 +456,7 @@ void Switchboard::settle_amend(const Report& report, OpenOrder amend) {
     }
     end(std::exchange(amend.replaces, 0));
     find_or_add(report.token.serial) = amend;
+    if (amend.filled >= amend.quantity) end(report.token.serial);
 }
 
 // Each cancel that has had no answer is asked again, as that of another incarnation's order.

@@ -83,6 +83,7 @@ void Follower::count(const std::shared_ptr<Followed>& order, const Report& repor
         order->lots_before += std::exchange(order->lots, 0);
         order->undoings = 0;
         order->next_leg = 0;
+        if (order->lots_before >= legs.front().quantity) end(order);
     } else if (report.kind == ReportKind::amend_rejected && is_amend) {
         legs.erase(leg);
         order->next_leg = 0;

@@ -51,10 +51,9 @@ void UnheardEnds::on_record(const Record& record) {
         if (serial == order->in_force) end(*order);
     } else if (record.report == ReportKind::cancelled) {
         end(*order);
-    } else if (record.report == ReportKind::amended) {
-        order->in_force = serial;
-    } else if (record.report == ReportKind::fill) {
-        order->heard += record.quantity;
+    } else {
+        if (record.report == ReportKind::amended) order->in_force = serial;
+        if (record.report == ReportKind::fill) order->heard += record.quantity;
         if (order->heard >= versions_.at(order->in_force).quantity) end(*order);
     }
 }
