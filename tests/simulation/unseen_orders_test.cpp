@@ -33,6 +33,14 @@ protected:
         for (brief.quantity = 800; brief.quantity > 0 && !ask(1, brief, 20ms).approved();)
             brief.quantity -= 40;
     }
+    void cut_off_the_other_gateway() {
+        for (std::uint32_t index = 0; index < blueprint.settings.topology.ledgers; ++index) {
+            world().cut({Role::ledger, index}, gateway_node(1));
+            world().cut(gateway_node(1), {Role::ledger, index});
+        }
+        cluster().record(Fault::cut, gateway_node(1));
+        undone_.emplace_back(Fault::heal, gateway_node(1));
+    }
     void blind(Blindness how) {
         draw_budget_to_the_other_gateway();
         const Topology& topology = blueprint.settings.topology;
@@ -42,12 +50,7 @@ protected:
             undone_.emplace_back(undo, node);
         };
         if (how == Blindness::other_is_cut_off) {
-            for (std::uint32_t index = 0; index < topology.ledgers; ++index) {
-                world().cut({Role::ledger, index}, gateway_node(1));
-                world().cut(gateway_node(1), {Role::ledger, index});
-            }
-            cluster().record(Fault::cut, gateway_node(1));
-            undone_.emplace_back(Fault::heal, gateway_node(1));
+            cut_off_the_other_gateway();
         } else if (how == Blindness::killed_with_leader) {
             apply(Fault::kill, gateway_node(0), Fault::start);
         } else {
@@ -116,6 +119,24 @@ TEST_F(UnseenOrders, FarPutsTakeOnlyWhatTheyLoseWhileTheirGatewayIsHeard) {
         charges += to_double(ticket->answer.value_or(Answer{}).charge);
     }
     EXPECT_GT(charges, 30'000);
+}
+
+// The small sale cuts the loan of slack down, and the large one asks for it all again.
+TEST_F(UnseenOrders, NoneRestOnSlackThatACutOffGatewayDoesNotAllowFor) {
+    writer = add_account(blueprint.firm, 0, {{alfa, 0, 10'000}, {delta, 0, 30}});
+    start();
+    ASSERT_EQ(reason(0, filling(sale(writer, 1, delta)), 1s), Reason::none);
+    command({.kind = CommandKind::transfer, .target = raw(writer), .amount = money_above(3000)});
+    world().run_for(20ms);
+    cut_off_the_other_gateway();
+    world().run_for(260ms);  // It is now silent, and gets no weight.
+    const Quantity sold = ask(0, sale(writer, 18'500), 100ms).approved() ? 18'500 : 0;
+    set(alfa, 101.5);
+    const Quantity later = lots_approved(20, [&] { return sale(writer, 1); });
+    // An offer at 100 now loses 13.68 a share in a rise, where the room is 243,000.
+    EXPECT_TRUE(later == 0 || sold + later <= 17'763) << sold << " and then " << later;
+    set(alfa, 100);
+    EXPECT_TRUE(sold != 0 || insist(0, sale(writer, 18'500), 2s));
 }
 
 class AnyUnseenOrders : public UnseenOrders, public testing::WithParamInterface<int> {};

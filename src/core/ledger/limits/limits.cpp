@@ -68,7 +68,7 @@ void Limits::on_fills(Seat seat, const FillUsage& fills) const {
 bool Limits::is_waiting(const Safety& safety) {
     const bool is_unsure = !safety.fit.is_open && safety.terms.stop == Reason::none;
     return safety.step == Step::frozen || is_unsure || safety.fit.awaits_pledge ||
-           (safety.loan && !safety.loan->is_confirmed());
+           safety.slope_wanted > 0 || (safety.loan && !safety.loan->is_confirmed());
 }
 
 double Limits::claimed_of(AccountId id, const AccountState& state) const {

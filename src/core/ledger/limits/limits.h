@@ -113,6 +113,7 @@ private:
     void set_amounts(const Case& each, double left);
     [[nodiscard]] double beside_claims(AccountId id, const Safety& safety) const;
     [[nodiscard]] Pledge kindest_terms(const Safety& safety) const;
+    [[nodiscard]] double slope_unpledged(AccountId id, const Safety& safety) const;
     [[nodiscard]] double pledged(const Case& each) const;
     void tell(const Case& each);
 

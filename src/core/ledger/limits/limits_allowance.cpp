@@ -44,9 +44,10 @@ void Limits::tell(const Case& each) {
     if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
 }
 
-// What gateways' open orders may stand on that is no money.
+// What gateways' open orders may stand on that is no money. Some may have an older loan.
 double Limits::beside_claims(AccountId id, const Safety& safety) const {
-    return safety.lent() + office_.books.noted_slopes().sum(id);
+    return office_.books.account(id).slack_lent.step * Slack::steps_max + safety.earmarked +
+           office_.books.noted_slopes().sum(id);
 }
 
 Pledge Limits::kindest_terms(const Safety& safety) const {
@@ -57,10 +58,14 @@ Pledge Limits::kindest_terms(const Safety& safety) const {
 }
 
 // The last leader's terms are not known here, and may be out until this one's first are confirmed.
+double Limits::slope_unpledged(AccountId id, const Safety& safety) const {
+    if (sessions_.confirmed_version() == 0) return -HUGE_VAL;
+    return kindest_terms(safety).unlisted - to_double(office_.books.account(id).claimed) -
+           beside_claims(id, safety) - safety.listing.off;
+}
+
 bool Limits::do_terms_allow_for_notes(AccountId id, const Safety& safety) const {
-    const double unlisted = to_double(office_.books.account(id).claimed) +
-                            beside_claims(id, safety) + safety.listing.off;
-    return sessions_.confirmed_version() != 0 && unlisted <= kindest_terms(safety).unlisted;
+    return slope_unpledged(id, safety) >= 0;
 }
 
 // A gateway that hears no shard takes the allowance to be unleased, and all that it doesn't know of
@@ -79,7 +84,8 @@ void Limits::set_amounts(const Case& each, double left) {
     const double gross = safety.room.gross();
     const bool gives_all = std::exchange(safety.wants_pledge, false);
     const double unlisted = (gives_all ? left : 0) + std::max(each.claimed, safety.fit.leasable) +
-                            beside_claims(each.id, safety) + safety.listing.off;
+                            beside_claims(each.id, safety) + safety.listing.off +
+                            safety.slope_wanted;
     if (safety.fit.is_open) left = std::min(left, left + each.claimed - safety.fit.leasable);
     if (gives_all) {
         left = 0;
@@ -122,7 +128,7 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     const bool is_open = safety.terms.stop == Reason::none;
     const double lent = safety.lent();
     const double beside = beside_claims(id, safety);
-    const bool trades = is_open || (safety.terms.reduces != 0 && beside > 0);
+    const bool trades = is_open || (safety.terms.reduces != 0 && beside + safety.slope_wanted > 0);
     // With nothing lent, what is left "where lent" has no bound.
     const double unused = is_open              ? each.left(safety.capacities.now)
                           : trades && lent > 0 ? each.left_where_lent(safety.capacities.now)

@@ -182,11 +182,14 @@ void Limits::lend(Case& each) {
     // The claims may not fit until gateways have reported under it.
     if (safety.is_loan_ahead && !safety.loan->is_confirmed()) return;
     const bool is_asked = !each.allocation.wants.all().empty();
-    if (!must &&
+    const double unpledged = std::max(slope_unpledged(each.id, safety), 0.0);
+    const bool has_waited = safety.slope_wanted > 0 && safety.slope_wanted <= unpledged;
+    if (!must && !has_waited &&
         each.now - safety.considered_at < (is_asked ? sessions_.round_trip() : slack_rest)) {
         return;
     }
     safety.considered_at = each.now;
+    safety.slope_wanted = 0;
     if (!must && ((safety.loan && !safety.loan->is_confirmed()) || !is_worth_lending(each))) return;
 
     double kept = std::max(safety.slack_kept, slack_kept_min);
@@ -212,6 +215,14 @@ void Limits::lend(Case& each) {
         });
         const double lent_max = lent.step * Slack::steps_max;
         if (gain <= (leant_on == least ? 0 : is_asked || leant_on ? 0.01 : 0.2) * lent_max) return;
+    }
+
+    // A cut-off gateway relies on its terms, so they grow first.
+    const double size = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
+    if (const double growth = std::ranges::max(by_scenario) - level - size; growth > unpledged) {
+        safety.slope_wanted = growth;
+        if (!must) return;
+        for (double& amount : by_scenario) amount = std::min(amount, level + size + unpledged);
     }
 
     // Keeping back what open orders rest on would turn them into debts.

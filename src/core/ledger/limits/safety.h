@@ -53,6 +53,7 @@ struct Safety {
     std::uint64_t stop_version = 0;  // The version that carries the present stop, or its end.
     Terms told;                      // The last that went to gateways.
     Pledge pledge;
+    double slope_wanted = 0;  // So much more would go out if every gateway's terms allowed for it.
     bool wants_pledge = false;  // An order needs what is pledged.
     bool terms_changed = false;
     bool has_new_loan = false;
