@@ -31,6 +31,9 @@ void print_yields(const audit::Findings& found) {
     fmt::print("\nby cause: {}  asked_ppm {:.0f}  busiest account's yield {:.4f}\n",
                fmt::join(found.causes, " "), 1e6 * part(found.count(Count::asked), found.orders),
                found.busiest.yield().value_or(NAN));
+    const audit::Flow& options = found.option_traders;
+    fmt::print("option traders: had room {}  missed_ppm {:.0f}\n", options.had_room,
+               1e6 * part(options.denied_valid, options.had_room));
 }
 
 void print_safety(const audit::Findings& found) {
@@ -89,6 +92,7 @@ int run(int count, char** words) {
     std::string schedule = "need";
     int round_trip_us = 400;
     int loan_round_trip_us = 15;
+    int centre_trip_ms = 0;
     int tick_us = 500;
     int ledger_stall_ms = 0;
     int agent_stall_ms = 0;
@@ -110,6 +114,10 @@ int run(int count, char** words) {
     app.add_option("--accounts", trial.recipe.accounts);
     app.add_option("--risk-cores", trial.risk_cores)->check(CLI::Range(1, 1024));
     app.add_option("--round-trip-us", round_trip_us)->check(CLI::PositiveNumber);
+    app.add_option("--centre-trip-ms", centre_trip_ms, "Added on the ledgers' links alone")
+        ->check(CLI::Range(0, 1000));
+    app.add_option("--one-in", trial.one_in, "Keeps one account in so many")
+        ->check(CLI::Range(1, 100));
     app.add_option("--loan-round-trip-us", loan_round_trip_us, "0 for no lenders");
     app.add_option("--lenders-spin", trial.lenders_spin);
     app.add_option("--hot-limit", trial.recipe.hot_limit_orders);
@@ -126,6 +134,7 @@ int run(int count, char** words) {
     trial.policies.run_priority = schedules.at(schedule);
     trial.round_trip = round_trip_us * 1us;
     trial.loan_round_trip = loan_round_trip_us * 1us;
+    trial.centre_trip = centre_trip_ms * 1ms;
     trial.tick = tick_us * 1us;
     trial.ledger_stall = ledger_stall_ms * 1ms;
     trial.agent_stall = agent_stall_ms * 1ms;

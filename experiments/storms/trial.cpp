@@ -1,9 +1,11 @@
 #include "trial.h"
 
 #include <ctime>
+#include <numeric>
 
 #include "csv/reference_files.h"
 #include "simulation/cluster.h"
+#include "venue/script.h"
 #include "workload/folder.h"
 #include "workload/generator.h"
 
@@ -56,6 +58,7 @@ sim::Blueprint blueprint_for(const Trial& trial, const Reference& firm, Stopwatc
                              .run_time = 260ms,
                              .run_time_per_holding = 7400us,
                              .policies = trial.policies};
+    blueprint.network.centre_trip = trial.centre_trip;
     blueprint.settings.topology.gateways = trial.recipe.gateways;
     blueprint.settings.topology.risk_workers = trial.risk_cores;
     blueprint.settings.tick = trial.tick;
@@ -66,6 +69,7 @@ sim::Blueprint blueprint_for(const Trial& trial, const Reference& firm, Stopwatc
     blueprint.lenders_spin = trial.lenders_spin;
     blueprint.settings.ring_records = 1U << 17;
     blueprint.settings.connections_max = 4;
+    blueprint.settings.open_orders_max /= trial.one_in;
     blueprint.wrap_ledger = [&stopwatch](std::unique_ptr<Node> node) {
         return std::make_unique<TimedNode>(std::move(node), stopwatch);
     };
@@ -171,6 +175,42 @@ Result<Script> script_for(const Trial& trial) {
         .map([&](const std::string& /*remark*/) { return std::move(script); });
 }
 
+// An amend is played as a new order, so the order that it amends must end then.
+void end_amended(std::vector<workload::ScheduledOrder>& orders) {
+    std::map<std::uint32_t, workload::ScheduledOrder*> by_handle;
+    for (workload::ScheduledOrder& order : orders) {
+        workload::ScheduledOrder* last = std::exchange(by_handle[order.handle], &order);
+        if (order.amends && last != nullptr)
+            last->venue_data = venue::fill_after(order.time_us - last->time_us, 0);
+    }
+}
+
+// Keeps accounts of every degree of activity. Wholesalers are ranked first, so that one is kept.
+void thin(std::size_t one_in, Script& script) {
+    const auto accounts = script.firm.accounts();
+    std::vector<std::size_t> sent(accounts.size());
+    for (const auto& orders : script.orders) {
+        for (const auto& order : orders) ++sent[raw(order.account)];
+    }
+    std::vector<std::size_t> ranked(accounts.size());
+    std::iota(ranked.begin(), ranked.end(), 0);
+    std::ranges::stable_sort(ranked, std::greater{}, [&](std::size_t id) {
+        return std::pair{accounts[id].positions.size() > 1000, sent[id]};
+    });
+    std::map<std::size_t, AccountId> kept;
+    for (std::size_t rank = one_in * 4 / 10; rank < ranked.size(); rank += one_in)
+        kept[ranked[rank]] = {};
+    Reference firm;
+    for (const Instrument& each : script.firm.instruments()) firm.add(each).value();
+    for (auto& [id, new_id] : kept) new_id = firm.add(accounts[id]).value();
+    for (auto& orders : script.orders) {
+        std::erase_if(orders, [&](const auto& each) { return !kept.contains(raw(each.account)); });
+        for (auto& order : orders) order.account = kept[raw(order.account)];
+        orders.shrink_to_fit();
+    }
+    script.firm = std::move(firm);
+}
+
 void add_jitter(const Trial& trial, Script& script) {
     sim::Random random(trial.recipe.seed);
     std::vector<double> factors(script.firm.instruments().size(), 1);
@@ -196,6 +236,8 @@ Result<Observed> play(const Trial& trial) {
     const workload::Recipe& recipe = trial.recipe;
     Result<Script> script = script_for(trial);
     if (!script) return tl::unexpected(script.error());
+    std::ranges::for_each(script->orders, end_amended);
+    if (trial.one_in > 1) thin(trial.one_in, *script);
     add_jitter(trial, *script);
     const auto& [firm, ticks, orders] = *script;
 

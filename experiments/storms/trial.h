@@ -12,9 +12,11 @@ namespace headroom::storms {
 struct Trial {
     workload::Recipe recipe;
     std::filesystem::path folder;  // If set, it is played for the recipe's length.
+    std::uint32_t one_in = 1;  // Only one account in so many trades, in the whole firm's market.
     ledger::Policies policies = ledger::best_policies;
     std::uint32_t risk_cores = 8;
     Duration round_trip = 400us;  // Of the network alone.
+    Duration centre_trip{};       // More, on the ledgers' links.
     Duration tick = Settings{}.tick;
     double jitter = 0;           // Each tick also moves its name by up to this fraction, for good.
     Duration loan_round_trip{};  // With zero there are no lenders.

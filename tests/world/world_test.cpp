@@ -52,6 +52,15 @@ struct Pair {
     World world;
 };
 
+TEST(World, AFarCentreDelaysOnlyWhatPassesBetweenALedgerAndTheOutside) {
+    const Network network{.centre_trip = 50ms};
+    constexpr NodeId gateway{Role::gateway, 0};
+    EXPECT_EQ(network.added_delay(left, gateway), 25ms);
+    EXPECT_EQ(network.added_delay({Role::prices, 0}, left), 25ms);
+    EXPECT_EQ(network.added_delay(left, right), 0ms);
+    EXPECT_EQ(network.added_delay(gateway, right), 0ms);
+}
+
 TEST(World, LosesRunsOfMessagesButKeepsTheirOrder) {
     Pair pair(1, {.delay_max = 10ms, .loss_chance = 0.01});
     pair.world.run_for(2s);

@@ -148,6 +148,8 @@ Findings judge(const History& history, const Evidence& evidence, const Options& 
         if (books) books->check(accounts[rank], story, replayed, findings);
         count_recomputation(story, moments.shock_ns, findings);
         (rank * 100 < accounts.size() ? findings.hot : findings.cold) += replayed.flow;
+        if (4 * replayed.option_orders >= replayed.flow.orders)
+            findings.option_traders += replayed.flow;
         if (rank == 0) findings.busiest = replayed.flow;
     });
 

@@ -64,6 +64,7 @@ void Findings::merge(const Findings& other) {
     hot += other.hot;
     cold += other.cold;
     busiest += other.busiest;
+    option_traders += other.option_traders;
     shock_second += other.shock_second;
     linear_charge += other.linear_charge;
     linear_product += other.linear_product;

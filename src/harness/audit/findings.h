@@ -103,6 +103,7 @@ struct Findings {
     Flow hot;  // The busiest 1% of accounts.
     Flow cold;
     Flow busiest;
+    Flow option_traders;  // Accounts with options in a quarter of their orders.
     Flow shock_second;
     double linear_charge = 0;   // For approved stocks and futures, with the product that it is
     double linear_product = 0;  // compared with.

@@ -234,6 +234,8 @@ private:
         const bool is_approved = check.approval != no_approval;
         const bool is_first =
             is_approved || (order.reason != Reason::none && !order.has(OrderRecord::repeated));
+        if (is_valid && evidence_.reference.contract(order.instrument).is_option())
+            ++result_.option_orders;
         if (is_valid && is_first && !names_nothing(check)) {
             const Swap swap = exposure_.proposed(check, charges_.lot_of(time_ns, order));
             const Fit fit = room_.fit(use_, time_ns, swap);

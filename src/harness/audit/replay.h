@@ -24,6 +24,7 @@ struct Span {
 
 struct Replayed {
     Flow flow;
+    std::uint64_t option_orders = 0;
     Span exposure;  // Its top allows for the true test.
     Money charges_at_books;
     Money charges_at_end;

@@ -206,7 +206,8 @@ void add_verdict(Json& report, const history::History& history, const Findings& 
 void add_breakdowns(Json& report, const Findings& findings) {
     report["by_activity"] = {{"busiest", describe(findings.busiest)},
                              {"hot", describe(findings.hot)},
-                             {"cold", describe(findings.cold)}};
+                             {"cold", describe(findings.cold)},
+                             {"option_traders", describe(findings.option_traders)}};
     constexpr std::array<const char*, scarcity_classes> names{
         "under_1", "under_10", "under_100", "under_1000", "under_10000", "more"};
     for (std::size_t i = 0; i < scarcity_classes; ++i) {

@@ -23,7 +23,7 @@ void Post::carry(NodeId from, NodeId to, Frame frame) {
         const Duration delay = has_mishap()
                                    ? random_.spread(service_.delay_max, service_.late_max)
                                    : random_.between(service_.delay_min, service_.delay_max);
-        world_.after(delay, [this, to, letter] {
+        world_.after(delay + world_.network().added_delay(from, to), [this, to, letter] {
             const auto box = boxes_.find(to);
             if (box == boxes_.end()) return;
             box->second->letters_.push_back(letter);

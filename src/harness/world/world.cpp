@@ -278,6 +278,13 @@ void World::schedule_tick(Machine& target, Duration time) {
     schedule(target.tick_due, EventKind::tick, target.number);
 }
 
+Duration Network::added_delay(NodeId from, NodeId to) const {
+    if (from.role != Role::ledger) std::swap(from, to);
+    const bool is_far = from.role == Role::ledger && to.role != Role::ledger &&
+                        to.role != Role::keeper && to.role != Role::risk;
+    return is_far ? centre_trip / 2 : Duration{};
+}
+
 void World::transmit(Machine& sender, NodeId to, Frame frame) {
     if (on_send && !on_send(sender.id, to, frame)) return;
     const std::uint32_t receiver = machine(to).number;
@@ -294,7 +301,8 @@ void World::transmit(Machine& sender, NodeId to, Frame frame) {
     packet.to = receiver;
     packet.type = frame.type;
     packet.body.assign(frame.body.begin(), frame.body.end());
-    const Duration delay = random_.between(network_.delay_min, network_.delay_max);
+    const Duration delay = random_.between(network_.delay_min, network_.delay_max) +
+                           network_.added_delay(sender.id, to);
     path.last_arrival = std::max(path.last_arrival, now_ + delay);
     schedule(path.last_arrival, EventKind::packet, slot);
 }

@@ -28,6 +28,10 @@ struct Network {
     // follows it that way for up to `loss_time_max`.
     double loss_chance = 0;
     Duration loss_time_max = 20ms;
+    // The ledgers stand with the keepers and risk workers, this round trip from everything else.
+    Duration centre_trip{};
+
+    [[nodiscard]] Duration added_delay(NodeId from, NodeId to) const;
 };
 
 class World {
