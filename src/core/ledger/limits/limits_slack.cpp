@@ -165,6 +165,16 @@ std::optional<double> Limits::level_under_orders(const Case& each, double least,
                              each.allocation.used_of(each.claimed) + extra);
 }
 
+// A cut-off gateway relies on its terms, so they grow first. True if the loan must wait for that.
+static bool cut_to_terms(model::Losses& room, double level, double unpledged, Safety& safety) {
+    const double size = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
+    const double growth = std::ranges::max(room) - level - size;
+    if (growth <= unpledged) return false;
+    safety.slope_wanted = growth;
+    for (double& amount : room) amount = std::min(amount, level + size + unpledged);
+    return true;
+}
+
 void Limits::lend(Case& each) {
     Safety& safety = each.safety;
     const Room& room = safety.room;
@@ -217,13 +227,7 @@ void Limits::lend(Case& each) {
         if (gain <= (leant_on == least ? 0 : is_asked || leant_on ? 0.01 : 0.2) * lent_max) return;
     }
 
-    // A cut-off gateway relies on its terms, so they grow first.
-    const double size = safety.loan ? safety.loan->lent().step * Slack::steps_max : 0;
-    if (const double growth = std::ranges::max(by_scenario) - level - size; growth > unpledged) {
-        safety.slope_wanted = growth;
-        if (!must) return;
-        for (double& amount : by_scenario) amount = std::min(amount, level + size + unpledged);
-    }
+    if (cut_to_terms(by_scenario, level, unpledged, safety) && !must) return;
 
     // Keeping back what open orders rest on would turn them into debts.
     safety.slack_kept = kept;
