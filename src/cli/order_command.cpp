@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "client/names.h"
 #include "frontend/local_client.h"
+#include "operate/fields.h"
 #include "protocol/exchange.h"
 #include "runtime/clock.h"
 #include "venue/script.h"
@@ -26,7 +27,7 @@ struct Arguments {
     std::string account;
     std::string symbol;
     bool has_symbol = false;
-    Quantity quantity = 0;
+    std::string quantity;
     std::string price;
     bool closes = false;
     bool short_sale = false;
@@ -176,7 +177,9 @@ Result<> read_handling(const Arguments& arguments, Order& order) {
 
 Result<int> send_order(const Errand& errand, Side side) {
     const Arguments& arguments = errand.arguments;
-    Order order{.side = side, .quantity = arguments.quantity, .closes = arguments.closes};
+    operate::Fields fields({{"quantity", arguments.quantity}});
+    Order order{.side = side, .quantity = fields.lots("quantity"), .closes = arguments.closes};
+    if (const auto lots = fields.finish(); !lots) return tl::unexpected(lots.error());
     if (arguments.short_sale) order.short_sale = ShortSale::short_sale;
     if (arguments.short_exempt) order.short_sale = ShortSale::exempt;
     if (arguments.fill != 0) order.venue_data = venue::fill_after(0, arguments.fill);
