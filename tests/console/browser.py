@@ -328,6 +328,10 @@ def set_controls_and_revive(page):
     page.enter("#command-form", why="mended\n")
     page.shows("#actions", "revive account A003")
     page.wait(lambda: not page.find("#revive").is_displayed(), "it still offers to revive")
+    page.close("command")
+    page.close("account")
+    page.act("confirm-prices", why="a real crash\n")
+    page.shows("#actions", "confirm all prices")
 
 
 def close_by_keyboard(page):

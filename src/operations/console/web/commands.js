@@ -61,6 +61,8 @@ function startAfresh() {
   }
   fields.target.dataset.names = fields.scope.value;
   fields.amount.placeholder = action === "cap" ? "such as 2500.50, or none" : "such as 2500.50";
+  fields.symbol.required = action !== "confirm-prices";
+  fields.symbol.placeholder = fields.symbol.required ? "" : "all";
   showPresentControls();
   Object.assign(byId("command-submit"), {
     textContent: sort === "change" ? "Apply" : submitText(action),
