@@ -9,6 +9,10 @@ include(cmake/modules.cmake)
 
 headroom_add_folders(src/*)
 add_subdirectory(src/cli)
+# An ordinary Python can't load a library that was built with a sanitizer.
+if(NOT HEADROOM_SANITIZE)
+    add_subdirectory(python/native)
+endif()
 headroom_add_folders(examples)
 if(HEADROOM_TESTS)
     if(NOT HEADROOM_SANITIZE)

@@ -1,4 +1,4 @@
-# Installs libheadroom and its headers for find_package(headroom), and the Python package.
+# Installs libheadroom and its headers for find_package(headroom).
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
@@ -12,5 +12,3 @@ write_basic_package_version_file(${PROJECT_BINARY_DIR}/headroom-config-version.c
                                  COMPATIBILITY SameMinorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/headroom-config-version.cmake
         DESTINATION ${package_folder} COMPONENT library)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/python/headroom DESTINATION lib/python3/dist-packages
-        COMPONENT library PATTERN __pycache__ EXCLUDE)

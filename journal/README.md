@@ -50,6 +50,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Sharing a gateway among clients](sharing-a-gateway.md)
 - [QuickFIX or our own FIX layer](fix-engine.md)
 - [FIX sessions on the keepers](fix-sessions-on-the-keepers.md)
+- [A compiled extension for Python](python-extension.md)
 - [An adapter to a real venue](venue-adapter.md)
 - [A report is booked or held](venue-reports.md)
 - [Proving a drop copy complete](proving-the-drop-copy.md)

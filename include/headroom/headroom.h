@@ -51,7 +51,8 @@ enum {
     HEADROOM_CAUSE_DATE_PASSED,
     HEADROOM_CAUSE_CONTRACT_CHANGED,
     HEADROOM_CAUSE_POSITION_CLOSED,
-    HEADROOM_CAUSE_EXCHANGE_CONTROL
+    HEADROOM_CAUSE_EXCHANGE_CONTROL,
+    HEADROOM_CAUSE_UNRECORDED
 };
 enum { HEADROOM_ON_ANSWER, HEADROOM_ON_ACKNOWLEDGED, HEADROOM_ON_REPORT, HEADROOM_ON_RESTART };
 // Flags for headroom_open.
@@ -171,6 +172,11 @@ bool headroom_cancel_all(headroom_gateway* gateway, uint32_t account, uint32_t i
                          headroom_token* token);
 bool headroom_cancel(headroom_gateway* gateway, const headroom_token* token);
 bool headroom_pass_report(headroom_gateway* gateway, const headroom_report* report);
+// As Gateway::follow, for an order of an incarnation that has ended: the reports after the `heard`
+// ones come as events. On failure it is false, and puts the cause in `error`.
+bool headroom_follow(headroom_gateway* gateway, const headroom_order* order,
+                     const headroom_answer* answer, const headroom_report* heard,
+                     size_t heard_count, char* error, size_t error_size);
 // False if there is no event now. It never waits.
 bool headroom_next_event(headroom_gateway* gateway, headroom_event* event);
 

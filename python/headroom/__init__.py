@@ -1,15 +1,17 @@
 """Pre-trade margin checks: a Headroom gateway embedded in a Python process."""
 
 from .feed import Feed
-from .gateway import Gateway, HeadroomError
-from .price_file import PriceRow, read_prices
+from .gateway import Gateway
+from .price_file import read_prices
 from .values import (
     Acknowledged,
     Answer,
     Answered,
     CancelCause,
     Event,
+    HeadroomError,
     Order,
+    PriceRow,
     Report,
     ReportKind,
     Restarted,

@@ -6,6 +6,10 @@ from decimal import Decimal
 from enum import Enum
 
 
+class HeadroomError(Exception):
+    """The gateway or the feed can't start, or is closed."""
+
+
 class Side(Enum):
     BUY = 0
     SELL = 1
@@ -53,6 +57,7 @@ class CancelCause(Enum):
     CONTRACT_CHANGED = 8
     POSITION_CLOSED = 9
     EXCHANGE_CONTROL = 10
+    UNRECORDED = 11  # Its gateway had ended, and the records have no cause.
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,6 +105,9 @@ class Answer:
     retry_after_us: int
     # For "no_headroom" and "deficit": the most that the account has left. It needed `charge`.
     room_left: Decimal | None = None
+    # The order's id within its incarnation, which `Gateway.follow` needs.
+    connection: int = field(default=0, compare=False, repr=False)
+    sequence: int = field(default=0, compare=False, repr=False)
 
     @property
     def approved(self) -> bool:
@@ -137,9 +145,18 @@ class Acknowledged:
 
 @dataclass(frozen=True, slots=True)
 class Restarted:
-    """The cluster gave the last incarnation up. No more reports come for its tokens."""
+    """The cluster gave the last incarnation up. Only `Gateway.follow` brings its reports."""
 
     incarnation: int
 
 
 Event = Answered | Acknowledged | Report | Restarted
+
+
+@dataclass(frozen=True, slots=True)
+class PriceRow:
+    line: int
+    seconds: float
+    symbol: str
+    price: Decimal | None
+    volatility: float | None

@@ -1,10 +1,11 @@
 """Runs in the folder of a live cluster of the sample firm, whose gateway 2 is free."""
 
+import dataclasses
+import subprocess
 import time
 import unittest
 from decimal import Decimal
-from typing import TypeVar
-from unittest import mock
+from typing import Any, TypeVar
 
 from headroom import (
     Answer,
@@ -17,13 +18,16 @@ from headroom import (
     ReportKind,
     Side,
     TimeInForce,
-    _native,
 )
 
 Wanted = TypeVar("Wanted")
 
 
-class GatewayTest(unittest.TestCase):
+def command(words: str) -> None:
+    subprocess.run(["headroom", *words.split()], check=True, stdout=subprocess.DEVNULL)
+
+
+class WithGateway(unittest.TestCase):
     gateway: Gateway
 
     @classmethod
@@ -42,6 +46,8 @@ class GatewayTest(unittest.TestCase):
     def answer_to(self, order: Order) -> Answer:
         return self.gateway.submit(order, 1) or self.next_event(Answered).answer
 
+
+class GatewayTest(WithGateway):
     def test_an_amend_gets_a_token_of_its_own(self) -> None:
         first = self.answer_to(Order("A008", "ACME", Side.BUY, 10, Decimal(99)))
         assert first.token is not None
@@ -134,16 +140,30 @@ class GatewayTest(unittest.TestCase):
             answer = self.gateway.check(Order(account, symbol, Side.BUY, 1))
             self.assertEqual((answer.approved, answer.reason, answer.token), (False, reason, None))
 
-    def test_an_account_is_looked_up_anew_as_its_id_may_have_changed(self) -> None:
-        order = Order("A001", "ACME", Side.BUY, 1, Decimal(1))
-        self.assertNotEqual(self.gateway.check(order).reason, "unknown_account")
-        with mock.patch.object(_native.library(), "headroom_find_account", return_value=False):
-            self.assertEqual(self.gateway.check(order).reason, "unknown_account")
+    def test_a_name_is_looked_up_anew_as_its_id_may_have_changed(self) -> None:
+        order = Order("A001", "DATA", Side.BUY, 0)
+        self.assertEqual(self.gateway.check(order).reason, "invalid_order")
+        for names, reason in [("DATA DATB", "unknown_instrument"), ("DATB DATA", "invalid_order")]:
+            command(f"rename {names} --why test")
+            while self.gateway.check(order).reason != reason:
+                self.gateway.poll()
+                time.sleep(0.001)
 
     def test_numbers_are_never_wrapped_or_rounded(self) -> None:
         for quantity, price in [(2**64 + 1, "1"), (1, "1.0000001"), (1, "1e30"), (1, "NaN")]:
             with self.assertRaises(ValueError):
                 self.gateway.check(Order("A001", "ACME", Side.BUY, quantity, Decimal(price)))
+
+    def test_a_value_of_the_wrong_type_is_named(self) -> None:
+        order = Order("A001", "ACME", Side.BUY, 1)
+        wrong: list[tuple[dict[str, Any], str]] = [
+            ({"price": 1.5}, "a float is not exact"),
+            ({"quantity": 1.5}, "float"),
+            ({"side": TimeInForce.DAY}, "is no Side"),
+        ]
+        for change, cause in wrong:
+            with self.assertRaisesRegex(TypeError, cause):
+                self.gateway.check(dataclasses.replace(order, **change))
 
     def test_a_256th_comes_back_exactly(self) -> None:
         for price in map(Decimal, ["99.9921875", "99.00390625", "99.99609375"]):
@@ -158,6 +178,27 @@ class GatewayTest(unittest.TestCase):
     def test_a_failed_start_names_the_cause(self) -> None:
         with self.assertRaisesRegex(HeadroomError, "missing.toml"):
             Gateway("missing.toml", 2)
+
+
+class RestartTest(WithGateway):
+    def test_an_order_of_an_earlier_gateway_is_followed_to_its_end(self) -> None:
+        order = Order("A002", "ACME", Side.BUY, 7, Decimal(90))
+        answer = self.answer_to(order)
+        # The exchange has the first once it has ended this one.
+        self.answer_to(dataclasses.replace(order, time_in_force=TimeInForce.IMMEDIATE_OR_CANCEL))
+        self.next_event(Report)
+        self.gateway.close()
+        with self.assertRaisesRegex(HeadroomError, "the gateway is closed"):
+            self.gateway.poll()
+        command("order cancel-all A002")
+
+        self.setUpClass()
+        self.gateway.follow(order, answer)
+        report = self.next_event(Report)
+        self.assertEqual(
+            (report.token, report.kind, report.quantity, report.cause),
+            (answer.token, ReportKind.CANCELLED, 7, CancelCause.UNRECORDED),
+        )
 
 
 if __name__ == "__main__":

@@ -15,10 +15,10 @@ static_assert(HEADROOM_SELL_SHORT_EXEMPT == HEADROOM_SELL + raw(ShortSale::exemp
 static_assert(HEADROOM_REFUSE_UNAVAILABLE == raw(Verdict::refuse_unavailable));
 static_assert(HEADROOM_CORRECTED == raw(ReportKind::corrected));
 static_assert(HEADROOM_AT_THE_OPEN == raw(TimeInForce::at_the_open));
-static_assert(HEADROOM_CAUSE_EXCHANGE_CONTROL == raw(CancelCause::exchange_control));
+static_assert(HEADROOM_CAUSE_UNRECORDED == raw(CancelCause::unrecorded));
 static_assert(HEADROOM_ANY_INSTRUMENT == raw(any_instrument));
 static_assert(HEADROOM_MARKET_PRICE == market_price.micros);
-// python/headroom/_native.py repeats these layouts.
+// Compiled programs rely on these layouts.
 static_assert(sizeof(headroom_order) == 96 && sizeof(headroom_answer) == 48);
 static_assert(sizeof(headroom_report) == 40 && sizeof(headroom_event) == 200);
 static_assert(sizeof(headroom_handling) == 24);
@@ -67,6 +67,25 @@ Order from_c(const headroom_order& order, const headroom_handling& handling) {
 
 Standing from_c(const headroom_standing& standing) {
     return {standing.filled, Price{standing.worst_price}};
+}
+
+Answer from_c(const headroom_answer& answer) {
+    return {.verdict = Verdict{answer.verdict},
+            .reason = Reason{answer.reason},
+            .charge = {answer.charge},
+            .token = from_c(answer.token),
+            .worst_price = {answer.worst_price}};
+}
+
+Report from_c(const headroom_report& report) {
+    return {.token = from_c(report.token),
+            .price = Price{report.price},
+            .quantity = report.quantity,
+            .kind = ReportKind{report.kind}};
+}
+
+void tell(const std::exception& cause, char* error, size_t error_size) {
+    if (error != nullptr) std::snprintf(error, error_size, "%s", cause.what());
 }
 
 headroom_token to_c(const Token& token) {
@@ -160,7 +179,7 @@ headroom_gateway* headroom_open(const char* cluster_file, uint32_t index, uint32
             .deliver_reports = (flags & HEADROOM_NO_REPORTS) == 0};
         return new headroom_gateway{Gateway(options), {}};
     } catch (const std::exception& cause) {
-        if (error != nullptr) std::snprintf(error, error_size, "%s", cause.what());
+        tell(cause, error, error_size);
         return nullptr;
     }
 }
@@ -233,11 +252,7 @@ bool headroom_submit_amend(headroom_gateway* gateway, const headroom_order* amen
 
 bool headroom_room_left(headroom_gateway* gateway, const headroom_order* order,
                         const headroom_answer* answer, int64_t* room) {
-    const Answer given{.verdict = Verdict{answer->verdict},
-                       .reason = Reason{answer->reason},
-                       .charge = {answer->charge},
-                       .token = from_c(answer->token)};
-    const auto left = gateway->gateway.room_left(from_c(*order), given);
+    const auto left = gateway->gateway.room_left(from_c(*order), from_c(*answer));
     if (left) *room = left->micros;
     return left.has_value();
 }
@@ -254,10 +269,21 @@ bool headroom_cancel(headroom_gateway* gateway, const headroom_token* token) {
 }
 
 bool headroom_pass_report(headroom_gateway* gateway, const headroom_report* report) {
-    return gateway->gateway.report({.token = from_c(report->token),
-                                    .price = Price{report->price},
-                                    .quantity = report->quantity,
-                                    .kind = ReportKind{report->kind}});
+    return gateway->gateway.report(from_c(*report));
+}
+
+bool headroom_follow(headroom_gateway* gateway, const headroom_order* order,
+                     const headroom_answer* answer, const headroom_report* heard,
+                     size_t heard_count, char* error, size_t error_size) {
+    try {
+        std::vector<Report> reports;
+        for (const auto& report : std::span(heard, heard_count)) reports.push_back(from_c(report));
+        gateway->gateway.follow(from_c(*order), from_c(*answer), reports);
+        return true;
+    } catch (const std::exception& cause) {
+        tell(cause, error, error_size);
+        return false;
+    }
 }
 
 bool headroom_next_event(headroom_gateway* gateway, headroom_event* event) {

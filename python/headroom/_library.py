@@ -1,0 +1,19 @@
+"""Finds libheadroom and the extension when they are first needed."""
+
+import ctypes
+import functools
+import os
+import sys
+
+
+@functools.cache
+def load() -> None:
+    """Call it before importing _native.
+
+    The library is HEADROOM_LIBRARY or, if that is not set, in the usual places. The extension is in
+    an installed package, and beside the library in a build folder.
+    """
+    library = os.environ.get("HEADROOM_LIBRARY", "libheadroom.so.1")
+    ctypes.CDLL(library, ctypes.RTLD_GLOBAL)
+    if folder := os.path.dirname(library):
+        sys.modules["headroom"].__path__.append(os.path.abspath(f"{folder}/headroom-python"))

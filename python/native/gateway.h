@@ -1,0 +1,168 @@
+// The calls of headroom/gateway.py, which documents them.
+#pragma once
+
+#include <unordered_map>
+
+#include "handle.h"
+#include "standings.h"
+#include "values.h"
+
+namespace headroom::python {
+
+class Gateway {
+public:
+    Gateway(const std::string& cluster_file, py::handle index, bool own_exchange_connection)
+        : gateway_("the gateway", [&, number = whole<std::uint32_t>(index, "index")](
+                                      char* error, std::size_t size) {
+              const int flags = own_exchange_connection ? HEADROOM_OWN_EXCHANGE_CONNECTION : 0;
+              return headroom_open(cluster_file.c_str(), number, flags, error, size);
+          }) {
+        headroom_open_connection(gateway_.get(), &connection_);
+    }
+
+    void close() { gateway_.close(); }
+
+    bool wait_until_ready(double timeout_s) {
+        headroom_gateway* gateway = gateway_.get();
+        const std::int64_t timeout = nanoseconds_in(timeout_s);
+        const py::gil_scoped_release others_run;
+        return headroom_wait_until_ready(gateway, timeout);
+    }
+
+    py::object check(py::handle given) {
+        const headroom_handling handling = values_.handling_in(given);
+        const headroom_order order = numbered(given);
+        const headroom_standing replaced = standings_.replaced_by(order);
+        headroom_answer answer;
+        headroom_check_amend(gateway_.get(), &order, &handling, &replaced, &answer);
+        return on_answer(order, answer);
+    }
+
+    py::object submit(const py::object& given, double patience_s) {
+        const std::int64_t patience = nanoseconds_in(patience_s);
+        const headroom_handling handling = values_.handling_in(given);
+        const headroom_order order = numbered(given);
+        const headroom_standing replaced = standings_.replaced_by(order);
+        headroom_answer answer;
+        if (headroom_submit_amend(gateway_.get(), &order, &handling, &replaced, patience, &answer))
+            return on_answer(order, answer);
+        waiting_[order.sequence] = given;
+        return py::none();
+    }
+
+    bool cancel(py::handle given) {
+        const headroom_token token = values_.token_in(given);
+        return headroom_cancel(gateway_.get(), &token);
+    }
+
+    py::object cancel_all(py::handle name, py::handle symbol) {
+        const auto known = [](std::uint32_t id, const std::string& kind, py::handle text) {
+            if (id != unknown_id) return id;
+            throw py::value_error("there is no " + kind + " " + std::string(py::repr(text)));
+        };
+        const std::uint32_t account = known(find(headroom_find_account, name), "account", name);
+        const std::uint32_t instrument =
+            symbol.is_none() ? HEADROOM_ANY_INSTRUMENT
+                             : known(find(headroom_find_instrument, symbol), "symbol", symbol);
+        headroom_token token;
+        if (!headroom_cancel_all(gateway_.get(), account, instrument, &token)) return py::none();
+        return values_.of(token);
+    }
+
+    bool report(py::handle given) {
+        const headroom_report report = values_.report_in(given);
+        if (!headroom_pass_report(gateway_.get(), &report)) return false;
+        standings_.on_report(report);
+        return true;
+    }
+
+    void follow(py::handle given, py::handle approval, const py::iterable& reports) {
+        headroom_order order = named(given);
+        const headroom_answer answer = values_.approval_in(approval, order);
+        std::vector<headroom_report> heard;
+        for (const py::handle report : reports) heard.push_back(values_.report_in(report));
+        std::array<char, 1024> error{};
+        if (!headroom_follow(gateway_.get(), &order, &answer, heard.data(), heard.size(),
+                             error.data(), error.size())) {
+            fail(error.data());
+        }
+    }
+
+    py::list poll() {
+        headroom_gateway* gateway = gateway_.get();
+        std::vector<headroom_event> taken;
+        {
+            // A program that spins on this must not starve its feed's thread.
+            const py::gil_scoped_release others_run;
+            headroom_event event;
+            while (taken.size() < events_max && headroom_next_event(gateway, &event))
+                taken.push_back(event);
+        }
+        py::list events;
+        for (const headroom_event& event : taken) events.append(on_event(event));
+        return events;
+    }
+
+private:
+    // The check blocks it, with the reason.
+    static constexpr std::uint32_t unknown_id = UINT32_MAX;
+    static constexpr std::size_t events_max = 1024;
+
+    // No id is kept: a symbol that is listed again has a new one, as does an account that returns.
+    std::uint32_t find(decltype(headroom_find_account) look_up, py::handle name) const {
+        std::uint32_t id = unknown_id;
+        look_up(gateway_.get(), name_in(name), &id);
+        return id;
+    }
+
+    [[nodiscard]] headroom_order named(py::handle given) const {
+        headroom_order order = values_.terms_in(given);
+        order.account = find(headroom_find_account, values_.account_of(given));
+        order.instrument = find(headroom_find_instrument, values_.symbol_of(given));
+        return order;
+    }
+
+    headroom_order numbered(py::handle given) {
+        headroom_order order = named(given);
+        order.connection = connection_;
+        order.sequence = ++sequence_;
+        return order;
+    }
+
+    py::object on_answer(const headroom_order& order, const headroom_answer& answer) {
+        standings_.on_answer(order, answer);
+        std::int64_t room = 0;
+        const bool is_known = answer.verdict == HEADROOM_BLOCK &&
+                              headroom_room_left(gateway_.get(), &order, &answer, &room);
+        return values_.of(order, answer, is_known ? std::optional(room) : std::nullopt);
+    }
+
+    py::object on_event(const headroom_event& event) {
+        switch (event.kind) {
+            case HEADROOM_ON_ANSWER: {
+                const py::object order = waiting_.at(event.order.sequence);
+                waiting_.erase(event.order.sequence);
+                return values_.answered({order, on_answer(event.order, event.answer)});
+            }
+            case HEADROOM_ON_ACKNOWLEDGED:
+                return values_.acknowledged({py::int_(event.value)});
+            case HEADROOM_ON_REPORT:
+                standings_.on_report(event.report);
+                return values_.of(event.report);
+            default:
+                standings_ = {};
+                headroom_close_connection(gateway_.get(), &connection_);
+                headroom_open_connection(gateway_.get(), &connection_);
+                return values_.restarted({py::int_(event.value)});
+        }
+    }
+
+    Values values_;
+    Handle<headroom_gateway, headroom_close> gateway_;
+    headroom_connection connection_{};
+    std::uint64_t sequence_ = 0;
+    std::unordered_map<std::uint64_t, py::object> waiting_;  // By sequence.
+    Standings standings_;
+};
+
+}  // namespace headroom::python
