@@ -62,6 +62,11 @@ public:
     Gateway(const Gateway&) = delete;
     Gateway& operator=(const Gateway&) = delete;
 
+    // From now on the gateway's own thread never sleeps, and sends each order and cancel on at
+    // once, not at its next tick. That takes a whole core, so it pays only where one is spare.
+    // Throws std::runtime_error if the thread can't be moved to `cpu`.
+    void spin_agent(std::optional<int> cpu = {});
+
     // True while it has fresh prices and a lease from every shard. In its first second, every
     // exchange must have answered too.
     [[nodiscard]] bool ready() const;

@@ -12,6 +12,7 @@
 #include "csv/reference_files.h"
 #include "directory/member.h"
 #include "gateway/core.h"
+#include "library/agent.h"
 #include "library/option_chains.h"
 #include "library/orphans.h"
 #include "library/ring_file.h"
@@ -41,11 +42,6 @@ bool wait_until(Duration timeout, Condition&& holds) {
     const Instant deadline = after(runtime::now(), timeout);
     while (!holds() && runtime::now() < deadline) std::this_thread::sleep_for(1ms);
     return holds();
-}
-
-// Answers don't wait for the agent by default, so it wakes once a tick and not for every message.
-Duration gather_of(const Settings& settings) {
-    return settings.answer_when == AnswerWhen::recorded ? settings.gateway_tick() : Duration{};
 }
 
 config::ClusterFile load_for(const GatewayOptions& options) {
@@ -79,17 +75,13 @@ struct Gateway::Parts {
                 .model = &model::model_of(file.risk_model),
                 .courier = datagrams.get()}),
           reference(core.reference()),
-          agent([this] {
-              pthread_setname_np(pthread_self(), "headroom-agent");
-              member->loop().run(core, gather_of(member->settings()));
-          }) {}
+          agent(std::in_place, member->loop(), core, member->settings()) {}
 
     ~Parts() {
         wait_until(last_save_wait, [&] {
             return ring.tail() == ring.head() && core.routed_serial() == ring.head();
         });
-        member->loop().stop();
-        agent.join();
+        agent.reset();
         core.bequeath_cancels();
     }
 
@@ -122,13 +114,19 @@ struct Gateway::Parts {
     std::shared_ptr<const Reference> reference;
     library::OptionChains options_by_terms;
     std::unique_ptr<library::Orphans> orphans;
-    std::thread agent;
+    std::optional<library::Agent> agent;
 };
 
 Gateway::Gateway(const GatewayOptions& options)
     : parts_(std::make_unique<Parts>(options, load_for(options))) {}
 Gateway::~Gateway() {
     if (parts_->is_forked()) std::ignore = parts_.release();  // They are the parent's to end.
+}
+
+void Gateway::spin_agent(std::optional<int> cpu) {
+    if (parts_->is_forked()) return;
+    if (const auto spins = parts_->agent->spin(cpu); !spins)
+        throw std::runtime_error(spins.error());
 }
 
 bool Gateway::ready() const {

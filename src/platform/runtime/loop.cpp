@@ -92,9 +92,7 @@ public:
     }
 
     void run(Node& node, Duration gather, Instant deadline) override {
-        // The default slack of 50 us would be a tenth of a tick.
-        prctl(PR_SET_TIMERSLACK, 1000UL);
-        ask_for_short_slices();
+        ask_for_prompt_turns();
         while (!stopping_.load(std::memory_order_acquire) && now() < deadline) {
             turn(node, deadline);
             if (gather == Duration{}) continue;
@@ -106,7 +104,7 @@ public:
         flush();
     }
 
-    void turn(Node& node, Instant deadline) override {
+    Instant turn(Node& node, Instant deadline) override {
         if (std::exchange(node_, &node) != &node) tick_at_ = {};
         const Instant wake_at = std::min(deadline, flush());
         const Instant before = now();
@@ -125,6 +123,7 @@ public:
             tick_at_ = std::max(node.on_tick(node_now), node_now);
         }
         flush();
+        return std::min(release_at_, headroom::after(after, tick_at_ - node_now));
     }
 
     void watch(int descriptor, std::function<void()> on_ready) override {
@@ -224,9 +223,9 @@ private:
 
     Instant flush() {
         const Instant real = now();
-        const Instant release_at =
+        release_at_ =
             faults_.release(real, [&](NodeId to, Frame frame) { network_.send(to, frame); });
-        return std::min(release_at, network_.flush(real));
+        return std::min(release_at_, network_.flush(real));
     }
 
     void deliver_own_frames() {
@@ -267,6 +266,7 @@ private:
     Node* node_ = nullptr;
     Instant tick_at_;  // These two are on the node's clock.
     Instant ticked_at_;
+    Instant release_at_;  // Of the next frame that an injected delay holds.
     bool has_news_ = false;
     bool rejected_ = false;
 
@@ -277,6 +277,12 @@ private:
 };
 
 }  // namespace
+
+void ask_for_prompt_turns() {
+    // The default slack of 50 us would be a tenth of a tick.
+    prctl(PR_SET_TIMERSLACK, 1000UL);
+    ask_for_short_slices();
+}
 
 Result<std::unique_ptr<Loop>> Loop::open(LoopOptions options) {
     if (sodium_init() < 0) return failure("libsodium failed to start");

@@ -49,6 +49,9 @@ struct LoopOptions {
     std::map<NodeId, Address> standbys;  // Where these nodes may be instead.
 };
 
+// For a thread that calls turn() itself: asks the kernel for exact timers and short slices.
+void ask_for_prompt_turns();
+
 class Datagrams;
 
 class Loop : public Host {
@@ -62,7 +65,8 @@ public:
     void run(Node& node, Duration gather = {}) { run(node, gather, Instant::max()); }
     // One turn: sends what is queued, waits for input but not beyond `deadline` or the instant that
     // the node asked for, delivers it, calls on_tick and sends again. A past deadline polls.
-    virtual void turn(Node& node, Instant deadline) = 0;
+    // Returns when the next is due if no input comes.
+    virtual Instant turn(Node& node, Instant deadline) = 0;
     // Whenever `descriptor` is readable, the loop calls `on_ready`, which must drain it, and then
     // the node's on_tick. The caller keeps the descriptor open.
     virtual void watch(int descriptor, std::function<void()> on_ready) = 0;
