@@ -62,4 +62,3 @@ So the 5% shock costs no more, but a day with gaps in single names does: 1,100 t
 ## Left open
 
 - An option's price that comes during a false print of its underlying implies a false volatility, which stands until the option's next quote, and so can last.
-- A restarted feed's first quote that fits, at about the volatility that it has taken over, can't be told from that. So an old discount stays until the option's value next changes.

@@ -227,6 +227,16 @@ TEST_F(OneDoubt, ARestartedFeedsOldCloseHandsNoRoomBack) {
     EXPECT_TRUE(ever_spends(holder));
 }
 
+TEST_F(OneDoubt, AnUnprovedVolatilityNeverLasts) {
+    const AccountId holder = add_account(blueprint.firm, 1000, {{alfa_put, 0, 500}});
+    start();
+    cluster().market().set(alfa_put, price_near(0.9), {prices::Remark::unproved_bit});
+    world().run_for(gain_wait + 6s);
+    EXPECT_FALSE(ever_spends(holder));
+    print(alfa_put, 0.9, gain_wait + 6s);
+    EXPECT_TRUE(ever_spends(holder));
+}
+
 // What a feed that starts is given.
 class VolatilityInForce : public OneDoubt {
 protected:
@@ -335,10 +345,19 @@ TEST_F(LastedDiscount, IsNotLiftedByAFalseQuote) {
 
 TEST_F(LastedDiscount, EndsWithARestartedFeedsFirstQuoteThatFits) {
     cluster().apply(Fault::kill, Market::feed);
-    print(alfa_put, 0.31, 1s);
+    print(alfa_put, blueprint.firm.contract(alfa_put).volatility, 1s);
     cluster().apply(Fault::start, Market::feed);
     world().run_for(gain_wait + 8s);
     EXPECT_GT(limit(holder), 9000);
+}
+
+TEST_F(LastedDiscount, StaysWhileARestartedFeedHasNoQuote) {
+    cluster().apply(Fault::kill, Market::feed);
+    cluster().market().set(alfa_put, price_near(blueprint.firm.contract(alfa_put).volatility),
+                           {prices::Remark::inherited_bit});
+    cluster().apply(Fault::start, Market::feed);
+    world().run_for(gain_wait + 8s);
+    EXPECT_NEAR(limit(holder), 5000, 1);
 }
 
 TEST_F(LastedDiscount, GrowsAtOnceForTheRoomButNotForADeficit) {
