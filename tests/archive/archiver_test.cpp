@@ -327,6 +327,32 @@ TEST_F(Archiving, AnOrderWhosePackIsMissingOrDamagedIsNotCalledAbsent) {
     EXPECT_EQ(look_up(id).fate, Fate::approved);
 }
 
+TEST_F(Archiving, DamageToAnyPackIsFoundThoughNobodyReadsIt) {
+    start();
+    trade(3s);
+    world().pause(archiver);
+    auto files = packs();
+    ASSERT_GE(files.size(), 2U);
+    const std::string sound = files.rbegin()->first;
+    for (auto& [name, file] : files) {
+        if (name != sound) file.written.at(8) ^= 1;
+    }
+    std::string alerts;
+    const auto on_log = std::exchange(world().on_log, [&](NodeId, Severity, std::string_view text) {
+        if (text.ends_with("is damaged")) alerts += text;
+    });
+    restart(archiver, files);
+    world().run_for(8s);
+    world().on_log = on_log;
+    world().pause(archiver);
+    auto mended = packs();
+    for (const auto& [name, file] : files) {
+        EXPECT_EQ(alerts.find(name) == std::string::npos, name == sound) << name;
+        if (name != sound) mended.at(name).written.at(8) ^= 1;
+    }
+    restart(archiver, mended);
+}
+
 TEST_F(Archiving, PacksThatWereAllMovedAwayLoseNothingWhenTheyArePutBack) {
     start();
     journal::MemoryDisk::Snapshot away;

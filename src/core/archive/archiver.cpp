@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "archive/recalls.h"
+#include "archive/scrubber.h"
 #include "archive/trimmer.h"
 #include "journal/attestation.h"
 #include "journal/cursor.h"
@@ -84,7 +85,7 @@ public:
         const bool is_behind = std::any_of(sources_.begin(), sources_.end(), [](const auto& each) {
             return each.second.entries_behind() > 0;
         });
-        return is_behind ? now + busy_tick : list_at_;
+        return std::min(is_behind ? now + busy_tick : list_at_, scrubber_.on_tick(now));
     }
 
 private:
@@ -265,6 +266,7 @@ private:
     journal::ClientId client_;
     Shelves shelves_;
     Recalls recalls_;
+    Scrubber scrubber_{shelves_};
     Trimmer trimmer_;
     std::map<JournalId, Source> sources_;
     JournalId served_last_{};

@@ -1,7 +1,5 @@
 #include "archive/recalls.h"
 
-#include <fmt/core.h>
-
 namespace headroom::archive {
 
 namespace {
@@ -71,16 +69,12 @@ bool Recalls::on_marks(Search& search) {
 
 bool Recalls::on_entries(Search& search) {
     const Block& block = search.block;
-    const std::string& error = search.job->error;
     auto entries = read_entries(search.job->data, block).value_or(std::vector<Buffer>{});
     if (!entries.empty()) {
         entries.erase(entries.begin(),
                       entries.begin() + static_cast<std::ptrdiff_t>(search.next - block.first));
-    } else if (damaged_packs_.insert(block.pack).second) {
-        host_.log(
-            Severity::alert,
-            fmt::format("Can't read the archive; if it lasts, restore the pack from a backup: {}",
-                        error.empty() ? search.job->file + " is damaged" : error));
+    } else {
+        shelves_.alert_unreadable(block.pack, *search.job);
     }
     // An answer would say that the entries are lost. Without one, the reader asks again.
     if (!search.job->worth_repeating()) answer(search, block.end(), std::move(entries));

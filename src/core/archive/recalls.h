@@ -2,7 +2,6 @@
 #pragma once
 
 #include <list>
-#include <set>
 
 #include "archive/shelves.h"
 #include "journal/messages.h"
@@ -38,7 +37,6 @@ private:
     Host& host_;
     Shelves& shelves_;
     std::list<Search> searches_;
-    std::set<std::uint32_t> damaged_packs_;
 };
 
 }  // namespace headroom::archive

@@ -108,10 +108,12 @@ void Shelves::write_pack() {
                   .data = open_.finish(disk_.cluster())});
 }
 
-journal::Job Shelves::read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size) {
+journal::Job Shelves::read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size,
+                           bool shuns_cache) {
     const bool is_open = pack == open_.number();
     journal::DiskRequest request{Lane::reads, DiskAction::read,
                                  is_open ? "" : pack_file(numbers_[pack]), offset, size};
+    request.shuns_cache = shuns_cache;
     if (!is_open && !(is_writing() && pack + 1 == open_.number())) {
         return disk_.start(std::move(request));
     }
@@ -120,6 +122,13 @@ journal::Job Shelves::read(std::uint32_t pack, std::uint64_t offset, std::uint64
     auto job = std::make_shared<journal::DiskJob>(std::move(request));
     job->finished = true;
     return job;
+}
+
+void Shelves::alert_unreadable(std::uint32_t pack, const journal::DiskJob& read) {
+    if (!unreadable_.insert(pack).second) return;
+    host_.log(Severity::alert,
+              fmt::format("Can't read the archive; if it lasts, restore the pack from a backup: {}",
+                          read.error.empty() ? read.file + " is damaged" : read.error));
 }
 
 }  // namespace headroom::archive

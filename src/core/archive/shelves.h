@@ -1,6 +1,8 @@
 // An archiver's packs: those on its disk, the one being written, and the one being filled.
 #pragma once
 
+#include <set>
+
 #include "archive/catalog.h"
 #include "archive/kinship.h"
 #include "journal/log.h"
@@ -20,6 +22,7 @@ public:
 
     [[nodiscard]] Catalog& catalog(JournalId journal) { return catalogs_[journal]; }
     [[nodiscard]] const Catalog* find(JournalId journal) const;
+    [[nodiscard]] const std::map<JournalId, Catalog>& catalogs() const { return catalogs_; }
     // Readers can have the block at once, but it is safe only once its pack is written.
     void add(JournalId journal, Draft& draft);
     [[nodiscard]] std::size_t unpacked_bytes() const { return open_.bytes().size(); }
@@ -30,7 +33,10 @@ public:
     bool finish_write(Instant now) { return write_.finish(now); }
 
     // For a pack that is in memory, the job is done at once.
-    journal::Job read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size);
+    journal::Job read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size,
+                      bool shuns_cache = false);
+    // Once for each pack.
+    void alert_unreadable(std::uint32_t pack, const journal::DiskJob& read);
 
 private:
     enum class Stage : std::uint8_t { listing, reading_offset, reading_contents };
@@ -52,6 +58,7 @@ private:
     std::deque<journal::FileInfo> unread_;  // The last of `numbers_`.
     Kinship kinship_;
     std::size_t foreign_ = 0;
+    std::set<std::uint32_t> unreadable_;
 };
 
 }  // namespace headroom::archive

@@ -1,0 +1,49 @@
+#include "archive/scrubber.h"
+
+namespace headroom::archive {
+namespace {
+
+constexpr Duration first_pass_after = 5s;
+constexpr Duration pause_between_passes = 10min;
+// At most a twentieth of the disk's time.
+constexpr Duration pause_between_blocks = 10ms;
+constexpr int pause_per_reading_time = 19;
+
+}  // namespace
+
+Instant Scrubber::on_tick(Instant now) {
+    if (due_ == Instant{}) due_ = now + first_pass_after;
+    if (!job_ && now >= due_) read_next(now);
+    if (job_ && job_->done()) {
+        if (!is_sound()) shelves_.alert_unreadable(block_.pack, *job_);
+        job_.reset();
+        due_ = now + std::max(pause_between_blocks, pause_per_reading_time * (now - asked_at_));
+    }
+    return job_ ? Instant::max() : due_;
+}
+
+void Scrubber::read_next(Instant now) {
+    const auto& catalogs = shelves_.catalogs();
+    for (auto at = catalogs.lower_bound(journal_); at != catalogs.end(); ++at) {
+        const auto block = at->second.block_from(at->first == journal_ ? block_.end() : 0);
+        if (!block) continue;
+        journal_ = at->first;
+        block_ = *block;
+        asked_at_ = now;
+        job_ = shelves_.read(block_.pack, block_.offset, block_.marks_size + block_.entries_size,
+                             /*shuns_cache=*/true);
+        return;
+    }
+    journal_ = {};
+    block_ = {};
+    due_ = now + pause_between_passes;
+}
+
+bool Scrubber::is_sound() const {
+    const Bytes bytes = job_->data;
+    return bytes.size() >= block_.marks_size &&
+           read_marks(bytes.first(block_.marks_size), block_) &&
+           read_entries(bytes.subspan(block_.marks_size), block_);
+}
+
+}  // namespace headroom::archive
