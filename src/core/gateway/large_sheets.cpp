@@ -2,6 +2,8 @@
 
 #include "gateway/tuning.h"
 
+#include "base/pause.h"
+
 namespace headroom::gateway {
 
 LargeSheets::LargeSheets(Board& board, const Moments& moments, const StretchClasses& classes,
@@ -79,6 +81,7 @@ void LargeSheets::keep_losses(Instant now) {
         active_.front().append_to(accounts_);
         for (const AccountId account : accounts_) {
             const MoveTable::Look look = moments_.look(board_.topology.shard_of(account));
+            may_pause();
             if (look.is_late()) keep_loss(account, look);
         }
     }

@@ -1,5 +1,7 @@
 #include "gateway/moments.h"
 
+#include "base/pause.h"
+
 namespace headroom::gateway {
 
 using namespace tuning;
@@ -123,6 +125,7 @@ void Moments::make_copy(Instant now) {
                       .stretch = 0};
     copied_at_ = now;
     table_.copies_begun.fetch_add(1);
+    may_pause();
     float* shared = table_.copy(copy);
     for (const float price : underlyings_.snapshot()) write_shared(*shared++, price);
 }
@@ -130,6 +133,7 @@ void Moments::make_copy(Instant now) {
 float Moments::stretch_since(Copy copy) {
     if (copy == 0) return 0;
     Moment& moment = moments_[copy];
+    may_pause();
     if (!moment.stretch) moment.stretch = float_above(underlyings_.stretch_since(prices_of(copy)));
     return *moment.stretch;
 }
@@ -141,6 +145,7 @@ double Moments::volatility_change_since(Copy copy) const {
 // Bids and offers share what a gateway holds, so a fall and a rise add up.
 double Moments::order_stretch_since(Copy copy) {
     const auto stretch = [&](model::Way way) {
+        may_pause();
         return copy == 0 ? 0 : underlyings_.stretch_since(prices_of(copy), way);
     };
     const auto [less, more] = std::minmax({stretch(model::fall), stretch(model::rise)});
@@ -186,6 +191,7 @@ void Moments::follow(Instant now, Shard& shard) {
 }
 
 void Moments::on_tick(Instant now, Instant complete_at, bool awaits_opening) {
+    may_pause();
     Moment& newest = moments_[kept_.back()];
     if (std::exchange(has_moved_, false)) {
         if (awaits_opening) opening_until_ = now + opening_memory;

@@ -1,5 +1,6 @@
 #include "gateway/router.h"
 
+#include "base/pause.h"
 #include "protocol/positions.h"
 
 namespace headroom::gateway {
@@ -203,6 +204,7 @@ void Router::flush(Instant now, bool may_gather) {
                 host_.send({Role::exchange, exchange}, EditionInUse{edition_});
             }
             send_batch(exchange);
+            may_pause();
             login.sent_at = now;
             login.owes_confirmation = false;
         } while (!batch_.requests.empty());

@@ -1,5 +1,6 @@
 #include "runtime/network.h"
 
+#include "base/pause.h"
 #include "base/prefetch.h"
 #include "runtime/clock.h"
 
@@ -125,6 +126,7 @@ void Network::poll(Duration timeout) {
         set_sleeping(false);
         prepare();
     } else {
+        may_pause();
         poller_.poll({});
     }
     for (Connection* connection : with_pipes_) connection->serve_pipe();
@@ -137,6 +139,7 @@ Instant Network::flush(Instant now) {
     // A route that fails here puts its peer on the list again, for the spare that takes its place.
     for (std::size_t next = 0; next < with_output_.size();) {
         Peer* peer = with_output_[next++];
+        may_pause();
         peer->has_output = false;
         peer->sent_since_heard = true;
         if (peer->route != nullptr) {
@@ -274,6 +277,7 @@ void Network::on_closed(Peer& peer, Connection& connection) {
 
 void Network::on_frame(Connection& connection, Instant received, const FrameHeader& header,
                        Frame frame) {
+    may_pause();
     turn_bytes_ += frame.body.size();
     Peer& sender = peer(*connection.peer());
     if (&connection == sender.route) sender.sent_since_heard = false;
