@@ -6,7 +6,7 @@
 
 #include "client/socket.h"
 #include "client/tls_key.h"
-#include "fix/framing.h"
+#include "fix_codec/framing.h"
 #include "runtime/clock.h"
 #include "runtime/socket.h"
 #include "ways.h"

@@ -3,7 +3,7 @@
 
 #include "broker/broker_fixture.h"
 #include "broker/control.h"
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 #include "fix_venue/reports.h"
 
 namespace headroom::broker {

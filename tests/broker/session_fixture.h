@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 #include "fix_venue/session.h"
 #include "support/results.h"
 
@@ -47,9 +47,9 @@ protected:
         std::array<char, 4096> block{};
         unread_.append(block.data(), std::max(0L, read(link_.get(), block.data(), 4096)));
         std::string_view rest = unread_;
-        auto message = framer_.take(rest).message;
+        const fix::Incoming* message = framer_.take(rest).message;
         unread_ = std::string(rest);
-        return message;
+        return message != nullptr ? std::optional(*message) : std::nullopt;
     }
     fix::Incoming next(const std::string& type) {
         std::optional<fix::Incoming> message;

@@ -5,7 +5,7 @@
 
 #include "clients/initiator.h"
 #include "clients/live_cluster.h"
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 #include "frontend/fix_rig.h"
 #include "operate/explain.h"
 #include "operate/request.h"

@@ -59,7 +59,7 @@ TEST_F(FixMissed, NorOneThatWaitedForTheSocketWhenTheGatewayCrashed) {
     run();
     crash();
     start(102);
-    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4"));
+    EXPECT_THAT(reset(), ElementsAre("A 1", "8 2 Y F 4", "B 3"));
 }
 
 TEST_F(FixMissed, NorOneThatIsLostWithEachConnectionInTurn) {

@@ -5,8 +5,8 @@
 
 #include <numeric>
 
-#include "fix/framing.h"
 #include "fix/service.h"
+#include "fix_codec/framing.h"
 #include "frontend/scripted_backend.h"
 #include "frontend/scripted_keepers.h"
 #include "support/temporary_folder.h"
@@ -45,7 +45,7 @@ public:
         stop();
         backend.emplace(incarnation).is_strict = is_strict;
         switchboard_.emplace(*backend, test_clients.size());
-        for (const Credentials& client : test_clients) permits_.emplace_back(client, *backend);
+        for (const Credentials& client : clients) permits_.emplace_back(client, *backend);
         service = fix::make_service(
             *switchboard_, permits_, keepers,
             {.gateway = gateway,
@@ -144,6 +144,7 @@ public:
 
     support::TemporaryFolder folder;  // For an earlier release's files.
     ScriptedKeepers keepers;
+    std::vector<Credentials> clients{test_clients.begin(), test_clients.end()};
     Credentials client = test_clients[0];
     int sequence = 0;
     bool is_strict = false;  // From the next start on.

@@ -16,7 +16,7 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
-const fix::SessionName name{0, "firm"};
+const journal::JournalId name = fix::SessionName{0, "firm"}.journal();
 
 class FixTakeover : public testing::Test, public FixRig {
 protected:
@@ -215,7 +215,7 @@ TEST_F(FixTakeover, OnlyItsOwnGatewayBeginsASession) {
 }
 
 TEST_F(FixTakeover, AHolderThatIsFencedLetsNothingLeaveAndGivesItsOrdersUp) {
-    const auto rival = keepers.take(name, false);
+    const auto rival = keepers.take({0, "firm"}, false);
     send('D', "11=a|" + terms);
     run();
     EXPECT_FALSE(has_left(backend->checked.at(0)));
@@ -246,6 +246,65 @@ TEST_F(FixTakeover, NorDoesItDenyAnOrderThatAnotherHolderMayKnow) {
         finish_syncs();
         EXPECT_THAT(replies({39}), ElementsAre(testing::EndsWith(" 8"))) << type;
     }
+}
+
+TEST_F(FixTakeover, NorDoesItGiveTheStateOfANewClOrdIdOnceItMayHaveBeenTakenOver) {
+    keepers.holds_syncs = true;
+    for (int count = 0; count < 3; ++count) pass(500ms);
+    send('D', "11=a|" + terms);
+    send('D', "11=big|1=A0|55=XYZ|54=1|40=1|38=5000|");
+    EXPECT_THAT(replies({11, 379, 58}), ElementsAre("j big block: no_headroom"));
+    finish_syncs();
+    EXPECT_THAT(replies(), ElementsAre("8 a A A", "8 big 8 8"));
+    for (int count = 0; count < 30; ++count) pass(100ms);
+    keepers.holds_syncs = true;
+    send('D', "11=b|" + terms);
+    EXPECT_THAT(replies(), ElementsAre("8 b A A")) << "an idle session stays sure";
+}
+
+TEST_F(FixTakeover, AClientThatResetsIsToldWhichRequestsAreVoid) {
+    send('D', "11=saved|" + terms);
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    lose_the_machine();
+    run();
+    start(200);  // This holder never met the client.
+    for (const auto& expected : {std::vector<std::string>{"void from 3"}, {}}) {
+        sequence = 0;
+        log_on("141=Y|");
+        std::vector<std::string> headlines;
+        for (Message& message : received()) {
+            if (message[35] == "B") headlines.push_back(message[148]);
+        }
+        EXPECT_EQ(headlines, expected);
+        start(201 + headlines.size());
+    }
+}
+
+TEST_F(FixTakeover, SoIsOneThatFillsTheGap) {
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    lose_the_machine();
+    log_on();
+    resend(2, '4', "123=Y|36=4|");
+    EXPECT_THAT(replies({148}), ElementsAre("A", "2", "B void from 2"));
+}
+
+TEST_F(FixTakeover, ARemovedClientsJournalIsDroppedOnceItsOrdersAreForgotten) {
+    send('D', "11=a|" + terms);
+    const OrderId id = backend->checked.at(0).id;
+    clients.erase(clients.begin());
+    start(102);
+    for (int hour = 0; hour < 30; ++hour) pass(1h);
+    EXPECT_GT(keepers.journals[name].bytes(), 0U) << "its order may rest";
+    backend->records[id] = {Fate::approved, true};
+    for (int hour = 0; hour < 30; ++hour) pass(1h);
+    for (const auto& [each, journal] : keepers.journals) EXPECT_EQ(journal.bytes(), 0U);
+    clients.push_back(client);
+    start(103);
+    sequence = 0;
+    log_on();
+    EXPECT_THAT(replies({34}), ElementsAre("A 1"));
 }
 
 TEST_F(FixTakeover, ALogonWaitsForTheKeepersForAWhile) {

@@ -311,7 +311,7 @@ TEST_F(Fix, AReplacementThatARestoredBackupLacksIsFollowedAndCanBeCancelled) {
     for (const Order& each : orders) backend->records[each.id] = {Fate::approved, true};
     backend->records[orders.at(2).id] = {Fate::approved, true, {}, 26, 4, Price{1'000'000}};
     backend->amends[orders[0].id] = {{orders[1].id, tokens[0], 20}, {orders[2].id, tokens[1], 30}};
-    EXPECT_THAT(replies(), ElementsAre("A", "8 b 5 0", "8 b D 0", "8 b F 1"));
+    EXPECT_THAT(replies(), ElementsAre("A", "B", "8 b 5 0", "8 b D 0", "8 b F 1"));
     EXPECT_EQ(last[38] + " " + last[151], "30 26");
     send('F', "11=d|41=b|");
     EXPECT_THAT(replies(), ElementsAre("8 d 6 6"));

@@ -29,14 +29,23 @@ public:
     // What was not saved is lost.
     std::unique_ptr<fix::SessionJournal> take(const fix::SessionName& name,
                                               bool may_begin) override {
-        if (!may_begin && !journals.contains(name)) {
+        if (!may_begin && !journals.contains(name.journal())) {
             return std::make_unique<Hold>(*this, nullptr, State::absent);
         }
         if (refusal) return std::make_unique<Hold>(*this, nullptr, *refusal);
-        Journal& journal = journals[name];
+        Journal& journal = journals[name.journal()];
         journal.entries.resize(journal.saved);
         ++journal.takeovers;
         return std::make_unique<Hold>(*this, &journal, State::held);
+    }
+    std::future<std::vector<journal::JournalId>> list() override {
+        return std::async(std::launch::deferred, [this] {
+            std::vector<journal::JournalId> ids;
+            for (const auto& [id, journal] : journals) {
+                if (journal.bytes() != 0) ids.push_back(id);
+            }
+            return ids;
+        });
     }
     void seal(Incarnation incarnation) override { sealed.push_back(incarnation); }
 
@@ -47,7 +56,7 @@ public:
 
     bool holds_syncs = false;
     std::optional<State> refusal;
-    std::map<fix::SessionName, Journal> journals;
+    std::map<journal::JournalId, Journal> journals;
     std::vector<Incarnation> sealed;
 
 private:

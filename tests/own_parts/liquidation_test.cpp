@@ -3,7 +3,7 @@
 
 #include "clients/initiator.h"
 #include "clients/live_cluster.h"
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 #include "operate/account.h"
 #include "venue/script.h"
 

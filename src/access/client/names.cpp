@@ -30,6 +30,24 @@ Result<std::string> plain_decimal(std::string_view text) {
     return csv::plain_number(is_bare ? text : "", csv::DecimalMark::point);
 }
 
+// Most numbers are a few digits with perhaps a point among them, and need no more than this.
+std::optional<std::int64_t> simple_micros(std::string_view text) {
+    if (text.empty() || text.size() > 12 || text.front() == '.') return std::nullopt;
+    std::int64_t digits = 0;
+    int decimals = -1;
+    for (const char each : text) {
+        if (each == '.' && decimals < 0) {
+            decimals = 0;
+            continue;
+        }
+        if (each < '0' || each > '9' || (decimals >= 0 && ++decimals > 6)) return std::nullopt;
+        digits = digits * 10 + (each - '0');
+    }
+    static constexpr std::array<std::int64_t, 7> units{1'000'000, 100'000, 10'000, 1000,
+                                                       100,       10,      1};
+    return digits * units[std::max(decimals, 0)];
+}
+
 }  // namespace
 
 std::string text_of(const OrderId& id) {
@@ -69,12 +87,16 @@ std::string decimal_of(Price price) {
 }
 
 std::optional<std::int64_t> parse_decimal(std::string_view text) {
+    if (const auto micros = simple_micros(text)) return micros;
     const auto scaled =
         plain_decimal(text).and_then([](const std::string& plain) { return csv::scale(plain, 6); });
     return scaled && scaled->exact ? std::optional(scaled->value) : std::nullopt;
 }
 
 Result<Price> parse_price(std::string_view text) {
+    if (const auto micros = simple_micros(text); micros && !as_256ths(Price{*micros})) {
+        return Price{*micros};
+    }
     const auto plain = plain_decimal(text);
     if (!plain) return failure("is no number such as 99.5");
     const auto scaled = csv::scale(*plain, 6);

@@ -16,14 +16,16 @@ constexpr Duration logout_waits_max = 500ms;
 
 Counterparty::Counterparty(frontend::Switchboard& switchboard, frontend::Permit& permit,
                            const std::string& own_name, std::unique_ptr<Store> store,
-                           WallClock wall_us)
+                           const ServiceOptions& options)
     : name_(permit.credentials().name),
       store_(std::move(store)),
-      engine_(own_name, name_, store_->outbox(), *this, wall_us),
-      wall_us_(std::move(wall_us)),
+      engine_(own_name, name_, store_->outbox(), *this, options.wall_us),
+      wall_us_(options.wall_us),
+      pulse_(store_->log(), options.lease_term),
       blotter_(
-          switchboard, permit, *store_, [this](const Outgoing& message) { engine_.send(message); },
-          [this] { publish(); }) {}
+          switchboard, permit, *store_, [this](const Outgoing& message) { send_answer(message); },
+          [this] { publish(); }),
+      lacks_before_(store_->may_lack_requests() ? INT64_MAX : 0) {}
 
 Counterparty::~Counterparty() {
     if (connection_ == nullptr) return;
@@ -37,6 +39,7 @@ Result<> Counterparty::attach(Instant now, frontend::Session& connection, const 
     last_connection_ = connection_ = &connection;
     connection.wants_receipts = true;
     output_bytes_ = 0;
+    pulse_.beat(now);
     store_->outbox().prove_tenure();  // The client may have been at another gateway meanwhile.
     engine_.log_on(now, logon);
     publish();
@@ -45,7 +48,27 @@ Result<> Counterparty::attach(Instant now, frontend::Session& connection, const 
 
 void Counterparty::on_logon(const Incoming& logon) {
     store_->on_logon();
+    store_->set_may_lack_requests(true);
     blotter_.on_logon(logon);
+    if (logon.field(tag::reset_seq_num_flag) == "Y") on_skipped(store_->outbox().next_incoming);
+    lacks_before_ = std::min(lacks_before_, sequence_in(logon, tag::msg_seq_num));
+}
+
+// Nothing but the client knows their ClOrdIDs, so unless it resends them they have only numbers.
+void Counterparty::on_skipped(Sequence first) {
+    if (first < std::exchange(lacks_before_, 0)) store_->outbox().owe(0, void_notice(first));
+}
+
+// Whatever it says of a new ClOrdID may be false of the order that a successor has under it.
+void Counterparty::send_answer(const Outgoing& message) {
+    if (pulse_.is_sure() || message.type == 'j') return engine_.send(message);
+    const Incoming answer{message.fields};
+    if (pulse_.is_overdue() &&
+        (answer.field(tag::exec_type) == "8" || answer.field(tag::cxl_rej_response_to) == "2")) {
+        engine_.send(not_acted_on(message.type == '8' ? 'D' : 'G', answer.field(tag::cl_ord_id),
+                                  answer.field(tag::text)));
+    }
+    store_->outbox().owe(sequence_in(answer, tag::order_id), message);
 }
 
 void Counterparty::detach(const frontend::Session& connection) {
@@ -75,8 +98,9 @@ bool Counterparty::catch_up() {
     return true;
 }
 
-void Counterparty::receive(Instant now, Incoming message) {
-    engine_.receive(now, std::move(message));
+void Counterparty::receive(Instant now, const Incoming& message) {
+    pulse_.beat(now);
+    engine_.receive(now, message);
     publish();
 }
 
@@ -91,6 +115,7 @@ bool Counterparty::on_turn() {
 
 void Counterparty::on_tick(Instant now) {
     store_->on_tick(now);
+    if (connection_ != nullptr) pulse_.beat(now);
     engine_.tick(now);
     count_receipts();
     blotter_.on_tick(connection_ != nullptr, wall_us_());
@@ -100,6 +125,7 @@ void Counterparty::on_tick(Instant now) {
 }
 
 bool Counterparty::wind_up() {
+    if (store_->is_discarded()) return true;
     while (blotter_.on_turn() || post_owed()) continue;
     const SessionLog& log = store_->log();
     const bool is_saved = log.saved() == log.appended();
@@ -151,6 +177,7 @@ void Counterparty::count_receipts() {
 
 void Counterparty::drop_connection() {
     std::exchange(connection_, nullptr)->ended = true;
+    store_->set_may_lack_requests(store_->outbox().next_incoming < lacks_before_);
     closing_ = false;
     logout_came_.reset();
     closed_by_.reset();

@@ -3,15 +3,16 @@
 #pragma once
 
 #include "fix/blotter.h"
-#include "fix/engine.h"
-#include "frontend/service.h"
+#include "fix/pulse.h"
+#include "fix/service.h"
 
 namespace headroom::fix {
 
 class Counterparty final : private Engine::Owner {
 public:
     Counterparty(frontend::Switchboard& switchboard, frontend::Permit& permit,
-                 const std::string& own_name, std::unique_ptr<Store> store, WallClock wall_us);
+                 const std::string& own_name, std::unique_ptr<Store> store,
+                 const ServiceOptions& options);
     ~Counterparty() override;
     Counterparty(const Counterparty&) = delete;
     Counterparty& operator=(const Counterparty&) = delete;
@@ -23,13 +24,14 @@ public:
     [[nodiscard]] bool must_wait(Instant now, const Incoming* message);
     // Does one step of what must precede the next input. False if there is none.
     bool catch_up();
-    void receive(Instant now, Incoming message);
+    void receive(Instant now, const Incoming& message);
     bool on_turn();
     void on_tick(Instant now);
 
     // Another gateway has taken the session over.
     [[nodiscard]] bool is_lost() const { return store_->log().is_lost(); }
     [[nodiscard]] bool has_joined() const { return blotter_.has_joined(); }
+    void discard_if_spent() { store_->discard_if_spent(); }
     // For a gateway that stops, once no client is connected. True when all is saved.
     bool wind_up();
 
@@ -40,6 +42,7 @@ private:
         std::string text;
     };
 
+    void send_answer(const Outgoing& message);
     bool post_owed();
     void publish();
     [[nodiscard]] bool is_output_full() const;
@@ -50,12 +53,16 @@ private:
     void on_disconnect(std::string cause) override;
     bool on_application(const Incoming& message) override { return blotter_.on_request(message); }
     void on_logon(const Incoming& logon) override;
+    void on_skipped(Sequence first) override;
 
     const std::string name_;
     std::unique_ptr<Store> store_;
     Engine engine_;
     WallClock wall_us_;
+    Pulse pulse_;
     Blotter blotter_;
+    // An earlier holder may have answered requests that the journal lacks, with numbers below this.
+    Sequence lacks_before_;
     frontend::Session* connection_ = nullptr;
     const frontend::Session* last_connection_ = nullptr;  // It may have ended, but is not closed.
     std::uint64_t output_bytes_ = 0;                      // All that it has been given.

@@ -6,7 +6,7 @@
 namespace headroom::fix {
 namespace {
 
-void advance(int& next) { next += next < std::numeric_limits<int>::max() ? 1 : 0; }
+void advance(Sequence& next) { next += next < std::numeric_limits<Sequence>::max() ? 1 : 0; }
 
 bool is_set(const Incoming& message, int tag) { return message.field(tag) == "Y"; }
 
@@ -27,7 +27,7 @@ Result<> Engine::check_logon(const Incoming& logon) const {
     if (logon.field(tag::begin_string) != begin_string) {
         return failure("BeginString must be {}", begin_string);
     }
-    if (number_in(logon, tag::msg_seq_num) < 1) return failure("MsgSeqNum must be 1 or more");
+    if (sequence_in(logon, tag::msg_seq_num) < 1) return failure("MsgSeqNum must be 1 or more");
     if (number_in(logon, tag::encrypt_method) != 0) return failure("EncryptMethod must be 0");
     if (is_set(logon, tag::test_message_indicator)) {
         return failure("TestMessageIndicator is Y, but orders here are real");
@@ -66,7 +66,7 @@ void Engine::call(Instant now, std::chrono::seconds heartbeat, bool resets,
     state_ = State::calling;
 }
 
-void Engine::on_answer(const Incoming& logon, int sequence) {
+void Engine::on_answer(const Incoming& logon, Sequence sequence) {
     if (logon.field(tag::msg_type) != "A") return disconnect("it did not answer with a Logon");
     state_ = State::active;
     if (is_set(logon, tag::reset_seq_num_flag)) store_.next_incoming = 1;
@@ -75,11 +75,11 @@ void Engine::on_answer(const Incoming& logon, int sequence) {
 }
 
 void Engine::log_on(Instant now, const Incoming& logon) {
-    const int sequence = number_in(logon, tag::msg_seq_num);
+    const Sequence sequence = sequence_in(logon, tag::msg_seq_num);
     const bool resets = is_set(logon, tag::reset_seq_num_flag);
     begin(now, std::chrono::seconds(number_in(logon, tag::heart_bt_int)));
     if (!resets && sequence < store_.next_incoming) return refuse_low_number(sequence);
-    const int expected = resets ? 0 : number_in(logon, tag::next_expected_msg_seq_num);
+    const Sequence expected = resets ? 0 : sequence_in(logon, tag::next_expected_msg_seq_num);
     if (expected > store_.next_outgoing) {
         log_out(fmt::format("NextExpectedMsgSeqNum too high, expecting at most {} but received {}",
                             store_.next_outgoing, expected));
@@ -164,11 +164,11 @@ std::optional<Flaw> Engine::find_fatal_flaw(const Incoming& message) const {
     return std::nullopt;
 }
 
-void Engine::receive(Instant now, Incoming message) {
+void Engine::receive(Instant now, const Incoming& message) {
     heard_at_ = now_ = now;
     tested_ = false;
     const std::string& type = message.field(tag::msg_type);
-    const int sequence = parse_number<int>(message.field(tag::msg_seq_num)).value_or(-1);
+    const Sequence sequence = parse_number<Sequence>(message.field(tag::msg_seq_num)).value_or(-1);
     const bool is_next = sequence == store_.next_incoming;
     // A prompt Logout proves nothing: it may be the client's answer to a gap.
     if (type != "2" && logon_delivered_at_ && now - *logon_delivered_at_ >= gap_seen_within) {
@@ -214,17 +214,17 @@ void Engine::receive(Instant now, Incoming message) {
     }
     if (is_next) return on_next(message);
     if (sequence < store_.next_incoming) return on_late(message, sequence);
-    on_early(sequence, std::move(message));
+    on_early(sequence, message);
 }
 
-void Engine::on_late(const Incoming& message, int sequence) {
+void Engine::on_late(const Incoming& message, Sequence sequence) {
     if (!is_set(message, tag::poss_dup_flag)) return refuse_low_number(sequence);
     if (message.field(tag::msg_type) != "4" && message.field(tag::orig_sending_time).empty()) {
         reject(message, {Defect::missing_tag, tag::orig_sending_time});
     }
 }
 
-void Engine::on_early(int sequence, std::optional<Incoming> message) {
+void Engine::on_early(Sequence sequence, std::optional<Incoming> message) {
     if (early_.size() < early_max) early_.emplace(sequence, std::move(message));
     if (asked_through_ > store_.next_incoming) return;
     asked_through_ = sequence;
@@ -251,25 +251,27 @@ void Engine::on_next(const Incoming& message) {
 }
 
 void Engine::on_resend_request(const Incoming& message) {
-    const int first = number_in(message, tag::begin_seq_no);
-    const int last = number_in(message, tag::end_seq_no);
+    const Sequence first = sequence_in(message, tag::begin_seq_no);
+    const Sequence last = sequence_in(message, tag::end_seq_no);
     if (first < 1) return reject(message, {Defect::wrong_value, tag::begin_seq_no});
     if (last != 0 && last < first) return reject(message, {Defect::wrong_value, tag::end_seq_no});
-    const int end = last == 0 || last >= store_.next_outgoing ? store_.next_outgoing : last + 1;
+    const Sequence end =
+        last == 0 || last >= store_.next_outgoing ? store_.next_outgoing : last + 1;
     if (first < end) resend_.emplace(first, end);
     confirm_earlier(first);
     owner_.on_session(message);
 }
 
-void Engine::on_sequence_reset(const Incoming& message, int sequence_min) {
-    const int next = number_in(message, tag::new_seq_no);
+void Engine::on_sequence_reset(const Incoming& message, Sequence sequence_min) {
+    const Sequence next = sequence_in(message, tag::new_seq_no);
     if (next < sequence_min) return reject(message, {Defect::wrong_value});
+    if (next > sequence_min) owner_.on_skipped(sequence_min);
     store_.next_incoming = std::max(store_.next_incoming, next);
     gap_moved_at_ = now_;
 }
 
 // For a message that has been dealt with.
-void Engine::count_in(int sequence) {
+void Engine::count_in(Sequence sequence) {
     if (sequence > store_.next_incoming) return on_early(sequence, std::nullopt);
     if (sequence < store_.next_incoming) return;
     advance(store_.next_incoming);
@@ -306,20 +308,26 @@ void Engine::log_out(const std::string& cause) {
     leaving_cause_ = cause;
 }
 
-void Engine::refuse_low_number(int sequence) {
+void Engine::refuse_low_number(Sequence sequence) {
     log_out(fmt::format("MsgSeqNum too low, expecting {} but received {}", store_.next_incoming,
                         sequence));
     disconnect(leaving_cause_);
 }
 
 void Engine::send(const Outgoing& message) {
-    const std::string text =
-        encode({own_name_, peer_name_, store_.next_outgoing, timestamp_of(wall_us_())}, message);
-    if (!is_session_type({&message.type, 1})) {
+    send(message.whole_type(), Body().add_fields(message).text());
+}
+
+void Engine::send(std::string_view type, std::string_view fields) {
+    std::string& text = text_;
+    text.clear();
+    put_message(text, {own_name_, peer_name_, store_.next_outgoing, stamp_.of(wall_us_())}, type,
+                fields);
+    if (!is_session_type(type)) {
         store_.keep(store_.next_outgoing, text);
         store_.note_untold(store_.next_outgoing, state_ == State::active);
     }
-    const int sequence = store_.next_outgoing;
+    const Sequence sequence = store_.next_outgoing;
     advance(store_.next_outgoing);
     if (state_ != State::active) return;
     sent_at_ = now_;
@@ -330,7 +338,7 @@ void Engine::send(const Outgoing& message) {
     }
 }
 
-void Engine::write(int sequence, const std::string& text) {
+void Engine::write(Sequence sequence, const std::string& text) {
     owner_.write(text);
     if (initiates_) return;
     written_bytes_ += text.size();
@@ -345,7 +353,7 @@ void Engine::on_delivered(std::uint64_t bytes) {
 }
 
 // Or a reset on some later day would repeat what the client got just before a break.
-void Engine::confirm_earlier(int lacked_from) {
+void Engine::confirm_earlier(Sequence lacked_from) {
     store_.confirm_before(std::min(lacked_from, std::exchange(logon_sequence_, 0)));
 }
 

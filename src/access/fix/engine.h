@@ -13,8 +13,9 @@
 
 #include "base/result.h"
 #include "base/units.h"
-#include "fix/dictionary.h"
 #include "fix/resend.h"
+#include "fix_codec/dictionary.h"
+#include "fix_codec/writer.h"
 
 namespace headroom::fix {
 
@@ -43,6 +44,8 @@ public:
         virtual void on_session(const Incoming& /*message*/) {}
         // Each that an acceptor takes.
         virtual void on_logon(const Incoming& /*logon*/) {}
+        // The other side won't send this message, nor perhaps some after it.
+        virtual void on_skipped(Sequence /*first*/) {}
     };
 
     Engine(std::string own_name, std::string peer_name, Numbering& store, Owner& owner,
@@ -63,9 +66,10 @@ public:
     bool catch_up();
     // The message that waited behind a gap, and that catch_up() will take next.
     [[nodiscard]] const Incoming* next_early() const;
-    void receive(Instant now, Incoming message);
+    void receive(Instant now, const Incoming& message);
     void tick(Instant now);
     // While nobody is logged on, the message is only numbered and kept, for a later resend.
+    void send(std::string_view type, std::string_view fields);
     void send(const Outgoing& message);
     // The other side's machine has so many of the bytes that were written since its first Logon.
     void on_delivered(std::uint64_t bytes);
@@ -80,29 +84,31 @@ private:
 
     struct Written {
         std::uint64_t end = 0;  // In the connection's bytes.
-        int sequence = 0;
+        Sequence sequence = 0;
     };
 
-    void write(int sequence, const std::string& text);
-    void confirm_earlier(int lacked_from);
+    void write(Sequence sequence, const std::string& text);
+    void confirm_earlier(Sequence lacked_from);
     [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;
     void begin(Instant now, Duration heartbeat);
-    void on_answer(const Incoming& logon, int sequence);
-    void on_late(const Incoming& message, int sequence);
-    void on_early(int sequence, std::optional<Incoming> message);
+    void on_answer(const Incoming& logon, Sequence sequence);
+    void on_late(const Incoming& message, Sequence sequence);
+    void on_early(Sequence sequence, std::optional<Incoming> message);
     void on_next(const Incoming& message);
     void on_resend_request(const Incoming& message);
-    void on_sequence_reset(const Incoming& message, int sequence_min);
-    void count_in(int sequence);
+    void on_sequence_reset(const Incoming& message, Sequence sequence_min);
+    void count_in(Sequence sequence);
     void ask_for_resend();
     void reject(const Incoming& message, const Flaw& flaw);
-    void refuse_low_number(int sequence);
+    void refuse_low_number(Sequence sequence);
 
     const std::string own_name_;
     const std::string peer_name_;
     Numbering& store_;
     Owner& owner_;
     WallClock wall_us_;
+    Stamp stamp_;
+    std::string text_;  // Of the message that is being sent.
     State state_ = State::away;
     bool initiates_ = false;
     std::string leaving_cause_;
@@ -112,15 +118,15 @@ private:
     Instant sent_at_;
     bool tested_ = false;  // A TestRequest is out.
     // By sequence. An empty one was acted on when it came, and has only to be counted.
-    std::map<int, std::optional<Incoming>> early_;
-    int asked_through_ = 0;  // A ResendRequest of ours covers the numbers below this.
+    std::map<Sequence, std::optional<Incoming>> early_;
+    Sequence asked_through_ = 0;  // A ResendRequest of ours covers the numbers below this.
     Instant gap_moved_at_;
     std::optional<Resend> resend_;
     std::vector<Numbering::Message> held_;  // New messages, which follow the resend.
     std::uint64_t written_bytes_ = 0;
     std::deque<Written> undelivered_;
     // Of our Logon, until the client has shown what it lacks of the messages before it.
-    int logon_sequence_ = 0;
+    Sequence logon_sequence_ = 0;
     std::optional<Instant> logon_delivered_at_;
 };
 

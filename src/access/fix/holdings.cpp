@@ -5,6 +5,8 @@ namespace headroom::fix {
 using State = SessionJournal::State;
 
 constexpr Duration look_again_after = 5s;
+// A client may have been removed by mistake.
+constexpr Duration leftover_kept_min = 1h;
 
 std::filesystem::path Holdings::old_file_of(const SessionName& name) const {
     return options_.old_folder / (name.client + ".fix");
@@ -12,6 +14,7 @@ std::filesystem::path Holdings::old_file_of(const SessionName& name) const {
 
 void Holdings::claim_if_begun(frontend::Permit& permit) {
     const SessionName name{options_.gateway, permit.credentials().name};
+    of_clients_.insert(name.journal());
     if (holdings_.contains(name)) return;
     std::error_code error;
     const bool has_file = std::filesystem::exists(old_file_of(name), error) || error;
@@ -32,6 +35,16 @@ std::shared_ptr<const Holdings::Claim> Holdings::claim(Instant now, std::uint32_
     auto claim = holding.claim;
     if (!advance(now, name, holding)) holdings_.erase(name);
     return claim;
+}
+
+// A removed client's orders must still expire, and its journal holds on to the keepers' segments.
+void Holdings::claim_leftovers(Instant now) {
+    for (const journal::JournalId journal : listed_.get()) {
+        const SessionName name{gateway_of(journal::incarnation_of(journal)), {}, journal};
+        if (name.home != options_.gateway || of_clients_.contains(journal)) continue;
+        holdings_[name] = {.discarded_from = now + leftover_kept_min,
+                           .journal = keepers_.take(name, false)};
+    }
 }
 
 // False once it is over.
@@ -82,7 +95,8 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
 
 // Its client may be away when that gateway goes, and somebody must still expire its orders.
 void Holdings::note_held_elsewhere(Instant now, const SessionName& name, const Holding& holding) {
-    if (name.home == options_.gateway) elsewhere_[holding.permit] = now + look_again_after;
+    if (name.home != options_.gateway || name.client.empty()) return;
+    elsewhere_[holding.permit] = now + look_again_after;
 }
 
 void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<Store> store) {
@@ -90,8 +104,13 @@ void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<
         options_.log(Severity::alert, fmt::format("FIX: {} is damaged, and may have lost orders",
                                                   old_file_of(name).string()));
     }
+    if (holding.permit == nullptr) {
+        holding.permit = &removed_clients_.emplace_back(
+            frontend::Credentials{.name = store->client(), .accounts = {"*"}},
+            switchboard_.backend());
+    }
     holding.claim->counterparty = std::make_unique<Counterparty>(
-        switchboard_, *holding.permit, comp_id_of(name.home), std::move(store), options_.wall_us);
+        switchboard_, *holding.permit, comp_id_of(name.home), std::move(store), options_);
 }
 
 bool Holdings::on_turn() {
@@ -103,6 +122,8 @@ bool Holdings::on_turn() {
 }
 
 void Holdings::on_tick(Instant now) {
+    if (listed_.valid() && listed_.wait_for(0s) != std::future_status::timeout)
+        claim_leftovers(now);
     std::erase_if(elsewhere_, [&](const auto& each) {
         if (now >= each.second) claim_if_begun(*each.first);
         return now >= each.second;
@@ -113,7 +134,10 @@ void Holdings::on_tick(Instant now) {
             next = holdings_.erase(next);
             continue;
         }
-        if (holding.claim->counterparty) holding.claim->counterparty->on_tick(now);
+        if (const auto& counterparty = holding.claim->counterparty) {
+            if (now >= holding.discarded_from) counterparty->discard_if_spent();
+            counterparty->on_tick(now);
+        }
         ++next;
     }
 }

@@ -30,6 +30,7 @@ private:
     struct Holding {
         frontend::Permit* permit = nullptr;
         bool is_awaited = false;
+        Instant discarded_from = Instant::max();
         std::shared_ptr<Claim> claim = std::make_shared<Claim>();
         // It has one of these two at a time, and then neither.
         std::unique_ptr<SessionJournal> journal;
@@ -37,6 +38,7 @@ private:
     };
 
     [[nodiscard]] std::filesystem::path old_file_of(const SessionName& name) const;
+    void claim_leftovers(Instant now);
     bool advance(Instant now, const SessionName& name, Holding& holding);
     Result<> take(Instant now, const SessionName& name, Holding& holding);
     void note_held_elsewhere(Instant now, const SessionName& name, const Holding& holding);
@@ -45,6 +47,9 @@ private:
     frontend::Switchboard& switchboard_;
     Keepers& keepers_;
     ServiceOptions options_;
+    std::future<std::vector<journal::JournalId>> listed_ = keepers_.list();
+    std::set<journal::JournalId> of_clients_;
+    std::deque<frontend::Permit> removed_clients_;
     std::map<SessionName, Holding> holdings_;
     // Its own that another gateway holds, and when it looks again whether that one has gone.
     std::map<frontend::Permit*, Instant> elsewhere_;

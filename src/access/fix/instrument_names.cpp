@@ -7,7 +7,7 @@
 
 #include "base/date.h"
 #include "client/names.h"
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 
 namespace headroom::fix {
 namespace {

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 #include "frontend/backend.h"
 
 namespace headroom::fix {

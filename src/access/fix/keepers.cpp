@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "journal/reader.h"
 #include "runtime/clock.h"
 
 namespace headroom::fix {
@@ -73,6 +74,11 @@ public:
         return std::make_unique<ThreadedJournal>(*loop_, std::move(shared));
     }
 
+    std::future<std::vector<journal::JournalId>> list() override {
+        loop_->post([this] { lister_ = journal::make_lister(*loop_, settings_); });
+        return listed_.get_future();
+    }
+
     void seal(Incarnation incarnation) override {
         loop_->post([this, incarnation] {
             sealers_.push_back(journal::make_sealer(*loop_, settings_, incarnation));
@@ -81,6 +87,7 @@ public:
 
 private:
     void on_message(Instant now, NodeId from, Frame frame) override {
+        if (lister_ && lister_->on_message(now, from, frame)) return;
         for (const auto& session : sessions_) {
             if (session->tenure && session->tenure->on_message(now, from, frame)) return;
         }
@@ -89,7 +96,18 @@ private:
         }
     }
 
+    void advance_list(Instant now) {
+        lister_->on_tick(now);
+        if (!lister_->done()) return;
+        std::vector<journal::JournalId> journals;
+        for (const journal::JournalInfo& info : std::exchange(lister_, nullptr)->sessions()) {
+            if (info.last > info.dropped) journals.push_back(info.journal);
+        }
+        listed_.set_value(std::move(journals));
+    }
+
     Instant on_tick(Instant now) override {
+        if (lister_) advance_list(now);
         std::erase_if(sessions_, [](const auto& session) { return !session->tenure; });
         for (const auto& session : sessions_) {
             journal::Tenure& tenure = *session->tenure;
@@ -103,7 +121,8 @@ private:
         }
         for (const auto& sealer : sealers_) sealer->on_tick(now);
         std::erase_if(sealers_, [](const auto& sealer) { return sealer->done(); });
-        return sessions_.empty() && sealers_.empty() ? Instant::max() : now + tick_every;
+        return sessions_.empty() && sealers_.empty() && !lister_ ? Instant::max()
+                                                                 : now + tick_every;
     }
 
     const Settings settings_;
@@ -111,12 +130,15 @@ private:
     std::unique_ptr<runtime::Loop> loop_;
     std::vector<std::shared_ptr<Shared>> sessions_;
     std::vector<std::unique_ptr<journal::Sealer>> sealers_;
+    std::unique_ptr<journal::Lister> lister_;
+    std::promise<std::vector<journal::JournalId>> listed_;
     std::thread thread_;
 };
 
 }  // namespace
 
 journal::JournalId SessionName::journal() const {
+    if (client.empty()) return found;
     return journal::journal_of_session(home, XXH3_64bits(client.data(), client.size()));
 }
 

@@ -2,6 +2,8 @@
 // gateway writes at a time. No call blocks, and all are for the check's thread.
 #pragma once
 
+#include <future>
+
 #include "journal/tenure.h"
 #include "runtime/loop.h"
 
@@ -11,6 +13,7 @@ namespace headroom::fix {
 struct SessionName {
     std::uint32_t home = 0;
     std::string client;
+    journal::JournalId found{};  // In place of a client's name that the gateway doesn't know.
 
     [[nodiscard]] journal::JournalId journal() const;
     friend auto operator<=>(const SessionName&, const SessionName&) = default;
@@ -37,6 +40,8 @@ public:
                                                   runtime::LoopOptions options);
     virtual ~Keepers() = default;
     virtual std::unique_ptr<SessionJournal> take(const SessionName& name, bool may_begin) = 0;
+    // Those that have any entry. Ask only once.
+    virtual std::future<std::vector<journal::JournalId>> list() = 0;
     // Ends one of this gateway's incarnations, so that the cluster reclaims its orders.
     virtual void seal(Incarnation incarnation) = 0;
 };

@@ -206,6 +206,10 @@ int number_in(const Incoming& message, int tag) {
     return parse_number<int>(message.field(tag)).value_or(0);
 }
 
+Sequence sequence_in(const Incoming& message, int tag) {
+    return parse_number<Sequence>(message.field(tag)).value_or(0);
+}
+
 bool is_repeat(const Incoming& message) {
     return message.field(tag::poss_dup_flag) == "Y" || message.field(tag::poss_resend) == "Y";
 }
@@ -328,6 +332,23 @@ Outgoing business_reject(const Incoming& message, std::string text) {
                           message);
 }
 
+Outgoing not_acted_on(char request_type, std::string_view name, std::string_view text) {
+    return {'j',
+            {{tag::text, std::string(text)},
+             {tag::ref_msg_type, letter(request_type)},
+             {tag::business_reject_ref_id, std::string(name)},
+             {tag::business_reject_reason, "4"}}};
+}
+
+Outgoing void_notice(Sequence first) {
+    return {'B',
+            {{tag::no_lines_of_text, "1"},
+             {tag::text, fmt::format("each order or replacement from MsgSeqNum {} on that was sent "
+                                     "before the gateway restarted is void, even if it is pending",
+                                     first)},
+             {tag::headline, fmt::format("void from {}", first)}}};
+}
+
 Outgoing unsupported_type(const Incoming& message) {
     Outgoing reject = business_reject(message, "Unsupported Message Type");
     reject.fields.push_back({tag::business_reject_reason, "3"});
@@ -337,7 +358,7 @@ Outgoing unsupported_type(const Incoming& message) {
 Outgoing session_reject(const Incoming& message, const Flaw& flaw) {
     return addressed_back(
         {'3',
-         {{tag::ref_seq_num, std::to_string(number_in(message, tag::msg_seq_num))},
+         {{tag::ref_seq_num, std::to_string(sequence_in(message, tag::msg_seq_num))},
           {tag::text, flaw.text()},
           {tag::ref_tag_id, flaw.tag ? std::to_string(*flaw.tag) : ""},
           {tag::ref_msg_type, message.field(tag::msg_type)},

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/result.h"
-#include "fix/dictionary.h"
 #include "fix/ticket.h"
+#include "fix_codec/dictionary.h"
 #include "headroom/labels.h"
 
 namespace headroom::fix {
@@ -23,6 +23,7 @@ Result<Instruction> read_instruction(const Incoming& message);
 std::string expire_date_of(const Handling& handling);
 
 int number_in(const Incoming& message, int tag);  // Zero if it has none.
+Sequence sequence_in(const Incoming& message, int tag);
 // The client says that it may have sent this before.
 bool is_repeat(const Incoming& message);
 std::string text_of(Reason reason);  // Such as "block: no_headroom".
@@ -40,6 +41,10 @@ Outgoing mass_cancel_report(const Incoming& message, const Ticket* ticket,
                             const Result<std::size_t>& orders);
 // Says nothing about any order's state.
 Outgoing business_reject(const Incoming& message, std::string text);
+// Stands in for a denial that must wait.
+Outgoing not_acted_on(char request_type, std::string_view name, std::string_view text);
+// Says that the requests from this number on, which an earlier holder may have answered, are void.
+Outgoing void_notice(Sequence first);
 Outgoing unsupported_type(const Incoming& message);
 Outgoing session_reject(const Incoming& message, const Flaw& flaw);
 int ord_rej_reason(Reason reason);

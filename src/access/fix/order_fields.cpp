@@ -6,9 +6,9 @@
 #include <array>
 
 #include "client/names.h"
-#include "fix/dictionary.h"
 #include "fix/instrument_names.h"
-#include "fix/tags.h"
+#include "fix_codec/dictionary.h"
+#include "fix_codec/tags.h"
 #include "protocol/passed_fields.h"
 
 namespace headroom::fix {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 
 namespace headroom::fix {
 

@@ -1,7 +1,7 @@
 #include "fix/outbox.h"
 
 #include "fix/resend.h"
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 
 namespace headroom::fix {
 namespace {
@@ -40,12 +40,12 @@ void Outbox::replay(Kind kind, Bytes record) {
         kept_.clear();
         untold_.clear();
     } else if (kind == Kind::untold || kind == Kind::unconfirmed || kind == Kind::told) {
-        const int sequence = wire::decode<std::int32_t>(record).value_or(0);
+        const Sequence sequence = wire::decode<std::int32_t>(record).value_or(0);
         untold_[sequence] = kind == Kind::unconfirmed;
         if (kind == Kind::told) untold_.erase(sequence);
     } else if (kind == Kind::undated_message) {
-        if (auto message = wire::decode<Message>(record)) {
-            kept_[message->sequence] = {std::move(message->text)};
+        if (auto message = wire::decode<std::pair<std::int32_t, std::string>>(record)) {
+            kept_[message->first] = {std::move(message->second)};
         }
     } else if (kind == Kind::message) {
         if (auto message = wire::decode<std::pair<std::int32_t, Kept>>(record)) {
@@ -65,31 +65,31 @@ void Outbox::resume(bool are_dated) {
     if (!are_dated) {
         for (auto& [sequence, kept] : kept_) kept.kept_ns = clock_ns_;
     }
-    next_outgoing = std::max(next_outgoing, std::exchange(reserved_before_, 0));
+    next_outgoing = std::max<Sequence>(next_outgoing, std::exchange(reserved_before_, 0));
     std::erase_if(untold_, [&](const auto& each) { return !kept_.contains(each.first); });
     for (auto& [place, owed] : owed_) owed.message.fields.push_back({tag::poss_resend, "Y"});
 }
 
-void Outbox::keep(int sequence, const std::string& text) {
+void Outbox::keep(Sequence sequence, const std::string& text) {
     const auto kept = kept_.insert_or_assign(kept_.end(), sequence, Kept{text, clock_ns_});
     log_.append(Kind::message, *kept);
 }
 
-std::optional<Outbox::Message> Outbox::first_kept_from(int sequence) const {
+std::optional<Outbox::Message> Outbox::first_kept_from(Sequence sequence) const {
     const auto at = kept_.lower_bound(sequence);
     return at != kept_.end() ? std::optional(Message{at->first, at->second.text}) : std::nullopt;
 }
 
-void Outbox::note_untold(int sequence, bool may_have_left) {
+void Outbox::note_untold(Sequence sequence, bool may_have_left) {
     untold_.insert_or_assign(untold_.end(), sequence, may_have_left);
-    log_.append(may_have_left ? Kind::unconfirmed : Kind::untold, sequence);
+    log_.append(may_have_left ? Kind::unconfirmed : Kind::untold, std::int32_t(sequence));
 }
 
-void Outbox::note_told(int sequence) {
-    if (untold_.erase(sequence) != 0) log_.append(Kind::told, sequence);
+void Outbox::note_told(Sequence sequence) {
+    if (untold_.erase(sequence) != 0) log_.append(Kind::told, std::int32_t(sequence));
 }
 
-void Outbox::confirm_before(int sequence) {
+void Outbox::confirm_before(Sequence sequence) {
     for (auto next = untold_.begin(); next != untold_.end() && next->first < sequence;) {
         const auto [earlier, may_have_left] = *next++;
         if (may_have_left) note_told(earlier);
@@ -153,7 +153,7 @@ std::optional<Outgoing> Outbox::take_owed() {
     return std::move(oldest.mapped().message);
 }
 
-bool Outbox::must_keep(int sequence, const Kept& kept) const {
+bool Outbox::must_keep(Sequence sequence, const Kept& kept) const {
     return sequence >= recent_from_ || untold_.contains(sequence) ||
            (clock_ns_ - kept.kept_ns <= memory_.count() && tells_of_trade_or_end(kept.text));
 }

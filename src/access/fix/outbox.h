@@ -8,9 +8,9 @@
 
 #include <map>
 
-#include "fix/codec.h"
 #include "fix/numbering.h"
 #include "fix/session_log.h"
+#include "fix_codec/codec.h"
 
 namespace headroom::fix {
 
@@ -30,11 +30,11 @@ public:
     // After the last record, and with the numbers that were saved. A file's messages are undated.
     void resume(bool are_dated);
 
-    void keep(int sequence, const std::string& text) override;
-    [[nodiscard]] std::optional<Message> first_kept_from(int sequence) const override;
-    void note_untold(int sequence, bool may_have_left) override;
-    void note_told(int sequence) override;
-    void confirm_before(int sequence) override;
+    void keep(Sequence sequence, const std::string& text) override;
+    [[nodiscard]] std::optional<Message> first_kept_from(Sequence sequence) const override;
+    void note_untold(Sequence sequence, bool may_have_left) override;
+    void note_told(Sequence sequence) override;
+    void confirm_before(Sequence sequence) override;
     void reset() override;
 
     // The messages that have been numbered may leave once the log has saved up to the result.
@@ -70,7 +70,7 @@ private:
         Position position = 0;
     };
 
-    [[nodiscard]] bool must_keep(int sequence, const Kept& kept) const;
+    [[nodiscard]] bool must_keep(Sequence sequence, const Kept& kept) const;
 
     SessionLog& log_;
     const std::int64_t& clock_ns_;

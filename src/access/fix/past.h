@@ -16,7 +16,7 @@ public:
     void on_logon(const Incoming& logon) {
         const bool resets = logon.field(tag::reset_seq_num_flag) == "Y";
         if (!first_logon_) {
-            first_logon_ = {number_in(logon, tag::msg_seq_num), time_in(logon, tag::sending_time),
+            first_logon_ = {sequence_in(logon, tag::msg_seq_num), time_in(logon, tag::sending_time),
                             store_.clock_ns()};
         }
         if (resets) first_logon_->sequence = 0;
@@ -25,7 +25,7 @@ public:
     [[nodiscard]] bool may_hold(const Incoming& request) const {
         const bool has_forgotten = store_.may_have_forgotten_any();
         if (!first_logon_ || (!store_.was_taken_over() && !has_forgotten)) return false;
-        if (number_in(request, tag::msg_seq_num) < first_logon_->sequence) return true;
+        if (sequence_in(request, tag::msg_seq_num) < first_logon_->sequence) return true;
         if (store_.clock_ns() - first_logon_->clock_ns > Store::memory.count()) return false;
         if (request.field(tag::poss_resend) == "Y") return true;
         // Both times are from the client's clock.
@@ -35,7 +35,7 @@ public:
 
 private:
     struct Logon {
-        int sequence = 0;
+        Sequence sequence = 0;
         std::int64_t sent_us = 0;
         std::int64_t clock_ns = 0;
     };

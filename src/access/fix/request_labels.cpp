@@ -1,6 +1,6 @@
 #include "fix/request_labels.h"
 
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 #include "protocol/passed_fields.h"
 
 namespace headroom::fix {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 #include "headroom/labels.h"
 
 namespace headroom::fix {

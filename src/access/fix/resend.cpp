@@ -4,8 +4,8 @@
 #include <array>
 #include <utility>
 
-#include "fix/dictionary.h"
-#include "fix/tags.h"
+#include "fix_codec/dictionary.h"
+#include "fix_codec/tags.h"
 
 namespace headroom::fix {
 
@@ -26,7 +26,7 @@ Outgoing repeat_of(Incoming first, std::vector<Field> header) {
 std::optional<Resend::Repeat> Resend::step(const Numbering& store,
                                            const std::string& sending_time) {
     const auto kept = store.first_kept_from(unread_);
-    const int next = kept ? std::min(kept->sequence, end_) : end_;
+    const Sequence next = kept ? std::min(kept->sequence, end_) : end_;
     auto message = next < end_ ? parse(kept->text) : std::nullopt;
     if (next < end_ && (!message || is_session_type(message->field(tag::msg_type)))) {
         unread_ = next + 1;

@@ -2,8 +2,8 @@
 // session layer's own messages, are gap-filled.
 #pragma once
 
-#include "fix/codec.h"
 #include "fix/numbering.h"
+#include "fix_codec/codec.h"
 
 namespace headroom::fix {
 
@@ -13,12 +13,12 @@ Outgoing repeat_of(Incoming first, std::vector<Field> header);
 class Resend {
 public:
     struct Repeat {
-        int sequence = 0;
+        Sequence sequence = 0;
         Outgoing message;
     };
 
     // From `first` to just before `end`.
-    Resend(int first, int end) : unsent_(first), unread_(first), end_(end) {}
+    Resend(Sequence first, Sequence end) : unsent_(first), unread_(first), end_(end) {}
 
     // Reads at most one stored message, and may have nothing to send for it yet. A gap fill was
     // never sent before, so its OrigSendingTime is `sending_time`.
@@ -26,9 +26,9 @@ public:
     [[nodiscard]] bool done() const { return unsent_ >= end_; }
 
 private:
-    int unsent_;
-    int unread_;
-    int end_;
+    Sequence unsent_;
+    Sequence unread_;
+    Sequence end_;
 };
 
 }  // namespace headroom::fix

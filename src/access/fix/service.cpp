@@ -6,8 +6,8 @@
 
 #include "base/parse.h"
 #include "config/secrets.h"
-#include "fix/framing.h"
 #include "fix/holdings.h"
+#include "fix_codec/framing.h"
 
 namespace headroom::fix {
 namespace {
@@ -47,9 +47,9 @@ public:
     bool wind_up() override { return holdings_.wind_up(); }
 
     // No session sees a stranger's message, so a stranger can't take one, or move its numbers.
-    Result<std::shared_ptr<const Holdings::Claim>> admit(Instant now,
-                                                         const std::optional<Incoming>& logon) {
-        if (!logon || logon->field(tag::msg_type) != "A") return failure("expected a valid Logon");
+    Result<std::shared_ptr<const Holdings::Claim>> admit(Instant now, const Incoming* logon) {
+        if (logon == nullptr || logon->field(tag::msg_type) != "A")
+            return failure("expected a valid Logon");
         const auto home = gateway_in(logon->field(tag::target_comp_id));
         if (!home) return failure("TargetCompID must be {}, or another gateway's", own_name_);
         const auto client = clients_.find(logon->field(tag::sender_comp_id));
@@ -94,10 +94,10 @@ public:
                 refuse("FIX: not FIX 4.4, or an oversized Logon");
                 break;
             }
-            Framer::Cut cut = framer_.take(stream);
+            const Framer::Cut cut = framer_.take(stream);
             in = in.last(stream.size());
             if (!cut.complete) return false;
-            receive(now, std::move(cut.message));
+            receive(now, cut.message);
         }
         return !ended;
     }
@@ -107,18 +107,18 @@ public:
 
 private:
     // FIX says to ignore a garbled message. The gap that it leaves brings a resend.
-    void receive(Instant now, std::optional<Incoming> message) {
+    void receive(Instant now, const Incoming* message) {
         if (!claim_) {
             auto claim = service_.admit(now, message);
             if (!claim) return refuse("FIX: " + claim.error());
             claim_ = std::move(*claim);
-            logon_ = std::move(message);
+            logon_ = *message;
             logon_came_ = now;
             log_on(now);
-        } else if (message && claim_->counterparty->must_wait(now, &*message)) {
-            next_ = std::move(message);
-        } else if (message) {
-            claim_->counterparty->receive(now, std::move(*message));
+        } else if (message != nullptr && claim_->counterparty->must_wait(now, &*message)) {
+            next_ = *message;
+        } else if (message != nullptr) {
+            claim_->counterparty->receive(now, *message);
         }
     }
 

@@ -21,6 +21,7 @@ struct ServiceOptions {
     std::filesystem::path old_folder;  // Where earlier releases kept the sessions.
     bool has_lost_no_file = false;     // That folder is as old as the cluster.
     std::uint64_t boot = 0;
+    Duration lease_term = Settings{}.lease_term;
     WallClock wall_us;
     std::function<void(Severity, const std::string&)> log;
     std::launch reading = std::launch::async;  // Of a session's journal, which may take seconds.

@@ -29,6 +29,7 @@ enum class Kind : std::uint8_t {
     message,
     owed,
     posted,
+    pulse,
 };
 
 using RecordVisitor = std::function<void(Kind, Bytes)>;

@@ -29,7 +29,7 @@ Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
     }
     store->was_taken_over_ = store->owner_.has_value();
     if (store->owner_) {
-        if (store->owner_->client != name.client) {
+        if (!name.client.empty() && store->owner_->client != name.client) {
             return failure("its journal is {}'s too; rename one of them", store->owner_->client);
         }
         store->start_clock(moment);
@@ -47,6 +47,7 @@ Result<> Store::begin(const Beginning& beginning, Moment moment) {
                                     [this](Kind kind, Bytes record) { replay(kind, record); });
     if (!read) return tl::unexpected(read.error());
     old_file_ = *read;
+    numbers_.may_lack_requests = 0;
     start_clock(moment);
     if (old_file_ != OldFile::absent || !beginning.has_lost_no_file) {
         numbers_.unsure = 1;
@@ -68,7 +69,7 @@ void Store::replay(Kind kind, Bytes record) {
 }
 
 void Store::resume(const SessionName& name, Moment moment) {
-    owner_ = {name.client, moment.boot};
+    owner_ = {owner_ ? owner_->client : name.client, moment.boot};
     // The wall clock keeps them clear of the ids of a session that is forgotten.
     const std::uint64_t skipped = was_taken_over_ ? ids_skipped : 0;
     const std::uint64_t last = tickets_.empty() ? 0 : tickets_.rbegin()->first;
@@ -178,7 +179,14 @@ void Store::append_numbers(bool even_unchanged) {
     }
 }
 
+void Store::discard_if_spent() {
+    if (is_discarded_ || !tickets_.empty() || log_.saved() != log_.appended()) return;
+    is_discarded_ = true;
+    log_.drop_before(log_.next_entry());
+}
+
 bool Store::flush() {
+    if (is_discarded_) return false;
     log_.poll();
     if (!rewrite_ && (log_.appended() >= rewrite_at_ || counters_.clock_ns >= rewrite_at_ns_)) {
         begin_rewrite();

@@ -45,6 +45,14 @@ public:
     // store doesn't know may be live.
     [[nodiscard]] bool may_have_forgotten_any() const { return !expired(numbers_.loss_ns); }
     void on_logon();
+    // For a successor: a client may get answers, from now on, to requests that are not saved.
+    void set_may_lack_requests(bool may) { numbers_.may_lack_requests = may ? 1 : 0; }
+    [[nodiscard]] bool may_lack_requests() const { return numbers_.may_lack_requests != 0; }
+    [[nodiscard]] const std::string& client() const { return owner_->client; }
+    // For a session that has no client any more. Once it remembers no order, its journal is
+    // dropped.
+    void discard_if_spent();
+    [[nodiscard]] bool is_discarded() const { return is_discarded_; }
 
     Ticket& add_ticket();
     void add_name(Ticket& ticket, const std::string& name);
@@ -62,7 +70,7 @@ public:
         return Duration{counters_.clock_ns - ticket.changed_ns};
     }
     [[nodiscard]] Outbox& outbox() { return outbox_; }
-    [[nodiscard]] const SessionLog& log() const { return log_; }
+    [[nodiscard]] SessionLog& log() { return log_; }
 
     // Moves the clock on, and forgets a few of the orders that are due.
     void on_tick(Instant now);
@@ -75,7 +83,7 @@ private:
     struct Numbers {
         std::int32_t next_outgoing = 1;
         std::int32_t next_incoming = 1;
-        std::int32_t unused = 0;
+        std::int32_t may_lack_requests = 0;
         std::int32_t unsure = 0;  // The loss counts from the next Logon.
         std::int64_t loss_ns = 0;
 
@@ -114,6 +122,7 @@ private:
     std::optional<Owner> owner_;
     OldFile old_file_ = OldFile::absent;
     bool was_taken_over_ = false;
+    bool is_discarded_ = false;
     Numbers numbers_;
     Numbers numbers_logged_;
     Counters counters_;

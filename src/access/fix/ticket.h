@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "fix/codec.h"
-#include "fix/tags.h"
+#include "fix_codec/codec.h"
+#include "fix_codec/tags.h"
 #include "headroom/types.h"
 
 namespace headroom::fix {

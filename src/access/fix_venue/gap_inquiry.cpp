@@ -4,7 +4,7 @@
 
 #include "base/parse.h"
 #include "fix/engine.h"
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 
 namespace headroom::fix_venue {
 namespace {

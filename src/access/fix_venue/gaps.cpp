@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "fix/dictionary.h"
 #include "fix/engine.h"
 #include "fix/messages.h"
+#include "fix_codec/dictionary.h"
 
 namespace headroom::fix_venue {
 namespace {

@@ -9,7 +9,7 @@
 #include <map>
 
 #include "base/units.h"
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 
 namespace headroom::fix_venue {
 

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 #include "fix_venue/bookmark.h"
 #include "fix_venue/reports.h"
 #include "fix_venue/requests.h"

@@ -1,7 +1,7 @@
 // The venue's FIX messages as the adapter's events. It keeps no state.
 #pragma once
 
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 #include "headroom/adapter.h"
 
 namespace headroom::fix_venue {

@@ -1,7 +1,7 @@
 // The adapter's requests as FIX messages. It keeps no state.
 #pragma once
 
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 #include "headroom/adapter.h"
 
 namespace headroom::fix_venue {

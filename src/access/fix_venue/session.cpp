@@ -1,8 +1,8 @@
 #include "fix_venue/session.h"
 
 #include "base/parse.h"
-#include "fix/dictionary.h"
 #include "fix/messages.h"
+#include "fix_codec/dictionary.h"
 #include "runtime/clock.h"
 
 namespace headroom::fix_venue {
@@ -101,7 +101,7 @@ void Session::dial(Instant now) {
     const bool resets =
         (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && wants_reset());
     if (resets) {
-        before_reset_ = {numbers_.next_incoming, numbers_.next_outgoing, place_.logon_s};
+        before_reset_ = {int(numbers_.next_incoming), int(numbers_.next_outgoing), place_.logon_s};
         place_ = {.logon_s = place_.logon_s};
         saved_unused_from_ = 0;
         sent_.clear();
@@ -119,10 +119,10 @@ void Session::read(Instant now) {
         const int first = numbers_.next_incoming;
         bool skips = is_sequence_reset(engine_.next_early());
         if (!engine_.catch_up()) {
-            fix::Framer::Cut cut = framer_.take(rest);
+            const fix::Framer::Cut cut = framer_.take(rest);
             if (!cut.complete) break;
-            skips = cut.message && is_sequence_reset(&*cut.message);
-            if (cut.message) receive(now, std::move(*cut.message));
+            skips = is_sequence_reset(cut.message);
+            if (cut.message != nullptr) receive(now, *cut.message);
         }
         if (skips && numbers_.next_incoming > first) note_skipped(first, numbers_.next_incoming);
         place_.next_incoming = numbers_.next_incoming;
@@ -137,7 +137,7 @@ void Session::read(Instant now) {
     if (!status) on_disconnect(status.error());
 }
 
-void Session::receive(Instant now, fix::Incoming message) {
+void Session::receive(Instant now, const fix::Incoming& message) {
     if (low_logon_) return receive_behind_low_logon(message);
     unanswered_since_ = Instant::max();
     is_slow_ = false;
@@ -148,7 +148,7 @@ void Session::receive(Instant now, fix::Incoming message) {
     if (!is_logged_on_) {
         note_answer_to_logon(message);
         if (settings_.is_drop_copy && may_reset_ && type == "A") {
-            low_logon_ = std::move(message);
+            low_logon_ = message;
             return;
         }
     } else if (type == "A" && message.field(tag::reset_seq_num_flag) == "Y") {
@@ -161,7 +161,7 @@ void Session::receive(Instant now, fix::Incoming message) {
     if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
     if (is_in_step_ && type == "5") was_logged_out_ = is_next;
     if (leaves_for_reset_ && type == "5" && is_next) may_reset_ = true;
-    engine_.receive(now, std::move(message));
+    engine_.receive(now, message);
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
     was_logged_out_ = follows_venues_reset_ = false;
@@ -293,7 +293,7 @@ void Session::send(const fix::Outgoing& message, bool is_order) {
     const Instant now = runtime::now();
     unanswered_since_ = std::min(unanswered_since_, now);
     if (is_order) order_unsent_since_ = std::min(order_unsent_since_, now);
-    Sent sent{numbers_.next_outgoing, message.type};
+    Sent sent{int(numbers_.next_outgoing), message.type};
     for (const fix::Field& field : message.fields) {
         if (field.tag == tag::cl_ord_id) sent.id = field.value;
         if (field.tag == tag::orig_cl_ord_id) sent.replaces = field.value;

@@ -12,7 +12,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "fix/engine.h"
-#include "fix/framing.h"
+#include "fix_codec/framing.h"
 #include "fix_venue/gaps.h"
 #include "fix_venue/line.h"
 #include "fix_venue/reports.h"
@@ -76,7 +76,7 @@ public:
 private:
     void dial(Instant now);
     void read(Instant now);
-    void receive(Instant now, fix::Incoming message);
+    void receive(Instant now, const fix::Incoming& message);
     void receive_behind_low_logon(const fix::Incoming& message);
     void note_answer_to_logon(const fix::Incoming& message);
     void note_answer(const fix::Incoming& message);

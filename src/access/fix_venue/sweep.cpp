@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "broker/tickets.h"
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 #include "fix_venue/requests.h"
 #include "fix_venue/session.h"
 #include "runtime/clock.h"

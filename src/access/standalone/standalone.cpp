@@ -81,6 +81,7 @@ fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t i
             .old_folder = file.disk_folder(NodeId{Role::gateway, index}) / "fix",
             .has_lost_no_file = std::filesystem::exists(file.founding_mark(index), ignored),
             .boot = fix::this_boot(),
+            .lease_term = file.settings.lease_term,
             .wall_us = wall_us,
             .log = [](Severity severity, const std::string& text) {
                 runtime::Log("clients").write(severity, text);

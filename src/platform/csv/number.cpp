@@ -1,6 +1,6 @@
 #include "csv/number.h"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
@@ -147,10 +147,13 @@ Result<Scaled> scale(std::string_view plain, int decimals) {
 void append_micros(std::string& text, std::int64_t micros) {
     const std::uint64_t size = micros < 0 ? -static_cast<std::uint64_t>(micros) : micros;
     if (micros < 0) text += '-';
-    fmt::format_to(std::back_inserter(text), FMT_COMPILE("{}.{:06}"), size / 1'000'000,
-                   size % 1'000'000);
-    while (text.back() == '0') text.pop_back();
-    if (text.back() == '.') text.pop_back();
+    const fmt::format_int whole(size / 1'000'000);
+    text.append(whole.data(), whole.size());
+    std::uint64_t fraction = size % 1'000'000;
+    if (fraction != 0) text += '.';
+    for (; fraction != 0; fraction = fraction % 100'000 * 10) {
+        text += static_cast<char>('0' + fraction / 100'000);
+    }
 }
 
 }  // namespace headroom::csv

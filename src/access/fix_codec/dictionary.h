@@ -2,7 +2,7 @@
 // order's fields are supported is another matter: see order_fields.h.
 #pragma once
 
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 
 namespace headroom::fix {
 

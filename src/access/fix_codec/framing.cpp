@@ -1,4 +1,4 @@
-#include "fix/framing.h"
+#include "fix_codec/framing.h"
 
 #include <utility>
 
@@ -61,7 +61,7 @@ Framer::Cut Framer::take(std::string_view& in) {
         in.remove_prefix(*size);
         const std::size_t end = *size - trailer_bytes;
         if (checksum_in(text.substr(end)) != checksum_of(text.substr(0, end))) return {true};
-        return {true, parse(text)};
+        return {true, parser_.parse(text)};
     }
     const auto sizes = announced(in);
     if (!sizes || sizes->body <= body_bytes_max) {
@@ -86,7 +86,7 @@ Framer::Cut Framer::skip(std::string_view& in) {
     const std::string head = std::exchange(head_, {});
     if (checksum_in(in) != checksum_) return {true};
     in.remove_prefix(trailer_bytes);
-    return {true, parse(head, /*oversized=*/true)};
+    return {true, parser_.parse(head, /*oversized=*/true)};
 }
 
 }  // namespace headroom::fix

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string_view>
 
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 
 namespace headroom::fix {
 
@@ -17,8 +17,9 @@ std::optional<std::size_t> message_size(std::string_view in);
 class Framer {
 public:
     struct Cut {
-        bool complete = false;            // If not, wait for more input.
-        std::optional<Incoming> message;  // Empty if what was taken is garbled.
+        bool complete = false;  // If not, wait for more input.
+        // Null if what was taken is garbled. It is good until the next take().
+        const Incoming* message = nullptr;
     };
 
     // Takes one message from the front of `in`, or the garbage before the next one. An oversized
@@ -29,6 +30,7 @@ public:
 private:
     Cut skip(std::string_view& in);
 
+    Parser parser_;
     std::string head_;
     std::size_t bytes_left_ = 0;  // Before its trailer.
     std::uint8_t checksum_ = 0;

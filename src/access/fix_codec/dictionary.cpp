@@ -1,4 +1,4 @@
-#include "fix/dictionary.h"
+#include "fix_codec/dictionary.h"
 
 #include <fmt/core.h>
 
@@ -8,8 +8,8 @@
 #include <map>
 
 #include "base/parse.h"
-#include "fix/framing.h"
-#include "fix/tags.h"
+#include "fix_codec/framing.h"
+#include "fix_codec/tags.h"
 
 namespace headroom::fix {
 namespace {
@@ -18,7 +18,7 @@ constexpr int standard_tag_max = 956;
 
 // The body is zero, as g++ 12 loses other defaults when it builds the table at compile time.
 enum class Part : std::int8_t { header = -1, body, trailer };
-enum class Format : std::uint8_t { text, number, decimal, timestamp };
+enum class Format : std::uint8_t { text, number, sequence, decimal, timestamp };
 
 // What is known of one standard tag.
 struct Definition {
@@ -44,7 +44,8 @@ constexpr auto definitions = [] {
     }
     for (const int tag : {18, 99, 111, 200, 201, 202, 461, 530, 541}) all[tag].single = true;
     for (const int tag : {15, 22, 48, 100, 126, 207, 432}) all[tag].single = true;
-    for (const int tag : {7, 16, 34, 36, 45, 98, 108, 369}) all[tag].format = Format::number;
+    for (const int tag : {98, 108}) all[tag].format = Format::number;
+    for (const int tag : {7, 16, 34, 36, 45, 369}) all[tag].format = Format::sequence;
     for (const int tag : {38, 44, 99, 110, 111, 152, 202}) all[tag].format = Format::decimal;
     for (const int tag : {52, 60, 122, 126, 168, 586}) all[tag].format = Format::timestamp;
     for (const int tag : {43, 97, 114, 123, 141, 377, 464}) all[tag].letters = "YN";
@@ -135,6 +136,7 @@ std::optional<Defect> defect_of(const Field& field) {
     if (field.tag <= 0) return Defect::invalid_tag;
     if (value.empty()) return Defect::no_value;
     if ((definition.format == Format::number && parse_number<int>(value).value_or(-1) < 0) ||
+        (definition.format == Format::sequence && parse_number<Sequence>(value).value_or(-1) < 0) ||
         (definition.format == Format::decimal && !is_decimal(value)) ||
         (definition.format == Format::timestamp && !parse_timestamp(value))) {
         return Defect::wrong_format;

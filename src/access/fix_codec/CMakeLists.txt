@@ -1,0 +1,1 @@
+headroom_module(fix_codec hr_csv)
