@@ -93,7 +93,8 @@ void time_ticks(const workload::Generator& generator) {
     const Reference& reference = generator.reference();
     Board board({}, model::stand_in, 1, reference.instruments().size());
     const double ns = time_of([&] {
-        PriceGuard guard(board, Settings{});
+        const prices::Digest none;  // So every move makes all classes due.
+        PriceGuard guard(board, Settings{}, none);
         std::vector<Price> prices = reference.opening_prices();
         guard.extend(reference, prices);
         std::vector<InstrumentId> changed;
@@ -112,7 +113,8 @@ void time_ticks(const workload::Generator& generator) {
 // Every open order after a fall of 5%, and again after the rise back.
 void time_remarking(const Reference& reference, const Orders& orders) {
     Board board({}, model::stand_in, reference.accounts().size(), reference.instruments().size());
-    PriceGuard guard(board, Settings{});
+    const prices::Digest none;  // So every move makes all classes due.
+    PriceGuard guard(board, Settings{}, none);
     const std::vector<Price> prices = reference.opening_prices();
     guard.extend(reference, prices);
     Purses purses(board);

@@ -3,6 +3,7 @@
 
 #include "gateway/open_orders.h"
 #include "model/listing.h"
+#include "surveyed_guard.h"
 
 namespace headroom::gateway {
 namespace {
@@ -108,7 +109,7 @@ private:
     Total granted_;
     std::vector<Price> prices_ = dice.reference.opening_prices();
     Board board_{{.shards = 1}, model::stand_in, 1, prices_.size()};
-    PriceGuard guard_{board_, Settings{}};
+    SurveyedGuard guard_{board_, Settings{}};
     Purses purses_{board_};
     Closings closings_{board_};
     OpenOrders orders_{purses_, closings_, guard_, 4};

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "gateway/checker.h"
-#include "gateway/price_guard.h"
+#include "surveyed_guard.h"
 
 namespace headroom::gateway {
 
@@ -125,7 +125,7 @@ struct Desk : Listener {
     Ring ring;
     Reference reference;
     Board board{settings.topology, model::stand_in, 2, 2};
-    PriceGuard guard{board, settings};
+    SurveyedGuard guard{board, settings};
     FeedPlace place{.life = 1};
     ReportQueue reports{16};
     PlayedLender lender;

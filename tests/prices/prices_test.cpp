@@ -3,6 +3,7 @@
 
 #include "prices/client.h"
 #include "prices/relay.h"
+#include "prices/scales.h"
 #include "venue/feed.h"
 #include "world/world.h"
 
@@ -22,9 +23,14 @@ struct Subscriber final : Node {
     void on_message(Instant now, NodeId from, Frame frame) override {
         EXPECT_TRUE(client.on_message(now, from, frame));
     }
-    Instant on_tick(Instant now) override { return client.on_tick(now); }
+    Instant on_tick(Instant now) override {
+        const Instant next = client.on_tick(now);
+        for (const auto [id, move] : client.new_guesses()) guesses[raw(id)] = move;
+        return next;
+    }
 
     Client client;
+    std::map<std::uint32_t, float> guesses;
 };
 
 class Prices : public testing::Test, venue::FeedObserver {
@@ -65,6 +71,16 @@ protected:
     }
 
     Client& client() { return static_cast<Subscriber*>(world_.node(subscriber))->client; }
+    float guess(std::uint32_t id) {
+        return static_cast<Subscriber*>(world_.node(subscriber))->guesses[id];
+    }
+    Duration age() { return world_.clock(subscriber) - client().complete_at(); }
+    void teach(const Reference& reference) {
+        model::Underlyings underlyings(model::stand_in);
+        underlyings.extend(reference, reference.opening_prices());
+        client().teach(stamp_of(reference), [&] { return scales_of(reference, underlyings); });
+        world_.run_for(20ms);
+    }
     bool fresh() { return client().fresh_until() > world_.clock(subscriber); }
     double price(std::uint32_t id = 0) { return to_double(client().prices()[id]); }
 
@@ -176,7 +192,7 @@ TEST_F(Prices, LosingOneRelayCostsNothing) {
 TEST_F(Prices, OneRelayStreamsAndTheOtherOnlyAnswersPings) {
     start_walking();
     const auto counts = messages_in(1s);
-    EXPECT_LE(std::ranges::min(counts), 1s / ping_interval + 1);
+    EXPECT_LE(std::ranges::min(counts), 1s / streamed_ping_interval + 1);
     EXPECT_GT(std::ranges::max(counts), 1s / settings_.tick / 2);
 }
 
@@ -383,13 +399,113 @@ TEST_F(Prices, AMoveByHandOutlastsRestartsOfAFeedThatKeepsIt) {
     EXPECT_NEAR(price(2), 80, 0.6);
 }
 
+TEST_F(Prices, ASpikeThatNoSubscriberSawIsInTheSwing) {
+    const FeedPlace anchor = client().place();
+    const std::vector<Tick> spike{{InstrumentId{2}, 0, price_near(95)},
+                                  {InstrumentId{2}, 0, price_near(100)}};
+    world_.host(tool).send(feed, venue::MovePrices{.id = 1, .set = spike});
+    world_.run_for(10ms);
+    ASSERT_EQ(price(2), 100);
+    const Swing swing = client().swings().since(anchor, 0);
+    EXPECT_NEAR(swing.fall, 11 * 5.0 / 100, 0.006);
+    EXPECT_NEAR(swing.rise, 11 * 5.0 / 95, 0.006);
+    EXPECT_NEAR(swing.strides, 11 * 5.0 / 100, 0.006);
+    EXPECT_EQ(client().swings().since(client().place(), 0).fall, 0);
+    restart(feed);
+    world_.run_for(100ms);
+    EXPECT_EQ(client().swings().since(anchor, 0).fall, HUGE_VALF);
+}
+
+TEST_F(Prices, EachLifeOfTheFeedIsTaughtTheLatestContracts) {
+    Reference revised = reference_;
+    Contract wider = revised.contract(InstrumentId{0});
+    wider.scan_range = 0.25;
+    revised.take(Edition{.number = 1, .contracts = {{InstrumentId{0}, 1, wider}}});
+    const auto fall_by_a_tenth = [&] {
+        const FeedPlace anchor = client().place();
+        set(0.9 * price());
+        world_.run_for(10ms);
+        return client().swings().since(anchor, 1).fall;
+    };
+    EXPECT_EQ(fall_by_a_tenth(), HUGE_VALF);
+    teach(revised);
+    EXPECT_NEAR(fall_by_a_tenth(), 1.1, 0.01) << "orders may rest on the older, steeper contract";
+    restart(feed);
+    world_.run_for(100ms);
+    EXPECT_NEAR(fall_by_a_tenth(), 1.1, 0.01);
+}
+
+TEST_F(Prices, ATickOfANameThatTheFeedHasNotLearntVoidsAllAnchors) {
+    FeedPlace anchor = client().place();
+    set(50, names);
+    world_.run_for(10ms);
+    EXPECT_EQ(client().swings().since(anchor, 0).rise, HUGE_VALF);
+    Reference longer = reference_;
+    ASSERT_TRUE(longer.add({"NEW", "all", {.scan_range = 0.25, .opening_price = price_near(40)}}));
+    teach(longer);
+    anchor = client().place();
+    set(55, names);
+    world_.run_for(10ms);
+    EXPECT_NEAR(client().swings().since(anchor, 0).rise, 0.5, 0.005);
+}
+
+TEST_F(Prices, AQuietNamesGuessOutlivesEveryRestartAndEndsWithItsNextTick) {
+    for (const double level : {99.9, 95.0}) {
+        for (std::uint32_t id = 1; id < names; ++id) set(level, id);
+        world_.run_for(100ms);
+    }
+    EXPECT_NEAR(guess(0), -0.05, 0.001);
+    EXPECT_EQ(guess(1), 0);
+    EXPECT_TRUE(client().digest().mood.is_sliding);
+    for (const NodeId node : {relay_a, relay_b, subscriber, feed}) {
+        restart(node);
+        world_.run_for(500ms);
+        EXPECT_NEAR(guess(0), -0.05, 0.001);
+        if (node == subscriber) {
+            EXPECT_FALSE(client().digest().mood.is_sliding);
+        }
+    }
+    set(96);
+    world_.run_for(1ms);
+    EXPECT_EQ(guess(0), 0);
+}
+
+TEST_F(Prices, WithTwentyMillisecondsOnEveryLinkTheyComeStraightFromTheFeed) {
+    world_.set_network({.delay_min = 10ms, .delay_max = 10ms});
+    for (const bool walks : {false, true}) {
+        if (walks) start_walking();
+        world_.run_for(1s);
+        EXPECT_FALSE(world_.run_until([&] { return age() > 28ms; }, 1s)) << walks;
+        EXPECT_EQ(client().late_for(world_.clock(subscriber)), 0s);
+    }
+    world_.set_network({});
+    world_.run_for(300ms);
+    int from_feed = 0;
+    world_.on_send = [&](NodeId from, NodeId to, Frame) {
+        from_feed += from == feed && to == subscriber;
+        return true;
+    };
+    EXPECT_FALSE(world_.run_until([&] { return age() > 10ms; }, 300ms));
+    EXPECT_EQ(from_feed, 0);
+}
+
+TEST_F(Prices, ALinkThatIsTooSlowIsToldFromADeadFeed) {
+    world_.set_network({.delay_min = 25ms, .delay_max = 25ms});
+    world_.run_for(3s);
+    EXPECT_GT(client().late_for(world_.clock(subscriber)), 2s);
+    world_.kill(feed);
+    world_.run_for(1s);
+    EXPECT_EQ(client().late_for(world_.clock(subscriber)), 0s);
+}
+
 TEST_F(Prices, MalformedAndMisplacedFramesAreRejected) {
     const Buffer garbage{1, 2, 3};
     world_.host(relay_a).send_frame(subscriber, {Moves::type, garbage});
     world_.host(tool).send(subscriber, Moves{});
     world_.host(tool).send(feed, venue::MovePrices{.factor = -1});
+    world_.host(tool).send(feed, Scales{{}, {}, {{InstrumentId{9}, 1}}});
     world_.run_for(10ms);
-    EXPECT_EQ(world_.frames_rejected(), 3);
+    EXPECT_EQ(world_.frames_rejected(), 4);
 }
 
 class PricesInChaos : public Prices, public testing::WithParamInterface<int> {
@@ -429,7 +545,18 @@ TEST_P(PricesInChaos, EveryPriceIsTheFeedsAtTheClientsPlace) {
     start_walking();
     world_.set_network({.delay_max = 3ms, .loss_chance = 0.02, .loss_time_max = 30ms});
     std::vector<Price> expected = reference_.opening_prices();
-    std::uint64_t sequence = 1;
+    std::map<std::uint64_t, std::size_t> played_by;  // By each sequence that the feed has told.
+    world_.on_send = [&](NodeId from, NodeId, Frame frame) {
+        if (from != feed || (frame.type != Moves::type && frame.type != Echo::type)) return true;
+        const Moves moves = frame.type == Echo::type
+                                ? wire::decode<Echo>(frame.body).value_or(Echo{}).moves
+                                : wire::decode<Moves>(frame.body).value_or(Moves{});
+        played_by[moves.stretch.until.sequence] = played_.size();
+        return true;
+    };
+    ASSERT_TRUE(
+        world_.run_until([&] { return played_by.contains(client().place().sequence); }, 1s));
+    std::size_t taken = 0;
     for (int step = 0; step < 10'000; ++step) {
         const NodeId relay{Role::prices,
                            static_cast<std::uint32_t>(world_.host(tool).random() % 2)};
@@ -438,12 +565,12 @@ TEST_P(PricesInChaos, EveryPriceIsTheFeedsAtTheClientsPlace) {
         if (step % 53 == 0) world_.stall(relay, subscriber, 20ms);
         if (step % 71 == 0) world_.stall(feed, relay, 20ms);
         world_.run_for(1ms);
-        for (; sequence < client().place().sequence; ++sequence) {
-            expected[raw(played_.at(sequence - 1).underlying)] = played_[sequence - 1].price;
+        for (; taken < played_by.at(client().place().sequence); ++taken) {
+            expected[raw(played_[taken].underlying)] = played_[taken].price;
         }
         ASSERT_TRUE(std::ranges::equal(expected, client().prices().first(names))) << step;
     }
-    EXPECT_GT(sequence, played_.size() * 9 / 10);
+    EXPECT_GT(taken, played_.size() * 9 / 10);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ Market::Market(Host& host, const Settings& settings, Reference reference, Board&
       editions_(settings.topology.shards),
       pointed_(settings.topology.shards),
       client_(host, settings, reference.opening_prices(settings.additions_max)),
-      guard_(board, settings),
+      guard_(board, settings, client_.digest()),
       reference_(std::make_shared<const Reference>(std::move(reference))) {
     guard_.extend(*reference_, prices());
     board_.account_count.store(reference_->extent().accounts);
@@ -47,6 +47,7 @@ PriceGuard::Moved Market::on_tick(Instant now) {
     client_.on_tick(now);
     client_.take_changed(changed_);
     const PriceGuard::Moved moved = guard_.on_prices(prices(), changed_, client_.place());
+    guard_.on_guesses(client_.new_guesses());
     guard_.on_tick(now, client_.complete_at());
     publish(board_.prices_until,
             std::min(client_.fresh_until(), client_.complete_at() + blind_max_));

@@ -5,14 +5,15 @@
 
 namespace headroom::gateway {
 
-PriceGuard::PriceGuard(Board& board, const Settings& settings)
+PriceGuard::PriceGuard(Board& board, const Settings& settings, const prices::Digest& digest)
     : board_(board),
+      digest_(digest),
       underlyings_(board.model),
       moments_(board.moves, underlyings_, board.shards.size(), settings),
-      quiet_(settings.price_age_max),
       large_sheets_(board, moments_, classes_, underlyings_) {}
 
 void PriceGuard::extend(const Reference& reference, std::span<const Price> prices) {
+    edition_ = reference.edition();
     const std::vector<InstrumentId> added = underlyings_.extend(reference, prices);
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
@@ -31,8 +32,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
         if (contract.is_option()) continue;
         board_.moves.exact[slot] = prices[index_of(id)];
         moments_.add(slot);
-        quiet_.add(slot, contract);
-        classes_.add(slot, underlyings_.snapshot()[slot], underlyings_.stride(slot));
+        classes_.set_stride(slot, model::opening_stride(contract));
         write_shared(board_.moves.guesses[slot], 0.0F);
     }
     board_.moves.slots = static_cast<std::uint32_t>(underlyings_.snapshot().size());
@@ -48,6 +48,7 @@ void PriceGuard::extend(const Reference& reference, std::span<const Price> price
 
 void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId> instruments,
                         std::span<const Price> prices) {
+    edition_ = reference.edition();
     underlyings_.revise(reference);
     for (const InstrumentId id : instruments) {
         const Contract& contract = reference.contract(id);
@@ -55,11 +56,9 @@ void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId
         board_.spans.restate(index_of(id), model::stated_figure(contract));
         line.set(contract);
         line.volatility = static_cast<float>(model::volatility_of(contract, prices[index_of(id)]));
+        if (!contract.is_option()) classes_.set_stride(line.slot, model::opening_stride(contract));
     }
     ++board_.contracts_version;
-    for (model::Underlyings::Slot slot = 0; slot < underlyings_.snapshot().size(); ++slot) {
-        classes_.add(slot, underlyings_.snapshot()[slot], underlyings_.stride(slot));
-    }
     large_sheets_.on_new_strides();
 }
 
@@ -77,6 +76,7 @@ double PriceGuard::set_volatility(InstrumentId option, Price tick) {
 
 PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
                                         std::span<const InstrumentId> changed, FeedPlace place) {
+    const FeedPlace before = std::exchange(place_, place);
     if (changed.empty()) return {};
     ++moves_;
     double volatility_change = 0;
@@ -87,7 +87,6 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
         prefetch_to_write(&shared[slot]);
         prefetch_to_read(&board_.moves.exact[slot]);
         prefetch_to_read(&underlyings_.snapshot()[slot]);
-        classes_.prefetch(slot);
     }
     for (const InstrumentId id : changed) {
         if (!underlyings_.is_underlying(id)) [[unlikely]] {
@@ -99,12 +98,17 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
         const float price = underlyings_.move(slot, prices[index_of(id)]);
         board_.moves.exact[slot] = prices[index_of(id)];
         write_shared(shared[slot], price);
-        classes_.on_price(slot, price);
-        if (quiet_.on_price(slot)) write_shared(board_.moves.guesses[slot], 0.0F);
     }
-    const bool is_gap = classes_.step() > tuning::gap_stretch;
+    const bool is_gap = digest_.swings.since(before, edition_).strides > tuning::gap_stretch;
     moments_.on_moved(place, is_gap);
-    return {classes_.take_due(underlyings_.snapshot()), volatility_change > 0, is_gap};
+    return {classes_.take_due(digest_.swings, edition_), volatility_change > 0, is_gap};
+}
+
+void PriceGuard::on_guesses(std::span<const prices::Guess> guesses) {
+    for (const auto [id, move] : guesses) {
+        if (underlyings_.is_underlying(id) && instrument(id).is_for(id))
+            write_shared(board_.moves.guesses[underlyings_.slot_of(id)], move);
+    }
 }
 
 void PriceGuard::set_sheet(const Sheet& sheet) {
@@ -113,12 +117,9 @@ void PriceGuard::set_sheet(const Sheet& sheet) {
 }
 
 void PriceGuard::on_tick(Instant now, Instant complete_at) {
-    moments_.on_tick(now, complete_at, quiet_.awaits_opening());
+    moments_.on_tick(now, complete_at, digest_.mood.awaits_opening != 0);
     large_sheets_.keep_losses(now);
     moments_.publish(now);
-    for (const auto [slot, move] : quiet_.on_tick(now, underlyings_.snapshot())) {
-        write_shared(board_.moves.guesses[slot], move);
-    }
 }
 
 }  // namespace headroom::gateway

@@ -4,13 +4,13 @@
 
 #include "gateway/jump_charge.h"
 #include "gateway/large_sheets.h"
-#include "model/quiet_names.h"
 
 namespace headroom::gateway {
 
 class PriceGuard {
 public:
-    PriceGuard(Board& board, const Settings& settings);
+    // The caller keeps `digest` in step with the prices that it gives.
+    PriceGuard(Board& board, const Settings& settings, const prices::Digest& digest);
 
     // Puts instruments that are new in `reference` on the Board.
     void extend(const Reference& reference, std::span<const Price> prices);
@@ -25,6 +25,8 @@ public:
     };
     Moved on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
                     FeedPlace place);
+    // Call it after on_prices().
+    void on_guesses(std::span<const prices::Guess> guesses);
     // Of some option on this underlying, in the last call.
     [[nodiscard]] bool has_new_volatility(model::Underlyings::Slot slot) const {
         return volatility_moved_at_[slot] == moves_;
@@ -62,9 +64,11 @@ private:
     double set_volatility(InstrumentId option, Price tick);
 
     Board& board_;
+    const prices::Digest& digest_;
+    std::uint32_t edition_ = 0;
+    FeedPlace place_;
     model::Underlyings underlyings_;
     Moments moments_;
-    model::QuietNames quiet_;
     StretchClasses classes_;
     std::uint64_t moves_ = 0;
     std::vector<std::uint64_t> volatility_moved_at_;  // By slot.

@@ -1,8 +1,7 @@
-// Tells whose open orders must be looked at again, at the cost of one comparison for each tick.
+// Tells whose open orders must be looked at again, at no cost for each tick.
 //
-// An account is in a class, by how far any price may go before that matters to it. Each class keeps
-// the prices of its last look, and is due once one is half of its stretch from there. So no two
-// prices between two looks are more than that stretch apart.
+// An account is in a class, by how far any price may go before that matters to it. A class is due
+// once the feed's swing since its last look is beyond that.
 #pragma once
 
 #include <array>
@@ -12,6 +11,7 @@
 
 #include "base/prefetch.h"
 #include "model/losses.h"
+#include "prices/digest.h"
 
 namespace headroom::gateway {
 
@@ -20,37 +20,22 @@ public:
     // The first is due at any change.
     static constexpr std::array<float, 6> stretches{0, 0x1p-8, 0x1p-6, 0x1p-4, 0x1p-2, 1};
 
-    // `stride` is how far its price goes in a stretch of one. Any will do, as long as it stays.
-    void add(std::uint32_t slot, float price, double stride) {
-        for (auto& each : anchors_) each.resize(std::max<std::size_t>(each.size(), slot + 1));
-        for (auto& each : anchors_) each[slot] = price;
-        per_stride_.resize(anchors_.front().size());
+    // Its model::opening_stride(). A contract can change a price without a tick, so all classes are
+    // then due.
+    void set_stride(std::uint32_t slot, double stride) {
+        per_stride_.resize(std::max<std::size_t>(per_stride_.size(), slot + 1));
         per_stride_[slot] = static_cast<float>(1 / stride);
+        looked_at_ = {};
     }
     [[nodiscard]] double stride(std::uint32_t slot) const { return 1.0001 / per_stride_[slot]; }
 
     void prefetch_stride(std::uint32_t slot) const { prefetch_to_read(&per_stride_[slot]); }
-    void prefetch(std::uint32_t slot) const {
-        prefetch_to_read(&anchors_.front()[slot]);
-        prefetch_stride(slot);
-    }
-    void on_price(std::uint32_t slot, float price) {
-        gone_ = std::max(gone_, std::abs(price - anchors_.front()[slot]) * per_stride_[slot]);
-    }
 
-    // About how far the largest of the latest ticks went.
-    [[nodiscard]] float step() const { return gone_; }
-    // All classes up to this one are due. Each is tried only when the one before is due, so it
-    // leaves room for how far that may go.
-    int take_due(std::span<const float> prices) {
-        if (gone_ <= stretches[1] / 2) return 0;
-        gone_ = 0;
-        int due = 1;
-        while (due + 1 < std::ssize(stretches) &&
-               distance(prices, anchors_[due]) > (stretches[due + 1] - stretches[due]) / 2) {
-            ++due;
-        }
-        for (int each = 0; each < due; ++each) std::ranges::copy(prices, anchors_[each].begin());
+    // All classes up to this one are due.
+    int take_due(const prices::Swings& swings, std::uint32_t edition) {
+        int due = std::ssize(stretches) - 1;
+        while (due > 0 && swings.since(looked_at_[due], edition).strides <= stretches[due]) --due;
+        std::fill_n(looked_at_.begin(), due + 1, swings.until);
         return due;
     }
 
@@ -73,16 +58,8 @@ public:
     }
 
 private:
-    [[nodiscard]] float distance(std::span<const float> prices,
-                                 std::span<const float> anchors) const {
-        return model::largest_of(prices.size(), [&](std::size_t slot) {
-            return std::abs(prices[slot] - anchors[slot]) * per_stride_[slot];
-        });
-    }
-
-    std::array<std::vector<float>, stretches.size() - 1> anchors_;
+    std::array<FeedPlace, stretches.size()> looked_at_;
     std::vector<float> per_stride_;
-    float gone_ = 0;  // Since the second class's last look.
 };
 
 }  // namespace headroom::gateway

@@ -62,16 +62,8 @@ void Underlyings::move(std::span<const Price> prices, std::span<const Instrument
     }
 }
 
-// An option's charge allows for a move by a part of the price itself, even below a future's floor.
-// But it is never under its least part of the range at the floor.
 inline float Underlyings::stretch_of(std::size_t slot, float earlier, float distance) const {
-    const float size = std::abs(earlier);
-    const float move = distance / (size > 1e-6F ? size : 1e-6F);
-    const float beyond = move - static_cast<float>(staleness_move_max);
-    const float by_size = move + far_factors_[slot] * (beyond + std::abs(beyond)) / 2;
-    const float at_most =
-        (1 + far_factors_[slot]) * distance / (size > floors_[slot] ? size : floors_[slot]);
-    return stalenesses_[slot] * (by_size < at_most ? by_size : at_most);
+    return scale(slot).of(std::abs(earlier), distance);
 }
 
 double Underlyings::stretch_since(std::span<const float> earlier) const {

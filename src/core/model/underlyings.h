@@ -1,7 +1,4 @@
 // The underlyings in a dense table: their scenario cells, and how far their prices have moved.
-//
-// Moves of unlike names are compared by their stretch: the most that a move can add to any order in
-// the name, as a part of its charge. A move of one scan range stretches by a little over one.
 #pragma once
 
 #include <deque>
@@ -9,8 +6,8 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "model/lot.h"
 #include "model/model.h"
+#include "model/stretch.h"
 
 namespace headroom::model {
 
@@ -70,6 +67,9 @@ public:
     // It never moves.
     [[nodiscard]] const CellMap& cells(Slot slot) const { return cells_[slot]; }
 
+    [[nodiscard]] StretchScale scale(std::size_t slot) const {
+        return {stalenesses_[slot], floors_[slot], far_factors_[slot]};
+    }
     // How far the price goes in a stretch of one.
     [[nodiscard]] double stride(Slot slot) const {
         return std::max(std::abs(prices_[slot]), floors_[slot]) / stalenesses_[slot];

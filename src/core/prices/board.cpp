@@ -30,6 +30,7 @@ bool Board::admits_reused(InstrumentId id) {
         flags_[index / 64].reused |= bit_of(index);
         flags_[index / 64].ticked &= ~bit_of(index);
         set_remark(index, {});
+        set_guess(index, 0);
         note(index, true);
     }
     return generation_of(id) == generations_[index];
@@ -40,23 +41,42 @@ void Board::apply(const ChangesView& changes) {
         if (!admits(tick.underlying)) return;
         const std::uint32_t index = index_of(tick.underlying);
         flags_[index / 64].ticked |= bit_of(index);
-        note(index, std::exchange(prices_[index], tick.price) != tick.price);
-        if (tick.remark != 0 || (flags_[index / 64].remarked & bit_of(index)) != 0) [[unlikely]]
+        const bool has_moved = std::exchange(prices_[index], tick.price) != tick.price;
+        note(index, has_moved);
+        if (tick.remark != 0 || (flags_[index / 64].remarked & bit_of(index)) != 0) [[unlikely]] {
             set_remark(index, {tick.remark});
+            if (has_moved) set_guess(index, 0);
+        }
     });
+    changes.for_each_guess([&](const Guess& guess) {
+        if (admits(guess.underlying)) set_guess(index_of(guess.underlying), guess.move);
+    });
+}
+
+void Board::flag_remarked(std::uint32_t index) {
+    flags_[index / 64].remarked &= ~bit_of(index);
+    if (remarks_.contains(index) || guesses_.contains(index))
+        flags_[index / 64].remarked |= bit_of(index);
 }
 
 void Board::set_remark(std::uint32_t index, Remark remark) {
     note(index, std::exchange(remarks_[index], remark).bits != remark.bits);
-    flags_[index / 64].remarked |= bit_of(index);
-    if (remark.bits != 0) return;
-    remarks_.erase(index);
-    flags_[index / 64].remarked &= ~bit_of(index);
+    if (remark.bits == 0) remarks_.erase(index);
+    flag_remarked(index);
+}
+
+void Board::set_guess(std::uint32_t index, float move) {
+    if (std::exchange(guesses_[index], move) != move) new_guesses_.push_back({id_at(index), move});
+    if (move == 0) guesses_.erase(index);
+    flag_remarked(index);
 }
 
 void Board::set_opening(InstrumentId underlying, Price price) {
     const std::uint32_t index = index_of(underlying);
-    if (!admits(underlying) || (flags_[index / 64].ticked & bit_of(index)) != 0) return;
+    if (!admits(underlying)) return;
+    if (const auto guess = guesses_.find(index); guess != guesses_.end())
+        new_guesses_.push_back({underlying, guess->second});
+    if ((flags_[index / 64].ticked & bit_of(index)) != 0) return;
     note(index, std::exchange(prices_[index], price) != price);
 }
 

@@ -18,9 +18,15 @@ public:
 
     // It ignores ids beyond its size.
     void apply(const ChangesView& changes);
+    // Its guess is then news again.
     void set_opening(InstrumentId underlying, Price price);
 
     void take_changed(std::vector<InstrumentId>& changed);
+    // Replaces `guesses` with those that have come or gone since the last call, in their order.
+    void take_guesses(std::vector<Guess>& guesses) {
+        guesses.clear();
+        std::swap(guesses, new_guesses_);
+    }
     [[nodiscard]] std::span<const Price> prices() const { return prices_; }
     [[nodiscard]] bool has_ticked(InstrumentId id) const {
         const std::uint32_t index = index_of(id);
@@ -41,8 +47,8 @@ private:
     struct Flags {
         std::uint64_t ticked = 0;
         std::uint64_t changed = 0;
-        std::uint64_t reused = 0;  // Its generation is not the first.
-        std::uint64_t remarked = 0;
+        std::uint64_t reused = 0;    // Its generation is not the first.
+        std::uint64_t remarked = 0;  // It has a remark or a guess.
     };
     static constexpr std::uint64_t bit_of(std::uint32_t index) { return 1ULL << index % 64; }
 
@@ -53,11 +59,15 @@ private:
     bool admits_reused(InstrumentId id);
     void note(std::uint32_t index, bool has_changed);
     void set_remark(std::uint32_t index, Remark remark);
+    void set_guess(std::uint32_t index, float move);
+    void flag_remarked(std::uint32_t index);
 
     std::vector<Price> prices_;
     std::vector<Flags> flags_;
     std::vector<std::uint16_t> generations_;
-    boost::unordered_flat_map<std::uint32_t, Remark> remarks_;  // By index.
+    boost::unordered_flat_map<std::uint32_t, Remark> remarks_;  // These two are by index.
+    boost::unordered_flat_map<std::uint32_t, float> guesses_;
+    std::vector<Guess> new_guesses_;
     std::vector<std::uint32_t> changed_;  // With room for every index and one more.
     std::uint32_t changed_count_ = 0;
 };

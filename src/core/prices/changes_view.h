@@ -11,7 +11,9 @@ public:
     static std::optional<ChangesView> of(Bytes bytes) {
         ChangesView view;
         const bool is_whole = take_list(bytes, sizeof(ShortTick), view.short_ticks_) &&
-                              take_list(bytes, sizeof(Tick), view.other_ticks_) && bytes.empty();
+                              take_list(bytes, sizeof(Tick), view.other_ticks_) &&
+                              take_list(bytes, sizeof(Guess), view.guesses_) &&
+                              take_list(bytes, sizeof(Digest), view.digest_) && bytes.empty();
         return is_whole ? std::optional(view) : std::nullopt;
     }
 
@@ -21,6 +23,16 @@ public:
         for (ShortTick tick; wire::take(rest, tick);) visit(tick.whole());
         rest = other_ticks_;
         for (Tick tick; wire::take(rest, tick);) visit(tick);
+    }
+    template <class Visitor>
+    void for_each_guess(Visitor&& visit) const {
+        Bytes rest = guesses_;
+        for (Guess guess; wire::take(rest, guess);) visit(guess);
+    }
+    // It stays as it is if they have none.
+    void read(Digest& digest) const {
+        Bytes rest = digest_;
+        static_cast<void>(wire::take(rest, digest));
     }
 
 private:
@@ -34,6 +46,8 @@ private:
 
     Bytes short_ticks_;
     Bytes other_ticks_;
+    Bytes guesses_;
+    Bytes digest_;
 };
 
 }  // namespace headroom::prices

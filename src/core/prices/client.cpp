@@ -2,20 +2,47 @@
 
 #include "prices/board.h"
 #include "prices/follower.h"
+#include "prices/scales.h"
 
 namespace headroom::prices {
+namespace {
+
+constexpr Duration lesson_interval = 250ms;
+constexpr Duration lesson_time_per_name = 1us;
+// A feed with later contracts than ours has either met a quicker ledger, or outlived a restore. So
+// it is taught only so often, and a quicker ledger teaches it again.
+constexpr int lessons_if_ahead = 3;
+
+}  // namespace
 
 struct Client::State {
     Board board;
     Follower follower;
     Duration age_max;
+    Digest digest{};
+    std::vector<Guess> new_guesses{};
+    Scales scales{};
+    int lessons = 0;  // Of those.
+    Instant lesson_at{};
+
+    void give_lesson(Instant now) {
+        const Stamp known = digest.swings.stamp;
+        const bool is_due =
+            known < scales.stamp || lessons < (known == scales.stamp ? 1 : lessons_if_ahead);
+        if (!is_due || now < lesson_at || !follower.proof()) return;
+        follower.send_upstream(scales);
+        ++lessons;
+        lesson_at = now + lesson_interval + static_cast<int>(scales.size()) * lesson_time_per_name;
+    }
 };
 
 Client::Client(Host& host, const Settings& settings, std::vector<Price> opening)
     : state_(new State{Board(std::move(opening)),
-                       {host, Role::prices, settings.topology.price_relays,
-                        [this](FeedPlace /*until*/, const ChangesView& changes) {
+                       {host, settings.topology.price_relays, settings.blind_max,
+                        [this](FeedPlace until, const ChangesView& changes) {
+                            if (until.life != swings().until.life) state_->lesson_at = {};
                             state_->board.apply(changes);
+                            changes.read(state_->digest);
                         }},
                        settings.price_age_max}) {}
 
@@ -25,7 +52,24 @@ bool Client::on_message(Instant now, NodeId from, Frame frame) {
     return state_->follower.on_message(now, from, frame);
 }
 
-Instant Client::on_tick(Instant now) { return state_->follower.on_tick(now); }
+Instant Client::on_tick(Instant now) {
+    state_->board.take_guesses(state_->new_guesses);
+    if (state_->scales.stamp != Stamp{}) state_->give_lesson(now);
+    return state_->follower.on_tick(now);
+}
+
+void Client::teach(Stamp stamp, const std::function<Scales()>& make) {
+    if (stamp <= state_->scales.stamp) return;
+    state_->scales = make();
+    state_->lessons = 0;
+    state_->lesson_at = {};
+}
+
+const Digest& Client::digest() const { return state_->digest; }
+
+std::span<const Guess> Client::new_guesses() const { return state_->new_guesses; }
+
+Duration Client::late_for(Instant now) const { return state_->follower.late_for(now); }
 
 void Client::set_opening(InstrumentId underlying, Price price) {
     state_->board.set_opening(underlying, price);

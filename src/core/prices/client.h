@@ -1,6 +1,7 @@
 // Follows the latest prices through one relay, and checks it against the others, which stand by.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -9,6 +10,8 @@
 #include "protocol/settings.h"
 
 namespace headroom::prices {
+
+struct Scales;
 
 class Client {
 public:
@@ -24,7 +27,16 @@ public:
     // For an underlying added or revised while trading. It has no effect once a tick has come.
     void set_opening(InstrumentId underlying, Price price);
 
+    // For a ledger: the feed is to measure by these contracts. `make` is called only for a new
+    // stamp.
+    void teach(Stamp stamp, const std::function<Scales()>& make);
+
     [[nodiscard]] std::span<const Price> prices() const;
+    // These two are for place().
+    [[nodiscard]] const Digest& digest() const;
+    [[nodiscard]] const Swings& swings() const { return digest().swings; }
+    // Those that came or went between the last two calls of on_tick(), in their order.
+    [[nodiscard]] std::span<const Guess> new_guesses() const;
     [[nodiscard]] bool has_ticked(InstrumentId id) const;
     // A new one counts as a change.
     [[nodiscard]] Remark remark_on(InstrumentId id) const;
@@ -36,6 +48,9 @@ public:
     [[nodiscard]] Instant fresh_until() const;
     // It has all that the feed had published by then.
     [[nodiscard]] Instant complete_at() const;
+    // For so long, prices have kept coming, but each time over `blind_max` after the last were
+    // complete.
+    [[nodiscard]] Duration late_for(Instant now) const;
     // Replaces `changed` with the underlyings that moved since the last call, each once.
     void take_changed(std::vector<InstrumentId>& changed);
 

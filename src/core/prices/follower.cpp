@@ -6,6 +6,11 @@ namespace headroom::prices {
 
 // More than two clocks are assumed to drift apart by under the default `lease_margin`.
 constexpr int drift_one_in = 9;
+// A stall is over sooner, and is no reason to burden the feed.
+constexpr Duration slow_relays_time = 750ms;
+constexpr Duration spell_gap_max = 500ms;
+// Distance alone delays Moves by no more than this.
+constexpr Duration distance_pace_max = 5ms;
 
 Instant Follower::Link::earliest(Instant their_time) const {
     const Duration since = their_time - theirs;
@@ -16,14 +21,29 @@ void Follower::Link::lose_step() {
     if (std::exchange(in_step, false)) pinged_at = Instant{};
 }
 
-Follower::Follower(Host& host, Role role, std::uint32_t publishers, Sink sink)
+void Follower::Spell::note(Instant now, bool is_so) {
+    if (!is_so || now - last > spell_gap_max) first = now;
+    last = now;
+}
+
+Follower::Follower(Host& host, std::uint32_t relays, Duration blind_max, Sink sink)
     : host_(host),
-      role_(role),
+      relays_(relays),
+      asks_feed_(relays == 0),
+      blind_max_(blind_max),
       id_(host.random()),
-      links_(publishers),
-      favourite_(id_ % std::max(publishers, 1U)),
+      links_(relays + 1),
+      favourite_(id_ % std::max(relays, 1U)),
       streaming_(favourite_),
-      sink_(std::move(sink)) {}
+      sink_(std::move(sink)) {
+    for (std::uint32_t index = 0; index < relays; ++index)
+        links_[index].node = {Role::prices, index};
+    links_.back().node = {Role::feed, 0};
+}
+
+Duration Follower::late_for(Instant now) const {
+    return now - late_.last > spell_gap_max ? Duration{} : late_.length();
+}
 
 bool Follower::on_message(Instant now, NodeId from, Frame frame) {
     if (frame.type != Moves::type && frame.type != Echo::type) return false;
@@ -33,16 +53,21 @@ bool Follower::on_message(Instant now, NodeId from, Frame frame) {
     const bool has_head =
         (!is_echo || wire::take(frame.body, receipt)) && wire::take(frame.body, stretch);
     const auto changes = ChangesView::of(frame.body);
-    if (!has_head || !changes || from.role != role_ || from.index >= links_.size()) {
+    const auto found = std::ranges::find(links_, from, &Link::node);
+    if (!has_head || !changes || found == links_.end()) {
         host_.reject_frame();
         return true;
     }
-    Link& link = links_[from.index];
+    Link& link = *found;
     if (is_echo) {
         if (receipt.follower != id_ || stretch.proof.complete_at > receipt.at) return true;
         on_receipt(now, link, receipt, stretch.publisher);
     }
+    const Instant proven = link.proven;
     on_moves(now, link, stretch, *changes);
+    if (link.proven <= proven) return true;
+    if (!is_echo) streamed_until_ = link.proven;
+    if (from.role == Role::prices) on_relayed(now, link.proven);
     return true;
 }
 
@@ -58,6 +83,7 @@ void Follower::on_receipt(Instant now, Link& link, const Receipt& receipt,
     // The echo had not come by our last turn. Any wait since then is ours, and not the link's.
     const Duration trip = std::max(ticked_at_ - receipt.sent, 0ns);
     link.trip = std::min(trip, std::exchange(link.last_trip, trip));
+    link.least_trip = std::min(link.least_trip, now - receipt.sent);
 }
 
 void Follower::on_moves(Instant now, Link& link, const Stretch& stretch,
@@ -82,14 +108,23 @@ void Follower::on_moves(Instant now, Link& link, const Stretch& stretch,
     link.in_step = true;
     link.proven = complete_at;
     const Duration silence = std::max(stretch.proof.complete_at - stretch.proof.alive_at, 0ns);
-    if (is_later) proof_ = {complete_at, complete_at - silence};
+    if (!is_later) return;
+    late_.note(now, proof_ && now - proof_->complete_at > blind_max_);
+    proof_ = {complete_at, complete_at - silence};
 }
 
-// The first from our favourite on that keeps up. One that we leave hears so with its next ping.
+void Follower::on_relayed(Instant now, Instant complete_at) {
+    const Duration age = now - complete_at;
+    relays_slow_.note(now, age > blind_max_ / 2);
+    asks_feed_ = asks_feed_ ? age > blind_max_ / 3 : relays_slow_.length() > slow_relays_time;
+}
+
+// The feed, or else the first from our favourite on that keeps up. One that we leave hears so with
+// its next ping.
 void Follower::choose_stream() {
     if (!proof_) return;
-    for (std::uint32_t rank = 0; rank < links_.size(); ++rank) {
-        const std::uint32_t index = (favourite_ + rank) % links_.size();
+    for (std::uint32_t rank = asks_feed_ ? 0 : 1; rank <= relays_; ++rank) {
+        const std::uint32_t index = rank == 0 ? relays_ : (favourite_ + rank - 1) % relays_;
         if (links_[index].proven + relay_lag_max < proof_->complete_at) continue;
         if (std::exchange(streaming_, index) != index) links_[index].pinged_at = Instant{};
         return;
@@ -99,32 +134,36 @@ void Follower::choose_stream() {
 // A queue lengthens the trip, and then fewer messages are sent into it, with fewer ticks in all.
 // Every subscriber waits for a relay's prices, so those are never held back.
 Duration Follower::pace_of(const Link& link) const {
-    return role_ == Role::feed ? 0ns : std::min(link.trip / 2, snapshot_interval);
+    if (relays_ == 0) return {};
+    const Duration distance = std::min(link.trip, link.least_trip);
+    return std::min(std::min(distance / 2, distance_pace_max) + (link.trip - distance) / 2,
+                    snapshot_interval);
 }
 
 // Pings to different relays keep apart, so that a quiet market is proved fresh more often.
 Instant Follower::ping_due(const Link& link) const {
     if (link.pinged_at == Instant{}) return {};
     if (!link.in_step) return link.pinged_at + snapshot_interval;
-    const Duration usual = role_ == Role::feed ? relay_ping_interval : ping_interval;
-    const Instant due = link.pinged_at + std::max(pace_of(link), usual);
-    const Duration gap = usual / static_cast<int>(links_.size()) * 3 / 4;
+    if (link.node.role == Role::feed)
+        return link.pinged_at + std::max(pace_of(link), relay_ping_interval);
+    const Instant due = std::max(
+        link.pinged_at + std::max(pace_of(link), ping_interval),
+        std::min(link.pinged_at + streamed_ping_interval, streamed_until_ + stream_gap_max));
+    const Duration gap = ping_interval / static_cast<int>(relays_) * 3 / 4;
     return std::clamp(pinged_at_ + gap, due, due + gap);
 }
 
 Instant Follower::on_tick(Instant now) {
     ticked_at_ = now;
     choose_stream();
-    for (std::uint32_t index = 0; index < links_.size(); ++index) {
-        Link& link = links_[index];
-        if (now >= ping_due(link)) {
-            host_.send({role_, index},
-                       Ping{id_, now, place_, pace_of(link), index == streaming_, link.in_step});
-            pinged_at_ = link.pinged_at = now;
-        }
+    for (Link& link : links_in_use()) {
+        if (now < ping_due(link)) continue;
+        const bool streams = &link == &links_[streaming_];
+        host_.send(link.node, Ping{id_, now, place_, pace_of(link), streams, link.in_step});
+        pinged_at_ = link.pinged_at = now;
     }
     Instant next = Instant::max();
-    for (const Link& link : links_) next = std::min(next, ping_due(link));
+    for (const Link& link : links_in_use()) next = std::min(next, ping_due(link));
     return next;
 }
 

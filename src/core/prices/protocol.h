@@ -13,7 +13,7 @@
 #include <bit>
 #include <vector>
 
-#include "protocol/feed_place.h"
+#include "prices/digest.h"
 #include "protocol/node.h"
 
 namespace headroom::prices {
@@ -23,6 +23,9 @@ namespace headroom::prices {
 inline constexpr Duration ping_interval = 8ms;
 inline constexpr Duration relay_ping_interval = 4ms;
 inline constexpr Duration snapshot_interval = 25ms;
+// Moves prove themselves, so while they come with no such gap, pings only compare the clocks.
+inline constexpr Duration stream_gap_max = 6ms;
+inline constexpr Duration streamed_ping_interval = 20ms;
 // A follower asks again until its answer has come. One with this many bytes, or a multiple, is
 // given as many snapshot intervals, or its repeats would leave no time to deliver it.
 inline constexpr std::size_t bytes_per_snapshot_interval = 256 << 10;
@@ -110,6 +113,8 @@ struct Stretch {
 struct Changes {
     std::vector<ShortTick> short_ticks;
     std::vector<Tick> other_ticks;
+    std::vector<Guess> guesses;  // They are for the prices after those ticks.
+    std::vector<Digest> digest;  // None if the stretch is empty.
 };
 
 struct Moves {

@@ -2,6 +2,7 @@
 
 #include "prices/follower.h"
 #include "prices/publisher.h"
+#include "prices/scales.h"
 
 namespace headroom::prices {
 namespace {
@@ -12,7 +13,7 @@ public:
         : host_(host),
           age_max_(settings.price_age_max),
           round_(settings.gateway_tick() / 2),
-          feed_(host, Role::feed, 1,
+          feed_(host, 0, settings.blind_max,
                 [this](FeedPlace until, const ChangesView& changes) {
                     tape_.copy(until, changes);
                     has_news_ = true;
@@ -21,6 +22,7 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (feed_.on_message(now, from, frame)) return;
+        if (frame.type == Scales::type) return host_.send_frame({Role::feed, 0}, frame);
         host_.dispatch<Ping>(frame, [&](const Ping& ping) {
             // An echo from a relay that has lost the feed would prove nothing.
             const auto proof = feed_.proof();

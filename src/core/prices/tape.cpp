@@ -1,24 +1,22 @@
 #include "prices/tape.h"
 
-#include <array>
 #include <utility>
 
 namespace headroom::prices {
 
 // An earlier generation has departed, and its price is nobody's.
-void Tape::put(const Tick& tick) {
-    const std::uint32_t index = index_of(tick.underlying);
-    if (index >= latest_.size()) {
-        block_changed_at_.resize(index / block_size + 1);
-        changed_at_.resize(block_changed_at_.size() * block_size);
-        latest_.resize(changed_at_.size());
-    }
+inline bool Tape::put(const Tick& tick) {
+    const Tick* last = ticks_.find(index_of(tick.underlying));
     const std::uint32_t generation = generation_of(tick.underlying);
-    if (generation >= generations_max || generation < generation_of(latest_[index].underlying))
-        return;
-    latest_[index] = tick;
-    changed_at_[index] = std::max<std::uint64_t>(place_.sequence, 1);
-    block_changed_at_[index / block_size] = changed_at_[index];
+    if (generation >= generations_max ||
+        (last != nullptr && generation < generation_of(last->underlying)))
+        return false;
+    ticks_.put(index_of(tick.underlying), tick, std::max<std::uint64_t>(place_.sequence, 1));
+    return true;
+}
+
+void Tape::put(const Guess& guess) {
+    guesses_.put(index_of(guess.underlying), guess, std::max<std::uint64_t>(place_.sequence, 1));
 }
 
 void Tape::open(std::span<const Tick> ticks) {
@@ -26,54 +24,42 @@ void Tape::open(std::span<const Tick> ticks) {
     for (const Tick& tick : ticks) put(tick);
 }
 
-void Tape::append(std::span<const Tick> ticks) {
-    for (const Tick& tick : ticks) {
-        ++place_.sequence;
-        const std::uint32_t index = index_of(tick.underlying);
-        const bool is_repeat = index < latest_.size() && changed_at_[index] != 0 &&
-                               latest_[index].underlying == tick.underlying &&
-                               latest_[index].price == tick.price &&
-                               latest_[index].remark == tick.remark;
-        if (!is_repeat) put(tick);
-    }
+bool Tape::append(const Tick& tick) {
+    ++place_.sequence;
+    const Tick* last = ticks_.find(index_of(tick.underlying));
+    const bool is_repeat = last != nullptr && last->underlying == tick.underlying &&
+                           last->price == tick.price && last->remark == tick.remark;
+    return !is_repeat && put(tick);
 }
 
 void Tape::copy(FeedPlace until, const ChangesView& changes) {
-    // Sequences of different lives can't be compared. What an earlier one gave, and this one
-    // doesn't, counts as there from the start.
+    // Sequences of different lives can't be compared. A price that an earlier one gave, and this
+    // one doesn't, counts as there from the start. Nobody would take an earlier one's guess back.
     if (std::exchange(place_, until).life != until.life) {
-        for (auto* sequences : {&changed_at_, &block_changed_at_}) {
-            for (std::uint64_t& each : *sequences) each = std::min<std::uint64_t>(each, 1);
-        }
+        ticks_.restart();
+        guesses_ = {};
     }
     changes.for_each([&](const Tick& tick) { put(tick); });
+    changes.for_each_guess([&](const Guess& guess) { put(guess); });
+    changes.read(digest_);
 }
 
 void Tape::changes_since(std::uint64_t sequence, Changes& changes) const {
     changes.short_ticks.clear();
     changes.other_ticks.clear();
-    for (std::uint32_t block = 0; block < block_changed_at_.size(); ++block) {
-        if (block_changed_at_[block] <= sequence) continue;
-        // Which names have changed can't be predicted, so they are found without a branch.
-        std::array<std::uint32_t, block_size> found{};
-        std::uint32_t count = 0;
-        for (std::uint32_t index = block * block_size; index < (block + 1) * block_size; ++index) {
-            found[count] = index;
-            count += changed_at_[index] > sequence;
-        }
-        for (const std::uint32_t index : std::span(found).first(count)) {
-            const Tick& tick = latest_[index];
-            ShortTick::holds(tick) ? changes.short_ticks.push_back(ShortTick::of(tick))
-                                   : changes.other_ticks.push_back(tick);
-        }
-    }
+    changes.guesses.clear();
+    changes.digest.assign(sequence < place_.sequence ? 1 : 0, digest_);
+    ticks_.for_each_since(sequence, [&](const Tick& tick) {
+        ShortTick::holds(tick) ? changes.short_ticks.push_back(ShortTick::of(tick))
+                               : changes.other_ticks.push_back(tick);
+    });
+    guesses_.for_each_since(sequence,
+                            [&](const Guess& guess) { changes.guesses.push_back(guess); });
 }
 
 std::vector<Tick> Tape::snapshot() const {
     std::vector<Tick> ticks;
-    for (std::uint32_t index = 0; index < latest_.size(); ++index) {
-        if (changed_at_[index] != 0) ticks.push_back(latest_[index]);
-    }
+    ticks_.for_each_since(0, [&](const Tick& tick) { ticks.push_back(tick); });
     return ticks;
 }
 

@@ -1,10 +1,8 @@
 // A publisher's latest price of each underlying, and where in the feed each last changed.
 #pragma once
 
-#include <span>
-#include <vector>
-
 #include "prices/changes_view.h"
+#include "prices/latest.h"
 
 namespace headroom::prices {
 
@@ -14,8 +12,13 @@ public:
 
     // For the feed, whose opening prices share its first place.
     void open(std::span<const Tick> ticks);
-    // Each tick takes the next place, and one that changes no price goes no further.
-    void append(std::span<const Tick> ticks);
+    // It takes the next place. False if it changes nothing, and so goes no further.
+    bool append(const Tick& tick);
+    // Takes the next place for news that is no tick.
+    void skip() { ++place_.sequence; }
+    // These two are for the present place, of which nobody may have been told.
+    void put(const Guess& guess);
+    void put(const Digest& digest) { digest_ = digest; }
     // For a relay. A tick counts even at the price that it has: that may have moved and come back,
     // and a subscriber may have seen the move through another relay.
     void copy(FeedPlace until, const ChangesView& changes);
@@ -23,20 +26,19 @@ public:
     void changes_since(std::uint64_t sequence, Changes& changes) const;
     // Every price that has come from the feed.
     [[nodiscard]] std::vector<Tick> snapshot() const;
-    // Zero if none has.
-    [[nodiscard]] Price price_at(std::uint32_t index) const {
-        return index < latest_.size() ? latest_[index].price : Price{};
+    [[nodiscard]] std::optional<Price> price_of(InstrumentId id) const {
+        const Tick* tick = ticks_.find(index_of(id));
+        return tick != nullptr && tick->underlying == id ? std::optional(tick->price)
+                                                         : std::nullopt;
     }
     [[nodiscard]] FeedPlace place() const { return place_; }
 
 private:
-    static constexpr std::uint32_t block_size = 64;
+    bool put(const Tick& tick);
 
-    void put(const Tick& tick);
-
-    std::vector<Tick> latest_;
-    std::vector<std::uint64_t> changed_at_;        // A sequence, or zero before the first tick.
-    std::vector<std::uint64_t> block_changed_at_;  // The latest of each block, to skip quiet ones.
+    Latest<Tick> ticks_;
+    Latest<Guess> guesses_;
+    Digest digest_;
     FeedPlace place_;
 };
 

@@ -3,7 +3,8 @@
 #include <map>
 #include <set>
 
-#include "prices/publisher.h"
+#include "base/invariant.h"
+#include "prices/source.h"
 
 namespace headroom::venue {
 namespace {
@@ -23,8 +24,7 @@ public:
           source_(std::move(source)),
           observer_(observer),
           keep_(std::move(moves.keep)),
-          tape_(host.random() | 1),
-          publisher_(host, tape_),
+          feed_(host, settings.price_age_max),
           factors_(reference.instruments().size() + settings.additions_max, 1.0) {
         std::vector<Tick> opening;
         for (const Instrument& each : reference.instruments()) {
@@ -32,25 +32,35 @@ public:
             if (contract.is_option()) continue;
             opening.push_back({contract.underlying, 0, contract.opening_price});
         }
-        tape_.open(opening);
+        model::Underlyings underlyings(model::stand_in);
+        underlyings.extend(reference, reference.opening_prices());
+        INVARIANT(feed_.survey.learn(prices::scales_of(reference, underlyings)));
+        feed_.tape.open(opening);
         std::erase_if(moves.earlier, [&](const Tick& tick) { return !is_listed(tick.underlying); });
         make_lasting(moves.earlier);
-        tape_.append(moves.earlier);
+        feed_.survey.append({}, moves.earlier);
     }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
+        if (feed_.on_scales(frame)) return;
         host_.dispatch<prices::Ping>(frame, [&](const prices::Ping& ping) {
-            publisher_.on_ping(now, from, ping, {now, now});
+            feed_.publisher.on_ping(now, from, ping, {now, now});
         });
         host_.dispatch<MovePrices>(frame, [&](const MovePrices& move) {
             if (!is_valid(move)) return host_.reject_frame();
             if (moves_done_.insert(move.id).second) on_move(now, move);
-            host_.send(from, PricesMoved{move.id, tape_.place().sequence - 1});
+            host_.send(from, PricesMoved{move.id, played_});
         });
     }
 
     Instant on_tick(Instant now) override {
-        if (!source_) return now + 1s;
+        const Instant next_ticks = source_ ? play_due(now) : Instant::max();
+        const Instant next = std::min(next_ticks, feed_.survey.on_tick(now));
+        return feed_.publisher.publish(now, {now, now}) ? next : std::min(next, now + tick_);
+    }
+
+private:
+    Instant play_due(Instant now) {
         if (now < play_at_) return play_at_;
         ticks_.clear();
         const Instant next_due = source_->take_due(now, ticks_);
@@ -64,7 +74,6 @@ public:
         return play_at_;
     }
 
-private:
     [[nodiscard]] bool is_listed(InstrumentId id) const {
         return index_of(id) < factors_.size() && generation_of(id) < generations_max;
     }
@@ -77,7 +86,7 @@ private:
     }
 
     void on_move(Instant now, const MovePrices& move) {
-        std::vector<Tick> moved = move.factor == 1 ? std::vector<Tick>{} : tape_.snapshot();
+        std::vector<Tick> moved = move.factor == 1 ? std::vector<Tick>{} : feed_.tape.snapshot();
         const std::set<InstrumentId> chosen(move.underlyings.begin(), move.underlyings.end());
         std::erase_if(moved, [&](const Tick& tick) {
             return !chosen.empty() && !chosen.contains(tick.underlying);
@@ -96,8 +105,8 @@ private:
     void make_lasting(std::span<const Tick> ticks) {
         for (const Tick& tick : ticks) {
             moved_[index_of(tick.underlying)] = tick;
-            const double ratio =
-                to_double(tick.price) / to_double(tape_.price_at(index_of(tick.underlying)));
+            const double ratio = to_double(tick.price) /
+                                 to_double(feed_.tape.price_of(tick.underlying).value_or(Price{}));
             // A move to, from or across zero has no factor, so it lasts only until the next tick.
             if (std::isfinite(ratio) && ratio > 0) factors_[index_of(tick.underlying)] *= ratio;
         }
@@ -106,8 +115,9 @@ private:
     void play(Instant now, std::span<const Tick> ticks) {
         if (ticks.empty()) return;
         if (observer_) observer_->on_played(now, ticks);
-        tape_.append(ticks);
-        publisher_.publish(now, {now, now});
+        played_ += ticks.size();
+        feed_.survey.append(now, ticks);
+        feed_.publisher.publish(now, {now, now});
     }
 
     Host& host_;
@@ -116,8 +126,8 @@ private:
     FeedObserver* observer_;
     decltype(LastingMoves::keep) keep_;
     std::map<std::uint32_t, Tick> moved_;  // By index.
-    prices::Tape tape_;
-    prices::Publisher publisher_;
+    prices::Source feed_;
+    std::uint64_t played_ = 0;
     std::vector<double> factors_;  // What moves by hand have done to each underlying.
     std::set<std::uint64_t> moves_done_;
     std::vector<Tick> ticks_;

@@ -46,7 +46,7 @@ struct Feed::Parts {
           founding(session.reference()),
           member(or_throw(directory::Member::join(session.file(), {Role::feed, 0}))),
           server(member->loop(), inbox, checks, session.file().settings.tick,
-                 session.file().settings.topology.ledgers),
+                 session.file().settings.topology.ledgers, session.file().settings.price_age_max),
           serving(directory::start_quiet_thread([this] { member->loop().run(server); })) {
         // So that a wrong symbol is refused at once, if the cluster is up.
         check_names();

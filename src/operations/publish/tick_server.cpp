@@ -13,26 +13,31 @@ constexpr Duration revisited_interval = 500ms;
 }  // namespace
 
 TickServer::TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick,
-                       std::uint32_t ledgers)
-    : host_(host), inbox_(inbox), checks_(checks), tick_(tick), ledgers_(ledgers) {
+                       std::uint32_t ledgers, Duration price_age_max)
+    : host_(host),
+      inbox_(inbox),
+      checks_(checks),
+      tick_(tick),
+      ledgers_(ledgers),
+      price_age_max_(price_age_max) {
     begin_tape();
 }
 
 void TickServer::begin_tape() {
-    tape_ = prices::Tape(host_.random() | 1);
-    publisher_.emplace(host_, tape_);
+    source_ = std::make_unique<prices::Source>(host_, price_age_max_);
     is_whole_ = false;
 }
 
 // The silence is the caller's own, so a source that has stalled stops trading as a dead feed does.
 void TickServer::on_message(Instant now, NodeId from, Frame frame) {
+    if (source_->on_scales(frame)) return;
     host_.dispatch<prices::Ping>(frame, [&](const prices::Ping& ping) {
         Relay& relay = relays_[from];
         if (relay.check == 0 || relay.follower != ping.follower)
             relay = {ping.follower, ++checks_.asked};
-        if (is_whole_ && publisher_ && checked_ >= relay.check)
-            publisher_->on_ping(now, from, ping,
-                                {std::min(now, publish_at_ - tick_), complete_at_});
+        if (is_whole_ && checked_ >= relay.check)
+            source_->publisher.on_ping(now, from, ping,
+                                       {std::min(now, publish_at_ - tick_), complete_at_});
     });
 }
 
@@ -46,8 +51,8 @@ Instant TickServer::on_tick(Instant now) {
         begin_tape();
     }
     complete_at_ = taken.alive_at;
-    tape_.append(ticks_);
-    if (is_whole_ && publisher_) publisher_->publish(now, {now, complete_at_});
+    source_->survey.append(now, ticks_);
+    if (is_whole_) source_->publisher.publish(now, {now, complete_at_});
     if (now >= tell_at_) tell_revisited(now);
     return publish_at_ = now + tick_;
 }

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "prices/publisher.h"
+#include "prices/source.h"
 #include "publish/inbox.h"
 
 namespace headroom::publish {
@@ -18,7 +18,7 @@ struct NameChecks {
 class TickServer final : public Node {
 public:
     TickServer(Host& host, Inbox& inbox, NameChecks& checks, Duration tick,
-               std::uint32_t ledgers = 0);
+               std::uint32_t ledgers = 0, Duration price_age_max = Settings{}.price_age_max);
 
     void on_message(Instant now, NodeId from, Frame frame) override;
     Instant on_tick(Instant now) override;
@@ -38,10 +38,10 @@ private:
     NameChecks& checks_;
     Duration tick_;
     std::uint32_t ledgers_;
+    Duration price_age_max_;
     std::uint64_t checked_ = 0;  // The tape is as of this check.
     std::map<NodeId, Relay> relays_;
-    prices::Tape tape_;
-    std::optional<prices::Publisher> publisher_;
+    std::unique_ptr<prices::Source> source_;
     std::vector<prices::Tick> ticks_;
     Instant publish_at_;
     // All that the caller knew at this instant has been sent.

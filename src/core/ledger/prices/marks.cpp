@@ -1,6 +1,7 @@
 #include "ledger/prices/marks.h"
 
 #include "ledger/tuning.h"
+#include "prices/scales.h"
 
 namespace headroom::ledger {
 
@@ -12,6 +13,8 @@ void Marks::take_in(const Reference& reference, prices::Client& market) {
     }
     extend(reference, market.prices());
     revise(reference);
+    market.teach(prices::stamp_of(reference),
+                 [&] { return prices::scales_of(reference, underlyings_); });
 }
 
 void Marks::extend(const Reference& reference, std::span<const Price> market) {

@@ -1,0 +1,128 @@
+#include "prices/survey.h"
+
+namespace headroom::prices {
+namespace {
+
+// The market is sliding for a while after its mean price has moved so fast in one window.
+constexpr double sliding_strides_per_s = 0.25;
+constexpr Duration sliding_memory = 1s;
+constexpr Duration window_min = 3ms;
+constexpr Duration window_max = 20ms;
+
+}  // namespace
+
+// A name has its contract's figure until it ticks.
+bool Survey::restate(InstrumentId id, float stated, bool is_option) {
+    Name& name = names_[index_of(id)];
+    const std::optional<Price> tick = tape_.price_of(id);
+    const float figure =
+        tick && (!is_option || *tick > Price{}) ? static_cast<float>(to_double(*tick)) : stated;
+    const bool has_moved = std::exchange(name.trail.figure, figure) != figure;
+    return std::exchange(name.id, id) == id && has_moved;
+}
+
+bool Survey::learn(const Scales::Underlying& underlying) {
+    const auto& [contract, scale, id] = underlying;
+    Name& name = names_[index_of(id)];
+    const bool is_new = name.id != id || name.slot == no_slot;
+    if (name.slot == no_slot) {
+        name.slot = static_cast<std::uint32_t>(prices_.size());
+        prices_.emplace_back();
+        measures_.emplace_back();
+        ids_.emplace_back();
+    }
+    ids_[name.slot] = id;
+    const bool has_moved =
+        restate(id, static_cast<float>(to_double(contract.opening_price)), false);
+    prices_[name.slot] = name.trail.figure;
+    Measure& measure = measures_[name.slot];
+    const Measure before =
+        std::exchange(measure, {scale, float_above(1 / model::opening_stride(contract))});
+    if (is_new) {
+        quiet_.add(name.slot, contract);
+        return false;
+    }
+    // Ledgers differ in which older contracts they have seen, and orders may rest on any of those.
+    measure.scale = {std::max(scale.staleness, before.scale.staleness),
+                     std::min(scale.floor, before.scale.floor),
+                     std::max(scale.far_factor, before.scale.far_factor)};
+    const bool is_steeper = measure.scale != before.scale || measure.per_stride > before.per_stride;
+    return has_moved || (is_steeper && name.trail.changed_at != 0);
+}
+
+bool Survey::learn(const Scales& scales) {
+    const auto is_within = [&](const auto& each) { return index_of(each.id) < scales.size(); };
+    if (!std::ranges::all_of(scales.underlyings, is_within) ||
+        !std::ranges::all_of(scales.options, is_within))
+        return false;
+    names_.resize(scales.size());
+    digest_.swings.stamp = scales.stamp;
+    bool voids = false;
+    for (const Scales::Underlying& each : scales.underlyings) voids |= learn(each);
+    for (const auto [id, volatility] : scales.options) {
+        names_[index_of(id)].slot = no_slot;
+        voids |= restate(id, volatility, true);
+    }
+    if (voids) meter_.forget(changed_at_);
+    if (tape_.place().sequence != 0) tape_.skip();
+    sum_up();
+    return true;
+}
+
+void Survey::note(const Tick& tick) {
+    const std::uint64_t sequence = tape_.place().sequence;
+    const std::uint32_t index = index_of(tick.underlying);
+    if (index >= names_.size() || names_[index].id != tick.underlying) [[unlikely]] {
+        // Subscribers may know a new name already. A departed one is nobody's.
+        if (index >= names_.size() ||
+            generation_of(tick.underlying) > generation_of(names_[index].id))
+            meter_.forget(changed_at_ = sequence);
+        return;
+    }
+    Name& name = names_[index];
+    const auto figure = static_cast<float>(to_double(tick.price));
+    if (figure == name.trail.figure) return;
+    if (name.slot == no_slot) {
+        if (figure > 0) meter_.on_volatility(changed_at_ = sequence, name.trail, figure);
+        return;
+    }
+    const auto [scale, per_stride] = measures_[name.slot];
+    slid_ += (figure - name.trail.figure) * per_stride;
+    meter_.on_price(changed_at_ = sequence, name.trail, figure, scale, per_stride);
+    prices_[name.slot] = figure;
+    if (quiet_.on_price(name.slot)) tape_.put(Guess{name.id, 0});
+}
+
+void Survey::append(Instant now, std::span<const Tick> ticks) {
+    const std::uint64_t before = changed_at_;
+    for (const Tick& tick : ticks) {
+        if (tape_.append(tick)) note(tick);
+    }
+    if (changed_at_ != before) meter_.mark(now, changed_at_);
+    on_tick(now);
+}
+
+Instant Survey::on_tick(Instant now) {
+    if (now - slid_from_ >= window_min) {
+        const Duration window = std::min(now - std::exchange(slid_from_, now), window_max);
+        const double most =
+            sliding_strides_per_s * seconds_in(window) * static_cast<double>(prices_.size());
+        if (std::abs(std::exchange(slid_, 0)) > most) sliding_until_ = now + sliding_memory;
+    }
+    const auto guesses = quiet_.on_tick(now, prices_);
+    const Mood mood{quiet_.awaits_opening(), now < sliding_until_};
+    const bool has_news = std::exchange(digest_.mood, mood) != mood || !guesses.empty();
+    // Subscribers may have been told of this place, and then take nothing more for it.
+    if (has_news && digest_.swings.until == tape_.place()) tape_.skip();
+    for (const auto [slot, move] : guesses) tape_.put(Guess{ids_[slot], move});
+    if (digest_.swings.until != tape_.place()) sum_up();
+    return slid_from_ + (slid_ != 0 ? window_min : window_max);
+}
+
+void Survey::sum_up() {
+    digest_.swings.until = tape_.place();
+    meter_.fill(digest_.swings);
+    tape_.put(digest_);
+}
+
+}  // namespace headroom::prices

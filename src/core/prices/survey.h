@@ -1,0 +1,56 @@
+// The upkeep of prices, done once at the feed: the swings, the market's mood, and guesses for quiet
+// names.
+#pragma once
+
+#include "model/quiet_names.h"
+#include "prices/scales.h"
+#include "prices/swing_meter.h"
+#include "prices/tape.h"
+
+namespace headroom::prices {
+
+// Each call leaves the tape with a digest for its place.
+class Survey {
+public:
+    Survey(Tape& tape, Duration price_age_max) : tape_(tape), quiet_(price_age_max) {}
+
+    // False if they are malformed.
+    [[nodiscard]] bool learn(const Scales& scales);
+    void append(Instant now, std::span<const Tick> ticks);
+    // Gives when it is next due.
+    Instant on_tick(Instant now);
+
+private:
+    static constexpr std::uint32_t no_slot = UINT32_MAX;
+
+    struct Name {
+        SwingMeter::Trail trail;
+        InstrumentId id{UINT32_MAX};
+        std::uint32_t slot = no_slot;  // Of an underlying.
+    };
+    struct Measure {
+        model::StretchScale scale;
+        float per_stride = 0;
+    };
+
+    // These two are true if the swings so far may be too small by the new contract.
+    bool learn(const Scales::Underlying& underlying);
+    bool restate(InstrumentId id, float stated, bool is_option);
+    void note(const Tick& tick);
+    void sum_up();
+
+    Tape& tape_;
+    SwingMeter meter_;
+    model::QuietNames quiet_;
+    Digest digest_;
+    std::vector<Name> names_;        // By index.
+    std::vector<Measure> measures_;  // These three are by slot.
+    std::vector<InstrumentId> ids_;
+    std::vector<float> prices_;
+    std::uint64_t changed_at_ = 0;  // The sequence of the last change of a figure.
+    double slid_ = 0;               // The sum of all moves in strides, since `slid_from_`.
+    Instant slid_from_;
+    Instant sliding_until_;
+};
+
+}  // namespace headroom::prices

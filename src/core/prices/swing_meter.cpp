@@ -1,0 +1,120 @@
+#include "prices/swing_meter.h"
+
+namespace headroom::prices {
+namespace {
+
+// A smaller swing costs no account much, so it is not worth a mark to tell two such apart.
+constexpr double swing_ignored = 0.02;
+// Anchors of a healthy cluster are younger than this. Older ones get a quarter as many marks.
+constexpr double young_s = 0.5;
+constexpr double age_min_s = 0.002;
+// More than the floats' rounding.
+constexpr float rounding = 1.00001F;
+
+float larger(float a, float b) { return a > b ? a : b; }
+
+// The least size of any price in a range that is not all above zero.
+float least_size(float high) { return larger(-high, 0); }
+
+}  // namespace
+
+void SwingMeter::forget(std::uint64_t sequence) {
+    marks_.clear();
+    mark({}, sequence);
+}
+
+inline SwingMeter::Range& SwingMeter::widen(std::uint64_t sequence, Trail& trail, float figure) {
+    if (trail.range == Trail{}.range) [[unlikely]] {
+        trail.range = static_cast<std::uint32_t>(ranges_.size());
+        ranges_.emplace_back();
+    }
+    Range& range = ranges_[trail.range];
+    const float before = std::exchange(trail.figure, figure);
+    const std::int64_t changed_at =
+        std::exchange(trail.changed_at, static_cast<std::int64_t>(sequence));
+    model::vectorised([&, before, changed_at, figure] {
+        for (std::size_t lane = 0; lane < lanes; ++lane) {
+            const bool is_new = sequences_[lane] >= changed_at;
+            const float kept_high = range.high[lane];
+            const float kept_low = range.low[lane];
+            range.high[lane] = larger(is_new ? before : kept_high, figure);
+            range.low[lane] = -larger(-(is_new ? before : kept_low), -figure);
+        }
+    });
+    return range;
+}
+
+void SwingMeter::on_price(std::uint64_t sequence, Trail& trail, float price,
+                          model::StretchScale scale, float per_stride) {
+    const Range range = widen(sequence, trail, price);
+    model::vectorised([this, &range, price, scale, per_stride] {
+        for (std::size_t lane = 0; lane < lanes; ++lane) {
+            const float high = range.high[lane];
+            const float low = range.low[lane];
+            falls_[lane] =
+                larger(falls_[lane], scale.of(price > 0 ? high : least_size(high), high - price));
+            rises_[lane] =
+                larger(rises_[lane], scale.of(low > 0 ? low : least_size(price), price - low));
+            strides_[lane] = larger(strides_[lane], (high - low) * per_stride);
+        }
+    });
+}
+
+void SwingMeter::on_volatility(std::uint64_t sequence, Trail& trail, float volatility) {
+    const Range& range = widen(sequence, trail, volatility);
+    for (std::size_t lane = 0; lane < lanes; ++lane)
+        growths_[lane] =
+            larger(growths_[lane], (range.high[lane] - range.low[lane]) / range.low[lane]);
+}
+
+Swing SwingMeter::swing_in(std::size_t lane) const {
+    const float volatility = growths_[lane] == 0 ? 0 : std::log1p(growths_[lane]);
+    return {falls_[lane] * rounding, rises_[lane] * rounding, strides_[lane] * rounding,
+            volatility * rounding};
+}
+
+// The anchors of a mark that goes are given the one before. That makes them older, and may add a
+// jump.
+std::size_t SwingMeter::least_missed(Instant now) const {
+    std::array<double, lanes + 1> ages{};
+    std::array<double, lanes> sizes{};
+    for (std::size_t place = 0; place < lanes; ++place) {
+        const auto [lane, at] = marks_[place];
+        const double age = seconds_in(now - at) + age_min_s;
+        ages[place] = age < young_s ? age : young_s * std::sqrt(std::sqrt(age / young_s));
+        sizes[place] = swing_ignored + falls_[lane] + rises_[lane] + growths_[lane];
+    }
+    ages.back() = age_min_s;
+    std::size_t found = 1;
+    double least = HUGE_VAL;
+    for (std::size_t place = 1; place < lanes; ++place) {
+        const double cost = ages[place - 1] * sizes[place - 1] / (ages[place + 1] * sizes[place]);
+        if (cost < least) std::tie(found, least) = std::pair(place, cost);
+    }
+    return found;
+}
+
+void SwingMeter::mark(Instant now, std::uint64_t sequence) {
+    std::size_t lane = marks_.size();
+    if (lane == lanes) {
+        const auto gone = marks_.begin() + static_cast<std::ptrdiff_t>(least_missed(now));
+        lane = gone->lane;
+        marks_.erase(gone);
+    }
+    marks_.push_back({lane, now});
+    sequences_[lane] = static_cast<std::int64_t>(sequence);
+    falls_[lane] = rises_[lane] = strides_[lane] = growths_[lane] = 0;
+}
+
+void SwingMeter::fill(Swings& swings) const {
+    swings.marks = {};
+    for (std::size_t place = 0; place < marks_.size(); ++place) {
+        const std::size_t lane = marks_[marks_.size() - 1 - place].lane;
+        const auto distance = static_cast<double>(swings.until.sequence - sequences_[lane]);
+        const auto near = static_cast<float>(distance);
+        swings.marks[place] =
+            Swings::Mark::of(near > distance ? std::nextafter(near, 0.0F) : near, swing_in(lane));
+    }
+}
+
+}  // namespace headroom::prices
