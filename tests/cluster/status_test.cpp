@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/probes.h"
+
 namespace headroom::cluster {
 namespace {
 
@@ -21,6 +23,17 @@ TEST(Status, NorIsAKeeperThatCannotSaveOrRefusesToCount) {
     EXPECT_EQ(state_of({}, &keeper, true), "can't save");
     keeper.loss = "two keepers have lost their records";
     EXPECT_EQ(state_of({}, &keeper, true), "refuses");
+}
+
+TEST(Status, ASlowLinkToTheFeedIsNamed) {
+    const auto says = [](PriceView prices, std::string_view words) {
+        return trouble_with(prices).find(words) != std::string::npos;
+    };
+    EXPECT_TRUE(says({.age = 61ms, .late_for = 2s, .late_age = 65ms},
+                     "too slow, as its prices keep getting 65 ms old"));
+    EXPECT_TRUE(says({.age = 3s}, "stopped 3 s ago"));
+    EXPECT_TRUE(says({}, "has had no prices"));
+    EXPECT_EQ(trouble_with({.age = 60ms, .late_for = 10ms}), "");
 }
 
 }  // namespace

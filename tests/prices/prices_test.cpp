@@ -476,7 +476,7 @@ TEST_F(Prices, WithTwentyMillisecondsOnEveryLinkTheyComeStraightFromTheFeed) {
         if (walks) start_walking();
         world_.run_for(1s);
         EXPECT_FALSE(world_.run_until([&] { return age() > 28ms; }, 1s)) << walks;
-        EXPECT_EQ(client().late_for(world_.clock(subscriber)), 0s);
+        EXPECT_EQ(client().view(world_.clock(subscriber)).late_for, 0s);
     }
     world_.set_network({});
     world_.run_for(300ms);
@@ -492,10 +492,10 @@ TEST_F(Prices, WithTwentyMillisecondsOnEveryLinkTheyComeStraightFromTheFeed) {
 TEST_F(Prices, ALinkThatIsTooSlowIsToldFromADeadFeed) {
     world_.set_network({.delay_min = 25ms, .delay_max = 25ms});
     world_.run_for(3s);
-    EXPECT_GT(client().late_for(world_.clock(subscriber)), 2s);
+    EXPECT_GT(client().view(world_.clock(subscriber)).late_for, 2s);
     world_.kill(feed);
     world_.run_for(1s);
-    EXPECT_EQ(client().late_for(world_.clock(subscriber)), 0s);
+    EXPECT_EQ(client().view(world_.clock(subscriber)).late_for, 0s);
 }
 
 TEST_F(Prices, MalformedAndMisplacedFramesAreRejected) {

@@ -16,6 +16,7 @@ constexpr int lessons_if_ahead = 3;
 }  // namespace
 
 struct Client::State {
+    Host& host;
     Board board;
     Follower follower;
     Duration age_max;
@@ -37,7 +38,8 @@ struct Client::State {
 };
 
 Client::Client(Host& host, const Settings& settings, std::vector<Price> opening)
-    : state_(new State{Board(std::move(opening)),
+    : state_(new State{host,
+                       Board(std::move(opening)),
                        {host, settings.topology.price_relays, settings.blind_max,
                         [this](FeedPlace until, const ChangesView& changes) {
                             if (until.life != swings().until.life) state_->lesson_at = {};
@@ -49,7 +51,9 @@ Client::Client(Host& host, const Settings& settings, std::vector<Price> opening)
 Client::~Client() = default;
 
 bool Client::on_message(Instant now, NodeId from, Frame frame) {
-    return state_->follower.on_message(now, from, frame);
+    if (state_->follower.on_message(now, from, frame)) return true;
+    return state_->host.dispatch<PriceQuery>(
+        frame, [&](const PriceQuery&) { state_->host.send(from, view(now)); });
 }
 
 Instant Client::on_tick(Instant now) {
@@ -69,7 +73,7 @@ const Digest& Client::digest() const { return state_->digest; }
 
 std::span<const Guess> Client::new_guesses() const { return state_->new_guesses; }
 
-Duration Client::late_for(Instant now) const { return state_->follower.late_for(now); }
+PriceView Client::view(Instant now) const { return state_->follower.view(now); }
 
 void Client::set_opening(InstrumentId underlying, Price price) {
     state_->board.set_opening(underlying, price);

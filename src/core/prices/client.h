@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "prices/protocol.h"
+#include "protocol/price_view.h"
 #include "protocol/settings.h"
 
 namespace headroom::prices {
@@ -48,9 +49,7 @@ public:
     [[nodiscard]] Instant fresh_until() const;
     // It has all that the feed had published by then.
     [[nodiscard]] Instant complete_at() const;
-    // For so long, prices have kept coming, but each time over `blind_max` after the last were
-    // complete.
-    [[nodiscard]] Duration late_for(Instant now) const;
+    [[nodiscard]] PriceView view(Instant now) const;
     // Replaces `changed` with the underlyings that moved since the last call, each once.
     void take_changed(std::vector<InstrumentId>& changed);
 

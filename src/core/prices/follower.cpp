@@ -41,8 +41,10 @@ Follower::Follower(Host& host, std::uint32_t relays, Duration blind_max, Sink si
     links_.back().node = {Role::feed, 0};
 }
 
-Duration Follower::late_for(Instant now) const {
-    return now - late_.last > spell_gap_max ? Duration{} : late_.length();
+PriceView Follower::view(Instant now) const {
+    if (!proof_) return {};
+    return {now - proof_->complete_at,
+            now - late_.last > spell_gap_max ? Duration{} : late_.length(), age_reached_};
 }
 
 bool Follower::on_message(Instant now, NodeId from, Frame frame) {
@@ -109,7 +111,8 @@ void Follower::on_moves(Instant now, Link& link, const Stretch& stretch,
     link.proven = complete_at;
     const Duration silence = std::max(stretch.proof.complete_at - stretch.proof.alive_at, 0ns);
     if (!is_later) return;
-    late_.note(now, proof_ && now - proof_->complete_at > blind_max_);
+    age_reached_ = now - (proof_ ? proof_->complete_at : complete_at);
+    late_.note(now, age_reached_ > blind_max_);
     proof_ = {complete_at, complete_at - silence};
 }
 

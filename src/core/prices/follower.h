@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "prices/changes_view.h"
+#include "protocol/price_view.h"
 
 namespace headroom::prices {
 
@@ -26,8 +27,7 @@ public:
     [[nodiscard]] FeedPlace place() const { return place_; }
     // For that place, on this node's clock. Empty until the first has come.
     [[nodiscard]] std::optional<Proof> proof() const { return proof_; }
-    // As in Client.
-    [[nodiscard]] Duration late_for(Instant now) const;
+    [[nodiscard]] PriceView view(Instant now) const;
     void send_upstream(const auto& message) { host_.send(links_[streaming_].node, message); }
 
 private:
@@ -80,6 +80,7 @@ private:
     Instant streamed_until_;  // What the last Moves proved that were no echo.
     Spell relays_slow_;
     Spell late_;
+    Duration age_reached_{};
     Instant ticked_at_;
     Instant pinged_at_;  // On any link.
 };

@@ -15,6 +15,7 @@ namespace headroom::bench {
 namespace {
 
 constexpr Duration start_patience = 600s;
+constexpr Duration slow_link_patience = 10s;
 constexpr Duration start_notice = 500ms;
 constexpr Duration settle_patience = 60s;
 constexpr Duration watch_interval = 50ms;
@@ -162,14 +163,17 @@ Result<> Performance::record_facts(Floor& floor) {
 
 // Repeats the attempt until it succeeds on every machine. It gives up at once if a node has ended.
 Result<> Performance::wait_for_all(const std::function<Result<>()>& attempt) {
+    cluster::Reminder reminder;
     for (const Instant deadline = runtime::now() + start_patience;;) {
-        const Result<> outcome = attempt();
+        Result<> outcome = attempt();
+        if (is_hopeless_) return outcome;
         const auto all = cluster_.check_children().and_then(
             [&] { return hosts_.pool(outcome ? Json() : Json(outcome.error())); });
         if (!all) return tl::unexpected(all.error());
         const auto missing = std::ranges::find_if(*all, &Json::is_string);
         if (missing == all->end()) return {};
         if (runtime::now() > deadline) return tl::unexpected(missing->get<std::string>());
+        if (start_ == Instant{}) reminder.on_missing(missing->get<std::string>());
         std::this_thread::sleep_for(watch_interval);
     }
 }
@@ -178,7 +182,12 @@ Result<> Performance::wait_for_seats(Counter Seat::*flag, std::string_view what)
     return wait_for_all([&]() -> Result<> {
         for (const NodeId gateway : gateways_) {
             if ((stage_.board().seats[gateway.index].*flag).get() != 0) continue;
-            return failure("{} is not {}", node_name(gateway), what);
+            const auto prices = start_ == Instant{}
+                                    ? cluster::ask_prices(cluster_.client(), gateway)
+                                    : std::nullopt;
+            is_hopeless_ = prices && prices->late_for > slow_link_patience;
+            return failure("{} is not {}{}", node_name(gateway), what,
+                           prices ? cluster::trouble_with(*prices) : "");
         }
         return {};
     });

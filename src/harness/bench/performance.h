@@ -42,6 +42,7 @@ private:
     history::Recorder recorder_;
     Injector injector_;
     Instant start_;
+    bool is_hopeless_ = false;  // No wait can make some gateway ready.
     RunFacts facts_;
     Json measured_;
     std::uint64_t journal_bytes_ = 0;

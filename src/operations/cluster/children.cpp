@@ -29,16 +29,26 @@ Result<> check_running(const config::ClusterFile& file, Children& children) {
     return {};
 }
 
+Reminder::Reminder() : began_(runtime::now()) {}
+
+void Reminder::on_missing(std::string_view what) {
+    const Duration waited = runtime::now() - began_;
+    if (waited < due_after_) return;
+    due_after_ = waited + std::min<Duration>(waited, 30s);
+    fmt::print(stderr, "Still waiting after {} s: {}\n", waited / 1s, what);
+}
+
 Result<> wait_for(const config::ClusterFile& file, Children& children, Duration timeout,
                   const std::function<Result<>()>& attempt) {
     const Instant deadline = runtime::now() + timeout;
-    while (true) {
+    for (Reminder reminder;;) {
         const Result<> outcome = attempt();
         if (auto running = check_running(file, children); !running || outcome) return running;
         if (runtime::now() >= deadline) {
             return failure("after {:g} s, {}; the logs are in {}", seconds_in(timeout),
                            outcome.error(), (file.data_folder / "logs").string());
         }
+        reminder.on_missing(outcome.error());
         std::this_thread::sleep_for(20ms);
     }
 }

@@ -24,6 +24,18 @@ using Children = std::map<std::string, Child>;
 // Fails, quoting its log, if one has ended. Take a child out of the map before ending it.
 Result<> check_running(const config::ClusterFile& file, Children& children);
 
+// Tells whoever waits what is still missing, on standard error, after a few seconds and then now
+// and again.
+class Reminder {
+public:
+    Reminder();
+    void on_missing(std::string_view what);
+
+private:
+    Instant began_;
+    Duration due_after_ = 5s;
+};
+
 // Repeats `attempt`, which should take a moment, until it succeeds. It gives up at once if a child
 // ends, and with the last error when the time is up.
 Result<> wait_for(const config::ClusterFile& file, Children& children, Duration timeout,

@@ -39,6 +39,23 @@ Result<model::Outcome> ask_worker(runtime::Client& client, NodeId worker,
     return std::move(*outcome);
 }
 
+std::optional<PriceView> ask_prices(runtime::Client& client, NodeId gateway) {
+    const auto reply = client.ask<PriceView>({gateway}, PriceQuery{}, look_timeout);
+    return reply ? std::optional(reply->message) : std::nullopt;
+}
+
+std::string trouble_with(const PriceView& prices) {
+    if (prices.age == PriceView::never)
+        return ": it has had no prices, as the feed or the relays are down or too far away";
+    if (prices.late_for >= 1s) {
+        return fmt::format(
+            ": its link to the feed is too slow, as its prices keep getting {} ms old, which is "
+            "beyond blind_max",
+            prices.late_age / 1ms);
+    }
+    return prices.age >= 1s ? fmt::format(": its prices stopped {} s ago", prices.age / 1s) : "";
+}
+
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes) {
     const auto pongs = client.ask_each<runtime::Pong>(nodes, runtime::Ping{}, look_timeout);
     for (const NodeId node : nodes) {
@@ -59,7 +76,11 @@ Result<> check_opened(runtime::Client& client, const config::ClusterFile& file) 
 Result<> check_ready(runtime::Client& client, const std::vector<NodeId>& gateways) {
     auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, look_timeout);
     for (const NodeId gateway : gateways) {
-        if (!views[gateway].ready) return failure("{} is not ready", node_name(gateway));
+        const auto view = views.find(gateway);
+        if (view != views.end() && view->second.ready != 0) continue;
+        const auto prices = view != views.end() ? ask_prices(client, gateway) : std::nullopt;
+        return failure("{} is not ready{}", node_name(gateway),
+                       prices ? trouble_with(*prices) : "");
     }
     return {};
 }

@@ -5,6 +5,7 @@
 #include "config/cluster_file.h"
 #include "model/run.h"
 #include "protocol/operator.h"
+#include "protocol/price_view.h"
 #include "protocol/risk.h"
 #include "runtime/client.h"
 
@@ -22,6 +23,11 @@ Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
 Result<model::Outcome> ask_worker(runtime::Client& client, NodeId worker,
                                   const model::Portfolio& portfolio, RunNames names,
                                   Duration timeout);
+
+std::optional<PriceView> ask_prices(runtime::Client& client, NodeId gateway);
+// What is wrong with a gateway's prices, to follow other words about it. Empty if nothing lasting
+// is.
+std::string trouble_with(const PriceView& prices);
 
 // Each takes one short look, and says what is still missing.
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes);

@@ -70,6 +70,9 @@ void add_nodes(Status& status, runtime::Client& client, const config::ClusterFil
         if (node.role == Role::gateway) gateways.push_back(node);
     }
     auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience);
+    std::erase_if(gateways,
+                  [&](NodeId each) { return !views.contains(each) || views[each].ready != 0; });
+    const auto prices = client.ask_each<PriceView>(gateways, PriceQuery{}, patience);
     const auto keepers = ask_keepers(client, file);
     for (const auto& [node, address] : addresses) {
         const auto pong = pongs.find(node);
@@ -85,6 +88,7 @@ void add_nodes(Status& status, runtime::Client& client, const config::ClusterFil
         const bool is_gateway = node.role == Role::gateway;
         if (views.contains(node))
             detail += fmt::format(", {} open orders", views[node].open_orders);
+        if (prices.contains(node)) detail += trouble_with(prices.at(node));
         const bool is_copying = node.role == Role::archiver && !has_whole_archive(client, node);
         if (is_copying) detail += ", may lack records that only the other archiver has";
         const auto keeper = keepers.find(node);
