@@ -26,9 +26,9 @@ It runs the books alone, and not the whole simulated cluster, so a game is cheap
 | A fill that lagged had the total of a later amend, and accepted it. | mended: a count that is not new proves nothing |
 | A reset lost the only report of an order's first OrderID. | [stops the account](bugs/nameless-trade-under-another-order-id.md); the games leave it out |
 | A reset lost a fill whose bust and next fill then came first. | both are held for an operator; the test allows that in 1% of games |
-| A reset lost reports of an order that also had a bust, or whose trades have no Price. | the position is right, but the client's open lots or its amend's outcome may not be; the test allows that |
+| A reset lost reports of an order that also had a bust, or whose trades have no Price. | [mended](bugs/amend-rejected-by-the-adapter.md#the-rest-of-its-kind) |
+| Resets lost every report that named an order, but for cancel rejects. | [mended](bugs/fill-that-resets-hide.md) |
 
-Two of the last 50,000 games failed, and are not mended. In both the position is right, and a client never hears of a nameless fill, after two or more resets during its order's life.
-`VenueNames.ANamelessFillIsToldThoughOnlyCancelRejectsNameItsOrder` shows the first.
+The test excuses no report. In the last 200,000 games none was wrong. 800 ended in a stop that needs an operator, three of them with no bust of an order that had lost reports.
 
 It has no gateway that ends, no gap in the drop copy, and no order that rests through a load. Those have tests of their own.

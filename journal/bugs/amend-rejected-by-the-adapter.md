@@ -20,5 +20,18 @@
 
 **Test.** `VenueNames.ALastFillThatOvertakesAReplacedIsBookedOnceAndToldAfterIt`, `VenueNames.AnAmendThatOutlivesItsLoginIsToldAsTheVenueTakesIt`, `ModelVenue.*`.
 
-**Cost.** Such a fill is up to 0.5 s late. If the order session is silent for longer, the amend is still rejected, though its order has filled whole either way. Two races are still told as a rejection, and the order is cancelled at
-once: a venue takes an amend after it has reported the order as filled, or an amend crosses a bust and is to no more than had filled with the busted lots.
+**Cost.** Such a fill is up to 0.5 s late.
+
+## The rest of its kind
+
+Three races were left: the answer was over 0.5 s behind the last fill, the venue took an amend after it had reported the order as filled, or the amend was to no more than had filled, busted lots included.
+
+**Fix.** An order's end no longer answers its amend. That waits for the venue's answer, or for an end in a report of its own, which a status request brings after a second. An amend that the venue took is always
+told as `amended`, and ends its order if the fills have reached its quantity. Whatever the venue then has open is uncharged, so it is cancelled and its account is stopped meanwhile.
+
+Keeping the order charged instead would need a second quantity in every gateway and client, for lots that are cancelled at once.
+
+With the seeded venue's excuses gone, 162 of 16,000 games still had a wrong answer. In each a reset had lost the Replaced, and a bust had crossed the amend. The totals that stood in for the answer were compared with
+the amend less all lots undone so far, though the venue had been sent another figure. The books now keep what was sent, and no CumQty accepts an amend that a bust has crossed.
+
+**Test.** `VenueNames.AnAmendThatCrossesABustIsToldAsTheVenueTakesIt` and the four that follow it, `ModelVenue.OnlyTheVenueSettlesAnAmendThatCrossesABust`, `FixOrders.AReplacementThatCrossesABustEndsItsOrder`.

@@ -14,3 +14,7 @@ account stayed stopped, and its client never heard of the fill. At such a venue 
 
 **Cost.** If a reset loses the order's first answer too, and an amend has replaced that OrderID by the next status, no report ever ties the two. Such a fill is still booked as an outside
 trade, and its account is stopped with an alert until `venue end`.
+
+**Why no reading of the reports ends that.** The adapter sees a nameless fill of 4 under W, and a status with CumQty 4 under X. Either W was this order, or W is an outside order of the same account and this
+order's fill has yet to come. The two look the same, and in the second the position is 4 short, so the stop is right. Only holding every amend until its order's first answer would prevent it. That
+costs each early amend a round trip at every venue, for a safe stop at a rare kind of venue after a reset, so it was not built.

@@ -80,10 +80,11 @@ TEST_F(BrokerTest, WhatTheVenueTakesAfterItWasGivenUpIsCancelled) {
     hear({News::accepted, "2"});
     EXPECT_EQ(new_requests(),
               (Lines{"order 1", "amend 1-1 1", "order 2", "cancel 1-2 1-1", "cancel 2-1 2"}));
-    EXPECT_EQ(new_reports(), (Lines{"fill 1 x10", "amend_rejected 2 x20", "rejected 3 x10"}));
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x10", "amended 2 x20", "rejected 3 x10"}));
     EXPECT_EQ(control().drop_backlog, 2);
     hear({News::ended, "1-2", "", 10});
     hear({News::ended, "2-1"});
+    EXPECT_EQ(new_reports(), Lines{"cancelled 2 x10"});
     EXPECT_EQ(control().drop_backlog, 0);
 }
 

@@ -89,7 +89,6 @@ private:
             next.kind = RequestKind::amend;
             next.replaces = told.serial;
             told.is_amending = true;
-            quantity_of_[serial] = next.quantity;
             first_of_[serial] = first_of_.at(told.serial);
         }
         request({next});
@@ -205,18 +204,8 @@ private:
             EXPECT_EQ(told.standing, truth.filled);
             EXPECT_FALSE(told.is_amending);
             EXPECT_EQ(told.is_open(), truth.open > 0);
-            if (truth.is_obscure()) continue;
             EXPECT_EQ(told.is_open() ? told.quantity - told.used : 0, truth.open);
-            // Nor may any report show the price of an amend whose answer is lost.
-            if (truth.has_lost_reports && venue_.leaves_price_out && truth.open == 0) continue;
-            // A client's total counts undone lots. An amend that crosses a bust may so be to no
-            // more than has filled, which is a cancel.
-            std::vector<std::uint64_t> taken = truth.amends;
-            if (taken != told.amends && !taken.empty() && told.standing < told.used &&
-                quantity_of_.at(taken.back()) <= told.used && truth.open == 0) {
-                taken.pop_back();
-            }
-            EXPECT_EQ(told.amends, taken);
+            EXPECT_EQ(told.amends, truth.amends);
         }
     }
 
@@ -283,7 +272,6 @@ private:
     std::vector<fix::Incoming> copied_;
     std::map<std::uint64_t, Told> told_;               // By the first serial,
     std::map<std::uint64_t, std::uint64_t> first_of_;  // which this has for each.
-    std::map<std::uint64_t, Quantity> quantity_of_;
     std::uint64_t last_serial_ = 0;
     std::size_t reports_read_ = 0;
     Quantity by_hand_ = 0;  // What statements have added.
@@ -303,6 +291,13 @@ TEST(ModelVenue, EachTradeIsBookedOnceOrHeldAndEachReportIsTrue) {
     int stopped = 0;
     for (int seed = 0; seed < games && !HasFailure(); ++seed) stopped += needs_an_operator(seed);
     EXPECT_LE(stopped, games / 100);
+}
+
+// A reset lost the amend's answer, and a bust changed the totals that could stand in for it.
+TEST(ModelVenue, OnlyTheVenueSettlesAnAmendThatCrossesABust) {
+    for (const std::uint64_t seed :
+         {1'312, 1'586, 4'511, 5'613, 24'513, 87'752, 99'518, 114'532, 141'531, 161'464, 197'954})
+        EXPECT_FALSE(needs_an_operator(seed));
 }
 
 // A fill that lagged had the total of a later amend, by itself or with the lots of a later bust.

@@ -59,6 +59,7 @@ public:
             return answer({{35, "9"},
                            {11, request.id},
                            {41, request.replaces},
+                           {37, order == orders.end() ? "NONE" : order->order_id},
                            {434, is_amend ? "2" : "1"},
                            {39, order == orders.end() ? "8" : status_of(*order)},
                            {102, order == orders.end() ? "1" : "0"}});

@@ -223,8 +223,7 @@ TEST_F(VenueNames, ANamelessFillIsToldThoughOnlyCancelRejectsNameItsOrder) {
     ask(cancel(2));
     for (int count = 0; count < 2; ++count) says("35=9|11=@2-1|41=@2|37=W|434=1|39=4");
     EXPECT_EQ(position(), 4);
-    support::known_issue("fill-that-resets-hide", new_reports(),
-                         {.right = {"fill 2 x4", "cancelled 2 x6"}, .wrong = {"rejected 2 x10"}});
+    EXPECT_EQ(new_reports(), (Lines{"fill 2 x4", "cancelled 2 x6"}));
 }
 
 TEST_F(VenueNames, AFillUnderAnOrderIdThatNoAnswerEverGaveStopsNothing) {
@@ -243,8 +242,55 @@ TEST_F(VenueNames, AnAmendThatCrossesABustIsToldAsTheVenueTakesIt) {
     says("19=a|150=H|39=0|14=0|151=3");
     says("11=@1-1|150=5|39=0|14=0|151=6");
     EXPECT_THAT(new_requests(), Contains("cancel 1-2 1-1"));
-    support::known_issue("amend-across-a-bust", new_reports().back(),
-                         {.right = "amended 2 x6", .wrong = "amend_rejected 2 x6"});
+    EXPECT_EQ(new_reports().back(), "amended 2 x6");
+    EXPECT_TRUE(is_stopped());
+    says("11=@1-2|150=4|39=4|14=0");
+    EXPECT_EQ(new_reports(), Lines{});
+    EXPECT_FALSE(is_stopped());
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(VenueNames, SoIsOneToJustWhatHasFilled) {
+    ask(amend(2, 1, 6));
+    says("17=a|150=F|39=1|32=6|31=100|14=6|151=4");
+    says("11=@1-1|150=5|39=2|38=6|14=6|151=0");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x6", "amended 2 x6"}));
+    EXPECT_EQ(alerts_, 0);
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(VenueNames, AndOneWhoseAnswerIsFarBehindTheLastFill) {
+    amend_price();
+    copy_says("17=a|39=2|32=10|14=10|151=0");
+    step(3s);
+    EXPECT_EQ(new_reports(), Lines{"fill 1 x10"});
+    EXPECT_THAT(new_requests(), Contains("status 1-1"));
+    says("11=@1-1|150=5|39=0|151=10|44=101");
+    EXPECT_EQ(new_reports(), Lines{"amended 2 x10"});
+    EXPECT_EQ(alerts_, 0);
+    EXPECT_TRUE(is_at_rest());
+}
+
+TEST_F(VenueNames, AndOneThatReopensAFilledOrderWithItsFillsAndItsEnd) {
+    ask(amend(2, 1, 20));
+    says("17=a|150=F|39=2|32=10|31=100|14=10|151=0");
+    says("11=@1-1|150=5|39=1|14=10|151=10");
+    EXPECT_TRUE(is_stopped());
+    says("11=@1-1|17=b|150=F|39=1|32=3|31=100|14=13|151=7");
+    says("11=@1-2|150=4|39=4|14=13");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x10", "amended 2 x20", "fill 2 x3", "cancelled 2 x7"}));
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(VenueNames, AStatusRejectsTheAmendOfAFilledOrderIfNoAnswerDoes) {
+    amend_price();
+    says("17=a|150=F|39=2|32=10|31=100|14=10|151=0|44=100");
+    step(1s);
+    says("11=@1-1|150=I|39=2|14=10|151=0|44=100");
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x10", "amend_rejected 2 x10"}));
+    new_requests();
+    step(5s);
+    EXPECT_EQ(new_requests(), Lines{});
 }
 
 }  // namespace

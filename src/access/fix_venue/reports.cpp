@@ -285,7 +285,10 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
     if (!news) return events;
     Event state = order_in(message, *news);
     state.is_latest = is_among(type, "5DI");
-    if (traded) state.undoes = events.front().undoes;
+    if (traded) {
+        state.trade = events.front().trade;
+        state.undoes = events.front().undoes;
+    }
     const bool is_whole =
         message.field(tag::cum_qty).empty() && message.field(tag::ord_status) == "2";
     const int filled_tag = is_whole ? tag::order_qty : tag::cum_qty;
@@ -295,10 +298,12 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
         state.open = std::max<Quantity>(
             0, quantity_in(message, tag::order_qty).value_or(0) - state.quantity);
     }
-    if (traded == News::fill && message.field(tag::ord_status) == "2" && state.quantity > 0) {
+    const Quantity total = quantity_in(message, tag::order_qty).value_or(0);
+    // A CumQty below the OrderQty lacks busted lots, and may be an amend's total by chance.
+    if (traded == News::fill && message.field(tag::ord_status) == "2" &&
+        state.quantity >= std::max<Quantity>(1, total)) {
         events.insert(events.begin(), state)->news = News::completed;
     }
-    const Quantity total = quantity_in(message, tag::order_qty).value_or(0);
     if (!traded && news == News::ended && total > 0) {
         events.push_back(state);
         events.back().news = News::completed;
@@ -335,16 +340,19 @@ std::vector<Event> events_in_capture(const fix::Incoming& message) {
 }
 
 std::vector<Event> events_in_cancel_reject(const fix::Incoming& message) {
-    if (message.field(tag::cxl_rej_response_to) == "2") {
-        return {{News::rejected, message.field(tag::cl_ord_id)}};
-    }
     const char status = letter_in(message, tag::ord_status);
+    // FIX asks for an OrderID even if the venue has no such order.
+    const bool is_known = status != '8' && message.field(tag::order_id) != "NONE";
+    const std::string venue_id = is_known ? message.field(tag::order_id) : "";
+    if (message.field(tag::cxl_rej_response_to) == "2") {
+        return {{News::rejected, message.field(tag::cl_ord_id), venue_id}};
+    }
     if (is_among(status, "4C") || (message.field(tag::cxl_rej_reason) == "1" && status != '2')) {
-        return {{News::unknown, message.field(tag::orig_cl_ord_id)}};
+        return {{News::unknown, message.field(tag::orig_cl_ord_id), venue_id}};
     }
     const bool has_another = status == '6' || message.field(tag::cxl_rej_reason) == "3";
     if (status == '2' || has_another) return {};
-    return {{News::kept, message.field(tag::cl_ord_id)}};
+    return {{News::kept, message.field(tag::cl_ord_id), venue_id}};
 }
 
 // Only an order or an amend is undone by being refused.

@@ -34,7 +34,9 @@ Tickets::Named Attribution::find(const adapter::Event& event) {
         tickets_.is_an_adapters(event.id) ? nullptr : tickets_.find_by_venue_id(event.venue_id);
     if (ticket == nullptr || !check_terms(event, *ticket)) return {};
     const OrderRequest& terms = ticket->terms.request;
-    if (!ticket->is_open() && !may_follow_its_end(event, terms)) return {};
+    const bool may_be_amends =
+        ticket->is_amending() && may_follow_its_end(event, ticket->amend.request);
+    if (!ticket->is_open() && !may_follow_its_end(event, terms) && !may_be_amends) return {};
     const bool is_ours = (event.account.empty() || reference_.find_account(event.account)) &&
                          securities_.find(event.security, terms.instrument) == terms.instrument;
     return is_ours ? Tickets::Named{ticket, ticket->terms.version} : Tickets::Named{};

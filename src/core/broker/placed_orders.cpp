@@ -76,6 +76,7 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
         return answer(now, logins_[ticket.login], request, EventKind::amend_rejected);
     }
     ticket.amend = {request, handling, ++ticket.last_version};
+    ticket.left_out_of_amend = ticket.undone;
     if (!labels_.empty()) ticket.labels = after_amend(ticket.labels, labels_);
     ++amends_[ticket.login];
     tickets_.await(now, ticket);
@@ -244,7 +245,7 @@ void PlacedOrders::abandon_amend(Instant now, Ticket& ticket) {
         ticket.amend_outlives_login = true;
         tell_ledger(drop_event_of(ticket, ticket.amend, DropKind::amend_pending));
     }
-    if (is_covered) return;
+    if (is_covered || !ticket.is_open()) return;
     give_up(now, ticket, "has an unanswered amend, whose gateway has ended");
     review(now, ticket);
 }
@@ -294,7 +295,8 @@ void PlacedOrders::on_tick(Instant now) {
                               ticket->is_open() ? " and it stays charged" : ""));
             ticket->is_overdue = true;
             review(now, *ticket);
-        } else if (!ticket->is_open() && ticket->stage != Stage::stray && !was_overtaken) {
+        } else if (!ticket->is_open() && ticket->stage != Stage::stray && !was_overtaken &&
+                   !ticket->is_amending()) {
             tickets_.settle(*ticket);
             continue;
         }
@@ -375,7 +377,7 @@ std::vector<std::string> PlacedOrders::venue_ids_of(const Ticket& ticket) const 
 bool PlacedOrders::overtakes_an_answer(const adapter::Event& fill) {
     if (follows_v5_ || fill.news != News::fill || !fill.is_verbatim) return false;
     const auto [ticket, version] = attribution_.find(fill);
-    return ticket != nullptr && ticket->is_amending() && !ticket->has_ended &&
+    return ticket != nullptr && ticket->is_open() && ticket->is_amending() && !ticket->has_ended &&
            ticket->filled + fill.quantity >= ticket->terms.request.quantity &&
            ticket->has_room_for(fill.quantity, fill.filled) &&
            attribution_.check_terms(fill, *ticket) &&
@@ -407,23 +409,32 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
     if (said.news == News::listed) return;
     Ticket& ticket = *found;
     const adapter::Event event = with_net_count(ticket, said);
+    if (!follows_v5_ && !event.venue_id.empty() && event.news != News::rumour &&
+        event.news != News::completed) {
+        note_venue_id({found, version}, event.venue_id);
+        // The venue has had the order, so it is not to end as rejected.
+        if (event.news == News::unknown && ticket.stage == Stage::sent)
+            ticket.stage = Stage::accepted;
+    }
     if (event.news == News::kept) {
         // Under an amend, one of a cancel's two names is always refused.
         if (!ticket.is_open() || ticket.is_amending()) return;
         kept_.insert(ticket.number);
         return look_again_at(slot_of(ticket));
     }
+    // If not, an end's total may equal the amend's by chance.
+    const bool has_one_count = follows_v5_ || ticket.undone == ticket.left_out_of_amend;
     if (event.news == News::completed) {
         const bool accepts = has_amends_terms(ticket, event.quantity, event.price, stop_price);
         // The former total, from before a bust, may equal the amend's without the busted lots.
         const Quantity former = ticket.terms.request.quantity;
         const bool may_lag =
             !follows_v5_ && event.quantity == former && ticket.amend.request.quantity != former;
-        if (accepts && !may_lag) settle_amend(now, ticket, true);
+        if ((accepts && !may_lag && has_one_count) ||
+            (!follows_v5_ && is_as_amend_was_sent(ticket, said, stop_price)))
+            settle_amend(now, ticket, true);
         return;
     }
-    if (adapter::is_open(event.news) || event.news == News::ended)
-        note_venue_id({found, version}, event.venue_id);
     // It was ended before any report had named it, and a nameless fill may wait for that.
     if (!follows_v5_ && event.news == News::ended && event.quantity > ticket.booked())
         tickets_.add_late_venue_id(now, ticket, event.venue_id);
@@ -433,7 +444,7 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         ticket.proof = Proof::given;
     }
     // The amend's own answer was lost, and the order has filled since.
-    if (!follows_v5_ && event.news == News::ended && event.is_latest &&
+    if (!follows_v5_ && event.news == News::ended && event.is_latest && has_one_count &&
         has_amends_terms(ticket, event.quantity, event.price, stop_price)) {
         settle_amend(now, ticket, true);
     }
@@ -457,6 +468,11 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         // An end with more filled than stands may be from before the bust that reopened it.
         if (ticket.stage == Stage::stray && (follows_v1_ || !ticket.lacks_fills())) {
             on_ended(now, ticket);
+        }
+        // An end in a report of its own would have shown the amend's terms. A trade need not.
+        if (!follows_v5_ && ticket.is_amending() && event.trade.empty()) {
+            review(now, ticket);
+            if (!ticket.is_open()) settle_amend(now, ticket, false);
         }
     } else {
         on_open(now, ticket, shown, event);
@@ -492,7 +508,8 @@ std::uint64_t PlacedOrders::version_shown(Instant now, Ticket& ticket, std::uint
     const Shown shown = terms_shown(ticket, event.quantity, event.open, event.price, stop_price);
     if (shown == Shown::amend && (event.open == 0 || follows_v4_)) return named;
     const Quantity total = event.quantity + event.open;
-    const bool is_amends = has_amends_terms(ticket, total, event.price, stop_price);
+    const bool is_amends = has_amends_terms(ticket, total, event.price, stop_price) ||
+                           (!follows_v5_ && is_as_amend_was_sent(ticket, event, stop_price));
     if (is_amends && named == ticket.amend.version) return named;
     const std::uint64_t former = std::min(named, ticket.terms.version);
     if (!ticket.is_amending()) {
@@ -607,11 +624,16 @@ void PlacedOrders::on_rejected(Instant now, Ticket& ticket, std::uint64_t versio
         want_cancel(now, ticket);
     }
     on_ended(now, ticket);
+    if (ticket.is_amending()) settle_amend(now, ticket, false);
 }
 
 void PlacedOrders::on_ended(Instant now, Ticket& ticket) {
     if (ticket.is_open()) return finish(now, ticket, Stage::ended);
     if (ticket.stage != Stage::stray) return;
+    const OrderRequest& terms = ticket.terms.request;
+    const auto left = static_cast<std::int32_t>(terms.quantity - ticket.filled);
+    if (std::exchange(ticket.owes_its_end, false) && left > 0)
+        report(logins_[ticket.login], {token_of(ticket), terms.price, left, ReportKind::cancelled});
     --strays_;
     ticket.stage = Stage::ended;
     ticket.wants_cancel = ticket.is_uncharged = false;
@@ -637,9 +659,8 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
     const Terms amend = std::exchange(ticket.amend, {});
     const bool was_left = std::exchange(ticket.amend_outlives_login, false);
     if (!was_left) stop_waiting_for_amend(ticket);
-    const Slot slot = ticket.is_open() ? slot_of(ticket) : venue::no_slot;
-    // An amend to no more than has filled meanwhile is a cancel.
-    const bool applies = accepted && book_[slot].filled < amend.request.quantity;
+    const bool applies =
+        accepted && (!follows_v5_ || book_[slot_of(ticket)].filled < amend.request.quantity);
     answer(now, logins_[ticket.login], amend.request,
            applies ? EventKind::amended : EventKind::amend_rejected);
     if (was_left) {
@@ -648,9 +669,9 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
     }
     if (applies && was_left) {
         ticket.terms.version = amend.version;  // The ledger has charged it by its former terms.
+        if (ticket.is_open() && amend.request.quantity <= ticket.filled) ticket.wants_cancel = true;
     } else if (applies) {
-        apply_amend(slot, amend.request, amend.handling);
-        ticket.terms = amend;
+        take_terms(now, ticket, amend);
     } else if (accepted) {
         ticket.terms.version = amend.version;
         ticket.wants_cancel = true;
@@ -660,6 +681,23 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
     if (ticket.stage == Stage::sent) return tickets_.make_due(ticket);
     // A status that finds no such amend doesn't say whether the order has ended.
     accepted ? tickets_.settle(ticket) : tickets_.make_due(ticket);
+}
+
+// A gateway counts busted lots as filled, and ends an order once its fills reach its quantity. So
+// the venue may have more open, on these terms, than is still charged.
+void PlacedOrders::take_terms(Instant now, Ticket& ticket, const Terms& amend) {
+    const Slot slot = ticket.is_open() ? slot_of(ticket) : venue::no_slot;
+    ticket.terms = amend;
+    ticket.left_out_of_terms = ticket.left_out_of_amend;
+    if (slot != venue::no_slot) {
+        apply_amend(slot, amend.request, amend.handling);
+        if (book_[slot].open_quantity() > 0) return;
+        book_[slot].quantity = book_[slot].filled;
+        finish(now, ticket, Stage::ended);
+    }
+    if (amend.request.quantity <= ticket.booked()) return;
+    ticket.owes_its_end = true;
+    give_up(now, ticket, "has been amended with no charged lots left");
 }
 
 void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
@@ -686,8 +724,11 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     ticket.stage = stage;
     ticket.last_contract = hash_contract(reference_, ticket.terms.request.instrument);
     ticket.wants_cancel = ticket.has_ended = ticket.is_uncharged = false;
-    if (ticket.is_amending()) settle_amend(now, ticket, false);
+    // The end may have overtaken the amend's answer, which is still the venue's to give.
+    if (ticket.is_amending() && (stage == Stage::rejected || follows_v5_))
+        settle_amend(now, ticket, false);
     tickets_.on_ended(now, ticket);
+    if (ticket.is_amending()) tickets_.await(now, ticket);
 }
 
 void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Event& fill) {
@@ -867,6 +908,7 @@ bool PlacedOrders::end(Instant now, std::string_view id) {
     }
     if (ticket->stage == Stage::sent) finish(now, *ticket, Stage::rejected);
     on_ended(now, *ticket);
+    if (ticket->is_amending()) settle_amend(now, *ticket, false);
     // The operator has booked the missing fills by hand, or knows that there were none.
     if (ticket->lacks_fills()) ticket->undone = ticket->filled - ticket->reported;
     overtaken_.erase(ticket->number);
@@ -879,7 +921,9 @@ void PlacedOrders::list(std::vector<std::string>& lines) {
     orphans_.list(lines);
     for (const auto& [number, ticket] : tickets_.all()) {
         if (lines.size() >= VenueAnswer::lines_max) return;
-        if (!tickets_.is_awaited(ticket) || !(ticket.is_open() || ticket.stops)) continue;
+        if (!tickets_.is_awaited(ticket) ||
+            !(ticket.is_open() || ticket.stops || ticket.is_amending()))
+            continue;
         const OrderRequest& terms = ticket.terms.request;
         lines.push_back(fmt::format(
             "{} of {:?}, {} {} of {:?} with {} booked, {}", Tickets::id_of(ticket, 0),

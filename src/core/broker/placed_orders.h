@@ -163,6 +163,7 @@ private:
     void abandon_amend(Instant now, Ticket& ticket);
     void stop_waiting_for_amend(const Ticket& ticket);
     void settle_amend(Instant now, Ticket& ticket, bool accepted);
+    void take_terms(Instant now, Ticket& ticket, const Terms& amend);
     void finish(Instant now, Ticket& ticket, Stage stage);
     void count_for_mass_cancel(const Asker& asker, bool is_cancelled);
     void want_cancel(Instant now, Ticket& ticket);

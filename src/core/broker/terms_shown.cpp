@@ -51,6 +51,20 @@ bool has_amends_terms(const Ticket& ticket, Quantity total, Price limit, Price s
            off_stop(amend, stop) <= 1 && terms_shown(ticket, 0, total, limit, stop) == Shown::amend;
 }
 
+bool is_as_amend_was_sent(const Ticket& ticket, const adapter::Event& state, Price stop) {
+    const bool is_end = state.news == adapter::News::completed;
+    const auto fits = [&](const Terms& terms, Quantity left_out) {
+        const Quantity short_by =
+            terms.request.quantity - state.quantity - (is_end ? 0 : state.open);
+        return short_by >= left_out && short_by <= (is_end ? left_out : ticket.undone) &&
+               (state.price == Price{} || slack_of(terms, state.price) != INT64_MAX) &&
+               off_stop(terms, stop) <= 1;
+    };
+    return ticket.is_amending() && state.trade.empty() &&
+           fits(ticket.amend, ticket.left_out_of_amend) &&
+           !fits(ticket.terms, ticket.left_out_of_terms);
+}
+
 bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event) {
     if (!is_within(event, ticket.amend.request, ticket.undone)) return false;
     if (!is_within(event, ticket.terms.request, ticket.undone)) return true;
@@ -77,7 +91,9 @@ bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Eve
     if (RequestName::parse(fill.id)) return false;
     if (wanted == terms.quantity) return is_last && is_beyond && !follows_v4;
     // The total of one that lags may be that of earlier terms, or from before a bust.
-    const bool may_lag = fill.filled <= ticket.reported || (fill.open == 0 && ticket.undone != 0);
+    const bool may_lag = fill.filled <= ticket.reported ||
+                         ticket.undone != ticket.left_out_of_amend ||
+                         (fill.open == 0 && ticket.undone != 0);
     if (may_lag && fill.is_verbatim && !follows_v5) return false;
     return wanted > terms.quantity && fill.filled + fill.open == wanted - ticket.undone;
 }

@@ -19,6 +19,10 @@ Shown terms_shown(const Ticket& ticket, Quantity filled, Quantity open, Price li
 // It has the terms of the unanswered amend, and not the former.
 bool has_amends_terms(const Ticket& ticket, Quantity total, Price limit, Price stop);
 
+// Likewise, if a bust has crossed the amend. The venue's total then lacks those lots only if it
+// took the amend first, and an end's OrderQty never does.
+bool is_as_amend_was_sent(const Ticket& ticket, const adapter::Event& state, Price stop);
+
 // For terms that the venue has restated, before or after the amend.
 bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event);
 

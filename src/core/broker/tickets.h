@@ -67,6 +67,10 @@ struct Ticket {
 
     Proof proof = Proof::given;
     bool amend_outlives_login = false;  // See DropKind::amend_pending.
+    bool owes_its_end = false;          // An amend has given it more lots after its last fill.
+    // The undone lots that the OrderQty of each left out.
+    Quantity left_out_of_terms = 0;
+    Quantity left_out_of_amend = 0;
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
