@@ -365,6 +365,24 @@ TEST(Room, GivesUpNoMoreThanThePricesDoubt) {
     EXPECT_GT(checked, 2000);
 }
 
+TEST(Room, IsValuedAgainOnlyForDoubtsOfWhatItHolds) {
+    Reference firm;
+    const Contract stock{.scan_range = 0.12, .opening_price = price_near(100)};
+    const InstrumentId other = firm.add(Instrument{"OTHER", "all", stock}).value();
+    const InstrumentId own = firm.add(Instrument{"OWN", "all", stock}).value();
+    ASSERT_TRUE(firm.add(Account{.name = "A", .desk = "D"}));
+    Books books(Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, firm);
+    books.apply(records::AccountOpened{{}, {}, {{own, 0, 10}}});
+    Valuer valuer(books);
+    valuer.marks.doubts.begin(firm, valuer.prices(), 0);
+    valuer.set(own, price_near(70));
+    Room room = valuer.room();
+    valuer.set(other, price_near(70));
+    EXPECT_FALSE(room.has_new_guesses(valuer.marks));
+    valuer.set(own, price_near(50));
+    EXPECT_TRUE(room.has_new_guesses(valuer.marks));
+}
+
 TEST(Marks, TellANewFeedOfALoadsVolatilityAndNotOfYesterdaysTick) {
     Story story(2);
     const Reference& before = story.dice.reference;

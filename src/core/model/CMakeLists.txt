@@ -5,3 +5,5 @@ if(NOT HEADROOM_SANITIZE)
     # A call that may set errno keeps its loop scalar.
     set_source_files_properties(lot.cpp PROPERTIES COMPILE_OPTIONS -fno-math-errno)
 endif()
+# A room is the same on every processor.
+set_source_files_properties(losses.cpp PROPERTIES COMPILE_OPTIONS -ffp-contract=off)

@@ -6,30 +6,14 @@ namespace {
 // The lines are off by about gamma times the square of this.
 constexpr double lines_reach = 0.005;
 
-constexpr auto price_moves = [] {
-    std::array<double, cells_max> moves{};
-    for (int cell = 0; cell < cell_count; ++cell) {
-        moves[cell] = static_cast<double>(shock_of(cell).price_level) / price_level_max;
-    }
-    return moves;
-}();
-
 }  // namespace
 
 void value_by_cell(const Contract& contract, Price underlying_price, double lots,
                    CellLosses& values) {
+    if (!contract.is_option()) return Line::of(contract, underlying_price, lots).spread(values);
     const double units = lots * contract.multiplier;
-    if (contract.is_option()) {
-        for (int cell = 0; cell < cell_count; ++cell) {
-            values[cell] = units * Pricer(contract, underlying_price, shock_of(cell)).at().value;
-        }
-        return;
-    }
-    const double price = to_double(underlying_price);
-    const double range = units * scan_size(contract, price);
-    for (std::size_t cell = 0; cell < cells_max; ++cell) {
-        values[cell] = units * price + range * price_moves[cell];
-    }
+    const auto cells = Pricer::by_cell(contract, underlying_price);
+    for (int cell = 0; cell < cell_count; ++cell) values[cell] = units * cells[cell].value;
 }
 
 const CellValues::Lines& CellValues::lines_near(InstrumentId id, const Contract& contract,
@@ -42,13 +26,14 @@ const CellValues::Lines& CellValues::lines_near(InstrumentId id, const Contract&
     if (!lines) lines = std::make_unique<Lines>();
     lines->centre = underlying_price;
     lines->volatility = contract.volatility;
+    const auto centre = Pricer::by_cell(contract, underlying_price);
+    const auto below = Pricer::by_cell(contract, underlying_price, 1 - lines_reach);
+    const auto above = Pricer::by_cell(contract, underlying_price, 1 + lines_reach);
     for (int cell = 0; cell < cell_count; ++cell) {
-        const Pricer pricer(contract, underlying_price, shock_of(cell));
-        const Valuation centre = pricer.at();
-        lines->values[cell] = centre.value;
-        lines->tangents[cell] = centre.slope;
-        lines->chords_down[cell] = (centre.value - pricer.at(1 - lines_reach).value) / lines_reach;
-        lines->chords_up[cell] = (pricer.at(1 + lines_reach).value - centre.value) / lines_reach;
+        lines->values[cell] = centre[cell].value;
+        lines->tangents[cell] = centre[cell].slope;
+        lines->chords_down[cell] = (centre[cell].value - below[cell].value) / lines_reach;
+        lines->chords_up[cell] = (above[cell].value - centre[cell].value) / lines_reach;
     }
     return *lines;
 }

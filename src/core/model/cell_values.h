@@ -1,12 +1,14 @@
 // What one lot of an instrument is worth in each cell, at any price of its underlying.
 //
-// Pricing an option in every cell takes about a microsecond, and a ledger asks again at every tick.
-// But the value is convex in the price, so near a price it lies over a tangent and under a chord.
+// Pricing an option in every cell takes a third of a microsecond, and a ledger asks again at every
+// tick. But the value is convex in the price, so near a price it lies over a tangent and under a
+// chord.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 
+#include "base/prefetch.h"
 #include "model/losses.h"
 
 namespace headroom::model {
@@ -16,6 +18,10 @@ public:
     // Sets `values` to no more than `lots` (negative if short) are worth in each ordinary cell.
     void at_least(InstrumentId id, const Contract& contract, Price underlying_price, double lots,
                   CellLosses& values);
+    void prefetch(InstrumentId option) const {
+        if (const auto found = options_.find(option); found != options_.end())
+            prefetch_whole(*found->second);
+    }
 
 private:
     struct Lines {

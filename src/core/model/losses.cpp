@@ -152,9 +152,33 @@ void add(RoughLosses& sum, const RoughCells& losses, const CellMap& map) {
     }
 }
 
+void Line::spread(CellLosses& cells) const {
+    static constexpr auto levels = [] {
+        std::array<CellLosses, 2> ordinary_and_worst{};
+        for (int cell = 0; cell < cell_count; ++cell) {
+            ordinary_and_worst[0][cell] =
+                static_cast<double>(shock_of(cell).price_level) / price_level_max;
+        }
+        std::fill(ordinary_and_worst[1].begin() + worst_cell, ordinary_and_worst[1].end(), 1);
+        return ordinary_and_worst;
+    }();
+    vectorised([&cells, line = *this] {
+        const auto [middle, rise] = line;
+        for (std::size_t cell = 0; cell < cells_max; ++cell) {
+            cells[cell] = middle + rise * levels[0][cell] + std::abs(rise) * levels[1][cell];
+        }
+    });
+}
+
+// The cells have just been written in pieces, and wide loads would wait for those stores.
 void CellLosses::set_worst() {
-    std::fill(begin() + worst_cell, end(), front());
-    std::fill(begin() + worst_cell, end(), range_of(*this).second);
+    double worst = front();
+    for (int level = 0; level < price_levels; ++level) {
+        const double* cells = data() + level;
+        worst = std::max(
+            worst, std::max({cells[0], cells[price_levels], cells[cell_count - price_levels]}));
+    }
+    std::fill(begin() + worst_cell, end(), worst);
 }
 
 void add(Losses& sum, const CellLosses& losses, const CellMap& map) {

@@ -29,6 +29,21 @@ struct alignas(64) CellLosses : std::array<double, cells_max> {
     void set_worst();
 };
 
+// What a stock or a future is worth, or loses: so much with no shock, and so much more at the top
+// of its scan range.
+struct Line {
+    double still = 0;
+    double range = 0;
+
+    [[nodiscard]] static Line of(const Contract& contract, Price price, double lots) {
+        const double units = lots * contract.multiplier;
+        return {units * to_double(price), units * scan_size(contract, to_double(price))};
+    }
+    friend Line operator-(Line a, Line b) { return {a.still - b.still, a.range - b.range}; }
+    // The worst too.
+    void spread(CellLosses& cells) const;
+};
+
 struct alignas(64) RoughCells : std::array<float, cells_max> {};
 
 void add(Losses& sum, const CellLosses& losses, const CellMap& map);

@@ -42,12 +42,12 @@ private:
 };
 
 // Black's formula, with no interest. The slope is by the price.
-Valuation call_value(double price, double strike, double deviation) {
+inline Valuation call_value(double price, double strike, double moneyness, double deviation) {
     if (price <= 0 || deviation <= 0) {
         return price > strike ? Valuation{price - strike, 1} : Valuation{};
     }
     static const NormalTable normal;
-    const double upper = std::log(price / strike) / deviation + deviation / 2;
+    const double upper = moneyness / deviation + deviation / 2;
     const double slope = normal.probability_below(upper);
     const double value = price * slope - strike * normal.probability_below(upper - deviation);
     return {std::max({value, price - strike, 0.0}), slope};
@@ -67,14 +67,45 @@ Pricer::Pricer(const Contract& contract, Price underlying_price, Shock shock)
     deviation_ = volatility * std::sqrt(days_left(contract) / 365);
 }
 
-Valuation Pricer::at(double ratio) const {
+inline Valuation Pricer::underlying_at(double ratio) const {
     const double size = std::abs(price_) * ratio;
-    const double price = price_ * ratio + std::max(size, floor_) * move_;
-    const double slope = price_ + (size >= floor_ ? std::abs(price_) * move_ : 0);
-    if (kind_ < InstrumentKind::call) return {price, slope};
-    const Valuation call = call_value(part_ * price, strike_, deviation_);
+    return {price_ * ratio + std::max(size, floor_) * move_,
+            price_ + (size >= floor_ ? std::abs(price_) * move_ : 0)};
+}
+
+inline double Pricer::moneyness_of(Valuation underlying) const {
+    return underlying.value > 0 ? std::log(part_ * underlying.value / strike_) : 0;
+}
+
+inline Valuation Pricer::option_on(Valuation underlying, double moneyness) const {
+    const auto [price, slope] = underlying;
+    const Valuation call = call_value(part_ * price, strike_, moneyness, deviation_);
     if (kind_ == InstrumentKind::call) return {call.value, call.slope * part_ * slope};
     return {call.value - (part_ * price - strike_), (call.slope - 1) * part_ * slope};
+}
+
+Valuation Pricer::at(double ratio) const {
+    const Valuation underlying = underlying_at(ratio);
+    if (kind_ < InstrumentKind::call) return underlying;
+    return option_on(underlying, moneyness_of(underlying));
+}
+
+std::array<Valuation, cell_count> Pricer::by_cell(const Contract& option, Price underlying_price,
+                                                  double ratio) {
+    Pricer pricer(option, underlying_price);
+    const double root_years = std::sqrt(days_left(option) / 365);
+    std::array<Valuation, cell_count> cells;
+    for (int level = -price_level_max; level <= price_level_max; ++level) {
+        pricer.move_ = option.scan_range * level / price_level_max;
+        const Valuation underlying = pricer.underlying_at(ratio);
+        const double moneyness = pricer.moneyness_of(underlying);
+        for (int volatility_level = -1; volatility_level <= 1; ++volatility_level) {
+            pricer.deviation_ =
+                option.volatility * (1 + volatility_shock * volatility_level) * root_years;
+            cells[cell_of({level, volatility_level})] = pricer.option_on(underlying, moneyness);
+        }
+    }
+    return cells;
 }
 
 }  // namespace headroom::model

@@ -85,8 +85,16 @@ public:
 
     // With the underlying at `ratio` (above zero) times its price, before the shock.
     [[nodiscard]] Valuation at(double ratio = 1) const;
+    // The same for an option under every shock, in a fifth of the time.
+    [[nodiscard]] static std::array<Valuation, cell_count> by_cell(const Contract& option,
+                                                                   Price underlying_price,
+                                                                   double ratio = 1);
 
 private:
+    [[nodiscard]] Valuation underlying_at(double ratio) const;
+    [[nodiscard]] Valuation option_on(Valuation underlying, double moneyness) const;
+    [[nodiscard]] double moneyness_of(Valuation underlying) const;
+
     InstrumentKind kind_;
     double price_;
     double floor_;

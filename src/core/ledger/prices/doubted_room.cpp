@@ -1,7 +1,7 @@
 #include "ledger/prices/doubted_room.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
-#include <map>
 
 namespace headroom::ledger {
 namespace {
@@ -10,10 +10,13 @@ constexpr model::Cell still = model::cell_of({});
 // Options can be worth least between the ends of a span, as a straddle is at its strike.
 constexpr int steps_with_options = 6;
 
+constexpr DoubtedRoom::Bounds no_bounds;
+
 using Places = boost::container::static_vector<float, steps_with_options + 2>;
 
-// Where to look in a span, beside the present figure.
-Places places_in(const Doubt& doubt, float present, int steps) {
+// Where to look in a span, beside the present figure. Inlined, its rounding would vary by
+// processor.
+[[gnu::noinline]] Places places_in(const Doubt& doubt, float present, int steps) {
     Places places;
     if (doubt.grade == Grade::none) return places;
     const auto add = [&](float figure) {
@@ -43,68 +46,43 @@ struct Swing {
     model::CellLosses lost{};
     model::CellLosses gained{};
 
-    static Swing of(const model::CellLosses& losses, double less = 0) {
+    static Swing between(const model::CellLosses& from, const model::CellLosses& to,
+                         double less = 0) {
         Swing swing;
-        for (int cell = 0; cell < model::cell_count; ++cell) {
-            swing.lost[cell] = losses[cell] - less;
-            swing.gained[cell] = less - losses[cell];
+        for (std::size_t cell = 0; cell < model::cells_max; ++cell) {
+            swing.lost[cell] = from[cell] - to[cell] - less;
+            swing.gained[cell] = -swing.lost[cell];
         }
         return swing;
     }
     void widen(const Swing& other) {
-        std::ranges::transform(lost, other.lost, lost.begin(), std::ranges::max);
-        std::ranges::transform(gained, other.gained, gained.begin(), std::ranges::max);
+        const auto larger = [](double one, double another) {
+            return one > another ? one : another;
+        };
+        std::ranges::transform(lost, other.lost, lost.begin(), larger);
+        std::ranges::transform(gained, other.gained, gained.begin(), larger);
     }
     void add(const Swing& other) {
         std::ranges::transform(lost, other.lost, lost.begin(), std::plus{});
         std::ranges::transform(gained, other.gained, gained.begin(), std::plus{});
     }
-    void add_to(DoubtedRoom::Bounds& bounds, Grade grade, const model::CellMap& cells) {
+    void add_to(std::optional<DoubtedRoom::Bounds>& sums, Grade grade,
+                const model::CellMap& cells) {
+        DoubtedRoom::Bounds& bounds = sums ? *sums : sums.emplace(no_bounds);
         lost.set_worst();
+        model::add(grade == Grade::jump ? bounds.fear : bounds.fear_without_jumps, lost, cells);
+        if (grade != Grade::jump) return;
         gained.set_worst();
-        model::add(bounds.fear, lost, cells);
-        if (grade == Grade::jump) {
-            model::add(bounds.hope, gained, cells);
-        } else {
-            model::add(bounds.fear_without_jumps, lost, cells);
-        }
-    }
-};
-
-// In value and in margin.
-struct Swings {
-    Swing value;
-    Swing margin;
-
-    void widen(const Swings& other) {
-        value.widen(other.value);
-        margin.widen(other.margin);
+        model::add(bounds.hope, gained, cells);
     }
 };
 
 struct Part {
+    Marks::Slot slot = 0;
+    InstrumentId id{};
     Quote now;
     QuoteDoubt doubt;
     double lots = 0;
-    model::CellLosses values{};
-
-    // At any of its volatilities.
-    [[nodiscard]] Swings swings_at(Price price) const {
-        const auto at = [&](const Contract& contract) {
-            model::CellLosses losses{};
-            model::value_by_cell(contract, price, lots, losses);
-            std::ranges::transform(values, losses, losses.begin(), std::minus{});
-            return Swings{Swing::of(losses), Swing::of(losses, losses[still])};
-        };
-        Contract contract = now.contract;
-        Swings swings = price == now.price ? Swings{} : at(contract);
-        for (const float volatility :
-             places_in(doubt.volatility, static_cast<float>(contract.volatility), 1)) {
-            contract.volatility = volatility;
-            swings.widen(at(contract));
-        }
-        return swings;
-    }
 };
 
 // The most that these lots lose in equity, which is at a corner.
@@ -116,40 +94,39 @@ double fear_of(double lots, const Quote& now, const QuoteDoubt& doubt) {
     return fear;
 }
 
-// Of all that is held on one underlying.
-Swings swings_of(std::span<const Part> parts) {
-    const auto sum_at = [&](Price price) {
-        Swings sum;
-        for (const Part& part : parts) {
-            const Swings own = part.swings_at(price);
-            sum.value.add(own.value);
-            sum.margin.add(own.margin);
-        }
-        return sum;
-    };
+// Of all that is held on one underlying, at each place of its price and any of its volatilities.
+Swing swing_of(std::span<const Part> parts, bool with_equity) {
     const bool has_options =
         std::ranges::any_of(parts, [](const Part& each) { return each.now.contract.is_option(); });
-    const Part& any = parts.front();
-    Swings swings = sum_at(any.now.price);
-    for (const float price :
-         places_in(any.doubt.price, static_cast<float>(to_double(any.now.price)),
-                   has_options ? steps_with_options : 1)) {
-        swings.widen(sum_at(price_near(price)));
+    const Price present = parts.front().now.price;
+    const Places places =
+        places_in(parts.front().doubt.price, static_cast<float>(to_double(present)),
+                  has_options ? steps_with_options : 1);
+    boost::container::static_vector<Swing, Places::static_capacity + 1> sums(places.size() + 1);
+    for (const Part& part : parts) {
+        Contract contract = part.now.contract;
+        model::CellLosses now{};
+        model::CellLosses there{};
+        model::value_by_cell(contract, present, part.lots, now);
+        const auto at = [&](Price price, double volatility) {
+            contract.volatility = volatility;
+            model::value_by_cell(contract, price, part.lots, there);
+            return Swing::between(now, there, with_equity ? 0 : now[still] - there[still]);
+        };
+        const Places volatilities =
+            places_in(part.doubt.volatility, static_cast<float>(contract.volatility), 1);
+        for (std::size_t place = 0; place < sums.size(); ++place) {
+            const Price price = place == 0 ? present : price_near(places[place - 1]);
+            Swing own = price == present ? Swing{} : at(price, part.now.contract.volatility);
+            for (const float volatility : volatilities) own.widen(at(price, volatility));
+            sums[place].add(own);
+        }
     }
-    return swings;
+    for (std::size_t place = 1; place < sums.size(); ++place) sums.front().widen(sums[place]);
+    return sums.front();
 }
 
 }  // namespace
-
-QuoteDoubt QuoteDoubt::of(InstrumentId id, const Quote& now, const Doubts& doubts, Grade least) {
-    const auto doubt_of = [&](InstrumentId of, double present) {
-        const auto figure = static_cast<float>(present);
-        const Doubt doubt = doubts.of(of, figure);
-        return doubt.grade >= least ? doubt : Doubt{Grade::none, FigureSpan::at(figure)};
-    };
-    return {doubt_of(now.contract.underlying, to_double(now.price)),
-            now.contract.is_option() ? doubt_of(id, now.contract.volatility) : Doubt{}};
-}
 
 Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks) {
     const Quote now = Quote::of(id, reference.contract(id), marks.ticks());
@@ -158,7 +135,8 @@ Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks) 
 
 void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span<const Price> ticks,
                                Grade least) {
-    std::map<Marks::Slot, std::vector<Part>> names;
+    const bool is_capped = basis.book.cap < money_max;
+    boost::container::small_vector<Part, 32> parts;
     for (const Holding& holding : basis.book.holdings) {
         const Quantity filled = holding.quantity - basis.lots_of(holding);
         if (holding.quantity == 0 && filled == 0) continue;
@@ -166,18 +144,25 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
         const Quote now = Quote::of(id, basis.reference.contract(id), ticks);
         const auto doubt = QuoteDoubt::of(id, now, marks.doubts, least);
         if (doubt.grade() == Grade::none) continue;
-        if (filled != 0) fear_on_fills_ += fear_of(static_cast<double>(filled), now, doubt);
-        Part& part = names[marks.underlyings().slot_of(id)].emplace_back(
-            Part{now, doubt, static_cast<double>(holding.quantity)});
-        model::value_by_cell(now.contract, now.price, part.lots, part.values);
+        if (is_capped && filled != 0)
+            fear_on_fills_ += fear_of(static_cast<double>(filled), now, doubt);
+        parts.push_back({marks.underlyings().slot_of(id), id, now, doubt,
+                         static_cast<double>(holding.quantity)});
     }
-    for (const auto& [slot, parts] : names) {
+    const auto order = [](const Part& part) { return std::pair{part.slot, part.id}; };
+    if (!std::ranges::is_sorted(parts, {}, order)) std::ranges::sort(parts, {}, order);
+    for (std::size_t first = 0, end = 0; first < parts.size(); first = end) {
         Grade grade = Grade::none;
-        for (const Part& part : parts) grade = std::max(grade, part.doubt.grade());
+        for (; end < parts.size() && parts[end].slot == parts[first].slot; ++end)
+            grade = std::max(grade, parts[end].doubt.grade());
         grade_ = std::max(grade_, grade);
-        Swings swings = swings_of(parts);
-        swings.value.add_to(values_, grade, marks.underlyings().cells(slot));
-        swings.margin.add_to(margins_, grade, marks.underlyings().cells(slot));
+        const auto add_to = [&](std::optional<Bounds>& sums, bool with_equity) {
+            model::vectorised([&] {
+                return swing_of({&parts[first], end - first}, with_equity);
+            }).add_to(sums, grade, marks.underlyings().cells(parts[first].slot));
+        };
+        add_to(values_, true);
+        if (is_capped) add_to(margins_, false);
     }
 }
 
@@ -192,26 +177,30 @@ void DoubtedRoom::add_orders(InstrumentId id, const Quote& now, const Marks& mar
     for_each_corner(now, doubt, [&](const Quote& then) {
         model::CellLosses more{};
         losses_at(then, more);
-        std::ranges::transform(more, present, more.begin(), std::minus{});
-        swing.widen(Swing::of(more));
+        swing.widen(Swing::between(more, present));
     });
-    swing.add_to(orders_, doubt.grade(),
-                 marks.underlyings().cells(marks.underlyings().slot_of(id)));
+    const model::CellMap& cells = marks.underlyings().cells(marks.underlyings().slot_of(id));
+    swing.add_to(orders_, doubt.grade(), cells);
+    if (orders_ && doubt.grade() != Grade::jump) model::add(orders_->fear, swing.lost, cells);
 }
+
+const DoubtedRoom::Bounds& DoubtedRoom::of_orders() const { return orders_ ? *orders_ : no_bounds; }
 
 // A room is the lesser of two: by the equity, and by the cap. Equity above the cap bears a loss on
 // fills only through a run.
 DoubtedRoom::Bounds DoubtedRoom::of_holdings(double over_cap, double gain_on_fills) const {
+    Bounds bounds = values_ ? *values_ : no_bounds;
+    model::for_scenarios([&](std::size_t s) { bounds.fear[s] += bounds.fear_without_jumps[s]; });
+    if (!margins_) return bounds;
+    const Bounds& margins = *margins_;
     const double unborne = std::max(fear_on_fills_ - std::max(gain_on_fills, 0.0), 0.0);
     const double above = std::max(over_cap, 0.0);
     const double below = std::max(-over_cap, 0.0);
-    Bounds bounds;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
-        for (const auto fear : {&Bounds::fear, &Bounds::fear_without_jumps}) {
-            (bounds.*fear)[s] =
-                std::max((values_.*fear)[s] - above, (margins_.*fear)[s] - below + unborne);
-        }
-        bounds.hope[s] = std::min(values_.hope[s] + above, margins_.hope[s] + below);
+        const double by_cap = margins.fear_without_jumps[s] - below + unborne;
+        bounds.fear[s] = std::max(bounds.fear[s] - above, by_cap + margins.fear[s]);
+        bounds.fear_without_jumps[s] = std::max(bounds.fear_without_jumps[s] - above, by_cap);
+        bounds.hope[s] = std::min(bounds.hope[s] + above, margins.hope[s] + below);
     }
     return bounds;
 }

@@ -22,7 +22,8 @@ struct Quote {
         return {model::at_tick(listed, ticks[index_of(id)]), ticks[index_of(listed.underlying)]};
     }
     [[nodiscard]] double lot_value() const {
-        return contract.multiplier * model::value_of(contract, price);
+        return contract.multiplier *
+               (contract.is_option() ? model::value_of(contract, price) : to_double(price));
     }
 };
 
@@ -33,7 +34,15 @@ struct QuoteDoubt {
 
     // One below the `least` grade is taken to be where it is.
     [[nodiscard]] static QuoteDoubt of(InstrumentId id, const Quote& now, const Doubts& doubts,
-                                       Grade least);
+                                       Grade least) {
+        const auto doubt_of = [&](InstrumentId of, double present) {
+            const auto figure = static_cast<float>(present);
+            const Doubt doubt = doubts.of(of, figure);
+            return doubt.grade >= least ? doubt : Doubt{Grade::none, FigureSpan::at(figure)};
+        };
+        return {doubt_of(now.contract.underlying, to_double(now.price)),
+                now.contract.is_option() ? doubt_of(id, now.contract.volatility) : Doubt{}};
+    }
     [[nodiscard]] Grade grade() const { return std::max(price.grade, volatility.grade); }
 };
 
@@ -62,12 +71,13 @@ public:
     // `over_cap` is the equity less the cap, and `gain_on_fills` what those since the run have
     // made.
     [[nodiscard]] Bounds of_holdings(double over_cap, double gain_on_fills) const;
-    [[nodiscard]] const Bounds& of_orders() const { return orders_; }
+    [[nodiscard]] const Bounds& of_orders() const;
 
 private:
-    Bounds values_;   // Of the holdings,
-    Bounds margins_;  // and the same without their equity, which is all that counts above a cap.
-    Bounds orders_;
+    // In these two, `fear` has only the jumps'.
+    std::optional<Bounds> values_;   // Of the holdings,
+    std::optional<Bounds> margins_;  // and without their equity, as it counts above a cap.
+    std::optional<Bounds> orders_;
     double fear_on_fills_ = 0;  // In equity.
     Grade grade_ = Grade::none;
 };

@@ -19,7 +19,8 @@ constexpr std::size_t courses_per_record = 4096;
 void Doubts::add(InstrumentId id, const Contract& contract, Slot slot) {
     const std::uint32_t index = index_of(id);
     figures_.resize(std::max<std::size_t>(figures_.size(), index + 1));
-    is_wide_.resize(std::max<std::size_t>(is_wide_.size(), slot + 1));
+    least_losses_.resize(std::max<std::size_t>(least_losses_.size(), slot + 1), -HUGE_VALF);
+    price_versions_.resize(least_losses_.size());
     set_grade(figures_[index], Grade::none);
     const float stated = model::stated_figure(contract);
     figures_[index] = {.id = id,
@@ -73,7 +74,7 @@ void Doubts::inherit(const NotedFigures& noted) {
 void Doubts::begin(const Reference& reference, std::span<const Price> ticks,
                    std::uint64_t feed_life) {
     has_begun_ = true;
-    ++version_;
+    std::ranges::fill(price_versions_, ++version_);
     if (feed_life_ == 0) feed_life_ = feed_life;
     on_feed(feed_life);
     for (std::uint32_t index = 0; index < figures_.size(); ++index) {
@@ -158,7 +159,7 @@ void Doubts::age_figure(Instant now, Duration wait, std::uint32_t index, bool is
 
 void Doubts::on_stays_changed(std::uint32_t index) {
     Figure& figure = figures_[index];
-    version_ += figure.grade >= Grade::wide ? 1 : 0;
+    if (figure.grade >= Grade::wide) note_change(figure);
     figure.has_news = true;
     const auto found = past_.find(index);
     if (found == past_.end() || found->second.empty()) {
@@ -175,11 +176,13 @@ void Doubts::on_stays_changed(std::uint32_t index) {
     set_grade(figure, grade_of(figure, figure.left.with(figure.stay.last)));
 }
 
-// Of a figure that has left a stay.
-Grade Doubts::grade_of(const Figure& figure, FigureSpan span) {
-    if (figure.scale.exceeds(span, model::jump_ranges)) return Grade::jump;
-    return figure.spans_restart || figure.scale.exceeds(span, wide_ranges) ? Grade::wide
-                                                                           : Grade::sudden;
+void Doubts::note_change(const Figure& figure) {
+    if (figure.slot != no_slot) {
+        price_versions_[figure.slot] = ++version_;
+        return;
+    }
+    volatility_versions_.resize(figures_.size());
+    volatility_versions_[index_of(figure.id)] = ++version_;
 }
 
 void Doubts::set_grade(Figure& figure, Grade grade) {
@@ -187,8 +190,8 @@ void Doubts::set_grade(Figure& figure, Grade grade) {
     if (before == grade) return;
     for (int each = 1; each <= raw(before); ++each) --at_least_[each];
     for (int each = 1; each <= raw(grade); ++each) ++at_least_[each];
-    if (figure.slot != no_slot) is_wide_[figure.slot] = grade >= Grade::wide;
-    version_ += std::max(before, grade) >= Grade::wide ? 1 : 0;
+    if (figure.slot != no_slot) least_losses_[figure.slot] = grade >= Grade::wide ? 0 : -HUGE_VALF;
+    if (std::max(before, grade) >= Grade::wide) note_change(figure);
 }
 
 void Doubts::make_due(std::uint32_t index, bool is_pressing) {
@@ -235,30 +238,9 @@ std::uint32_t Doubts::list_spans(std::uint32_t index, std::size_t count, Grade l
     return index;
 }
 
-Doubt Doubts::of(InstrumentId id, float figure) const {
-    const Figure& known = figures_[index_of(id)];
-    if (known.grade == Grade::none && known.scale.is_near(known.stay.first, figure, sudden_ranges))
-        return {Grade::none, FigureSpan::at(figure)};
-    const FigureSpan span = known.left.with(known.stay.last).with(figure);
-    return {grade_of(known, span), span,
-            known.grade == Grade::none ? known.stay.last : known.left_from};
-}
-
 bool Doubts::is_jump_to(InstrumentId underlying, Price price) const {
     return !figures_[index_of(underlying)].scale.is_near(
         lasted(underlying), static_cast<float>(to_double(price)), model::jump_ranges);
-}
-
-double Doubts::gain_by_slopes(std::span<const Slopes::Block> blocks, const float* prices) const {
-    double gain = 0;
-    for (const Slopes::Block& block : blocks) {
-        for (std::size_t lane = 0; lane < Slopes::width; ++lane) {
-            if (!is_wide_[block.slots[lane]]) continue;
-            const double move = prices[block.slots[lane]] - block.prices[lane];
-            gain -= std::min(0.0, move < 0 ? -move * block.falls[lane] : move * block.rises[lane]);
-        }
-    }
-    return gain;
 }
 
 }  // namespace headroom::ledger

@@ -67,8 +67,19 @@ public:
     std::uint32_t list_spans(std::uint32_t index, std::size_t count, Grade least,
                              std::vector<InstrumentSpan>& spans) const;
 
+    void prefetch(InstrumentId id) const {
+        if (has_any(Grade::sudden)) prefetch_to_read(&figures_[index_of(id)]);
+    }
     // With its present figure, which this may have yet to see.
-    [[nodiscard]] Doubt of(InstrumentId id, float figure) const;
+    [[nodiscard]] Doubt of(InstrumentId id, float figure) const {
+        const Figure& known = figures_[index_of(id)];
+        if (known.grade == Grade::none &&
+            known.scale.is_near(known.stay.first, figure, model::sudden_ranges))
+            return {Grade::none, FigureSpan::at(figure)};
+        const FigureSpan span = known.left.with(known.stay.last).with(figure);
+        return {grade_of(known, span), span,
+                known.grade == Grade::none ? known.stay.last : known.left_from};
+    }
     [[nodiscard]] float lasted(InstrumentId id) const { return figures_[index_of(id)].left.lasted; }
     // Whether a figure that it has had is a sudden step from the last that lasted, and in doubt.
     [[nodiscard]] bool is_step_to(InstrumentId id, float figure) const {
@@ -88,13 +99,19 @@ public:
     [[nodiscard]] bool has_any(Grade least) const { return at_least_[raw(least)] != 0; }
     // It grows whenever a wide span or a jump begins, changes or ends.
     [[nodiscard]] std::uint64_t version() const { return version_; }
+    [[nodiscard]] bool has_price_changed(Slot slot, std::uint64_t since_version) const {
+        return price_versions_[slot] > since_version;
+    }
+    [[nodiscard]] bool has_volatility_changed(std::uint32_t index,
+                                              std::uint64_t since_version) const {
+        return index < volatility_versions_.size() && volatility_versions_[index] > since_version;
+    }
 
     // As Slopes::drift_of(), with no credit for what prices with wide spans have gained.
     [[nodiscard]] Slopes::Drift drift_of(std::span<const Slopes::Block> blocks,
                                          const float* prices) const {
-        const Slopes::Drift drift = Slopes::drift_of(blocks, prices);
-        const double gain = has_any(Grade::wide) ? gain_by_slopes(blocks, prices) : 0;
-        return {drift.loss + gain, drift.doubt + gain};
+        return Slopes::drift_of(blocks, prices,
+                                has_any(Grade::wide) ? least_losses_.data() : nullptr);
     }
 
 private:
@@ -103,7 +120,7 @@ private:
     static constexpr Slot no_slot = UINT32_MAX;
     static constexpr Instant unstamped = Instant::max();  // Until age() next comes to it.
 
-    struct Figure {
+    struct alignas(64) Figure {
         InstrumentId id{};
         Slot slot = no_slot;  // Of an underlying.
         model::Scale scale;
@@ -132,15 +149,21 @@ private:
     void restart_at(std::uint32_t index, float value);
     void on_stays_changed(std::uint32_t index);
     void set_grade(Figure& figure, Grade grade);
-    [[nodiscard]] static Grade grade_of(const Figure& figure, FigureSpan span);
+    void note_change(const Figure& figure);
+    // Of a figure that has left a stay.
+    [[nodiscard]] static Grade grade_of(const Figure& figure, FigureSpan span) {
+        if (figure.scale.exceeds(span, model::jump_ranges)) return Grade::jump;
+        const bool is_wide = figure.spans_restart || figure.scale.exceeds(span, model::wide_ranges);
+        return is_wide ? Grade::wide : Grade::sudden;
+    }
     void make_due(std::uint32_t index, bool is_pressing);
     [[nodiscard]] records::Course course_of(std::uint32_t index) const;
-    [[nodiscard]] double gain_by_slopes(std::span<const Slopes::Block> blocks,
-                                        const float* prices) const;
 
     std::vector<Figure> figures_;                                           // By index.
     boost::unordered_flat_map<std::uint32_t, std::vector<LeftStay>> past_;  // Of those in doubt.
-    std::vector<bool> is_wide_;                                             // By slot.
+    std::vector<float> least_losses_;                 // By slot, as Slopes::drift_of() takes them.
+    std::vector<std::uint64_t> price_versions_;       // By slot.
+    std::vector<std::uint64_t> volatility_versions_;  // By index.
     std::array<std::size_t, raw(Grade::jump) + 1> at_least_{};
     std::vector<std::uint32_t> due_;
     std::uint64_t feed_life_ = 0;

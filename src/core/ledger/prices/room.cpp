@@ -24,7 +24,7 @@ double at_risk_of(const model::CellLosses& values, const Contract& contract) {
 // Exactly. A cap turns a lower bound on equity into too much room.
 double worth_of(const Contract& contract, double lots, const Marks& marks) {
     const Price price = marks.price(marks.underlyings().slot_of(contract.underlying));
-    return lots * contract.multiplier * model::value_of(contract, price);
+    return lots * Quote{contract, price}.lot_value();
 }
 
 double worst_loss_of(const Contract& contract, double lots, const Marks& marks) {
@@ -91,8 +91,8 @@ double move_since(const Slopes& slopes, const model::Underlyings& underlyings) {
 }  // namespace
 
 // A stock or a future is linear at every price. An option never moves faster than its units do.
-void Room::watch(Slopes& slopes, InstrumentId id, const Contract& contract, double lots,
-                 bool margin_counts, const Marks& marks) {
+inline void Room::watch(Slopes& slopes, InstrumentId id, const Contract& contract, double lots,
+                        bool margin_counts, const Marks& marks) {
     const model::Underlyings& underlyings = marks.underlyings();
     const Marks::Slot slot = underlyings.slot_of(contract.underlying);
     const double units = std::abs(lots) * contract.multiplier;
@@ -114,12 +114,16 @@ void Room::watch(Slopes& slopes, InstrumentId id, const Contract& contract, doub
 void Room::add_lots(InstrumentId id, const Contract& contract, double lots, Marks& marks,
                     model::Losses& use) {
     const Marks::Slot slot = marks.underlyings().slot_of(id);
-    model::CellLosses losses{};
-    marks.values.at_least(id, contract, marks.price(slot), lots, losses);
+    model::CellLosses losses;
+    if (contract.is_option()) {
+        marks.values.at_least(id, contract, marks.price(slot), lots, losses);
+        for (int cell = 0; cell < model::cell_count; ++cell) losses[cell] = -losses[cell];
+        losses.set_worst();
+    } else {
+        model::Line::of(contract, marks.price(slot), -lots).spread(losses);
+    }
     at_risk_ += at_risk_of(losses, contract);
     size_ += std::abs(losses[still]);
-    for (double& loss : losses) loss = -loss;
-    losses.set_worst();
     model::add(use, losses, marks.underlyings().cells(slot));
     groups_.add(Part::fills, id, contract, losses);
     watch(rest_, id, contract, lots, is_capped_, marks);
@@ -218,45 +222,71 @@ static void prefetch_after(const Holding& holding, const Basis& basis, const Mar
         prefetch_to_read(&contract);
         prefetch_to_read(&contract.volatility);
         underlyings.prefetch_cells(underlyings.slot_of(id));
+        if (!underlyings.is_underlying(id)) marks.values.prefetch(id);
+        marks.doubts.prefetch(id);
     }
+}
+
+void Room::add_move(InstrumentId id, const Contract& contract, const model::CellLosses& losses,
+                    const Marks& marks, Moved& moved) {
+    model::add(moved.losses, losses, marks.underlyings().cells(marks.underlyings().slot_of(id)));
+    groups_.add(Part::moves, id, contract, losses);
+}
+
+// It is the run's option of that `number`.
+void Room::move_option(const Basis& basis, const Holding& holding, std::size_t number, Marks& marks,
+                       Moved& moved) {
+    const auto lots = static_cast<double>(basis.lots_of(holding));
+    const Contract& listed = basis.reference.contract(holding.instrument);
+    const Contract as_run = basis.as_run(holding, listed);
+    const Contract contract = marks.live(holding.instrument, listed);
+    const Price then = basis.price_of(holding, listed);
+    const Price now = marks.price(marks.underlyings().slot_of(holding.instrument));
+    watch(held_, holding.instrument, contract, lots, is_capped_, marks);
+    if (number == run_options_.size())
+        model::value_by_cell(as_run, then, lots, run_options_.emplace_back());
+    if (then == now && as_run.volatility == contract.volatility) return;
+    largest_move_ = std::max(largest_move_, move_of(as_run, then, contract, now));
+    model::CellLosses losses = run_options_[number];
+    model::CellLosses values{};
+    marks.values.at_least(holding.instrument, contract, now, lots, values);
+    at_risk_ += at_risk_of(values, contract);
+    size_ += std::abs(values[still]) + std::abs(losses[still]);
+    if (is_capped_) moved.equity += losses[still] - worth_of(contract, lots, marks);
+    for (int cell = 0; cell < model::cell_count; ++cell) losses[cell] -= values[cell];
+    losses.set_worst();
+    add_move(holding.instrument, contract, losses, marks, moved);
 }
 
 Room::Moved Room::value_moves(const Basis& basis, Marks& marks) {
     const AccountBook& book = basis.book;
     const std::uint64_t run = basis.pending ? basis.pending->run : book.run_completed;
     if (std::exchange(run_options_of_, run) != run) run_options_.clear();
+    prefetch_start(run_options_);
     Moved moved;
-    std::size_t option = 0;
+    std::size_t options = 0;
     for (const Holding& holding : book.holdings) {
         prefetch_after(holding, basis, marks);
         const auto lots = static_cast<double>(basis.lots_of(holding));
         if (lots == 0) continue;
-        const Contract& listed = basis.reference.contract(holding.instrument);
-        const Contract as_run = basis.as_run(holding, listed);
-        const Contract contract = marks.live(holding.instrument, listed);
-        const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
-        const Price then = basis.price_of(holding, listed);
-        watch(held_, holding.instrument, contract, lots, is_capped_, marks);
-        if (contract.is_option() && option++ == run_options_.size()) {
-            model::value_by_cell(as_run, then, lots, run_options_.emplace_back());
-        }
-        if (then == marks.price(slot) && as_run.volatility == contract.volatility) continue;
-        largest_move_ = std::max(largest_move_, move_of(as_run, then, contract, marks.price(slot)));
-        model::CellLosses losses{};
+        const Contract& contract = basis.reference.contract(holding.instrument);
         if (contract.is_option()) {
-            losses = run_options_[option - 1];
-        } else {
-            model::value_by_cell(contract, then, lots, losses);
+            move_option(basis, holding, options++, marks, moved);
+            continue;
         }
-        model::CellLosses values{};
-        marks.values.at_least(holding.instrument, contract, marks.price(slot), lots, values);
-        at_risk_ += at_risk_of(values, contract);
-        size_ += std::abs(values[still]) + std::abs(losses[still]);
-        if (is_capped_) moved.equity += losses[still] - worth_of(contract, lots, marks);
-        for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses[cell] -= values[cell];
-        losses.set_worst();
-        model::add(moved.losses, losses, marks.underlyings().cells(slot));
-        groups_.add(Part::moves, holding.instrument, contract, losses);
+        const Price then = basis.price_of(holding, contract);
+        const Price now = marks.price(marks.underlyings().slot_of(holding.instrument));
+        watch(held_, holding.instrument, contract, lots, is_capped_, marks);
+        if (then == now) continue;
+        const auto before = model::Line::of(contract, then, lots);
+        const auto after = model::Line::of(contract, now, lots);
+        largest_move_ = std::max(largest_move_, move_of(contract, then, contract, now));
+        at_risk_ += std::abs(after.range) / contract.scan_range;
+        size_ += std::abs(before.still) + std::abs(after.still);
+        if (is_capped_) moved.equity += before.still - after.still;
+        model::CellLosses losses;
+        (before - after).spread(losses);
+        add_move(holding.instrument, contract, losses, marks, moved);
     }
     return moved;
 }
@@ -357,34 +387,39 @@ void Room::fit_doubts(const DoubtedRoom& doubted, const DoubtedRoom::Bounds& hel
     // The depth that orders may not use comes off the depth, or the room would lack it twice.
     const double depth_before = depth_max_;
     depth_max_ = std::min(depth_max_, std::max(depth, -by_run_.least_without_adopted));
-    double taken = 0;
-    for (std::size_t s = 0; s < scenarios_max; ++s) {
-        const double usable = present[s] - held.fear[s] + depth - adopted[s] - orders.fear[s];
-        const double cut = std::max(room_[s] + depth_before - usable, 0.0);
-        room_[s] += depth_before - depth_max_ - cut;
-        taken = std::max(taken, cut);
-    }
+    model::Losses cuts;
+    model::for_scenarios(
+        [&, depth, depth_before, given = depth_before - depth_max_](std::size_t s) {
+            const double usable = present[s] - held.fear[s] + depth - adopted[s] - orders.fear[s];
+            const double beyond = room_[s] + depth_before - usable;
+            cuts[s] = beyond < 0 ? 0 : beyond;
+            room_[s] += given - cuts[s];
+        });
+    const double taken = model::most_of([&](std::size_t s) { return cuts[s]; });
     overstated_ += taken + hope_;
 }
 
 bool Room::has_new_guesses(const Marks& marks) {
-    if (doubts_ && doubts_ != marks.doubts.version()) return true;
-    if (const auto seen = std::exchange(discounts_, marks.discounts.version());
-        seen != discounts_) {
-        const auto has_grown = [&](std::uint32_t index) {
-            return marks.discounts.has_grown(index, seen);
-        };
-        for (const Slopes::Block& block : options_.blocks()) {
-            if (std::ranges::any_of(block.slots, has_grown)) return true;
+    const auto holds_any = [&](auto is_such) {
+        return held_.has_any(is_such) || rest_.has_any(is_such);
+    };
+    const Doubts& doubts = marks.doubts;
+    if (doubts_ && doubts_ != doubts.version()) {
+        const std::uint64_t seen = std::exchange(*doubts_, doubts.version());
+        if (holds_any([&](Marks::Slot slot) { return doubts.has_price_changed(slot, seen); }) ||
+            options_.has_any(
+                [&](auto index) { return doubts.has_volatility_changed(index, seen); })) {
+            return true;
         }
     }
+    if (const auto seen = std::exchange(discounts_, marks.discounts.version());
+        seen != discounts_ &&
+        options_.has_any([&](auto index) { return marks.discounts.has_grown(index, seen); })) {
+        return true;
+    }
     if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
-    const auto is_guessed = [&](const Slopes::Block& block) {
-        return std::ranges::any_of(
-            block.slots, [&](Marks::Slot slot) { return marks.guesses.move_of(slot) != 0; });
-    };
-    return has_guessed_ || std::ranges::any_of(held_.blocks(), is_guessed) ||
-           std::ranges::any_of(rest_.blocks(), is_guessed);
+    return has_guessed_ ||
+           holds_any([&](Marks::Slot slot) { return marks.guesses.move_of(slot) != 0; });
 }
 
 void Room::clear(const Marks& marks) {
@@ -426,6 +461,7 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
         basis.pending ? book.transfers_since_snapshot : book.transfers_since_run;
     const double limit = to_double(limit_of(outcome, transfers, book.cap));
     const double proceeds = basis.proceeds();
+    prefetch_start(book.holdings);
     clear(marks);
     is_capped_ = book.cap < money_max;
     size_ = std::abs(limit) + std::abs(proceeds);
@@ -480,9 +516,8 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     let_pass_ = counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
     if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
     model::Losses present;
-    for (std::size_t s = 0; doubted.grade() != Grade::none && s < scenarios_max; ++s) {
-        present[s] = room_[s] - costs[s] + use[s];
-    }
+    if (doubted.grade() != Grade::none)
+        model::for_scenarios([&](std::size_t s) { present[s] = room_[s] - costs[s] + use[s]; });
     if (counts && largest_move_ > 0) take_costs(costs, use, at_risk_ * model::price_doubt);
     take_guesses(basis, marks);
     if (doubted.grade() != Grade::none) {

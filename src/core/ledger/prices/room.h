@@ -114,6 +114,10 @@ private:
 
     void watch(Slopes& slopes, InstrumentId id, const Contract& contract, double lots,
                bool margin_counts, const Marks& marks);
+    void add_move(InstrumentId id, const Contract& contract, const model::CellLosses& losses,
+                  const Marks& marks, Moved& moved);
+    void move_option(const Basis& basis, const Holding& holding, std::size_t number, Marks& marks,
+                     Moved& moved);
     Moved value_moves(const Basis& basis, Marks& marks);
     Filled value_fills(const Basis& basis, Marks& marks, bool needs_gain, model::Losses& use);
     void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure);

@@ -18,7 +18,8 @@ constexpr float rounding = 1e-3;
 }
 
 [[gnu::target("avx2,fma")]] Slopes::Drift drift_by_gathers(std::span<const Slopes::Block> blocks,
-                                                           const float* prices) {
+                                                           const float* prices,
+                                                           const float* least) {
     const __m256 zero = _mm256_setzero_ps();
     const __m256 sign = _mm256_set1_ps(-0.0F);
     __m256 losses = zero;
@@ -34,6 +35,11 @@ constexpr float rounding = 1e-3;
         const __m256 loss = size * _mm256_blendv_ps(rises, falls, move);
         losses += loss + rounding * _mm256_andnot_ps(sign, loss);
         doubts += size * (falls + rises);
+        if (least == nullptr) continue;
+        const __m256 gain =
+            _mm256_max_ps(_mm256_i32gather_ps(least, slots, sizeof(float)) - loss, zero);
+        losses += gain;
+        doubts += gain;
     }
     return {sum_of(losses), sum_of(doubts)};
 }
@@ -41,18 +47,10 @@ constexpr float rounding = 1e-3;
 
 }  // namespace
 
-void Slopes::add(model::Underlyings::Slot slot, float price, float fall, float rise) {
-    const std::size_t lane = size_++ % width;
-    Block& block = lane == 0 ? blocks_.emplace_back() : blocks_.back();
-    block.slots[lane] = slot;
-    block.prices[lane] = price;
-    block.falls[lane] = fall;
-    block.rises[lane] = rise;
-}
-
-Slopes::Drift Slopes::drift_of(std::span<const Block> blocks, const float* prices) {
+Slopes::Drift Slopes::drift_of(std::span<const Block> blocks, const float* prices,
+                               const float* least) {
 #ifdef __x86_64__
-    if (model::has_avx2) return drift_by_gathers(blocks, prices);
+    if (model::has_avx2) return drift_by_gathers(blocks, prices, least);
 #endif
     Drift drift;
     for (const Block& block : blocks) {
@@ -61,6 +59,10 @@ Slopes::Drift Slopes::drift_of(std::span<const Block> blocks, const float* price
             const float loss = std::abs(move) * (move < 0 ? block.falls[lane] : block.rises[lane]);
             drift.loss += loss + rounding * std::abs(loss);
             drift.doubt += std::abs(move) * (block.falls[lane] + block.rises[lane]);
+            const float gain =
+                least == nullptr ? 0 : std::max(0.0F, least[block.slots[lane]] - loss);
+            drift.loss += gain;
+            drift.doubt += gain;
         }
     }
     return drift;

@@ -29,7 +29,14 @@ public:
         double doubt = 0;  // How much less the loss may really be.
     };
 
-    void add(model::Underlyings::Slot slot, float price, float fall, float rise);
+    void add(model::Underlyings::Slot slot, float price, float fall, float rise) {
+        const std::size_t lane = size_++ % width;
+        Block& block = lane == 0 ? blocks_.emplace_back() : blocks_.back();
+        block.slots[lane] = slot;
+        block.prices[lane] = price;
+        block.falls[lane] = fall;
+        block.rises[lane] = rise;
+    }
     void clear() {
         blocks_.clear();
         size_ = 0;
@@ -38,7 +45,15 @@ public:
 
     // Valid until the next add().
     [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }
-    [[nodiscard]] static Drift drift_of(std::span<const Block> blocks, const float* prices);
+    [[nodiscard]] bool has_any(auto is_such_a_slot) const {
+        for (std::size_t each = 0; each < size_; ++each) {
+            if (is_such_a_slot(blocks_[each / width].slots[each % width])) return true;
+        }
+        return false;
+    }
+    // No holding counts as losing less than the `least` of its slot, if those are given.
+    [[nodiscard]] static Drift drift_of(std::span<const Block> blocks, const float* prices,
+                                        const float* least = nullptr);
 
 private:
     std::vector<Block> blocks_;
