@@ -23,7 +23,7 @@ void Link::connect(Instant now) {
     socket_.emplace(runtime::begin_dial(address_));
     heard_at_ = now;
     if (descriptor() < 0) return close(now, "can't connect: " + last_error());
-    if (!runtime::may_leave_machine(descriptor())) return;
+    if (!encrypts_loopback_ && !runtime::may_leave_machine(descriptor())) return;
     socket_->stream().start_tls(
         runtime::TlsContext::keyed_client(tls_key(options_.name, options_.secret)));
 }

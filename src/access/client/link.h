@@ -45,6 +45,7 @@ public:
         return !output_.empty() || (socket_ && socket_->stream().awaits_room());
     }
 
+    void encrypt_loopback() { encrypts_loopback_ = true; }
     template <class Message>
     void send(const Message& message) {
         put_frame(output_, message);
@@ -80,6 +81,7 @@ private:
     Owner& owner_;
     std::optional<Socket> socket_;
     Buffer output_;
+    bool encrypts_loopback_ = false;
     bool up_ = false;
     bool given_up_ = false;
     std::string trouble_;

@@ -98,7 +98,7 @@ void Server::accept(Instant now, Peer& listener) {
     Descriptor descriptor = runtime::accept_from(listener.socket.descriptor());
     if (!descriptor) return;
     client::Socket socket(std::move(descriptor));
-    if (doorman_ && runtime::may_leave_machine(socket.descriptor())) {
+    if (doorman_ && (encrypts_loopback_ || runtime::may_leave_machine(socket.descriptor()))) {
         doorman_->admit({std::move(socket), listener.service, now + login_deadline});
     } else {
         welcome(now, std::move(socket), listener.service);

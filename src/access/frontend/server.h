@@ -29,6 +29,7 @@ public:
     Server(const Server&) = delete;
     Server& operator=(const Server&) = delete;
 
+    void encrypt_loopback() { encrypts_loopback_ = true; }
     // Returns the port, which is a free one if the address gives zero.
     Result<std::uint16_t> listen(const runtime::Address& address, Service& service);
     // Returns how much it did. If there is nothing to do, it waits up to `wait` for input.
@@ -69,6 +70,7 @@ private:
     runtime::Poller poller_;
     std::list<Peer> peers_;  // Oldest first.
     bool backlog_ = false;
+    bool encrypts_loopback_ = false;
     std::size_t work_ = 0;
     Instant tick_at_;
     runtime::Log log_{"clients"};

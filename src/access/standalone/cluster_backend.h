@@ -5,6 +5,7 @@
 #include "frontend/backend.h"
 #include "lookup/lookup.h"
 #include "runtime/clock.h"
+#include "standalone/witness.h"
 
 namespace headroom::standalone {
 
@@ -13,9 +14,10 @@ public:
     using Listings = frontend::Listings;
 
     ClusterBackend(const config::ClusterFile& file, std::uint32_t index,
-                   std::unique_ptr<lookup::Lookup> lookup)
+                   std::unique_ptr<lookup::Lookup> lookup, Witness* witness = nullptr)
         : gateway_({.cluster_file = file.path, .index = index}),
           lookup_(std::move(lookup)),
+          witness_(witness),
           holds_answers_(file.settings.answer_when != AnswerWhen::recorded),
           connections_max_(file.settings.connections_max) {}
 
@@ -44,6 +46,7 @@ public:
         return gateway_.business_date();
     }
     bool label(const OrderId& id, const Labels& labels) override {
+        if (witness_ != nullptr) witness_->on_label(id, labels);
         return gateway_.label(id, labels);
     }
     void label_cancel(const Token& token, const Labels& labels) override {
@@ -62,7 +65,9 @@ public:
     void close_connection(Connection connection) override { gateway_.close_connection(connection); }
     std::optional<Answer> submit(const Order& order, Duration patience,
                                  const Standing& replaced) override {
-        return gateway_.submit(order, patience, replaced);
+        auto answer = gateway_.submit(order, patience, replaced);
+        if (answer && witness_ != nullptr) witness_->on_answer(order, *answer);
+        return answer;
     }
     bool send_through(const OrderId& last) override { return gateway_.send_through(last); }
     bool cancel(const Token& token, AccountId account) override {
@@ -74,7 +79,11 @@ public:
     std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) override {
         return gateway_.cancel_all(account, instrument);
     }
-    std::size_t poll(Listener& listener) override { return gateway_.poll(listener); }
+    std::size_t poll(Listener& listener) override {
+        if (witness_ == nullptr) return gateway_.poll(listener);
+        Witnessed both(*witness_, listener);
+        return gateway_.poll(both);
+    }
     lookup::Reply look_up(const lookup::Question& question) override {
         return lookup_->ask(question);
     }
@@ -85,6 +94,7 @@ private:
 
     Gateway gateway_;
     std::unique_ptr<lookup::Lookup> lookup_;
+    Witness* witness_;
     const Instant prices_due_ = runtime::now() + first_prices_wait;
     Listings listings_;
     bool holds_answers_;

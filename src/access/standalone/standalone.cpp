@@ -90,7 +90,7 @@ fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t i
 
 }  // namespace
 
-Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
+Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const Trial& trial) {
     runtime::fill_standard_streams();
     const Descriptor stop = runtime::catch_stop_signals();
     const auto clients = frontend::load_clients(file.clients_path());
@@ -102,6 +102,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     std::vector<runtime::TlsKey> keys;
     for (const auto& each : *clients) keys.push_back(client::tls_key(each.name, each.secret));
     auto tls = config::serving_tls(file, file.binary_address(index), keys);
+    if (trial.certificate) tls = runtime::TlsContext::server(*trial.certificate, keys);
     if (!tls) return tl::unexpected(tls.error());
     const auto options = directory::tool_options(file);
     if (!options) return tl::unexpected(options.error());
@@ -113,7 +114,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     const auto keepers = fix::Keepers::start(file.settings, index, std::move(as_gateway));
     if (!keepers) return tl::unexpected(keepers.error());
 
-    ClusterBackend backend(file, index, std::move(*lookup));
+    ClusterBackend backend(file, index, std::move(*lookup), trial.witness);
     // It can take seconds, and the binary protocol need not wait for it.
     auto listing = std::async(std::launch::async, frontend::load_listings, file.reference_folder,
                               file.path.parent_path() / "listings.csv");
@@ -125,6 +126,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index) {
     const auto fix = fix::make_service(switchboard, permits, **keepers, fix_options(file, index));
     const LastWords last_words(switchboard, *fix);
     frontend::Server server(switchboard, std::move(*tls));
+    if (trial.certificate) server.encrypt_loopback();
 
     if (auto port = server.listen(file.binary_address(index), *binary); !port) {
         return tl::unexpected(port.error());

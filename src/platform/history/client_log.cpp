@@ -20,8 +20,9 @@ std::uint8_t flags_of(const Order& order, const Answer& answer) {
 
 }  // namespace
 
-ClientLog::ClientLog(Recorder& recorder, std::uint32_t gateway, std::size_t orders_max)
-    : writer_(recorder.new_writer()),
+ClientLog::ClientLog(Recorder& recorder, std::uint32_t gateway, std::size_t orders_max,
+                     std::uint64_t writer)
+    : writer_(writer != 0 ? writer : recorder.new_writer()),
       orders_(recorder.open<OrderRecord>({Role::gateway, gateway}, orders_max, writer_)),
       marks_(recorder.open<Mark>({Role::gateway, gateway}, orders_max / 8 + 64, writer_)) {}
 

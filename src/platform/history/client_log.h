@@ -20,7 +20,8 @@ struct Script {
 class ClientLog {
 public:
     // Within `orders_max`, and a mark for every eight orders, recording makes no system call.
-    ClientLog(Recorder& recorder, std::uint32_t gateway, std::size_t orders_max = 64);
+    ClientLog(Recorder& recorder, std::uint32_t gateway, std::size_t orders_max = 64,
+              std::uint64_t writer = 0);
 
     // Call it once for each scheduled order, retry and amend, in the order of the answers. For a
     // dead or paused gateway pass Answer{}, and the intended time three times.
