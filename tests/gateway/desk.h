@@ -43,6 +43,9 @@ struct Desk : Listener {
         (void)reference.add(
             Instrument{"ACME", "tools", {.scan_range = 0.1, .opening_price = price_near(100)}});
         guard.extend(reference, reference.opening_prices());
+        guard.digest.swings.until = place;
+        guard.moments().on_complete(place, now);
+        guard.moments().on_word(0, {place, place});
         board.account_count = 1;
         board.incarnation = life;
         board.instruments[0].restricted = 0;
@@ -100,7 +103,8 @@ struct Desk : Listener {
     void wait(Duration time) {
         for (const Instant end = now + time; now < end;) {
             now += 1ms;
-            guard.on_tick(now, now);
+            guard.moments().on_complete(place, now);
+            guard.on_tick(now);
         }
     }
     // The ledger's word that the whole account has no more room than this.

@@ -87,6 +87,47 @@ TEST_F(OwnGuard, AWordIsAsOldAsTheBatchOfPricesThatItNamesThoughTheAgentWasHeldU
     EXPECT_EQ(reason_now(95), Reason::price_move);
 }
 
+TEST_F(OwnGuard, ATickCountsAgainstOrdersElsewhereOnlyOnceItIsOld) {
+    desk.hold(0, 1024, 4096);
+    EXPECT_EQ(reason_at(99.9, 2 * Desk::blind_max), Reason::none);
+    EXPECT_EQ(reason_at(95, Desk::blind_max - 3ms), Reason::none);
+    desk.wait(3ms);
+    EXPECT_EQ(reason_now(95), Reason::price_move);
+}
+
+TEST_F(OwnGuard, ItGrowsOldWhileTheAgentIsHeldUpToo) {
+    desk.hold(0, 1024, 4096);
+    ASSERT_EQ(reason_at(99.9, 2 * Desk::blind_max), Reason::none);
+    ASSERT_EQ(reason_at(95, Desk::blind_max - 5ms), Reason::none);
+    desk.now += 5ms;
+    EXPECT_EQ(reason_now(95), Reason::price_move);
+}
+
+// Another gateway may have bought at the top.
+TEST_F(OwnGuard, ASpikeThatHasComeBackStillCountsAgainstOrdersElsewhere) {
+    desk.hold(0, 1024, 4096);
+    desk.move_to(105);
+    EXPECT_EQ(reason_at(100, Desk::blind_max), Reason::price_move);
+}
+
+// The shard may have granted that gain elsewhere. The wait decides how the peak is kept.
+TEST_F(OwnGuard, ASheetsLossCountsFromAnyPeakThatAnUnheardShardMayHaveSeen) {
+    desk.hold(1000, 1024);
+    desk.board.prices_until = desk.board.shards[0].lease_until = desk.now + 10s;
+    const auto wander = [&](int steps) {
+        for (; steps > 0; --steps) std::ignore = reason_at(100 + 0.01 * (steps % 2));
+        return reason_now(100);
+    };
+    for (const int steps : {2, 3, 4, 5, 30, 100}) {
+        ASSERT_EQ(wander(steps), Reason::none) << steps;
+        std::ignore = reason_at(102);
+        EXPECT_EQ(wander(2), Reason::none) << steps;
+        EXPECT_EQ(wander(13), Reason::price_move) << steps;
+        EXPECT_EQ(wander(100), Reason::price_move) << steps;
+        vouch(desk.place);
+    }
+}
+
 TEST_F(OwnGuard, AHintOfAnOrderChangesNoAnswerWhateverItNames) {
     desk.checker->expect(
         {.account = AccountId{UINT32_MAX}, .instrument = InstrumentId{UINT32_MAX}});
@@ -200,9 +241,11 @@ TEST_F(OwnGuard, WhileTheMarketSlidesThatBeginsOnceItHasMissedATurn) {
     desk.board.prices_until = desk.board.shards[0].lease_until = desk.now + 10s;
     desk.hold(1000, 0);
     desk.move_to(99);
+    desk.guard.digest.mood.is_sliding = 1;
     vouch(desk.place);
     desk.now += 5ms;
     EXPECT_EQ(reason_now(99), Reason::price_move);
+    desk.guard.digest.mood.is_sliding = 0;
     desk.wait(2s);
     desk.now += 10ms;
     EXPECT_EQ(reason_now(99), Reason::none);

@@ -33,10 +33,15 @@ protected:
         for (brief.quantity = 800; brief.quantity > 0 && !ask(1, brief, 20ms).approved();)
             brief.quantity -= 40;
     }
-    void cut_off_the_other_gateway() {
+    void apply(Fault fault, NodeId node, Fault undo) {
+        cluster().apply(fault, node);
+        undone_.emplace_back(undo, node);
+    }
+    // One that is still heard is no blind spot, so the ledger holds nothing back for it.
+    void cut_off_the_other_gateway(bool is_heard = false) {
         for (std::uint32_t index = 0; index < blueprint.settings.topology.ledgers; ++index) {
             world().cut({Role::ledger, index}, gateway_node(1));
-            world().cut(gateway_node(1), {Role::ledger, index});
+            if (!is_heard) world().cut(gateway_node(1), {Role::ledger, index});
         }
         cluster().record(Fault::cut, gateway_node(1));
         undone_.emplace_back(Fault::heal, gateway_node(1));
@@ -45,10 +50,6 @@ protected:
         draw_budget_to_the_other_gateway();
         const Topology& topology = blueprint.settings.topology;
         const NodeId leader{Role::ledger, topology.ledger_of(topology.shard_of(writer), 0)};
-        const auto apply = [&](Fault fault, NodeId node, Fault undo) {
-            cluster().apply(fault, node);
-            undone_.emplace_back(undo, node);
-        };
         if (how == Blindness::other_is_cut_off) {
             cut_off_the_other_gateway();
         } else if (how == Blindness::killed_with_leader) {
@@ -69,6 +70,12 @@ protected:
             lots += ask(1, sent).approved() ? sent.quantity : 0;
         }
         for (const auto& [undo, node] : undone_) cluster().apply(undo, node);
+        return lots;
+    }
+    Quantity fill_up() {
+        Quantity lots = 0;
+        for (int turn = 0; turn < 200; ++turn, world().run_for(1ms))
+            lots += ask(0, order(writer, 5)).approved() ? 5 : 0;
         return lots;
     }
     Quantity shares_bought() {
@@ -137,6 +144,16 @@ TEST_F(UnseenOrders, NoneRestOnSlackThatACutOffGatewayDoesNotAllowFor) {
     EXPECT_TRUE(later == 0 || sold + later <= 17'763) << sold << " and then " << later;
     set(alfa, 100);
     EXPECT_TRUE(sold != 0 || insist(0, sale(writer, 18'500), 2s));
+}
+
+TEST_F(UnseenOrders, BidsAtTheTopOfASpikeLoseWhenItComesBack) {
+    start();
+    cut_off_the_other_gateway(/*is_heard=*/true);
+    set(alfa, 111);
+    world().run_for(10ms);
+    ASSERT_GT(fill_up(), 330);
+    set(alfa, 100);
+    EXPECT_LE(shares_bought(), (10'000 - 330 * 23) / 12);
 }
 
 class AnyUnseenOrders : public UnseenOrders, public testing::WithParamInterface<int> {};

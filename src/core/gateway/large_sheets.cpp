@@ -52,11 +52,18 @@ void LargeSheets::keep_loss(AccountId account, MoveTable::Look look) {
     const Terms terms = line.terms.load();
     if (!terms.lets_trade()) return;
     const bool is_stopped = terms.stop != Reason::none;
-    const double bound =
-        is_stopped ? HUGE_VAL
-                   : norm_of(account) * std::max(norm_since(look.before), norm_since(look.after));
-    // Orders take from what is free, and a word that is overdue from the allowance.
-    const double borne = (terms.allowance.value() + to_double(Money{line.free_micros.load()})) / 2;
+    // Orders take from what is free, and the swing from the allowance.
+    const double swing = std::min(moments_.swing(line.shard).aged.value(), 1e9);
+    const double free = to_double(Money{line.free_micros.load()});
+    const double borne = (terms.allowance.value() + free - swing * terms.unlisted.value()) / 2;
+    if (terms.gross.value() * look.prices.value() <= borne) return;
+    const auto move_norm = [&] {
+        const auto [before, after, peaks] = look.from;
+        const double other = peaks[0] == peaks[1] ? 0 : norm_since(peaks[1]);
+        return std::max(
+            {norm_since(before), norm_since(after), std::hypot(norm_since(peaks[0]), other)});
+    };
+    const double bound = is_stopped ? HUGE_VAL : norm_of(account) * move_norm();
     const double loss =
         bound <= borne ? bound : board_.sheets.sum(account, board_.moves, look, is_stopped);
     board_.sheets.keep(account, board_.moves, loss, is_stopped);

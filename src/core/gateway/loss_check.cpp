@@ -1,6 +1,6 @@
 #include "gateway/loss_check.h"
 
-#include "gateway/tuning.h"
+#include "gateway/bounds.h"
 
 namespace headroom::gateway {
 namespace {
@@ -15,24 +15,28 @@ double shortfall(const Board& board, AccountId account, Terms terms, Instant now
     const MoveTable& moves = board.moves;
     const MoveTable::Shard& shard = moves.shards[board.accounts[raw(account)].shard];
     const Duration unseen_for = now - moves.watched_until.load(acquire);
-    const bool is_overdue = now >= shard.overdue_at.load(acquire);
+    const Instant overdue_at = shard.overdue_at.load(acquire);
+    const bool is_overdue = now >= overdue_at;
     const MoveTable::Look look = shard.look.load(acquire);
     if (!look.is_late() && !is_overdue && unseen_for <= Duration{}) [[likely]]
         return 0;
+    if (overdue_at == MoveTable::Shard::unvouched) return HUGE_VAL;
 
     double unseen = 0;
     if (unseen_for > Duration{}) {
-        unseen = tuning::unseen_stretch_per_s * seconds_in(unseen_for) +
-                 (moves.may_gap.load() ? tuning::unseen_gap : 0);
+        unseen = bounds::unseen_stretch_per_s * seconds_in(unseen_for) +
+                 (moves.may_gap.load() ? bounds::unseen_gap : 0);
     }
     const double gross = terms.gross.value();
     double left = terms.allowance.value() + spare - gross * unseen -
                   cost_of(terms.vega.value(), look.volatilities.value());
     if (is_overdue) {
+        const bool is_whole = now >= shard.aged_until.load(acquire);
+        const MoveTable::Swing swing = shard.swing.load(acquire);
         // Orders of the other way may be using all that is spare but for the free budget.
         const Money free{board.accounts[raw(account)].free_micros.load(acquire)};
         left -= cost_of(terms.unlisted.value() - std::clamp(to_double(free), 0.0, spare),
-                        look.unsettled.value() + 2 * unseen);
+                        (is_whole ? swing.whole : swing.aged).value());
     }
     // Most accounts have room for the worst mover in all that they hold.
     const double at_most = cost_of(gross, look.prices.value());

@@ -48,7 +48,7 @@ PriceGuard::Moved Market::on_tick(Instant now) {
     client_.take_changed(changed_);
     const PriceGuard::Moved moved = guard_.on_prices(prices(), changed_, client_.place());
     guard_.on_guesses(client_.new_guesses());
-    guard_.on_tick(now, client_.complete_at());
+    guard_.on_tick(now);
     publish(board_.prices_until,
             std::min(client_.fresh_until(), client_.complete_at() + blind_max_));
     return moved;

@@ -1,6 +1,6 @@
 #include "gateway/moments.h"
 
-#include "base/pause.h"
+#include "gateway/bounds.h"
 
 namespace headroom::gateway {
 
@@ -9,66 +9,72 @@ using namespace tuning;
 // A step of a volatility by more than this counts only against the option's own holders.
 constexpr double calm_step_max = 0.02;
 
-Moments::Moments(MoveTable& table, const model::Underlyings& underlyings, std::size_t shards,
-                 const Settings& settings)
+Moments::Moments(MoveTable& table, const model::Underlyings& underlyings,
+                 const prices::Digest& digest, const Settings& settings)
     : table_(table),
-      underlyings_(underlyings),
+      digest_(digest),
       blind_max_(settings.blind_max),
       age_max_(settings.price_age_max),
-      turn_max_(2 * settings.gateway_tick() + turn_spare),
-      moments_(table.copies + 1),
-      shards_(shards) {
-    for (std::size_t copy = table.copies; copy > 1; --copy) {
-        free_.push_back(static_cast<Copy>(copy));
-    }
-}
-
-void Moments::add(model::Underlyings::Slot slot) {
-    write_shared(table_.copy(0)[slot], underlyings_.snapshot()[slot]);
-    for (const Copy copy : kept_) write_shared(table_.copy(copy)[slot], table_.copy(0)[slot]);
-}
+      turn_max_(2 * settings.gateway_tick() + bounds::turn_spare),
+      copies_(table, underlyings, settings.topology.shards),
+      shards_(settings.topology.shards) {}
 
 void Moments::on_volatility(InstrumentId option, const model::Specification& specification,
                             float from, float to) {
-    swings_.specify(index_of(option), specification);
-    swings_.note(index_of(option), from, to);
+    volatilities_.specify(index_of(option), specification);
+    volatilities_.note(index_of(option), from, to);
     if (const double change = model::volatility_change(from, to); change <= calm_step_max) {
         calm_in_batch_ = std::max(calm_in_batch_, change);
     } else {
-        write_shared(table_.swung_at[index_of(option)], ++large_steps_);
+        write_shared(table_.swung_at[index_of(option)], ++present_.large_steps);
     }
 }
 
 void Moments::on_moved(FeedPlace place, bool is_gap) {
     has_gapped_ = has_gapped_ || is_gap;
-    moved_at_ = place;
     has_moved_ = true;
-    swings_.end_batch();
-    calm_changes_ += std::exchange(calm_in_batch_, 0);
-    for (const Copy copy : kept_) moments_[copy].stretch.reset();
+    is_copied_ = false;
+    volatilities_.end_batch();
+    present_.place = place;
+    present_.volatility_changes = volatilities_.path();
+    present_.calm_changes += std::exchange(calm_in_batch_, 0);
 }
 
 void Moments::on_complete(FeedPlace place, Instant complete_at) {
     const Milestone last = milestones_.empty() ? Milestone{} : milestones_.back();
-    if (place.life != last.place.life ||
-        (place != last.place && complete_at - last.left_at > age_max_)) {
+    if (!milestones_.empty() && place == last.place) {
+        milestones_.back().left_at = complete_at;
+        return;
+    }
+    if (place.life != last.place.life || complete_at - last.left_at > age_max_) {
         for (Shard& shard : shards_) shard.known_from = place;
     }
-    if (!milestones_.empty() && !place.covers(milestones_.back().place)) milestones_.clear();
-    if (!milestones_.empty() && milestones_.back().place == place) milestones_.pop_back();
+    if (!place.covers(last.place)) {
+        milestones_.clear();
+        swings_.clear();
+    }
     milestones_.push_back({place, complete_at});
+    swings_.push_back(digest_.swings);
 }
 
 Instant Moments::left_at(FeedPlace place) const {
-    const auto beyond = std::ranges::partition_point(
-        milestones_, [&](const Milestone& each) { return place.covers(each.place); });
-    return beyond == milestones_.begin() ? Instant{} : std::prev(beyond)->left_at;
+    const auto last = std::find_if(milestones_.rbegin(), milestones_.rend(),
+                                   [&](const Milestone& each) { return place.covers(each.place); });
+    return last == milestones_.rend() ? Instant{} : last->left_at;
 }
 
+// They have every tick that is `blind_max` old by then.
+const prices::Swings& Moments::swings_aged_at(Instant time) const {
+    const auto first = std::ranges::partition_point(
+        milestones_, [&](const Milestone& each) { return each.left_at < time - blind_max_; });
+    return first == milestones_.end() ? digest_.swings : swings_[first - milestones_.begin()];
+}
+
+// What the last leader had settled is in the books.
 void Moments::on_new_leader(std::uint32_t shard) {
     Shard& each = shards_[shard];
-    each.word = {};
-    const FeedPlace oldest = moments_[each.before].place;
+    each.word.guarded = {};
+    const FeedPlace oldest = copies_.moment(copies_.origins(shard).before).place;
     if (oldest.covers(each.known_from)) each.known_from = oldest;
 }
 
@@ -78,146 +84,86 @@ void Moments::on_word(std::uint32_t shard, const Vouched& word) {
     if (!last.settled.covers(word.settled)) last.settled = word.settled;
 }
 
-std::span<const float> Moments::prices_of(Copy copy) const {
-    return {table_.copy(copy), underlyings_.snapshot().size()};
-}
-
-bool Moments::is_held(std::size_t position) const {
-    return std::ranges::any_of(shards_, [&](const Shard& shard) {
-        return shard.before == kept_[position] || shard.settled == kept_[position] ||
-               (position > 0 && shard.before == kept_[position - 1]);
-    });
-}
-
-// With none free, the one goes whose loss leaves the shortest gap.
-Moments::Copy Moments::take_free_copy() {
-    while (!is_held(0)) {
-        free_.push_back(kept_.front());
-        kept_.erase(kept_.begin());
-    }
-    if (free_.empty()) {
-        std::size_t least = 0;
-        const auto gap_at = [&](std::size_t position) {
-            return moments_[kept_[position + 1]].left_at - moments_[kept_[position - 1]].left_at;
-        };
-        for (std::size_t position = 1; position + 1 < kept_.size(); ++position) {
-            if (!is_held(position) && (least == 0 || gap_at(position) < gap_at(least)))
-                least = position;
-        }
-        free_.push_back(kept_[least]);
-        kept_.erase(kept_.begin() + static_cast<std::ptrdiff_t>(least));
-    }
-    const Copy copy = free_.back();
-    free_.pop_back();
-    return copy;
-}
-
-void Moments::make_copy(Instant now) {
-    const double slid = underlyings_.mean_stretch_since(prices_of(kept_.back()));
-    if (slid > sliding_stretch_per_s * seconds_in(std::min(now - copied_at_, 2 * calm_turn_max))) {
-        sliding_until_ = now + sliding_memory;
-    }
-    const Copy copy = kept_.emplace_back(take_free_copy());
-    moments_[copy] = {.place = moved_at_,
-                      .volatility_changes = swings_.path(),
-                      .calm_changes = calm_changes_,
-                      .large_steps = large_steps_,
-                      .stretch = 0};
-    copied_at_ = now;
-    table_.copies_begun.fetch_add(1);
-    may_pause();
-    float* shared = table_.copy(copy);
-    for (const float price : underlyings_.snapshot()) write_shared(*shared++, price);
-}
-
-float Moments::stretch_since(Copy copy) {
-    if (copy == 0) return 0;
-    Moment& moment = moments_[copy];
-    may_pause();
-    if (!moment.stretch) moment.stretch = float_above(underlyings_.stretch_since(prices_of(copy)));
-    return *moment.stretch;
-}
-
-double Moments::volatility_change_since(Copy copy) const {
-    return swings_.change_since(moments_[copy].volatility_changes);
-}
-
 // Bids and offers share what a gateway holds, so a fall and a rise add up.
-double Moments::order_stretch_since(Copy copy) {
-    const auto stretch = [&](model::Way way) {
-        may_pause();
-        return copy == 0 ? 0 : underlyings_.stretch_since(prices_of(copy), way);
-    };
-    const auto [less, more] = std::minmax({stretch(model::fall), stretch(model::rise)});
-    return less + model::order_stretch(more, volatility_change_since(copy), swings_.leverage());
+Stretch Moments::order_stretch(prices::Swing swing) const {
+    const auto [less, more] = std::minmax(swing.fall, swing.rise);
+    return Stretch(less + model::order_stretch(more, swing.volatility, volatilities_.leverage()));
 }
 
-// Places in different lives of the feed can't be compared, so the newest that is covered counts.
-std::size_t Moments::newest_covered(FeedPlace place, Copy oldest) const {
-    std::size_t position = kept_.size() - 1;
-    while (kept_[position] != oldest && !place.covers(moments_[kept_[position]].place)) --position;
-    return position;
+// Gives the place up to which moves count, if any do.
+FeedPlace Moments::follow_orders(Instant now, Shard& shard, std::uint32_t edition) const {
+    const FeedPlace anchor = shard.word.settled;
+    shard.swing = {};
+    shard.overdue_at = shard.aged_until = Instant::max();
+    if (!shard.word.guarded.covers(shard.known_from) || anchor.life != shard.known_from.life) {
+        shard.overdue_at = MoveTable::Shard::unvouched;
+        return {};
+    }
+    if (anchor.covers(digest_.swings.until)) return {};
+    shard.settled_left_at = std::max(shard.settled_left_at, left_at(anchor));
+    shard.overdue_at = shard.settled_left_at + blind_max_;
+    shard.swing.aged = shard.swing.whole = order_stretch(digest_.swings.since(anchor, edition));
+    if (now + turn_max_ < shard.overdue_at) return {};
+    shard.aged_until = now + turn_max_;
+    const prices::Swings& aged = swings_aged_at(shard.aged_until);
+    shard.swing.aged = order_stretch(aged.since(anchor, edition));
+    return aged.until;
 }
 
-void Moments::follow(Instant now, Shard& shard) {
-    const std::size_t position = newest_covered(shard.word.guarded, shard.before);
-    shard.before = kept_[position];
-    shard.settled = kept_[newest_covered(shard.word.settled, shard.settled)];
+void Moments::follow_holdings(std::size_t index, std::uint32_t edition) {
+    Shard& shard = shards_[index];
+    const FeedPlace anchor = shard.word.guarded;
     shard.look = {};
     shard.calm = {};
-    if (!shard.word.guarded.covers(shard.known_from)) {
-        shard.look.unsettled = Stretch(HUGE_VAL);
-        shard.overdue_at = MoveTable::Shard::unvouched;
+    if (shard.overdue_at == MoveTable::Shard::unvouched || anchor.covers(present_.place) ||
+        anchor.covers(recent_.aged())) {
         return;
     }
-    shard.overdue_at = Instant::max();
-    if (!shard.word.settled.covers(moved_at_) && moments_[shard.settled].left_at != Instant{}) {
-        shard.overdue_at =
-            std::max(moments_[shard.settled].left_at, left_at(shard.word.settled)) + blind_max_;
-        shard.look.unsettled =
-            Stretch(now + overdue_notice < shard.overdue_at ? HUGE_VAL
-                                                            : order_stretch_since(shard.settled));
-    }
-    if (shard.word.guarded.covers(moved_at_) || shard.word.guarded.covers(recent_.aged())) return;
-    shard.look.before = shard.before;
-    shard.look.after = position + 1 < kept_.size() ? kept_[position + 1] : 0;
-    shard.look.prices =
-        Stretch(std::max(stretch_since(shard.before), stretch_since(shard.look.after)));
-    shard.look.volatilities =
-        Stretch(model::volatility_stretch(volatility_change_since(shard.before)));
-    const Moment& before = moments_[shard.before];
-    shard.calm = {before.large_steps,
-                  float_above(model::volatility_stretch(calm_changes_ - before.calm_changes))};
+    const MoveTable::Origins origins = copies_.origins(index);
+    const PriceCopies::Moment& before = copies_.moment(origins.before);
+    const prices::Swing swing = digest_.swings.since(anchor, edition);
+    const double change = volatilities_.change_since(before.volatility_changes);
+    shard.look = {origins, Stretch(std::max(swing.fall, swing.rise)),
+                  Stretch(model::volatility_stretch(change))};
+    shard.calm = {before.large_steps, float_above(model::volatility_stretch(present_.calm_changes -
+                                                                            before.calm_changes))};
 }
 
-void Moments::on_tick(Instant now, Instant complete_at, bool awaits_opening) {
-    may_pause();
-    Moment& newest = moments_[kept_.back()];
+void Moments::on_tick(Instant now, std::uint32_t edition) {
     if (std::exchange(has_moved_, false)) {
-        if (awaits_opening) opening_until_ = now + opening_memory;
-        if (newest.left_at == Instant{}) {
-            newest.left_at = complete_at_ == Instant{} ? now : complete_at_;
-        }
-        recent_.add(now, moved_at_);
+        if (digest_.mood.awaits_opening != 0) opening_until_ = now + bounds::opening_memory;
+        recent_.add(now, present_.place);
     }
-    complete_at_ = complete_at;
-    recent_.age(std::exchange(has_gapped_, false) ? now : now - word_wait);
-    if (newest.left_at != Instant{} && now - copied_at_ >= copy_interval) make_copy(now);
-    for (Shard& shard : shards_) follow(now, shard);
+    recent_.age(std::exchange(has_gapped_, false) ? now : now - bounds::word_wait);
+    if (now - copied_at_ >= bounds::copy_interval && !std::exchange(is_copied_, true)) {
+        copied_at_ = now;
+        copies_.make(present_);
+    }
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+        Shard& shard = shards_[index];
+        copies_.follow(index, shard.word.guarded, follow_orders(now, shard, edition));
+    }
+    copies_.sum_up_peaks();
+    for (std::size_t index = 0; index < shards_.size(); ++index) follow_holdings(index, edition);
 }
 
 // The check reads these the other way round.
 void Moments::publish(Instant now) {
-    for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
-        table_.shards[shard].calm.store(shards_[shard].calm, std::memory_order_release);
-        table_.shards[shard].look.store(shards_[shard].look, std::memory_order_release);
-        table_.shards[shard].overdue_at.store(shards_[shard].overdue_at, std::memory_order_release);
+    constexpr auto release = std::memory_order_release;
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+        const Shard& shard = shards_[index];
+        MoveTable::Shard& shown = table_.shards[index];
+        shown.calm.store(shard.calm, release);
+        shown.look.store(shard.look, release);
+        shown.swing.store(shard.swing, release);
+        shown.aged_until.store(shard.aged_until, release);
+        shown.overdue_at.store(shard.overdue_at, release);
     }
     const bool may_gap = now < opening_until_;
-    const bool is_calm = !may_gap && now >= sliding_until_;
-    table_.may_gap.store(may_gap, std::memory_order_release);
-    table_.watched_until.store(now + (is_calm ? std::max(turn_max_, calm_turn_max) : turn_max_),
-                               std::memory_order_release);
+    const bool is_calm = !may_gap && digest_.mood.is_sliding == 0;
+    table_.may_gap.store(may_gap, release);
+    table_.watched_until.store(
+        now + (is_calm ? std::max(turn_max_, bounds::calm_turn_max) : turn_max_), release);
 }
 
 }  // namespace headroom::gateway

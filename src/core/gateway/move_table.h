@@ -35,16 +35,26 @@ private:
 };
 
 struct MoveTable {
-    struct alignas(8) Look {
-        // If the shard's word is late: the copies of prices that its last look lies between,
-        std::uint8_t before = 0;
-        std::uint8_t after = 0;
-        Stretch prices;  // and the largest move since, of a price and of a volatility.
-        Stretch volatilities;
-        Stretch unsettled;  // The largest since it last answered for all open orders.
+    using Copy = std::uint8_t;
 
-        [[nodiscard]] bool is_late() const { return before != 0; }
-        friend bool operator==(const Look&, const Look&) = default;
+    // The copies of prices that a sheet's loss counts from.
+    struct Origins {
+        Copy before = 0;  // The shard's last look lies between these two.
+        Copy after = 0;
+        std::array<Copy, 2> peaks{};  // In later looks, each name may have been at either.
+    };
+    // All of it is zero unless the shard's word is late.
+    struct alignas(8) Look {
+        Origins from;
+        Stretch prices;  // The largest move since, of a price and of a volatility.
+        Stretch volatilities;
+
+        [[nodiscard]] bool is_late() const { return from.before != 0; }
+    };
+    // What open orders may have grown by since the shard last answered for them all:
+    struct alignas(4) Swing {
+        Stretch aged;   // by ticks that are `blind_max` old,
+        Stretch whole;  // and by all that the agent has seen.
     };
     // Options that have had no large step since the look have moved by no more than this.
     struct alignas(8) Calm {
@@ -57,15 +67,21 @@ struct MoveTable {
 
         std::atomic<Look> look{};
         std::atomic<Calm> calm{Calm{0, HUGE_VALF}};
-        std::atomic<Instant> overdue_at{Instant::max()};  // From then on `unsettled` counts.
+        std::atomic<Swing> swing{};
+        std::atomic<Instant> overdue_at{Instant::max()};  // From then on the swing counts,
+        std::atomic<Instant> aged_until{};                // and from then on all of it.
     };
 
-    // Each shard may hold on to three, and a few more bring it up to date in small steps.
-    static constexpr std::size_t copies_spare = 8;
+    // Each shard holds on to its origins. The newest are all kept, as they may become peaks, and
+    // the rest are for ranges of peaks, and for a shard that is further behind.
+    static constexpr std::size_t copies_held = sizeof(Origins);
+    static constexpr std::size_t copies_new = 16;
+    static constexpr std::size_t copies_spare = 10;
+    static_assert(copies_held * shards_max + copies_new + copies_spare <= UINT8_MAX);
 
     MoveTable(std::size_t shards, std::size_t slots_max)
         : slots_max(slots_max),
-          copies(3 * shards + copies_spare),
+          copies(copies_held * shards + copies_new + copies_spare),
           prices((copies + 1) * slots_max),
           guesses(slots_max),
           exact(slots_max),

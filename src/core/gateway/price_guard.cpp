@@ -1,6 +1,6 @@
 #include "gateway/price_guard.h"
 
-#include "gateway/tuning.h"
+#include "gateway/bounds.h"
 #include "model/figures.h"
 
 namespace headroom::gateway {
@@ -9,7 +9,7 @@ PriceGuard::PriceGuard(Board& board, const Settings& settings, const prices::Dig
     : board_(board),
       digest_(digest),
       underlyings_(board.model),
-      moments_(board.moves, underlyings_, board.shards.size(), settings),
+      moments_(board.moves, underlyings_, digest, settings),
       large_sheets_(board, moments_, classes_, underlyings_) {}
 
 void PriceGuard::extend(const Reference& reference, std::span<const Price> prices) {
@@ -99,7 +99,7 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
         board_.moves.exact[slot] = prices[index_of(id)];
         write_shared(shared[slot], price);
     }
-    const bool is_gap = digest_.swings.since(before, edition_).strides > tuning::gap_stretch;
+    const bool is_gap = digest_.swings.since(before, edition_).strides > bounds::gap_stretch;
     moments_.on_moved(place, is_gap);
     return {classes_.take_due(digest_.swings, edition_), volatility_change > 0, is_gap};
 }
@@ -116,8 +116,8 @@ void PriceGuard::set_sheet(const Sheet& sheet) {
     large_sheets_.on_sheet(sheet);
 }
 
-void PriceGuard::on_tick(Instant now, Instant complete_at) {
-    moments_.on_tick(now, complete_at, digest_.mood.awaits_opening != 0);
+void PriceGuard::on_tick(Instant now) {
+    moments_.on_tick(now, edition_);
     large_sheets_.keep_losses(now);
     moments_.publish(now);
 }

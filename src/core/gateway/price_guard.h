@@ -31,7 +31,7 @@ public:
     [[nodiscard]] bool has_new_volatility(model::Underlyings::Slot slot) const {
         return volatility_moved_at_[slot] == moves_;
     }
-    void on_tick(Instant now, Instant complete_at);
+    void on_tick(Instant now);
     void prefetch() const { large_sheets_.prefetch(); }
     [[nodiscard]] Moments& moments() { return moments_; }
 

@@ -13,12 +13,12 @@ constexpr auto release = std::memory_order_release;
 // More than a sum of floats can be off by, as a part of its terms' sizes.
 constexpr float rounding = 1e-3;
 
-// One lane for the copy of prices before the look, and one for the copy after.
-using Pair = float __attribute__((vector_size(16)));
+// One for each of the origins.
+using Lanes = float __attribute__((vector_size(16)));
 
 struct Sum {
-    Pair loss{};
-    Pair spread{};
+    Lanes loss{};
+    Lanes spread{};
 };
 
 // `read` gives a number that the agent may be writing.
@@ -26,20 +26,26 @@ template <class Read>
 Sum sum_of(std::span<const Sensitivity> rows, const MoveTable& moves, MoveTable::Look look,
            Read read) {
     const float* now = moves.copy(0);
-    const float* before = moves.copy(look.before);
-    const float* after = moves.copy(look.after);
-    const auto larger = [](Pair a, Pair b) { return a > b ? a : b; };
+    const float* before = moves.copy(look.from.before);
+    const float* after = moves.copy(look.from.after);
+    const float* peak = moves.copy(look.from.peaks[0]);
+    const float* other_peak = moves.copy(look.from.peaks[1]);
+    const auto larger = [](Lanes a, Lanes b) { return a > b ? a : b; };
+    const auto worse_peak = [&](Lanes lanes) {
+        return larger(lanes, __builtin_shufflevector(lanes, lanes, 0, 1, 3, 2));
+    };
     Sum sum;
-    Pair size{};
+    Lanes size{};
     for (const Sensitivity& row : rows) {
         const std::uint32_t slot = read(row.slot);
-        const Pair move = read(now[slot]) - Pair{read(before[slot]), read(after[slot])};
+        const Lanes move = read(now[slot]) - Lanes{read(before[slot]), read(after[slot]),
+                                                   read(peak[slot]), read(other_peak[slot])};
         const float fall = read(row.fall);
         const float rise = read(row.rise);
-        const Pair lost = larger(-move * fall, move * rise);
+        const Lanes lost = worse_peak(larger(-move * fall, move * rise));
         sum.loss += lost;
         size += larger(lost, -lost);
-        sum.spread += larger(move, -move) * (fall + rise);
+        sum.spread += worse_peak(larger(move, -move)) * (fall + rise);
     }
     sum.loss += rounding * size;
     return sum;
@@ -52,7 +58,7 @@ double loss_of(std::span<const Sensitivity> rows, std::size_t of_run, const Move
     const Sum held = sum_of(rows.first(of_run), moves, look, read);
     const Sum rest = sum_of(rows.subspan(of_run), moves, look, read);
     double loss = 0;
-    for (const int from : {0, 1}) {
+    for (const int from : {0, 1, 2}) {
         if (!std::isfinite(held.loss[from] + rest.loss[from])) return HUGE_VAL;
         loss = std::max<double>(loss, std::max(held.loss[from], 0.0F) + rest.loss[from]);
         if (!unshared) continue;

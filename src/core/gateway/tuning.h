@@ -1,38 +1,17 @@
-// The constants behind the gateway's judgement calls, each with its reason.
+// The constants behind the gateway's judgement calls, each with its reason. See bounds.h too.
 #pragma once
 
 #include "base/units.h"
 
 namespace headroom::gateway::tuning {
 
-// A move must stop an account within 5 ms. Reaching the gateway and the agent's turn after this
-// wait take the rest of that, so until then the shard's stops are the only guard.
-inline constexpr Duration word_wait = 2ms;
-// After a jump by this stretch it doesn't wait.
-inline constexpr float gap_stretch = 0.25;
-// Prices are copied at most this often. A loss may be counted from this much too early.
-inline constexpr Duration copy_interval = 3ms;
 // The times of so many batches of prices are kept, which is over `blind_max` of them.
 inline constexpr std::size_t milestones_max = 256;
-// What a shard has not settled is worked out only from this long before it is overdue.
-inline constexpr Duration overdue_notice = 10ms;
 // The check prices so many deltas itself. The agent keeps the loss of an account that has more,
 inline constexpr std::uint32_t deltas_checked_max = 192;
 // if that has sent an order here within one or two of these.
 inline constexpr Duration activity_memory = 100ms;
 
-// An agent is held up once it has missed a whole turn, and this much more. That holds for a while
-// after the whole market has stretched so fast. In a calm one it has longer, since hosts often keep
-// a thread waiting for a few milliseconds.
-inline constexpr Duration turn_spare = 500us;
-inline constexpr Duration calm_turn_max = 10ms;
-inline constexpr double sliding_stretch_per_s = 0.25;
-inline constexpr Duration sliding_memory = 1s;
-inline constexpr Duration opening_memory = 100ms;  // Names open one by one.
-// While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
-// At the opening they are taken to jump first, by about a scan range.
-inline constexpr double unseen_stretch_per_s = 4;
-inline constexpr double unseen_gap = 1;
 // An order borrows to bear a loss of at most so many times its charge. A larger one is beyond the
 // lender in all likelihood, and waiting for that answer would make the orders behind it late.
 inline constexpr double borne_by_loan_orders = 16;

@@ -80,15 +80,4 @@ double Underlyings::stretch_since(std::span<const float> earlier, Way way) const
     });
 }
 
-double Underlyings::mean_stretch_since(std::span<const float> earlier) const {
-    // A sample will do, and a sum of floats takes no vector steps.
-    const std::size_t step = earlier.size() / 256 + 1;
-    double sum = 0;
-    double count = 0;
-    for (Slot slot = 0; slot < earlier.size(); slot += step, ++count) {
-        sum += (prices_[slot] - earlier[slot]) / stride(slot);
-    }
-    return std::abs(sum) / std::max(count, 1.0);
-}
-
 }  // namespace headroom::model

@@ -46,8 +46,6 @@ public:
     [[nodiscard]] double stretch_since(std::span<const float> earlier) const;
     // The same among the names that have fallen, or risen.
     [[nodiscard]] double stretch_since(std::span<const float> earlier, Way way) const;
-    // How far the market as a whole has stretched. Rises and falls cancel.
-    [[nodiscard]] double mean_stretch_since(std::span<const float> earlier) const;
     [[nodiscard]] const Snapshot& snapshot() const { return prices_; }
 
     [[nodiscard]] bool is_underlying(InstrumentId id) const {

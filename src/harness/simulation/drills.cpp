@@ -1,7 +1,7 @@
 #include "simulation/drills.h"
 
 #include "base/invariant.h"
-#include "gateway/tuning.h"
+#include "gateway/bounds.h"
 #include "model/lot.h"
 #include "model/run.h"
 #include "model/underlyings.h"
@@ -171,7 +171,7 @@ void wait_for_reaction(Cluster& cluster) {
         INVARIANT(world.run_until([&] { return cluster.market().is_played(); }, 1s));
         return world.run_for(50ms);
     }
-    world.run_for(Market::feed_interval + gateway::tuning::word_wait +
+    world.run_for(Market::feed_interval + gateway::bounds::word_wait +
                   3 * cluster.settings().gateway_tick() + 2 * world.network().delay_max);
 }
 
