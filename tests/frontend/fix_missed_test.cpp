@@ -257,15 +257,18 @@ TEST_F(FixMissed, AnOrderThatWasSavedAgainDoesNotKeepOthersFromBeingForgotten) {
 TEST_F(FixMissed, EndedOrdersAreTakenUpAFewAtATimeAndNoneIsLeftOut) {
     backend->report(1, ReportKind::cancelled);
     const OrderId id = backend->checked.at(0).id;
+    replies();
     for (int number = 0; number < 1200; ++number) {
         send('D', fmt::format("11=r{}|1=nobody|55=XYZ|54=1|40=1|38=1|", number));
     }
     replies();
+    session.reset();
+    pass(20min);
     start(102);
     backend->records[id] = {Fate::approved, true, {}, 0, 4, Price{99'000'000}};
     log_on();
     EXPECT_THAT(replies({150}), ElementsAre("A"));
-    run();
+    for (int page = 0; page < 4; ++page) run();
     EXPECT_THAT(replies({150}), ElementsAre("8 F"));
 }
 

@@ -24,7 +24,7 @@ inline std::string fix_frame(const std::string& body, const std::string& version
 }
 
 // `fields` ends with a separator.
-inline std::string fix_text(char type, int sequence, const std::string& sender,
+inline std::string fix_text(char type, fix::Sequence sequence, const std::string& sender,
                             const std::string& fields, std::int64_t wall_us = noon_us) {
     return fix_frame(fmt::format("35={}|34={}|49={}|52={:%Y%m%d-%H:%M:%S}|56=HEADROOM0|{}", type,
                                  sequence, sender, fmt::gmtime(std::time_t{wall_us / 1'000'000}),
@@ -54,7 +54,8 @@ public:
              .boot = boot_,
              .wall_us = [this] { return wall_us; },
              .log = [this](Severity, const std::string& text) { logged += text + "\n"; },
-             .reading = std::launch::deferred});
+             .reading = std::launch::deferred,
+             .ended_orders_max = ended_orders_max});
     }
     void finish_syncs() {
         keepers.holds_syncs = false;
@@ -148,6 +149,7 @@ public:
     Credentials client = test_clients[0];
     int sequence = 0;
     bool is_strict = false;  // From the next start on.
+    std::size_t ended_orders_max = fix::ServiceOptions{}.ended_orders_max;
     Instant now;
     std::int64_t wall_us = noon_us;
     std::string input;       // What the session has not taken yet.

@@ -318,7 +318,7 @@ TEST_F(FixTakeover, ALogonWaitsForTheKeepersForAWhile) {
 }
 
 TEST_F(FixTakeover, ABatchOfManyEntriesCountsWholeOrNotAtAll) {
-    constexpr int count = 3000;
+    constexpr int count = 9000;
     for (int number = 0; number < count; ++number)
         send('D', fmt::format("11={}|{}", number, terms));
     replies();
@@ -345,7 +345,7 @@ TEST_F(FixTakeover, AReplacementTakesNoMoreRoomForThoseBeforeIt) {
         backend->report(number + 1, ReportKind::amended);
         EXPECT_EQ(replies({150}).back(), "8 5");
     }
-    EXPECT_LT(keepers.journals[name].bytes(), count * 2500);
+    EXPECT_LT(keepers.journals[name].bytes(), count * 1000);
     fix::TicketFinder finder("r100");
     for (auto on_record :
          {&fix::TicketFinder::on_first_reading, &fix::TicketFinder::on_second_reading}) {

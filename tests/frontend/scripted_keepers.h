@@ -56,6 +56,7 @@ public:
 
     bool holds_syncs = false;
     std::optional<State> refusal;
+    std::optional<journal::JournalId> away;  // It is neither taken nor saved.
     std::map<journal::JournalId, Journal> journals;
     std::vector<Incarnation> sealed;
 
@@ -70,16 +71,19 @@ private:
               inherited_(journal != nullptr ? journal->saved : 0) {}
 
         [[nodiscard]] State state() const override {
+            if (is_away() && !was_read_) return State::taking;
             return journal_ != nullptr && journal_->takeovers != takeover_ ? State::lost : state_;
         }
         [[nodiscard]] std::vector<Buffer> take_earlier() override {
+            was_read_ = true;
             return {journal_->entries.begin() + static_cast<std::ptrdiff_t>(journal_->dropped),
                     journal_->entries.end()};
         }
-        void append(Buffer entry) override {
+        void append(std::shared_ptr<fix::Entry> entry) override {
             if (state() != State::held) return;
-            journal_->entries.push_back(std::move(entry));
-            if (!keepers_.holds_syncs) journal_->saved = journal_->entries.size();
+            const Bytes packed = entry->pack();
+            journal_->entries.emplace_back(packed.begin(), packed.end());
+            if (!keepers_.holds_syncs && !is_away()) journal_->saved = journal_->entries.size();
         }
         [[nodiscard]] journal::Index saved() const override {
             return state() == State::held ? journal_->saved - inherited_ : 0;
@@ -89,7 +93,12 @@ private:
         }
 
     private:
+        [[nodiscard]] bool is_away() const {
+            return keepers_.away && journal_ == &keepers_.journals[*keepers_.away];
+        }
+
         ScriptedKeepers& keepers_;
+        bool was_read_ = false;
         Journal* journal_;
         State state_;
         int takeover_;

@@ -1,6 +1,6 @@
 #include "client/names.h"
 
-#include <fmt/core.h>
+#include <fmt/compile.h>
 
 #include <array>
 #include <charconv>
@@ -50,9 +50,17 @@ std::optional<std::int64_t> simple_micros(std::string_view text) {
 
 }  // namespace
 
+std::string_view text_of(const OrderId& id, IdText& room) {
+    char* at = room.data();
+    for (int shift = 60; shift >= 0; shift -= 4)
+        *at++ = "0123456789abcdef"[raw(id.connection.incarnation) >> shift & 15];
+    return {room.data(),
+            fmt::format_to(at, FMT_COMPILE("-{}-{}"), id.connection.number, id.sequence)};
+}
+
 std::string text_of(const OrderId& id) {
-    return fmt::format("{:016x}-{}-{}", raw(id.connection.incarnation), id.connection.number,
-                       id.sequence);
+    IdText room;
+    return std::string(text_of(id, room));
 }
 
 std::string text_of(const Token& token) {

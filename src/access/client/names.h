@@ -1,6 +1,7 @@
 // Ids and amounts as text, for FIX and the command line.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 
@@ -9,7 +10,9 @@
 
 namespace headroom::client {
 
-std::string text_of(const OrderId& id);   // INCARNATION-CONNECTION-SEQUENCE, the first in hex.
+std::string text_of(const OrderId& id);  // INCARNATION-CONNECTION-SEQUENCE, the first in hex.
+using IdText = std::array<char, 48>;
+std::string_view text_of(const OrderId& id, IdText& room);
 std::string text_of(const Token& token);  // INCARNATION-SERIAL-UNIT_CHARGE_MICROS, likewise.
 std::optional<OrderId> parse_order_id(std::string_view text);
 std::optional<Token> parse_token(std::string_view text);

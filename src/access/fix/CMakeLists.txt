@@ -1,2 +1,3 @@
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
-headroom_module(fix hr_fix_codec hr_frontend PkgConfig::XXHASH)
+pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
+headroom_module(fix hr_fix_codec hr_frontend PkgConfig::XXHASH PkgConfig::ZSTD)

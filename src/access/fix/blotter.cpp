@@ -12,12 +12,14 @@ namespace {
 
 constexpr std::size_t name_bytes_max = 64;
 constexpr std::size_t names_per_ticket_max = 256;
-constexpr std::size_t tickets_max = 2'000'000;
-constexpr std::size_t backlog_per_extra_event = 64;
+constexpr std::size_t events_per_turn = 8;
+constexpr std::size_t backlog_per_extra_event = 16;
 
 const char* const still_in_doubt = "the order's outcome is not known yet, and will follow";
 const char* const maybe_forgotten =
     "this gateway lost records of the session and can't tell whether it has seen this order";
+const char* const long_ended =
+    "an order may have had this ClOrdID, but has ended too long ago to be described";
 
 const char* const never_left = "; it may be from before a restart, and never left";
 
@@ -30,26 +32,20 @@ bool is_too_long(const Incoming& message) {
     });
 }
 
-// Many engines cancel a short sale as a plain sale.
-bool is_cancelled_by(const std::string& own_side, const std::string& side) {
-    return side.empty() || (side == "2" ? own_side != "1" : own_side == side);
-}
-
 }  // namespace
 
 Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
-                 Lifecycle::Send send, std::function<void()> publish)
+                 const Pulse& pulse, Lifecycle::Send send)
     : switchboard_(switchboard),
       permit_(permit),
       store_(store),
-      lifecycle_(store, std::move(send), switchboard.backend().holds_answers()),
-      orphans_(switchboard, permit, store, lifecycle_),
-      publish_(std::move(publish)) {
+      lifecycle_(store, pulse, std::move(send), switchboard.backend().holds_answers()),
+      orphans_(switchboard, permit, store, lifecycle_) {
     switchboard_.name_heir(*this);
-    for (const std::uint64_t number : store_.open_tickets()) {
-        const Ticket& ticket = *store_.find(number);
-        if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, number);
-        add_to_group(ticket);
+    for (Ticket* ticket : store_.tickets_at_hand()) {
+        if (ticket->closed()) continue;
+        if (ticket->expires_us != 0) expiries_.emplace(ticket->expires_us, ticket->number);
+        open_.add(*ticket);
     }
 }
 
@@ -58,8 +54,15 @@ Blotter::~Blotter() {
     if (connection_) switchboard_.leave(*connection_);
 }
 
+bool Blotter::can_take(const Incoming& message) const {
+    return store_.annals().is_ready() ||
+           (store_.can_find(message.field(tag::cl_ord_id)) &&
+            store_.can_find(message.field(tag::orig_cl_ord_id)) &&
+            store_.can_find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0)));
+}
+
 bool Blotter::on_request(const Incoming& message) {
-    const std::string& type = message.field(tag::msg_type);
+    const std::string_view type = message.field(tag::msg_type);
     if (type == "j") return true;  // Rejecting a reject could go on for ever.
     if (type != "D" && type != "F" && type != "G" && type != "H" && type != "q") return false;
     const std::string& name = message.field(tag::cl_ord_id);
@@ -84,7 +87,8 @@ bool Blotter::on_request(const Incoming& message) {
 void Blotter::record_denial(const Incoming& message, Reason reason, const std::string& why) {
     const std::string& type = message.field(tag::msg_type);
     if (type != "D" && type != "G") return;
-    Instruction read = read_instruction(message).value_or(Instruction{});
+    Instruction read;
+    if (!read_instruction(message, read)) read = {};
     read.labels.cl_ord_id = message.field(tag::cl_ord_id);
     read.labels.text = why;
     switchboard_.record_denial(permit_, message.field(tag::account), message.field(tag::symbol),
@@ -99,8 +103,13 @@ void Blotter::turn_away(const Incoming& message, Reason reason, const std::strin
 // A ClOrdID is acted on at most once.
 bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> change) {
     const std::string& name = message.field(tag::cl_ord_id);
-    const Ticket* ticket = store_.find(name);
+    Ticket* ticket = store_.find(name);
     if (ticket == nullptr) {
+        // A cancel does no harm if it comes twice.
+        if (change != Change::cancel && store_.may_have_had(name)) {
+            turn_away(message, Reason::id_too_old, long_ended);
+            return true;
+        }
         if (is_repeat(message)) store_.outbox().prove_tenure();
         const bool unsure = past_.may_hold(message) && store_.may_have_forgotten_any();
         if (unsure) turn_away(message, Reason::id_too_old, maybe_forgotten);
@@ -111,73 +120,77 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
     if (ticket->status == Status::unanswered) {
         if (!is_repeat(message)) lifecycle_.send(business_reject(message, still_in_doubt));
     } else if (is_repeat(message)) {
-        lifecycle_.owe(*ticket, execution_report(*ticket, ExecType::status));
+        lifecycle_.owe_report(*ticket, ExecType::status);
     } else if (change) {
         lifecycle_.owe(*ticket,
                        cancel_reject(ticket, *change, name, message.field(tag::orig_cl_ord_id),
                                      Objection::duplicate, "the ClOrdID is in use"));
     } else {
-        lifecycle_.owe(*ticket, duplicate_report(*ticket, message));
+        lifecycle_.owe_report(*ticket, ExecType::rejected,
+                              {.name = name,
+                               .text = "the ClOrdID is in use; OrdStatus is that order's",
+                               .reject_reason = ord_rej_reason(Reason::duplicate_order)});
     }
     return true;
 }
 
 void Blotter::on_new_order(const Incoming& message) {
     if (answer_if_seen(message, std::nullopt)) return;
-    if (store_.tickets().size() >= tickets_max) {
+    if (store_.is_full()) {
         return turn_away(message, Reason::too_many_orders, text_of(Reason::too_many_orders));
     }
-    Ticket& ticket = store_.add_ticket();
+    Ticket& ticket = store_.add_ticket(message.field(tag::cl_ord_id));
     ticket.account = message.field(tag::account);
     ticket.symbol = message.field(tag::symbol);
     ticket.side = message.field(tag::side);
-    Leg& leg = ticket.legs.emplace_back(Leg{.name = message.field(tag::cl_ord_id)});
-    store_.add_name(ticket, leg.name);
+    Leg& leg = ticket.legs.front();
 
     std::vector<Field> naming = naming_in(message);
     bool is_unlisted = false;
-    const auto instruction = check_fields(message)
-                                 .and_then([&] {
-                                     auto listed = find_symbol(message, ticket.symbol, naming);
-                                     is_unlisted = !listed;
-                                     return listed;
-                                 })
-                                 .and_then([&](const std::string& listed) {
-                                     if (listed != ticket.symbol) ticket.listed = listed;
-                                     return instruction_in(message);
-                                 });
-    if (!instruction) {
+    Instruction instruction;
+    const auto find_listed = [&]() -> Result<> {
+        if (naming.empty()) return {};
+        const auto listed = find_symbol(message, ticket.symbol, naming);
+        is_unlisted = !listed;
+        if (!listed) return tl::unexpected(listed.error());
+        if (*listed != ticket.symbol) ticket.listed = *listed;
+        return {};
+    };
+    const auto sound = check_fields(message).and_then(find_listed).and_then([&] {
+        return read(message, instruction);
+    });
+    if (!sound) {
         const Reason reason =
             is_unlisted ? if_leased(Reason::invalid_order) : Reason::invalid_order;
-        record_denial(message, reason, instruction.error());
-        return lifecycle_.deny(ticket, reason, text_of(reason) + "; " + instruction.error());
+        record_denial(message, reason, sound.error());
+        return lifecycle_.deny(ticket, reason, text_of(reason) + "; " + sound.error());
     }
-    leg.quantity = instruction->order.quantity;
-    leg.price = instruction->order.price;
+    leg.quantity = instruction.order.quantity;
+    leg.price = instruction.order.price;
     ticket.naming = std::move(naming);
-    if (!instruction->order.handling.is_plain()) ticket.handlings = {instruction->order.handling};
-    ticket.expires_us = instruction->expires_us;
+    if (!instruction.order.handling.is_plain()) ticket.handlings = {instruction.order.handling};
+    ticket.expires_us = instruction.expires_us;
     if (past_.may_hold(message)) {
         record_denial(message, Reason::gateway_down, "an earlier gateway may have had it");
         return lifecycle_.deny(ticket, Reason::gateway_down,
                                text_of(Reason::gateway_down) + never_left);
     }
     if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, ticket.number);
-    check(ticket, *instruction);
+    check(ticket, instruction);
 }
 
-Result<Instruction> Blotter::instruction_in(const Incoming& message) {
-    auto instruction = read_instruction(message);
-    if (!instruction || instruction->order.handling.last_day == 0) return instruction;
-    Handling& handling = instruction->order.handling;
+Result<> Blotter::read(const Incoming& message, Instruction& instruction) {
+    auto sound = read_instruction(message, instruction);
+    if (!sound || instruction.order.handling.last_day == 0) return sound;
+    Handling& handling = instruction.order.handling;
     const std::chrono::sys_days last_day{std::chrono::days(handling.last_day)};
     const std::chrono::sys_days today = switchboard_.backend().business_date().value_or(last_day);
-    if (last_day >= today) return instruction;
+    if (last_day >= today) return {};
     if (!message.field(tag::expire_date).empty()) {
         return failure("ExpireDate(432) is before the business date");
     }
     handling.last_day = today.time_since_epoch().count();
-    return instruction;
+    return {};
 }
 
 Result<std::string> Blotter::find_symbol(const Incoming& message, const std::string& root,
@@ -195,12 +208,15 @@ void Blotter::on_change(const Incoming& message, Change change) {
     if (ticket == nullptr) store_.outbox().prove_tenure();
     const auto refuse = [&](Objection objection, std::string text) {
         record_denial(message, Reason::invalid_order, text);
-        Outgoing reject = cancel_reject(ticket, change, name, original, objection, std::move(text));
-        ticket != nullptr ? lifecycle_.owe(*ticket, std::move(reject))
-                          : lifecycle_.send(std::move(reject));
+        const Outgoing reject =
+            cancel_reject(ticket, change, name, original, objection, std::move(text));
+        ticket != nullptr ? lifecycle_.owe(*ticket, reject) : lifecycle_.send(reject);
     };
     if (ticket == nullptr && store_.may_have_forgotten_any()) {
         return turn_away(message, Reason::id_too_old, maybe_forgotten);
+    }
+    if (ticket == nullptr && store_.may_have_had(original)) {
+        return turn_away(message, Reason::id_too_old, long_ended);
     }
     if (ticket == nullptr) return refuse(Objection::unknown_order, "unknown order");
     if (ticket->status == Status::unanswered && change == Change::replace) {
@@ -295,66 +311,63 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
         return failure("OrigClOrdID(41) is not the one in force");
     }
     if (ticket.names.size() >= names_per_ticket_max) return failure("too many replacements");
-    auto instruction = instruction_in(message);
-    if (!instruction) return tl::unexpected(instruction.error());
+    Instruction instruction;
+    if (auto sound = read(message, instruction); !sound) return sound;
     if (!may_amend(ticket.handlings.empty() ? Handling{} : ticket.handlings.front(),
-                   instruction->order.handling)) {
+                   instruction.order.handling)) {
         return failure(
             "repeat the order's TimeInForce(59) and ExecInst(18); a StopPx(99) or MaxFloor(111) "
             "can change, but not come or go");
     }
-    if (instruction->expires_us != ticket.expires_us)
-        return failure("ExpireTime(126) can't change");
-    if (!ticket.handlings.empty()) ticket.handlings.push_back(instruction->order.handling);
-    instruction->order.replaces.token = ticket.in_force().token;
+    if (instruction.expires_us != ticket.expires_us) return failure("ExpireTime(126) can't change");
+    if (!ticket.handlings.empty()) ticket.handlings.push_back(instruction.order.handling);
+    instruction.order.replaces.token = ticket.in_force().token;
     ticket.legs.push_back({.name = message.field(tag::cl_ord_id),
-                           .quantity = instruction->order.quantity,
-                           .price = instruction->order.price});
+                           .quantity = instruction.order.quantity,
+                           .price = instruction.order.price});
     ticket.replacing = true;
     store_.add_name(ticket, ticket.legs.back().name);
-    check(ticket, *instruction);
+    check(ticket, instruction);
     return {};
 }
 
 void Blotter::on_status_request(const Incoming& message) {
-    const Ticket* ticket = store_.find(message.field(tag::cl_ord_id));
+    const std::string& name = message.field(tag::cl_ord_id);
+    Ticket* ticket = store_.find(name);
+    if (ticket == nullptr && store_.may_have_had(name)) {
+        return lifecycle_.send(business_reject(message, long_ended));
+    }
     if (ticket == nullptr) store_.outbox().prove_tenure();
     if (ticket != nullptr ? ticket->status == Status::unanswered
                           : store_.may_have_forgotten_any()) {
         return lifecycle_.send(
             business_reject(message, ticket != nullptr ? still_in_doubt : maybe_forgotten));
     }
-    Outgoing report = ticket != nullptr ? execution_report(*ticket, ExecType::status)
-                                        : unknown_order_report(message);
-    report.fields.push_back({tag::ord_status_req_id, message.field(tag::ord_status_req_id)});
-    ticket != nullptr ? lifecycle_.owe(*ticket, std::move(report))
-                      : lifecycle_.send(std::move(report));
+    if (ticket == nullptr) return lifecycle_.report_unknown(message);
+    lifecycle_.owe_report(*ticket, ExecType::status,
+                          {.status_request = message.field(tag::ord_status_req_id)});
 }
 
 // Its ClOrdID is remembered in a ticket, as a repeat must not cancel the orders that came since.
 void Blotter::on_mass_cancel(const Incoming& message) {
     const std::string& name = message.field(tag::cl_ord_id);
-    if (const Ticket* earlier = store_.find(name)) {
+    if (Ticket* earlier = store_.find(name)) {
         return lifecycle_.owe(
             *earlier, mass_cancel_report(message, earlier, failure("the ClOrdID is in use")));
     }
     if (answer_if_seen(message, std::nullopt)) return;
     const Result<std::size_t> orders = cancel_all(message);
-    Ticket* ticket =
-        orders && store_.tickets().size() < tickets_max ? &store_.add_ticket() : nullptr;
+    Ticket* ticket = orders && !store_.is_full() ? &store_.add_ticket(name) : nullptr;
     if (ticket != nullptr) {
         ticket->status = Status::rejected;
-        ticket->legs = {{.name = name}};
         ticket->text = "the ClOrdID is that of a mass cancel";
-        store_.add_name(*ticket, name);
         store_.save(*ticket);
     }
     Outgoing report = mass_cancel_report(message, ticket, orders);
     if (orders && store_.may_have_forgotten_any()) {
         report.fields.push_back({tag::text, "any order that this gateway has lost is left open"});
     }
-    ticket != nullptr ? lifecycle_.owe(*ticket, std::move(report))
-                      : lifecycle_.send(std::move(report));
+    ticket != nullptr ? lifecycle_.owe(*ticket, report) : lifecycle_.send(report);
 }
 
 Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
@@ -379,16 +392,10 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
     if (!account.empty() && !permit_.find_account(account)) {
         return failure("{}", text_of(Reason::unknown_account));
     }
-    std::vector<std::uint64_t> numbers = open_tickets(message, instrument);
-    if (has_symbol) std::ranges::copy(open_tickets(message, *listed), std::back_inserter(numbers));
-    std::ranges::sort(numbers);
     const Labels labels = cancel_labels(message);
     std::size_t count = 0;
-    for (const std::uint64_t number : numbers) {
-        Ticket* found = store_.find(number);
-        if (found == nullptr) continue;
+    for (Ticket* found : open_.find({account, message.field(tag::side), instrument, *listed})) {
         Ticket& ticket = *found;
-        retire_if_closed(ticket);  // An orphan ends without a word to the blotter.
         if (ticket.ended() || !ticket.cancel_name.empty()) continue;
         // One that has no token yet is cancelled once it has.
         if (ticket.in_force().token != Token{} && send_cancel(ticket, labels) != Reason::none)
@@ -421,7 +428,7 @@ void Blotter::leave() {
 }
 
 // Checks the ticket's last leg.
-void Blotter::check(Ticket& ticket, Instruction instruction) {
+void Blotter::check(Ticket& ticket, Instruction& instruction) {
     const auto deny = [&](Reason reason) {
         switchboard_.record_denial(permit_, ticket.account, ticket.listed_symbol(),
                                    instruction.order, reason, instruction.labels);
@@ -440,18 +447,25 @@ void Blotter::check(Ticket& ticket, Instruction instruction) {
     order.account = ticket.account_id = *account;
     order.instrument = ticket.instrument = *instrument;
     ticket.has_instrument = true;
-    unanswered_[sequence_] = ticket.number;
-    add_to_group(ticket);
+    checking_ = &ticket;
+    open_.add(ticket);
     if (instruction.wants_room) wanting_room_.insert(sequence_);
     switchboard_.submit(permit_, order, instruction.patience, &instruction.labels);
-    if (unanswered_.contains(order.id.sequence)) store_.save(ticket);  // An answer has saved it.
+    if (std::exchange(checking_, nullptr) != nullptr) {
+        unanswered_[sequence_] = ticket.number;
+        store_.save(ticket);
+    }
     departures_.add(order.id);
 }
 
 void Blotter::on_answer(const Order& order, const Answer& answer) {
-    const auto waiting = unanswered_.extract(order.id.sequence);
-    if (!waiting) return;
-    Ticket& ticket = *store_.find(waiting.mapped());
+    Ticket* found = order.id.sequence == sequence_ ? std::exchange(checking_, nullptr) : nullptr;
+    if (found == nullptr) {
+        const auto waiting = unanswered_.extract(order.id.sequence);
+        if (!waiting) return;
+        found = store_.find(waiting.mapped());
+    }
+    Ticket& ticket = *found;
     std::string figures;
     if (wanting_room_.erase(order.id.sequence) != 0) {
         if (const auto room = switchboard_.backend().room_left(order, answer)) {
@@ -463,39 +477,39 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     lifecycle_.answer(ticket, answer, figures);
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = ticket.number;
+        ++live_count_;
         switchboard_.set_note(answer.token, ticket.number);
-        if (!ticket.replacing) pass_on({answer.token.serial, ticket.number});
+        if (!ticket.replacing) pass_on(ticket, answer.token.serial, std::nullopt);
         // A cancel may have come meanwhile.
         if (!ticket.cancel_name.empty()) send_cancel(ticket, {.cl_ord_id = ticket.cancel_name});
     }
     retire_if_closed(ticket);
-    publish_();
 }
 
 void Blotter::on_acknowledged(std::uint64_t serial) {
     serial_saved_ = serial;
-    for (auto ticket = held_.begin(); ticket != held_.end();) {
-        std::vector<Event>& events = ticket->second;
-        const auto unsaved =
-            std::ranges::find_if(events, [&](const Event& event) { return event.serial > serial; });
-        due_.insert(due_.end(), events.begin(), unsaved);
-        events.erase(events.begin(), unsaved);
-        ticket = events.empty() ? held_.erase(ticket) : std::next(ticket);
+    auto kept = held_.begin();
+    for (const Event& event : held_) {
+        if (event.awaited_serial > serial) {
+            *kept++ = event;
+        } else {
+            due_.push_back(event);
+        }
     }
+    held_.erase(kept, held_.end());
 }
 
 void Blotter::on_report(const Report& report) {
-    const auto live = live_.find(report.token.serial);
-    if (live != live_.end()) return pass_on({report.token.serial, live->second, report});
-    if (!report.is_trade()) return;
-    const std::uint64_t ended = switchboard_.note_of(report.token);
-    if (ended != 0) pass_on({report.token.serial, ended, report});
+    const std::uint64_t* live = live_.find(report.token.serial);
+    if (live == nullptr && !report.is_trade()) return;
+    Ticket* ticket = store_.find(live != nullptr ? *live : switchboard_.note_of(report.token));
+    if (ticket != nullptr) pass_on(*ticket, report.token.serial, report);
 }
 
-void Blotter::pass_on(const Event& event) {
-    if (event.serial <= serial_saved_ && !held_.contains(event.ticket))
-        return due_.push_back(event);
-    held_[event.ticket].push_back(event);
+void Blotter::pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<Report>& report) {
+    ticket.awaited_serial = std::max(ticket.awaited_serial, serial);
+    const Event event{serial, ticket.number, report, ticket.awaited_serial};
+    event.awaited_serial <= serial_saved_ ? due_.push_back(event) : held_.push_back(event);
 }
 
 // Acknowledgements and reports come in bursts, and an order must not wait behind a whole one. The
@@ -503,7 +517,8 @@ void Blotter::pass_on(const Event& event) {
 bool Blotter::on_turn() {
     departures_.let_saved_leave();
     if (due_.empty()) return false;
-    const std::size_t share = 1 + due_.size() / backlog_per_extra_event;
+    const std::size_t share =
+        std::min(events_per_turn + due_.size() / backlog_per_extra_event, due_.size());
     for (std::size_t count = 0; count < share; ++count, due_.pop_front()) apply(due_.front());
     return true;
 }
@@ -514,44 +529,21 @@ void Blotter::apply(const Event& event) {
     Ticket& ticket = *found;
     if (!event.report) return lifecycle_.accept(ticket);
     lifecycle_.apply(ticket, *event.report);
-    if (event.report->kind == ReportKind::amend_rejected) live_.erase(event.serial);
+    if (event.report->kind == ReportKind::amend_rejected) retire(event.serial);
     retire_if_closed(ticket);
 }
 
-Blotter::Group Blotter::group_of(const Ticket& ticket) {
-    return {ticket.has_instrument ? Listing(ticket.instrument) : Listing(ticket.listed_symbol()),
-            ticket.account, ticket.side};
-}
-
-std::vector<std::uint64_t> Blotter::open_tickets(const Incoming& mass_cancel,
-                                                 const std::optional<Listing>& listing) const {
-    const std::string& account = mass_cancel.field(tag::account);
-    std::vector<std::uint64_t> numbers;
-    for (auto group = listing ? groups_.lower_bound({*listing, account, ""}) : groups_.begin();
-         group != groups_.end(); ++group) {
-        const auto& [its_listing, its_account, its_side] = group->first;
-        if (listing && its_listing != *listing) break;
-        if ((account.empty() || its_account == account) &&
-            is_cancelled_by(its_side, mass_cancel.field(tag::side))) {
-            numbers.insert(numbers.end(), group->second.begin(), group->second.end());
-        }
-    }
-    return numbers;
-}
-
-void Blotter::add_to_group(const Ticket& ticket) {
-    groups_[group_of(ticket)].insert(ticket.number);
+void Blotter::retire(std::uint64_t serial) {
+    if (live_.find(serial) == nullptr) return;
+    live_.erase(serial);
+    --live_count_;
 }
 
 void Blotter::retire_if_closed(const Ticket& ticket) {
     if (!ticket.closed()) return;
     for (const Leg& leg : ticket.legs) {
-        if (!switchboard_.is_foreign(leg.token)) live_.erase(leg.token.serial);
+        if (!switchboard_.is_foreign(leg.token)) retire(leg.token.serial);
     }
-    const auto group = groups_.find(group_of(ticket));
-    if (group == groups_.end()) return;
-    group->second.erase(ticket.number);
-    if (group->second.empty()) groups_.erase(group);
 }
 
 void Blotter::on_restart(Incarnation /*incarnation*/) {
@@ -560,7 +552,8 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
     serial_saved_ = 0;
     unanswered_.clear();
     wanting_room_.clear();
-    live_.clear();
+    live_ = {};
+    live_count_ = 0;
     held_.clear();
     due_.clear();
     orphans_.adopt_all();
@@ -586,7 +579,7 @@ void Blotter::on_tick(bool logged_on, std::int64_t wall_us) {
     orphans_.on_tick();
     cancel_expired(wall_us);
     // An order is live until its last event has been passed on, and so until its approval is saved.
-    const bool needed = logged_on || !unanswered_.empty() || !live_.empty() || !held_.empty();
+    const bool needed = logged_on || !unanswered_.empty() || live_count_ != 0 || !held_.empty();
     if (connection_ && !needed) leave();
 }
 

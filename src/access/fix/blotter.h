@@ -6,9 +6,10 @@
 // an id whose outcome the cluster's records give.
 #pragma once
 
-#include <variant>
+#include <set>
 
 #include "fix/departures.h"
+#include "fix/open_tickets.h"
 #include "fix/orphans.h"
 #include "fix/past.h"
 
@@ -16,13 +17,14 @@ namespace headroom::fix {
 
 class Blotter final : private Listener {
 public:
-    // `publish` is called after each answer.
     Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
-            Lifecycle::Send send, std::function<void()> publish);
+            const Pulse& pulse, Lifecycle::Send send);
     ~Blotter() override;
     Blotter(const Blotter&) = delete;
     Blotter& operator=(const Blotter&) = delete;
 
+    // False while it may be about an order in annals that are still being read.
+    [[nodiscard]] bool can_take(const Incoming& message) const;
     // False if the type is not supported.
     bool on_request(const Incoming& message);
     void on_logon(const Incoming& logon) { past_.on_logon(logon); }
@@ -38,12 +40,8 @@ private:
         std::uint64_t serial = 0;
         std::uint64_t ticket = 0;
         std::optional<Report> report;  // Empty for the approval itself.
+        std::uint64_t awaited_serial = 0;
     };
-
-    // A ticket from an earlier release has only its symbol.
-    using Listing = std::variant<InstrumentId, std::string>;
-    // With the account and the side, by which a mass cancel chooses too.
-    using Group = std::tuple<Listing, std::string, std::string>;
 
     // For a request that is turned away unchecked. It does nothing unless that is an order or
     // amend.
@@ -59,7 +57,7 @@ private:
     Result<> check_instrument(const Ticket& ticket, const Incoming& message);
     [[nodiscard]] bool answer_if_seen(const Incoming& message, std::optional<Change> change);
     Result<> check_change(const Ticket& ticket, const Incoming& message);
-    Result<Instruction> instruction_in(const Incoming& message);
+    Result<> read(const Incoming& message, Instruction& instruction);
     Reason send_cancel(const Ticket& ticket, const Labels& labels);
     void cancel_expired(std::int64_t wall_us);
     Result<> request_cancel(Ticket& ticket, const Incoming& message);
@@ -67,14 +65,11 @@ private:
     Reason if_leased(Reason unknown_name);
     bool join();
     void leave();
-    void check(Ticket& ticket, Instruction instruction);
-    void pass_on(const Event& event);
+    void check(Ticket& ticket, Instruction& instruction);
+    void pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<Report>& report);
     void apply(const Event& event);
-    static Group group_of(const Ticket& ticket);
-    [[nodiscard]] std::vector<std::uint64_t> open_tickets(
-        const Incoming& mass_cancel, const std::optional<Listing>& listing) const;
     bool names_renamed(const Ticket& ticket, const Incoming& message);
-    void add_to_group(const Ticket& ticket);
+    void retire(std::uint64_t serial);
     void retire_if_closed(const Ticket& ticket);
 
     void on_answer(const Order& order, const Answer& answer) override;
@@ -89,20 +84,20 @@ private:
     Orphans orphans_;
     Past past_{store_};
     Departures departures_{switchboard_.backend(), store_.log()};
-    std::function<void()> publish_;
     std::optional<Connection> connection_;
     bool has_joined_ = false;
     std::uint64_t sequence_ = 0;
     std::uint64_t serial_saved_ = 0;
-    std::map<std::uint64_t, std::uint64_t> unanswered_;  // Tickets by sequence.
-    std::set<std::uint64_t> wanting_room_;         // Those of the sequences that have tag 20003.
-    std::map<std::uint64_t, std::uint64_t> live_;  // Tickets by serial.
-    // Nothing that presumes an approval is passed on before the approval is saved. By ticket, so
-    // that one order never waits for another.
-    std::map<std::uint64_t, std::vector<Event>> held_;
+    Ticket* checking_ = nullptr;  // Its answer has not come yet, but mostly does at once.
+    std::map<std::uint64_t, std::uint64_t> unanswered_;  // Other such tickets, by sequence.
+    std::set<std::uint64_t> wanting_room_;               // The sequences that have tag 20003.
+    SplitMap<std::uint64_t> live_;                       // Tickets by serial.
+    std::size_t live_count_ = 0;
+    // Nothing that presumes an approval is passed on before the approval is saved. One order never
+    // waits for another.
+    std::vector<Event> held_;
     std::deque<Event> due_;
-    // Open tickets, so that a mass cancel takes no longer for the orders that it spares.
-    std::map<Group, std::set<std::uint64_t>> groups_;
+    OpenTickets open_;
     std::multimap<std::int64_t, std::uint64_t> expiries_;  // Tickets by ExpireTime.
 };
 

@@ -8,7 +8,6 @@ constexpr std::size_t owed_max = 100'000;
 constexpr SessionLog::Position unsaved_bytes_max = 64 << 20;
 // Well short of what gets a client closed for reading too slowly.
 constexpr std::size_t output_bytes_enough = 4 << 20;
-constexpr std::size_t backlog_per_extra_message = 64;
 constexpr std::size_t posted_per_turn_max = 256;
 constexpr Duration logout_waits_max = 500ms;
 
@@ -19,12 +18,11 @@ Counterparty::Counterparty(frontend::Switchboard& switchboard, frontend::Permit&
                            const ServiceOptions& options)
     : name_(permit.credentials().name),
       store_(std::move(store)),
-      engine_(own_name, name_, store_->outbox(), *this, options.wall_us),
+      engine_(own_name, name_, store_->outbox(), *this, [this] { return turn_wall_us_; }),
       wall_us_(options.wall_us),
       pulse_(store_->log(), options.lease_term),
-      blotter_(
-          switchboard, permit, *store_, [this](const Outgoing& message) { send_answer(message); },
-          [this] { publish(); }),
+      blotter_(switchboard, permit, *store_, pulse_,
+               [this](const Letter& letter) { send(letter); }),
       lacks_before_(store_->may_lack_requests() ? INT64_MAX : 0) {}
 
 Counterparty::~Counterparty() {
@@ -34,12 +32,12 @@ Counterparty::~Counterparty() {
 
 Result<> Counterparty::attach(Instant now, frontend::Session& connection, const Incoming& logon) {
     if (connection_ != nullptr) return failure("it is logged on already");
+    begin_turn(now);
     if (auto checked = engine_.check_logon(logon); !checked) return checked;
     count_receipts();
     last_connection_ = connection_ = &connection;
     connection.wants_receipts = true;
     output_bytes_ = 0;
-    pulse_.beat(now);
     store_->outbox().prove_tenure();  // The client may have been at another gateway meanwhile.
     engine_.log_on(now, logon);
     publish();
@@ -56,19 +54,9 @@ void Counterparty::on_logon(const Incoming& logon) {
 
 // Nothing but the client knows their ClOrdIDs, so unless it resends them they have only numbers.
 void Counterparty::on_skipped(Sequence first) {
-    if (first < std::exchange(lacks_before_, 0)) store_->outbox().owe(0, void_notice(first));
-}
-
-// Whatever it says of a new ClOrdID may be false of the order that a successor has under it.
-void Counterparty::send_answer(const Outgoing& message) {
-    if (pulse_.is_sure() || message.type == 'j') return engine_.send(message);
-    const Incoming answer{message.fields};
-    if (pulse_.is_overdue() &&
-        (answer.field(tag::exec_type) == "8" || answer.field(tag::cxl_rej_response_to) == "2")) {
-        engine_.send(not_acted_on(message.type == '8' ? 'D' : 'G', answer.field(tag::cl_ord_id),
-                                  answer.field(tag::text)));
-    }
-    store_->outbox().owe(sequence_in(answer, tag::order_id), message);
+    if (first >= std::exchange(lacks_before_, 0)) return;
+    const Outgoing notice = void_notice(first);
+    store_->outbox().owe({type_of(notice.type), Body().add_fields(notice).text()});
 }
 
 void Counterparty::detach(const frontend::Session& connection) {
@@ -80,26 +68,36 @@ void Counterparty::detach(const frontend::Session& connection) {
     drop_connection();
 }
 
+void Counterparty::begin_turn(Instant now) {
+    turn_wall_us_ = wall_us_();
+    pulse_.beat(now);
+}
+
 // A Logout waits for the replies to what came before it.
 bool Counterparty::must_wait(Instant now, const Incoming* message) {
     const SessionLog& log = store_->log();
     const std::size_t owed = store_->outbox().owed();
     if (closing_ || owed > owed_max || log.appended() - log.saved() > unsaved_bytes_max)
         return true;
-    if (owed == 0 || message == nullptr || message->field(tag::msg_type) != "5") return false;
+    if (message == nullptr) return false;
+    if (!blotter_.can_take(*message)) return true;
+    if (owed == 0 || std::string_view(message->field(tag::msg_type)) != "5") return false;
     if (!logout_came_) logout_came_ = now;
     return now - *logout_came_ < logout_waits_max;
 }
 
 bool Counterparty::catch_up() {
-    if (engine_.is_resending() && is_output_full()) return true;
+    if (const auto& resend = engine_.resend()) {
+        if (is_output_full() || !store_->outbox().can_resend_from(resend->next())) return true;
+    } else if (const Incoming* early = engine_.next_early()) {
+        if (!blotter_.can_take(*early)) return true;
+    }
     if (!engine_.catch_up()) return false;
     publish();
     return true;
 }
 
 void Counterparty::receive(Instant now, const Incoming& message) {
-    pulse_.beat(now);
     engine_.receive(now, message);
     publish();
 }
@@ -114,11 +112,12 @@ bool Counterparty::on_turn() {
 }
 
 void Counterparty::on_tick(Instant now) {
+    turn_wall_us_ = wall_us_();
     store_->on_tick(now);
     if (connection_ != nullptr) pulse_.beat(now);
     engine_.tick(now);
     count_receipts();
-    blotter_.on_tick(connection_ != nullptr, wall_us_());
+    blotter_.on_tick(connection_ != nullptr, turn_wall_us_);
     if (!closing_) return;
     if (!closed_by_) closed_by_ = now + logout_waits_max;
     if (now >= *closed_by_) drop_connection();
@@ -134,31 +133,35 @@ bool Counterparty::wind_up() {
     return is_lost() || (is_saved && log.saved() == log.appended());
 }
 
-// Reports come in bursts, and an answer must not wait behind a whole one. The share grows with the
-// backlog, so it keeps up with any flow.
+// A write costs as much as dozens of messages, so those of one save go together.
 bool Counterparty::post_owed() {
-    Outbox& outbox = store_->outbox();
-    const std::size_t share =
-        std::min(1 + outbox.owed() / backlog_per_extra_message, posted_per_turn_max);
     std::size_t count = 0;
-    for (; count < share && !is_output_full(); ++count) {
-        const auto message = outbox.take_owed();
-        if (!message) break;
-        engine_.send(*message);
+    for (; count < posted_per_turn_max && !is_output_full(); ++count) {
+        const auto letter = store_->outbox().next_owed();
+        if (!letter) break;
+        if (count == 0) turn_wall_us_ = wall_us_();
+        send(*letter);
     }
     return count != 0;
 }
 
+void Counterparty::put_out(const std::string& text) {
+    wire::put_bytes(connection_->output, text.data(), text.size());
+    output_bytes_ += text.size();
+}
+
+void Counterparty::write(const std::string& text) {
+    const SessionLog::Position needs = store_->outbox().reserve();
+    if (unreserved_.empty() && needs <= store_->log().saved()) return put_out(text);
+    if (unreserved_.empty() || unreserved_.back().needs != needs) unreserved_.push_back({needs});
+    unreserved_.back().text += text;
+}
+
 void Counterparty::publish() {
     if (connection_ == nullptr) return;
-    if (!unsent_.empty()) {
-        unreserved_.push_back({store_->outbox().reserve(), std::exchange(unsent_, {})});
-    }
     for (; !unreserved_.empty() && unreserved_.front().needs <= store_->log().saved();
          unreserved_.pop_front()) {
-        const std::string& text = unreserved_.front().text;
-        wire::put_bytes(connection_->output, text.data(), text.size());
-        output_bytes_ += text.size();
+        put_out(unreserved_.front().text);
     }
     if (!closing_ || !unreserved_.empty()) return;
     connection_->lingers = true;
@@ -181,7 +184,6 @@ void Counterparty::drop_connection() {
     closing_ = false;
     logout_came_.reset();
     closed_by_.reset();
-    unsent_.clear();
     unreserved_.clear();
 }
 

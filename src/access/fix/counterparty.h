@@ -20,6 +20,8 @@ public:
     Result<> attach(Instant now, frontend::Session& connection, const Incoming& logon);
     void detach(const frontend::Session& connection);
 
+    // Before any of the next three.
+    void begin_turn(Instant now);
     // Whether this input must wait for the journal. Null stands for any.
     [[nodiscard]] bool must_wait(Instant now, const Incoming* message);
     // Does one step of what must precede the next input. False if there is none.
@@ -29,7 +31,7 @@ public:
     void on_tick(Instant now);
 
     // Another gateway has taken the session over.
-    [[nodiscard]] bool is_lost() const { return store_->log().is_lost(); }
+    [[nodiscard]] bool is_lost() const { return store_->is_lost(); }
     [[nodiscard]] bool has_joined() const { return blotter_.has_joined(); }
     void discard_if_spent() { store_->discard_if_spent(); }
     // For a gateway that stops, once no client is connected. True when all is saved.
@@ -42,14 +44,15 @@ private:
         std::string text;
     };
 
-    void send_answer(const Outgoing& message);
+    void send(const Letter& letter) { engine_.send(letter.type, letter.fields, letter.lasts); }
+    void put_out(const std::string& text);
     bool post_owed();
     void publish();
     [[nodiscard]] bool is_output_full() const;
     void count_receipts();
     void drop_connection();
 
-    void write(const std::string& text) override { unsent_ += text; }
+    void write(const std::string& text) override;
     void on_disconnect(std::string cause) override;
     bool on_application(const Incoming& message) override { return blotter_.on_request(message); }
     void on_logon(const Incoming& logon) override;
@@ -59,6 +62,7 @@ private:
     std::unique_ptr<Store> store_;
     Engine engine_;
     WallClock wall_us_;
+    std::int64_t turn_wall_us_ = 0;
     Pulse pulse_;
     Blotter blotter_;
     // An earlier holder may have answered requests that the journal lacks, with numbers below this.
@@ -66,7 +70,6 @@ private:
     frontend::Session* connection_ = nullptr;
     const frontend::Session* last_connection_ = nullptr;  // It may have ended, but is not closed.
     std::uint64_t output_bytes_ = 0;                      // All that it has been given.
-    std::string unsent_;
     std::deque<Unreserved> unreserved_;
     std::optional<Instant> logout_came_;
     bool closing_ = false;

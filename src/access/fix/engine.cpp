@@ -8,7 +8,9 @@ namespace {
 
 void advance(Sequence& next) { next += next < std::numeric_limits<Sequence>::max() ? 1 : 0; }
 
-bool is_set(const Incoming& message, int tag) { return message.field(tag) == "Y"; }
+bool is_set(const Incoming& message, int tag) {
+    return std::string_view(message.field(tag)) == "Y";
+}
 
 }  // namespace
 
@@ -116,12 +118,13 @@ const Incoming* Engine::next_early() const {
 
 bool Engine::catch_up() {
     if (resend_) {
-        const std::string time = timestamp_of(wall_us_());
-        if (const auto next = resend_->step(store_, time)) {
-            if (next->message.type != '4') store_.note_untold(next->sequence, true);
-            write(next->sequence,
-                  encode({own_name_, peer_name_, next->sequence, time}, next->message));
-        }
+        const std::string& time = stamp_.of(wall_us_());
+        const Resend::Repeat next = resend_->step(store_, time);
+        if (next.type != '4') store_.note_resent(next.sequence);
+        text_.clear();
+        put_message(text_, {own_name_, peer_name_, next.sequence, time}, type_of(next.type),
+                    next.fields);
+        write(next.sequence, text_);
         heard_at_ = sent_at_ = now_;  // The client's input waits meanwhile.
         if (!resend_->done()) return true;
         resend_.reset();
@@ -167,7 +170,7 @@ std::optional<Flaw> Engine::find_fatal_flaw(const Incoming& message) const {
 void Engine::receive(Instant now, const Incoming& message) {
     heard_at_ = now_ = now;
     tested_ = false;
-    const std::string& type = message.field(tag::msg_type);
+    const std::string_view type = message.field(tag::msg_type);
     const Sequence sequence = parse_number<Sequence>(message.field(tag::msg_seq_num)).value_or(-1);
     const bool is_next = sequence == store_.next_incoming;
     // A prompt Logout proves nothing: it may be the client's answer to a gap.
@@ -232,7 +235,7 @@ void Engine::on_early(Sequence sequence, std::optional<Incoming> message) {
 }
 
 void Engine::on_next(const Incoming& message) {
-    const std::string& type = message.field(tag::msg_type);
+    const std::string_view type = message.field(tag::msg_type);
     count_in(store_.next_incoming);
     if (type == "0" || type == "3") owner_.on_session(message);
     if (initiates_ && !is_session_type(type)) {
@@ -318,14 +321,14 @@ void Engine::send(const Outgoing& message) {
     send(message.whole_type(), Body().add_fields(message).text());
 }
 
-void Engine::send(std::string_view type, std::string_view fields) {
+void Engine::send(std::string_view type, std::string_view fields, bool lasts) {
+    const std::int64_t wall_us = wall_us_();
     std::string& text = text_;
     text.clear();
-    put_message(text, {own_name_, peer_name_, store_.next_outgoing, stamp_.of(wall_us_())}, type,
+    put_message(text, {own_name_, peer_name_, store_.next_outgoing, stamp_.of(wall_us)}, type,
                 fields);
     if (!is_session_type(type)) {
-        store_.keep(store_.next_outgoing, text);
-        store_.note_untold(store_.next_outgoing, state_ == State::active);
+        store_.keep(store_.next_outgoing, {type, fields, lasts}, wall_us, state_ == State::active);
     }
     const Sequence sequence = store_.next_outgoing;
     advance(store_.next_outgoing);

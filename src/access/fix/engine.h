@@ -59,7 +59,7 @@ public:
     // as rejecting the report of a trade would not undo the trade.
     void call(Instant now, std::chrono::seconds heartbeat, bool resets, std::vector<Field> fields);
     [[nodiscard]] bool is_logged_on() const { return state_ == State::active; }
-    [[nodiscard]] bool is_resending() const { return resend_.has_value(); }
+    [[nodiscard]] const std::optional<Resend>& resend() const { return resend_; }
     void log_out(const std::string& cause);
     void disconnect(std::string cause);
     // Does one step of what must precede the next input. False if there is none.
@@ -69,7 +69,7 @@ public:
     void receive(Instant now, const Incoming& message);
     void tick(Instant now);
     // While nobody is logged on, the message is only numbered and kept, for a later resend.
-    void send(std::string_view type, std::string_view fields);
+    void send(std::string_view type, std::string_view fields, bool lasts = false);
     void send(const Outgoing& message);
     // The other side's machine has so many of the bytes that were written since its first Logon.
     void on_delivered(std::uint64_t bytes);
@@ -122,7 +122,7 @@ private:
     Sequence asked_through_ = 0;  // A ResendRequest of ours covers the numbers below this.
     Instant gap_moved_at_;
     std::optional<Resend> resend_;
-    std::vector<Numbering::Message> held_;  // New messages, which follow the resend.
+    std::vector<std::pair<Sequence, std::string>> held_;  // New messages, which follow the resend.
     std::uint64_t written_bytes_ = 0;
     std::deque<Written> undelivered_;
     // Of our Logon, until the client has shown what it lacks of the messages before it.

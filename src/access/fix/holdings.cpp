@@ -41,7 +41,8 @@ std::shared_ptr<const Holdings::Claim> Holdings::claim(Instant now, std::uint32_
 void Holdings::claim_leftovers(Instant now) {
     for (const journal::JournalId journal : listed_.get()) {
         const SessionName name{gateway_of(journal::incarnation_of(journal)), {}, journal};
-        if (name.home != options_.gateway || of_clients_.contains(journal)) continue;
+        if (name.home != options_.gateway || of_clients_.contains(journal) || name == name.annals())
+            continue;
         holdings_[name] = {.discarded_from = now + leftover_kept_min,
                            .journal = keepers_.take(name, false)};
     }
@@ -81,9 +82,12 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
         }
         std::optional<Beginning> beginning;
         if (is_home) beginning = {old_file_of(name), options_.has_lost_no_file};
-        holding.store =
-            std::async(options_.reading, Store::open, name, std::move(holding.journal), beginning,
-                       Moment{now, options_.wall_us() * 1000, options_.boot});
+        holding.store = std::async(options_.reading, Store::open, name, std::move(holding.journal),
+                                   beginning, Moment{now, options_.wall_us() * 1000, options_.boot},
+                                   Annals::Options{[&keepers = keepers_, name] {
+                                                       return keepers.take(name.annals(), true);
+                                                   },
+                                                   options_.reading, options_.ended_orders_max});
     }
     if (holding.store.wait_for(0s) == std::future_status::timeout) return {};
     auto store = holding.store.get();

@@ -221,14 +221,6 @@ Result<> check_listing(const std::string& symbol, const Incoming& naming, Backen
 
 }  // namespace
 
-bool is_naming_tag(int tag) {
-    constexpr std::array all{
-        tag::security_type,       tag::cfi_code,          tag::put_or_call,   tag::strike_price,
-        tag::maturity_month_year, tag::maturity_date,     tag::currency,      tag::security_id,
-        tag::security_id_source,  tag::security_exchange, tag::ex_destination};
-    return std::ranges::count(all, tag) != 0;
-}
-
 std::vector<Field> naming_in(const Incoming& request) {
     std::vector<Field> naming;
     for (const Field& field : request.fields) {

@@ -5,12 +5,17 @@
 #pragma once
 
 #include "base/result.h"
+#include "fix/tag_set.h"
 #include "fix_codec/codec.h"
+#include "fix_codec/tags.h"
 #include "frontend/backend.h"
 
 namespace headroom::fix {
 
-bool is_naming_tag(int tag);
+inline constexpr TagSet is_naming_tag{
+    tag::security_type,       tag::cfi_code,          tag::put_or_call,   tag::strike_price,
+    tag::maturity_month_year, tag::maturity_date,     tag::currency,      tag::security_id,
+    tag::security_id_source,  tag::security_exchange, tag::ex_destination};
 // The request's fields with such a tag.
 std::vector<Field> naming_in(const Incoming& request);
 

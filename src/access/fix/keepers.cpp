@@ -35,9 +35,9 @@ public:
     [[nodiscard]] std::vector<Buffer> take_earlier() override {
         return std::move(shared_->earlier);
     }
-    void append(Buffer entry) override {
+    void append(std::shared_ptr<Entry> entry) override {
         loop_.post([shared = shared_, entry = std::move(entry)] {
-            shared->tenure->append(runtime::now(), entry);
+            shared->tenure->append(runtime::now(), entry->pack());
         });
     }
     [[nodiscard]] journal::Index saved() const override { return shared_->saved.load(); }
@@ -139,7 +139,13 @@ private:
 
 journal::JournalId SessionName::journal() const {
     if (client.empty()) return found;
-    return journal::journal_of_session(home, XXH3_64bits(client.data(), client.size()));
+    const auto either =
+        journal::journal_of_session(home, XXH3_64bits(client.data(), client.size()));
+    return journal::JournalId{raw(either) & ~1ULL};
+}
+
+SessionName SessionName::annals() const {
+    return {home, {}, journal::JournalId{raw(journal()) | 1}};
 }
 
 Result<std::unique_ptr<Keepers>> Keepers::start(const Settings& settings, std::uint32_t gateway,

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "fix/entries.h"
 #include "journal/tenure.h"
 #include "runtime/loop.h"
 
@@ -16,6 +17,8 @@ struct SessionName {
     journal::JournalId found{};  // In place of a client's name that the gateway doesn't know.
 
     [[nodiscard]] journal::JournalId journal() const;
+    // Names the session's second journal.
+    [[nodiscard]] SessionName annals() const;
     friend auto operator<=>(const SessionName&, const SessionName&) = default;
 };
 
@@ -27,7 +30,7 @@ public:
     virtual ~SessionJournal() = default;
     [[nodiscard]] virtual State state() const = 0;
     [[nodiscard]] virtual std::vector<Buffer> take_earlier() = 0;
-    virtual void append(Buffer entry) = 0;
+    virtual void append(std::shared_ptr<Entry> entry) = 0;
     [[nodiscard]] virtual journal::Index saved() const = 0;
     virtual void drop_before(journal::Index entry) = 0;
 };

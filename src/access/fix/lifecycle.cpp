@@ -1,7 +1,5 @@
 #include "fix/lifecycle.h"
 
-#include "client/names.h"
-
 namespace headroom::fix {
 namespace {
 
@@ -38,6 +36,7 @@ void note_worst_price(Ticket& ticket, const Leg& leg, Price worst_price) {
     const std::size_t place = &leg == &ticket.in_force() ? 0 : 1;
     ticket.worst_prices.resize(std::max(ticket.worst_prices.size(), place + 1), market_price);
     ticket.worst_prices[place] = worst_price;
+    ticket.terms.clear();
 }
 
 // How many of the records' busts and corrections the ticket has had. The records may lack its first
@@ -60,35 +59,65 @@ std::size_t undoings_known(const Ticket& ticket, const std::vector<Report>& reco
 
 }  // namespace
 
-Lifecycle::Lifecycle(Store& store, Send send, bool holds_answers)
-    : store_(store), send_(std::move(send)), holds_answers_(holds_answers) {}
+Lifecycle::Lifecycle(Store& store, const Pulse& pulse, Send send, bool holds_answers)
+    : store_(store), pulse_(pulse), send_(std::move(send)), holds_answers_(holds_answers) {}
 
-Outgoing Lifecycle::with_exec_id(Outgoing message) {
-    if (message.type == '8' && message.fields.back().tag != tag::exec_id) {
-        message.fields.push_back({tag::exec_id, std::to_string(store_.next_exec_id())});
+Letter Lifecycle::letter_of(const Outgoing& message) {
+    return {type_of(message.type), body_.clear().add_fields(message).text()};
+}
+
+// The reply to a ClOrdID that is in use has an end's type, and a client may ask for any number.
+Letter Lifecycle::report_of(Ticket& ticket, ExecType type, Particulars particulars) {
+    if (particulars.exec_id == 0) particulars.exec_id = store_.next_exec_id();
+    write_report(ticket, type, particulars, body_);
+    return {"8", body_.text(),
+            is_trade_or_end(type) &&
+                particulars.reject_reason != ord_rej_reason(Reason::duplicate_order)};
+}
+
+void Lifecycle::send(const Outgoing& message) { send_(letter_of(message)); }
+
+void Lifecycle::report_unknown(const Incoming& status_request) {
+    Ticket none{{.symbol = status_request.field(tag::symbol),
+                 .side = status_request.field(tag::side),
+                 .status = Status::rejected,
+                 .legs = {{.name = status_request.field(tag::cl_ord_id)}},
+                 .text = "unknown order"}};
+    send_(report_of(
+        none, ExecType::status,
+        {.reject_reason = 5, .status_request = status_request.field(tag::ord_status_req_id)}));
+}
+
+void Lifecycle::owe(Ticket& ticket, const Outgoing& message) {
+    tell(ticket, letter_of(message), News::change);
+}
+
+void Lifecycle::owe_report(Ticket& ticket, ExecType type, const Particulars& particulars) {
+    tell(ticket, report_of(ticket, type, particulars), News::change);
+}
+
+// An answer gives its order's figures too, so it never overtakes a report of that order. And it may
+// be false of the order that a successor has under the same ClOrdID.
+void Lifecycle::tell(Ticket& ticket, const Letter& letter, News news) {
+    if (news == News::change || holds_answers_ || store_.outbox().owes(ticket.last_owed) ||
+        !pulse_.is_sure()) {
+        ticket.last_owed = store_.outbox().owe(letter);
+    } else {
+        send_(letter);
     }
-    return message;
 }
 
-void Lifecycle::send(Outgoing message) { send_(with_exec_id(std::move(message))); }
-
-void Lifecycle::owe(const Ticket& ticket, Outgoing message) {
-    store_.outbox().owe(ticket.number, with_exec_id(std::move(message)));
+void Lifecycle::warn_of_denial(char request_type, std::string_view name, std::string_view text,
+                               News news) {
+    if (news == News::answer && !pulse_.is_sure() && pulse_.is_overdue())
+        send(not_acted_on(request_type, name, text));
 }
 
-// An answer gives its order's figures too, so it never overtakes a report of that order.
-void Lifecycle::tell(const Ticket& ticket, Outgoing message, News news) {
-    const bool waits =
-        news == News::change || holds_answers_ || store_.outbox().owes_for(ticket.number);
-    waits ? owe(ticket, std::move(message)) : send(std::move(message));
-}
-
-void Lifecycle::announce(Ticket& ticket, ExecType type, std::vector<Field> extra, News news) {
-    Outgoing report = execution_report(ticket, type);
-    std::move(extra.begin(), extra.end(), std::back_inserter(report.fields));
+void Lifecycle::announce(Ticket& ticket, ExecType type, const Particulars& particulars, News news) {
+    const Letter report = report_of(ticket, type, particulars);
     if (type == ExecType::cancelled) ticket.cancel_name.clear();
-    store_.save(ticket);
-    tell(ticket, std::move(report), news);
+    type == ExecType::accepted ? store_.save_status(ticket) : store_.save(ticket);
+    tell(ticket, report, news);
     if (ticket.ended()) refuse_cancel(ticket, Objection::too_late, "the order has ended");
 }
 
@@ -114,8 +143,8 @@ void Lifecycle::deny(Ticket& ticket, Reason reason, std::string text) {
 void Lifecycle::reject(Ticket& ticket, Reason reason, std::string text, News news) {
     ticket.status = Status::rejected;
     ticket.text = std::move(text);
-    announce(ticket, ExecType::rejected,
-             {{tag::ord_rej_reason, std::to_string(ord_rej_reason(reason))}}, news);
+    warn_of_denial('D', ticket.in_force().name, ticket.text, news);
+    announce(ticket, ExecType::rejected, {.reject_reason = ord_rej_reason(reason)}, news);
 }
 
 void Lifecycle::accept(Ticket& ticket) {
@@ -179,10 +208,10 @@ void Lifecycle::recall_replacements(Ticket& ticket, const lookup::Reply& first_l
         if (!amend->handling.is_plain()) ticket.handlings = {amend->handling};
     }
     ticket.worst_prices.clear();
+    ticket.terms.clear();
     store_.save_whole(ticket);
     announce(ticket, ExecType::restated,
-             {{tag::exec_restatement_reason, "99"},
-              {tag::text, "replaced by a request whose ClOrdID this gateway has lost"}});
+             {.text = "replaced by a request whose ClOrdID this gateway has lost"});
 }
 
 void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
@@ -297,22 +326,18 @@ void Lifecycle::correct(Ticket& ticket, const Report& report) {
 void Lifecycle::announce_trade(Ticket& ticket, ExecType type) {
     auto& executions = ticket.executions;
     Execution& last = executions.back();
-    const std::uint64_t earlier = std::exchange(last.exec_id, store_.next_exec_id());
-    std::vector<Field> fields{
-        {tag::last_qty, std::to_string(last.quantity)},
-        {tag::last_px, client::decimal_of(last.price)},
-        {tag::exec_ref_id, type == ExecType::trade ? "" : std::to_string(earlier)},
-        {tag::exec_id, std::to_string(last.exec_id)}};
+    const Particulars particulars{.exec_id = store_.next_exec_id(), .trade = last};
+    last.exec_id = particulars.exec_id;
     if (type == ExecType::trade_cancel) executions.pop_back();
     if (executions.size() > executions_max) executions.erase(executions.begin());
-    announce(ticket, type, std::move(fields));
+    announce(ticket, type, particulars);
 }
 
 void Lifecycle::cancel(Ticket& ticket, CancelCause cause) {
     ticket.status = Status::cancelled;
     const bool needs_telling = cause > CancelCause::request && cause != CancelCause::unrecorded;
-    announce(ticket, ExecType::cancelled,
-             {{tag::text, needs_telling ? fmt::format("cancelled: {}", name_of(cause)) : ""}});
+    const std::string text = needs_telling ? fmt::format("cancelled: {}", name_of(cause)) : "";
+    announce(ticket, ExecType::cancelled, {.text = text});
 }
 
 void Lifecycle::replace(Ticket& ticket) {
@@ -325,6 +350,7 @@ void Lifecycle::replace(Ticket& ticket) {
     } else if (!ticket.ended()) {
         ticket.status = ticket.undone == 0 ? Status::filled : Status::cancelled;
     }
+    ticket.terms.clear();
     announce(ticket, ExecType::replaced);
 }
 
@@ -335,9 +361,10 @@ void Lifecycle::refuse_replace(Ticket& ticket, Objection objection, std::string 
     if (!ticket.handlings.empty()) ticket.handlings.resize(1);
     if (!ticket.worst_prices.empty()) ticket.worst_prices.resize(1);
     store_.save(ticket);
+    warn_of_denial('G', name, text, news);
     tell(ticket,
-         cancel_reject(&ticket, Change::replace, name, ticket.in_force().name, objection,
-                       std::move(text)),
+         letter_of(cancel_reject(&ticket, Change::replace, name, ticket.in_force().name, objection,
+                                 std::move(text))),
          news);
 }
 

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "fix/messages.h"
+#include "fix/pulse.h"
 #include "fix/store.h"
 #include "lookup/question.h"
 
@@ -16,16 +17,17 @@ namespace headroom::fix {
 
 class Lifecycle {
 public:
-    using Send = std::function<void(const Outgoing&)>;
+    using Send = std::function<void(const Letter&)>;
 
     // Under a stricter answer setting an approval must outlive its machine, so answers are owed
     // too.
-    Lifecycle(Store& store, Send send, bool holds_answers);
+    Lifecycle(Store& store, const Pulse& pulse, Send send, bool holds_answers);
 
-    // These two give an execution report its ExecID, unless it ends with one. The first is for a
-    // message that is about no ticket.
-    void send(Outgoing message);
-    void owe(const Ticket& ticket, Outgoing message);
+    // For a message that is about no ticket.
+    void send(const Outgoing& message);
+    void report_unknown(const Incoming& status_request);
+    void owe(Ticket& ticket, const Outgoing& message);
+    void owe_report(Ticket& ticket, ExecType type, const Particulars& particulars = {});
 
     // The answer to the ticket's last leg. A denial's text ends with `figures`.
     void answer(Ticket& ticket, const Answer& answer, const std::string& figures = {});
@@ -43,9 +45,12 @@ public:
 private:
     enum class News : std::uint8_t { answer, change };
 
-    Outgoing with_exec_id(Outgoing message);
-    void tell(const Ticket& ticket, Outgoing message, News news);
-    void announce(Ticket& ticket, ExecType type, std::vector<Field> extra = {},
+    // Each is good until the next.
+    Letter letter_of(const Outgoing& message);
+    Letter report_of(Ticket& ticket, ExecType type, Particulars particulars);
+    void tell(Ticket& ticket, const Letter& letter, News news);
+    void warn_of_denial(char request_type, std::string_view name, std::string_view text, News news);
+    void announce(Ticket& ticket, ExecType type, const Particulars& particulars = {},
                   News news = News::change);
     void reject(Ticket& ticket, Reason reason, std::string text, News news = News::change);
     bool apply_missed(Ticket& ticket, std::span<const lookup::Reply> legs);
@@ -61,7 +66,9 @@ private:
                         News news = News::change);
 
     Store& store_;
+    const Pulse& pulse_;
     Send send_;
+    Body body_;
     bool holds_answers_;
 };
 

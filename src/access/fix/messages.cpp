@@ -31,7 +31,7 @@ Status status_of(const Ticket& ticket) {
 }
 
 // The ClOrdID and the OrigClOrdID.
-std::pair<std::string, std::string> names_in(const Ticket& ticket, ExecType type) {
+std::pair<std::string_view, std::string_view> names_in(const Ticket& ticket, ExecType type) {
     const std::string& in_force = ticket.in_force().name;
     const bool about_cancel = type == ExecType::pending_cancel || type == ExecType::cancelled;
     if (about_cancel && !ticket.cancel_name.empty()) return {ticket.cancel_name, in_force};
@@ -46,7 +46,7 @@ Result<Price> price_in(const std::string& text, std::string_view name) {
 }
 
 Result<Price> read_price(const Incoming& message) {
-    const std::string& type = message.field(tag::ord_type);
+    const std::string_view type = message.field(tag::ord_type);
     const std::string& text = message.field(tag::price);
     if (type == "1" || type == "3") {
         if (text.empty() || client::parse_decimal(text) == 0) return market_price;
@@ -58,7 +58,7 @@ Result<Price> read_price(const Incoming& message) {
 }
 
 Result<Price> read_stop(const Incoming& message) {
-    const std::string& type = message.field(tag::ord_type);
+    const std::string_view type = message.field(tag::ord_type);
     const std::string& text = message.field(tag::stop_px);
     if (type == "3" || type == "4") {
         if (text.empty()) return failure("a stop order needs a StopPx(99)");
@@ -119,17 +119,36 @@ Result<Handling> read_handling(const Incoming& message) {
     return handling;
 }
 
-void describe(const Handling& handling, const Leg& leg, std::vector<Field>& fields) {
-    fields.push_back({tag::time_in_force, letter(times_in_force.at(raw(handling.time_in_force)))});
+void describe_terms(const Ticket& ticket, Body& body) {
+    const Leg& leg = ticket.in_force();
+    body.add(tag::account, ticket.account);
+    ticket.number == 0 ? body.add(tag::order_id, "NONE") : body.add(tag::order_id, ticket.number);
+    if (client::IdText room; leg.id != OrderId{})
+        body.add(tag::secondary_order_id, client::text_of(leg.id, room));
+    body.add(tag::order_qty, leg.quantity);
+    const Price limit = leg.price;
+    const Price price =
+        limit == market_price && !ticket.worst_prices.empty() ? ticket.worst_prices.front() : limit;
+    const Handling handling = ticket.handlings.empty() ? Handling{} : ticket.handlings.front();
     if (handling.is_stop()) {
-        fields.push_back({tag::ord_type, leg.price == market_price ? "3" : "4"});
-        fields.push_back({tag::stop_px, client::decimal_of(handling.stop_price)});
+        body.add(tag::ord_type, limit == market_price ? '3' : '4');
+    } else if (price != limit) {
+        body.add(tag::ord_type, '1');
     }
-    if (handling.display_quantity != 0) {
-        fields.push_back({tag::max_floor, std::to_string(handling.display_quantity)});
+    if (price != market_price) body.add(tag::price, price);
+    // A report must have both, although an unknown order has neither. These say "undisclosed".
+    body.add(tag::side, is_side(ticket.side) ? ticket.side.front() : '7');
+    body.add(tag::symbol, ticket.symbol.empty() ? "[N/A]" : std::string_view(ticket.symbol));
+    for (const Field& field : ticket.naming) {
+        if (field.tag != tag::ex_destination) body.add(field.tag, field.value);  // Not in a report.
     }
-    fields.push_back({tag::expire_date, expire_date_of(handling)});
-    if (handling.post_only) fields.push_back({tag::exec_inst, "6"});
+    if (ticket.expires_us != 0) body.add(tag::expire_time, timestamp_of(ticket.expires_us));
+    if (ticket.handlings.empty()) return;
+    body.add(tag::time_in_force, times_in_force.at(raw(handling.time_in_force)));
+    if (handling.is_stop()) body.add(tag::stop_px, handling.stop_price);
+    if (handling.display_quantity != 0) body.add(tag::max_floor, handling.display_quantity);
+    body.add(tag::expire_date, expire_date_of(handling));
+    if (handling.post_only) body.add(tag::exec_inst, '6');
 }
 
 // A rejection goes back the way that its message came.
@@ -146,10 +165,9 @@ Outgoing addressed_back(Outgoing reply, const Incoming& message) {
 
 }  // namespace
 
-Result<Instruction> read_instruction(const Incoming& message) {
-    Instruction instruction;
+Result<> read_instruction(const Incoming& message, Instruction& instruction) {
     Order& order = instruction.order;
-    const std::string& side = message.field(tag::side);
+    const std::string_view side = message.field(tag::side);
     if (side != "1" && side != "2" && side != "5" && side != "6") {
         return failure("Side(54) must be 1, 2, 5 or 6");
     }
@@ -175,7 +193,7 @@ Result<Instruction> read_instruction(const Incoming& message) {
             "MaxFloor(111) and ExecInst(18) 6 need a limit order that may rest, and a stop can't "
             "be post-only, at the open or at the close");
     }
-    const std::string& effect = message.field(tag::position_effect);
+    const std::string_view effect = message.field(tag::position_effect);
     if (!effect.empty() && effect != "O" && effect != "C") {
         return failure("PositionEffect(77) must be O or C");
     }
@@ -186,15 +204,12 @@ Result<Instruction> read_instruction(const Incoming& message) {
     if (!venue_data || !patience_us) return failure("tags 20001 and 20002 must be whole numbers");
     order.venue_data = *venue_data;
     instruction.patience = std::min<std::uint64_t>(*patience_us, client::patience_max / 1us) * 1us;
-    const std::string& wants_room = message.field(tag::wants_room);
+    const std::string_view wants_room = message.field(tag::wants_room);
     if (!wants_room.empty() && wants_room != "Y" && wants_room != "N") {
         return failure("tag 20003 must be Y or N");
     }
     instruction.wants_room = wants_room == "Y";
-    return order_labels(message).map([&](Labels labels) {
-        instruction.labels = std::move(labels);
-        return std::move(instruction);
-    });
+    return read_order_labels(message, instruction.labels);
 }
 
 std::string expire_date_of(const Handling& handling) {
@@ -211,7 +226,8 @@ Sequence sequence_in(const Incoming& message, int tag) {
 }
 
 bool is_repeat(const Incoming& message) {
-    return message.field(tag::poss_dup_flag) == "Y" || message.field(tag::poss_resend) == "Y";
+    return std::string_view(message.field(tag::poss_dup_flag)) == "Y" ||
+           std::string_view(message.field(tag::poss_resend)) == "Y";
 }
 
 std::string text_of(Reason reason) {
@@ -236,64 +252,33 @@ int ord_rej_reason(Reason reason) {
     }
 }
 
-Outgoing execution_report(const Ticket& ticket, ExecType type) {
+void write_report(Ticket& ticket, ExecType type, const Particulars& particulars, Body& body) {
     const Leg& leg = ticket.in_force();
-    auto [name, original_name] = names_in(ticket, type);
+    const auto [name, original_name] = names_in(ticket, type);
     const Quantity filled = ticket.filled - ticket.undone;
     const double value = ticket.value - ticket.undone_value;
-    const Price average = filled == 0 ? Price{} : price_near(value / static_cast<double>(filled));
-    Outgoing report{'8'};
-    report.fields.reserve(20);
-    const auto add = [&](int tag, std::string value) {
-        report.fields.push_back({tag, std::move(value)});
-    };
-    add(tag::account, ticket.account);
-    add(tag::avg_px, client::decimal_of(average));
-    add(tag::cl_ord_id, std::move(name));
-    add(tag::cum_qty, std::to_string(filled));
-    add(tag::order_id, std::to_string(ticket.number));
-    add(tag::order_qty, std::to_string(leg.quantity));
-    add(tag::ord_status, letter(status_of(ticket)));
-    add(tag::orig_cl_ord_id, std::move(original_name));
-    if (leg.price != market_price) {
-        add(tag::price, client::decimal_of(leg.price));
-    } else if (!ticket.worst_prices.empty() && ticket.worst_prices.front() != market_price) {
-        add(tag::ord_type, "1");
-        add(tag::price, client::decimal_of(ticket.worst_prices.front()));
+    if (ticket.terms.empty()) {
+        describe_terms(ticket, body.clear());
+        ticket.terms = body.text();
+    } else {
+        body.clear().add_fields(ticket.terms);
     }
-    // A report must have both, although an unknown order has neither. These say "undisclosed".
-    add(tag::side, is_side(ticket.side) ? ticket.side : "7");
-    add(tag::symbol, ticket.symbol.empty() ? "[N/A]" : ticket.symbol);
-    add(tag::text, ticket.text);
-    add(tag::exec_type, letter(type));
-    add(tag::leaves_qty, std::to_string(ticket.ended() ? 0 : leg.quantity - ticket.filled));
-    if (leg.id != OrderId{}) add(tag::secondary_order_id, client::text_of(leg.id));
-    if (!ticket.handlings.empty()) describe(ticket.handlings.front(), leg, report.fields);
-    for (const Field& field : ticket.naming) {
-        if (field.tag != tag::ex_destination) report.fields.push_back(field);  // Not in a report.
+    filled == 0 ? body.add(tag::avg_px, '0')
+                : body.add(tag::avg_px, price_near(value / static_cast<double>(filled)));
+    body.add(tag::cl_ord_id, particulars.name.empty() ? name : particulars.name);
+    body.add(tag::cum_qty, filled).add(tag::exec_id, particulars.exec_id);
+    if (const auto& trade = particulars.trade) {
+        if (type != ExecType::trade) body.add(tag::exec_ref_id, trade->exec_id);
+        body.add(tag::last_px, trade->price).add(tag::last_qty, trade->quantity);
     }
-    if (ticket.expires_us != 0) add(tag::expire_time, timestamp_of(ticket.expires_us));
-    return report;
-}
-
-Outgoing duplicate_report(const Ticket& ticket, const Incoming& message) {
-    Outgoing report = execution_report(ticket, ExecType::rejected);
-    report.fields.push_back({tag::cl_ord_id, message.field(tag::cl_ord_id)});
-    report.fields.push_back({tag::ord_rej_reason, "6"});
-    report.fields.push_back({tag::text, "the ClOrdID is in use; OrdStatus is that order's"});
-    return report;
-}
-
-Outgoing unknown_order_report(const Incoming& message) {
-    const Ticket ticket{.symbol = message.field(tag::symbol),
-                        .side = message.field(tag::side),
-                        .status = Status::rejected,
-                        .legs = {{.name = message.field(tag::cl_ord_id)}},
-                        .text = "unknown order"};
-    Outgoing report = execution_report(ticket, ExecType::status);
-    report.fields.push_back({tag::order_id, "NONE"});
-    report.fields.push_back({tag::ord_rej_reason, "5"});
-    return report;
+    body.add(tag::ord_status, raw(status_of(ticket)));
+    body.add(tag::orig_cl_ord_id, original_name);
+    body.add(tag::text, particulars.text.empty() ? ticket.text : particulars.text);
+    if (particulars.reject_reason != 0) body.add(tag::ord_rej_reason, particulars.reject_reason);
+    body.add(tag::exec_type, raw(type));
+    body.add(tag::leaves_qty, ticket.ended() ? 0 : leg.quantity - ticket.filled);
+    if (type == ExecType::restated) body.add(tag::exec_restatement_reason, 99);
+    body.add(tag::ord_status_req_id, particulars.status_request);
 }
 
 Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& name,

@@ -4,6 +4,7 @@
 #include "base/result.h"
 #include "fix/ticket.h"
 #include "fix_codec/dictionary.h"
+#include "fix_codec/writer.h"
 #include "headroom/labels.h"
 
 namespace headroom::fix {
@@ -17,7 +18,7 @@ struct Instruction {
     std::int64_t expires_us = 0;  // ExpireTime.
 };
 // An error names the tag.
-Result<Instruction> read_instruction(const Incoming& message);
+Result<> read_instruction(const Incoming& message, Instruction& instruction);
 
 // ExpireDate, or nothing if it has no last day.
 std::string expire_date_of(const Handling& handling);
@@ -28,11 +29,17 @@ Sequence sequence_in(const Incoming& message, int tag);
 bool is_repeat(const Incoming& message);
 std::string text_of(Reason reason);  // Such as "block: no_headroom".
 
-// The ticket as it stands. The caller adds the ExecID.
-Outgoing execution_report(const Ticket& ticket, ExecType type);
-// Says that a ClOrdID was used before, and gives the status of the order that has it.
-Outgoing duplicate_report(const Ticket& ticket, const Incoming& message);
-Outgoing unknown_order_report(const Incoming& message);
+// What an execution report has beyond its ticket, or in place of the ticket's own.
+struct Particulars {
+    std::uint64_t exec_id = 0;
+    std::string_view name;
+    std::string_view text;
+    int reject_reason = 0;
+    std::string_view status_request;
+    std::optional<Execution> trade;  // With the ExecID of the fill that it undoes, if it does.
+};
+// The ticket as it stands.
+void write_report(Ticket& ticket, ExecType type, const Particulars& particulars, Body& body);
 // `ticket` is null for an unknown order.
 Outgoing cancel_reject(const Ticket* ticket, Change change, const std::string& name,
                        const std::string& original_name, Objection objection, std::string text);

@@ -8,7 +8,7 @@
 
 #include <filesystem>
 
-#include "fix/session_log.h"
+#include "fix/entries.h"
 
 namespace headroom::fix {
 

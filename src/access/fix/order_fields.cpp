@@ -46,24 +46,25 @@ bool is_default(const Field& field) {
     }
 }
 
-bool is_accepted(const Field& field, bool is_mass_cancel) {
-    const auto is_in = [&](const auto& tags) {
-        return std::ranges::find(tags, field.tag) != tags.end();
-    };
-    if (is_header_tag(field.tag)) return !is_in(unsupported_in_header);
+bool is_accepted(int tag, bool is_mass_cancel) {
+    const auto is_in = [&](const auto& tags) { return std::ranges::find(tags, tag) != tags.end(); };
+    if (is_header_tag(tag)) return !is_in(unsupported_in_header);
     if (is_mass_cancel ? is_in(honoured_in_mass_cancel) : is_in(honoured)) return true;
-    return is_naming_tag(field.tag) || is_trailer_tag(field.tag) || is_in(times) ||
-           reach_of(field.tag) != Reach::none || is_default(field);
+    return is_naming_tag(tag) || is_trailer_tag(tag) || is_in(times) ||
+           reach_of(tag) != Reach::none;
 }
 
 }  // namespace
 
 Result<> check_fields(const Incoming& request) {
-    const bool is_mass_cancel = request.field(tag::msg_type) == "q";
+    const bool is_mass_cancel = std::string_view(request.field(tag::msg_type)) == "q";
+    static const TagSet is_usual = TagSet::of([](int tag) { return is_accepted(tag, false); });
     constexpr std::size_t named_max = 16;
     std::vector<int> refused;
     for (const Field& field : request.fields) {
-        if (is_accepted(field, is_mass_cancel) || std::ranges::count(refused, field.tag) != 0)
+        if (is_usual(field.tag) && !is_mass_cancel) continue;
+        if (is_accepted(field.tag, is_mass_cancel) || is_default(field) ||
+            std::ranges::count(refused, field.tag) != 0)
             continue;
         refused.push_back(field.tag);
         if (refused.size() == named_max) break;

@@ -5,7 +5,6 @@ namespace {
 
 // The search goes on without it, and its next turn finds the reply.
 constexpr int ticks_per_turn_max = 4;
-constexpr int adopted_per_tick_max = 512;
 
 bool is_settled(const lookup::Reply& leg) {
     const Outcome& outcome = leg.outcome;
@@ -26,26 +25,30 @@ std::optional<Quantity> rested_under(const Ticket& ticket, const Leg& leg) {
 void Orphans::adopt_all() {
     for (Round* round : {&open_, &unfilled_, &filled_})
         *round = {round->legs_max, round->orphans_max};
-    for (const std::uint64_t number : store_.open_tickets()) open_.waiting.push_back({number});
-    unadopted_through_ = store_.tickets().empty() ? 0 : store_.tickets().rbegin()->first;
+    const std::vector<Ticket*> tickets = store_.tickets_at_hand();
+    for (auto next = tickets.rbegin(); next != tickets.rend(); ++next) adopt(**next);
+    last_orphan_ = store_.last_number();
+    unread_before_ = UINT64_MAX;
+}
+
+void Orphans::adopt(const StoredTicket& ticket) {
+    Round* round = round_for(ticket);
+    if (round == &open_) return open_.waiting.push_front({ticket.number});
+    if (round != nullptr && round->waiting.size() < round->orphans_max)
+        round->waiting.push_back({ticket.number});
 }
 
 void Orphans::adopt_some_ended() {
-    const auto& tickets = store_.tickets();
-    auto next = std::reverse_iterator(tickets.upper_bound(unadopted_through_));
-    for (int count = 0; next != tickets.rend(); ++next) {
-        unadopted_through_ = next->first;
-        if (++count > adopted_per_tick_max) return;
-        Round* round = next->second.closed() ? round_for(next->second) : nullptr;
-        if (round != nullptr && round->waiting.size() < round->orphans_max) {
-            round->waiting.push_front({next->first});
-        }
-    }
-    unadopted_through_ = 0;
+    const Bytes records = store_.annals().turn_back(unread_before_);
+    if (records.empty()) unread_before_ = 0;
+    for_each_record(records, [&](Kind kind, Bytes record) {
+        if (kind != Kind::ticket || number_in(record) > last_orphan_) return;
+        if (const auto ticket = ticket_in(record)) adopt(*ticket);
+    });
 }
 
 // Null if nothing more can be expected of it.
-Orphans::Round* Orphans::round_for(const Ticket& ticket) {
+Orphans::Round* Orphans::round_for(const StoredTicket& ticket) {
     if (!ticket.closed()) return &open_;
     if (ticket.status == Status::rejected) return nullptr;
     if (ticket.filled != 0) return &filled_;
@@ -109,7 +112,7 @@ void Orphans::advance(Round& round) {
 }
 
 void Orphans::on_tick() {
-    if (unadopted_through_ != 0) adopt_some_ended();
+    if (unread_before_ != 0 && store_.annals().is_ready()) adopt_some_ended();
     for (Round* round : {&unfilled_, &filled_, &open_}) advance(*round);
 }
 

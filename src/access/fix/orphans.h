@@ -43,8 +43,9 @@ private:
         std::vector<Turn> turns;
     };
 
+    void adopt(const StoredTicket& ticket);
     void adopt_some_ended();
-    Round* round_for(const Ticket& ticket);
+    Round* round_for(const StoredTicket& ticket);
     void advance(Round& round);
     bool follow(Turn& turn, Ticket& ticket);
     void queue(const Orphan& orphan, const Ticket& ticket);
@@ -56,7 +57,9 @@ private:
     Round open_{.legs_max = 512};
     Round unfilled_{.legs_max = 32, .orphans_max = 100'000};
     Round filled_{.legs_max = 32, .orphans_max = 1 << 19};  // As many as a living gateway follows.
-    std::uint64_t unadopted_through_ = 0;  // Closed tickets are taken a few a tick, newest first.
+    // The annals are gone through a page a tick, newest first.
+    std::uint64_t last_orphan_ = 0;
+    std::uint64_t unread_before_ = 0;
 };
 
 }  // namespace headroom::fix

@@ -1,187 +1,274 @@
 #include "fix/outbox.h"
 
-#include "fix/resend.h"
+#include "fix_codec/dictionary.h"
 #include "fix_codec/tags.h"
+#include "fix_codec/writer.h"
 
 namespace headroom::fix {
 namespace {
 
-// An Outgoing's own layout is free to change.
-struct StoredOwed {
-    std::int64_t place = 0;
-    char type = 0;
-    std::vector<std::pair<std::int32_t, std::string>> fields;
-};
-
-StoredOwed stored(std::int64_t place, const Outgoing& message) {
-    StoredOwed record{place, message.type};
-    for (const Field& field : message.fields) record.fields.emplace_back(field.tag, field.value);
-    return record;
-}
-
-// The reply to a ClOrdID that is in use has an end's type, and a client may ask for any number.
-bool tells_of_trade_or_end(std::string_view text) {
-    constexpr std::string_view exec_type =
-        "\001"
-        "150=";
-    constexpr std::string_view types = "48FGH";
-    const std::size_t at = text.find(exec_type);
-    return at != std::string_view::npos &&
-           types.find(text[at + exec_type.size()]) != std::string_view::npos &&
-           text.find(
-               "\001"
-               "103=6\001") == std::string_view::npos;
-}
+// And as many as were used in the last such time, so that no answer waits even for a slow save.
+constexpr Sequence reserved_ahead_min = 10'000;
+constexpr Duration reserved_for = 250ms;
+constexpr std::size_t tidied_per_turn = 32;
 
 }  // namespace
 
 void Outbox::replay(Kind kind, Bytes record) {
+    MessageHead head;
     if (kind == Kind::reset) {
-        kept_.clear();
-        untold_.clear();
+        older_.clear();
     } else if (kind == Kind::untold || kind == Kind::unconfirmed || kind == Kind::told) {
         const Sequence sequence = wire::decode<std::int32_t>(record).value_or(0);
-        untold_[sequence] = kind == Kind::unconfirmed;
-        if (kind == Kind::told) untold_.erase(sequence);
-    } else if (kind == Kind::undated_message) {
-        if (auto message = wire::decode<std::pair<std::int32_t, std::string>>(record)) {
-            kept_[message->first] = {std::move(message->second)};
-        }
-    } else if (kind == Kind::message) {
-        if (auto message = wire::decode<std::pair<std::int32_t, Kept>>(record)) {
-            kept_[message->first] = std::move(message->second);
-        }
+        const Receipt lacking = kind == Kind::untold ? Receipt::untold : Receipt::unconfirmed;
+        replay({sequence, sequence + 1, kind == Kind::told ? Receipt::told : lacking});
+    } else if (kind == Kind::whole_message) {
+        replay_whole(record);
+    } else if (kind == Kind::receipts) {
+        replay(wire::decode<Receipts>(record).value_or(Receipts{}));
     } else if (kind == Kind::reserved) {
-        reserved_before_ = wire::decode<std::int32_t>(record).value_or(reserved_before_);
-    } else if (kind == Kind::posted) {
-        if (const auto place = wire::decode<std::int64_t>(record)) owed_.erase(*place);
-    } else if (auto owed = kind == Kind::owed ? wire::decode<StoredOwed>(record) : std::nullopt) {
-        Outgoing& message = owed_[owed->place].message = {owed->type};
-        for (auto& [tag, value] : owed->fields) message.fields.push_back({tag, std::move(value)});
+        reserved_before_ = wire::decode<Sequence>(record).value_or(reserved_before_);
+    } else if (kind == Kind::era) {
+        era_ = wire::decode<Era>(record).value_or(era_);
+    } else if ((kind == Kind::message || kind == Kind::owed) && wire::take(record, head)) {
+        auto& all = kind == Kind::owed ? replayed_owed_ : older_;
+        all.insert_or_assign(all.end(), head.sequence, Kept{head, texts_.add(text_in(record))});
+    } else if (kind == Kind::posted && wire::take(record, head)) {
+        // If it was owed before the journal's start, a rewrite has it further on.
+        auto owed = replayed_owed_.extract(wire::decode<std::int64_t>(record).value_or(0));
+        if (!owed) return;
+        older_.insert_or_assign(older_.end(), head.sequence,
+                                Kept{head, std::move(owed.mapped().fields)});
     }
 }
 
-void Outbox::resume(bool are_dated) {
-    if (!are_dated) {
-        for (auto& [sequence, kept] : kept_) kept.kept_ns = clock_ns_;
+void Outbox::replay(const Receipts& receipts) {
+    for (auto at = older_.lower_bound(receipts.first);
+         at != older_.end() && at->first < receipts.end; ++at) {
+        at->second.head.receipt = receipts.receipt;
     }
-    next_outgoing = std::max<Sequence>(next_outgoing, std::exchange(reserved_before_, 0));
-    std::erase_if(untold_, [&](const auto& each) { return !kept_.contains(each.first); });
-    for (auto& [place, owed] : owed_) owed.message.fields.push_back({tag::poss_resend, "Y"});
 }
 
-void Outbox::keep(Sequence sequence, const std::string& text) {
-    const auto kept = kept_.insert_or_assign(kept_.end(), sequence, Kept{text, clock_ns_});
-    log_.append(Kind::message, *kept);
+void Outbox::replay_whole(Bytes record) {
+    const auto stored = wire::decode<std::pair<std::int32_t, std::string>>(record);
+    const auto message = stored ? parse(stored->second) : std::nullopt;
+    if (!message || is_session_type(message->field(tag::msg_type))) return;
+    constexpr std::array envelope{tag::begin_string,   tag::body_length,    tag::msg_type,
+                                  tag::msg_seq_num,    tag::sender_comp_id, tag::sending_time,
+                                  tag::target_comp_id, tag::check_sum};
+    Body body;
+    for (const Field& field : message->fields) {
+        if (std::ranges::count(envelope, field.tag) == 0) body.add(field.tag, field.value);
+    }
+    const MessageHead head{
+        .sequence = stored->first,
+        .sent_ms = parse_timestamp(message->field(tag::sending_time)).value_or(0) / 1000,
+        .type = message->field(tag::msg_type)[0],
+        .lasts = is_trade_or_end(static_cast<ExecType>(message->field(tag::exec_type)[0]))};
+    older_[head.sequence] = {head, texts_.add(body.text())};
 }
 
-std::optional<Outbox::Message> Outbox::first_kept_from(Sequence sequence) const {
-    const auto at = kept_.lower_bound(sequence);
-    return at != kept_.end() ? std::optional(Message{at->first, at->second.text}) : std::nullopt;
+void Outbox::resume(std::int64_t wall_ns) {
+    if (era_.base == 0) era_.base = wall_ns;  // Clear of any earlier session's.
+    counted_from_ = next_outgoing = std::max(next_outgoing, std::exchange(reserved_before_, 0));
+    for (auto& [sequence, kept] : std::exchange(older_, {})) recent_.push_back(std::move(kept));
+    for (const auto& [place, owed] : std::exchange(replayed_owed_, {})) {
+        owed_.push_back({owed.head, flagged(owed.fields)});
+        next_place_ = place + 1;
+    }
 }
 
-void Outbox::note_untold(Sequence sequence, bool may_have_left) {
-    untold_.insert_or_assign(untold_.end(), sequence, may_have_left);
-    log_.append(may_have_left ? Kind::unconfirmed : Kind::untold, std::int32_t(sequence));
+Text Outbox::flagged(const Text& fields) {
+    constexpr std::string_view poss_resend = "97=Y\001";
+    if (fields.view.starts_with(poss_resend)) return fields;
+    return texts_.add(std::string(poss_resend).append(fields.view));
 }
 
-void Outbox::note_told(Sequence sequence) {
-    if (untold_.erase(sequence) != 0) log_.append(Kind::told, std::int32_t(sequence));
+void Outbox::append(Kind kind, const Kept& kept) {
+    log_.append(kind, bytes_of(kept.head), bytes_of(kept.fields.view));
 }
+
+void Outbox::keep(Sequence sequence, const Letter& letter, std::int64_t sent_us, bool leaves) {
+    Kept& kept = recent_.emplace_back();
+    kept.head = {sequence, sent_us / 1000, letter.type.front(),
+                 leaves ? Receipt::unconfirmed : Receipt::untold, letter.lasts};
+    if (!owed_.empty() && owed_.front().fields.view.data() == letter.fields.data()) {
+        log_.append(Kind::posted, bytes_of(kept.head), bytes_of(owed_.front().head.sequence));
+        kept.fields = std::move(owed_.front().fields);
+        owed_.pop_front();
+    } else {
+        kept.fields = texts_.add(letter.fields);
+        append(Kind::message, kept);
+    }
+    kept.needs = log_.appended();
+}
+
+Outbox::Kept* Outbox::first_from(Sequence sequence) {
+    if (recent_.empty() || sequence < recent_.front().head.sequence) {
+        if (const auto old = older_.lower_bound(sequence); old != older_.end()) return &old->second;
+    }
+    if (recent_.empty() || sequence > recent_.back().head.sequence) return nullptr;
+    // It is no further from the end than its number is, and mostly just so far.
+    const auto first =
+        recent_.end() - std::min(recent_.back().head.sequence - sequence + 1, std::ssize(recent_));
+    if (first->head.sequence >= sequence) return &*first;
+    return &*std::partition_point(first, recent_.end(),
+                                  [&](const Kept& kept) { return kept.head.sequence < sequence; });
+}
+
+std::optional<Outbox::Message> Outbox::first_kept_from(Sequence sequence) {
+    const Kept* kept = first_from(sequence);
+    if (kept == nullptr || kept->head.sequence != sequence) {
+        Bytes record = annals_.first_message_from(era_.base + sequence);
+        MessageHead head;
+        if (wire::take(record, head) &&
+            (kept == nullptr || head.sequence - era_.base < kept->head.sequence)) {
+            return Message{head.sequence - era_.base, head.type, text_in(record),
+                           head.sent_ms * 1000};
+        }
+    }
+    if (kept == nullptr) return std::nullopt;
+    return Message{kept->head.sequence, kept->head.type, kept->fields.view,
+                   kept->head.sent_ms * 1000};
+}
+
+void Outbox::note(Sequence sequence, Receipt receipt) {
+    Kept* kept = first_from(sequence);
+    if (kept == nullptr || kept->head.sequence != sequence) return;
+    kept->head.receipt = receipt;
+    if (receipt == Receipt::told && !older_.empty()) older_.erase(sequence);
+    if (sequence != unlogged_.end || receipt != unlogged_.receipt) {
+        append_receipts();
+        unlogged_ = {sequence, sequence, receipt};
+    }
+    ++unlogged_.end;
+}
+
+void Outbox::append_receipts() {
+    if (unlogged_.first != unlogged_.end) log_.append(Kind::receipts, bytes_of(unlogged_));
+    unlogged_.first = unlogged_.end;
+}
+
+// One that only the annals had is now known to be lacking, and so must outlive a reset.
+void Outbox::note_resent(Sequence sequence) {
+    const Kept* kept = first_from(sequence);
+    if (kept != nullptr && kept->head.sequence == sequence)
+        return note(sequence, Receipt::unconfirmed);
+    const auto message = first_kept_from(sequence);
+    if (!message || (!recent_.empty() && sequence > recent_.front().head.sequence)) return;
+    append_receipts();
+    append(Kind::message, older_[sequence] = {{sequence, message->sent_us / 1000, message->type,
+                                               Receipt::unconfirmed, true},
+                                              texts_.add(message->fields)});
+}
+
+void Outbox::note_told(Sequence sequence) { note(sequence, Receipt::told); }
 
 void Outbox::confirm_before(Sequence sequence) {
-    for (auto next = untold_.begin(); next != untold_.end() && next->first < sequence;) {
-        const auto [earlier, may_have_left] = *next++;
-        if (may_have_left) note_told(earlier);
+    for (const Kept* kept = first_from(0); kept != nullptr && kept->head.sequence < sequence;) {
+        const MessageHead head = kept->head;
+        if (head.receipt == Receipt::unconfirmed) note_told(head.sequence);
+        kept = first_from(head.sequence + 1);
     }
 }
 
 // No ResendRequest can reach the untold ones any more. The client may have had some after all.
 void Outbox::reset() {
-    Numbering::reset();
-    std::int64_t place = (owed_.empty() ? 0 : owed_.begin()->first) - std::ssize(untold_);
-    for (const auto& [sequence, may_have_left] : std::exchange(untold_, {})) {
-        const auto kept = kept_.find(sequence);
-        auto first = kept != kept_.end() ? parse(kept->second.text) : std::nullopt;
-        if (!first) continue;
-        const Owed& owed = owed_[place] = {repeat_of(std::move(*first), {{tag::poss_resend, "Y"}})};
-        log_.append(Kind::owed, stored(place++, owed.message));
+    std::vector<Kept> untold;
+    for (const Kept* kept = first_from(0); kept != nullptr;
+         kept = first_from(kept->head.sequence + 1)) {
+        if (kept->head.receipt != Receipt::told)
+            untold.push_back({kept->head, flagged(kept->fields)});
     }
-    kept_.clear();
-    reserved_before_ = recent_from_ = 0;
+    for (auto again = untold.rbegin(); again != untold.rend(); ++again) {
+        again->head.sequence = (owed_.empty() ? next_place_ : owed_.front().head.sequence) - 1;
+        append(Kind::owed, owed_.emplace_front(std::move(*again)));
+    }
+    era_ = {era_.base + next_outgoing};
+    Numbering::reset();
+    recent_.clear();
+    older_.clear();
+    unlogged_ = {};
+    reserved_before_ = rewritten_before_ = counted_from_ = 0;
     reservations_.clear();
     log_.append(Kind::reset);
+    log_.append(Kind::era, bytes_of(era_));
 }
 
 Outbox::Position Outbox::reserve() {
-    const auto ahead = [&](std::int64_t count) {
-        return static_cast<std::int32_t>(std::min<std::int64_t>(next_outgoing + count, INT32_MAX));
-    };
-    if (reserved_before_ < ahead(reserved_ahead / 2)) {
-        log_.append(Kind::reserved, reserved_before_ = ahead(reserved_ahead));
+    const Sequence ahead = reserved_ahead_min + used_lately_;
+    if (reserved_before_ < next_outgoing + ahead / 2) {
+        log_.append(Kind::reserved, bytes_of(reserved_before_ = next_outgoing + ahead));
         reservations_.push_back({reserved_before_, log_.appended()});
     }
     while (reservations_.front().before < next_outgoing) reservations_.pop_front();
     return reservations_.front().position;
 }
 
+void Outbox::on_tick(Instant now) {
+    if (now < count_at_) return;
+    count_at_ = now + reserved_for;
+    const Sequence used = next_outgoing - std::exchange(counted_from_, next_outgoing);
+    used_lately_ = used > reserved_ahead_min / 10 ? used : 0;
+}
+
 void Outbox::prove_tenure() {
-    reserved_before_ = 0;
-    reservations_.clear();
-    reserve();
+    const Sequence before = std::max(reserved_before_, next_outgoing + reserved_ahead_min);
+    log_.append(Kind::reserved, bytes_of(reserved_before_ = before));
+    reservations_ = {{before, log_.appended()}};
 }
 
 void Outbox::give_back_numbers() {
     reservations_.clear();
-    if (reserved_before_ != 0) log_.append(Kind::reserved, reserved_before_ = 0);
+    if (reserved_before_ != 0) log_.append(Kind::reserved, bytes_of(reserved_before_ = 0));
 }
 
-void Outbox::owe(std::uint64_t ticket, Outgoing message) {
-    std::erase_if(message.fields, [](const Field& field) { return field.value.empty(); });
-    const std::int64_t place = owed_.empty() ? 0 : owed_.rbegin()->first + 1;
-    log_.append(Kind::owed, stored(place, message));
-    owed_.emplace_hint(owed_.end(), place, Owed{std::move(message), ticket, log_.appended()});
-    ++owing_[ticket];
+std::int64_t Outbox::owe(const Letter& letter) {
+    Kept& owed = owed_.emplace_back();
+    owed.head = {.sequence = next_place_, .type = letter.type.front(), .lasts = letter.lasts};
+    owed.fields = texts_.add(letter.fields);
+    append(Kind::owed, owed);
+    owed.needs = log_.appended();
+    return next_place_++;
 }
 
-std::optional<Outgoing> Outbox::take_owed() {
-    if (owed_.empty() || owed_.begin()->second.needs > log_.saved()) return std::nullopt;
-    auto oldest = owed_.extract(owed_.begin());
-    log_.append(Kind::posted, oldest.key());
-    const auto owing = owing_.find(oldest.mapped().ticket);
-    if (owing != owing_.end() && --owing->second == 0) owing_.erase(owing);
-    return std::move(oldest.mapped().message);
+std::optional<Letter> Outbox::next_owed() const {
+    if (owed_.empty() || owed_.front().needs > log_.saved()) return std::nullopt;
+    const Kept& owed = owed_.front();
+    return Letter{type_of(owed.head.type), owed.fields.view, owed.head.lasts};
 }
 
-bool Outbox::must_keep(Sequence sequence, const Kept& kept) const {
-    return sequence >= recent_from_ || untold_.contains(sequence) ||
-           (clock_ns_ - kept.kept_ns <= memory_.count() && tells_of_trade_or_end(kept.text));
-}
-
-void Outbox::begin_rewrite() {
-    rewritten_before_ = 0;
-    recent_from_ = kept_.size() <= recent_max ? 0 : std::prev(kept_.end(), recent_max)->first;
-}
-
-bool Outbox::rewrite(std::size_t count) {
-    auto next = kept_.lower_bound(rewritten_before_);
-    for (; next != kept_.end() && count > 0; --count) {
-        if (!must_keep(next->first, next->second)) {
-            next = kept_.erase(next);
-            continue;
+bool Outbox::tidy() {
+    append_receipts();
+    if (recent_.size() <= recent_max || !annals_.is_ready()) return false;
+    for (std::size_t count =
+             std::min(tidied_per_turn + (recent_.size() - recent_max) / 16, 16 * tidied_per_turn);
+         count > 0; --count) {
+        Kept& kept = recent_.front();
+        if (recent_.size() <= recent_max || kept.needs > log_.saved()) return false;
+        MessageHead head = kept.head;
+        if (head.lasts) {
+            era_.last_in_annals = std::max(era_.last_in_annals, head.sequence);
+            head.sequence += era_.base;
+            annals_.add(head, kept.fields.view);
         }
-        log_.append(Kind::message, *next);
-        if (const auto untold = untold_.find(next->first); untold != untold_.end()) {
-            note_untold(untold->first, untold->second);
-        }
-        ++next;
+        if (head.receipt != Receipt::told)
+            older_.emplace_hint(older_.end(), kept.head.sequence, kept);
+        recent_.pop_front();
     }
-    if (next != kept_.end()) {
-        rewritten_before_ = next->first;
+    return true;
+}
+
+bool Outbox::rewrite() {
+    append_receipts();
+    if (const Kept* kept = first_from(rewritten_before_)) {
+        append(Kind::message, *kept);
+        rewritten_before_ = kept->head.sequence + 1;
         return false;
     }
-    for (const auto& [place, owed] : owed_) log_.append(Kind::owed, stored(place, owed.message));
-    log_.append(Kind::reserved, reserved_before_);
+    for (const Kept& owed : owed_) append(Kind::owed, owed);
+    log_.append(Kind::reserved, bytes_of(reserved_before_));
+    log_.append(Kind::era, bytes_of(era_));
     return true;
 }
 

@@ -8,9 +8,9 @@
 
 #include <map>
 
+#include "fix/annals.h"
 #include "fix/numbering.h"
-#include "fix/session_log.h"
-#include "fix_codec/codec.h"
+#include "fix/texts.h"
 
 namespace headroom::fix {
 
@@ -20,22 +20,22 @@ public:
 
     // So many can be resent, whatever they are.
     static constexpr std::size_t recent_max = 20'000;
-    static constexpr int reserved_ahead = 10'000;
 
-    // `clock_ns` is the store's. A report of a trade or of an order's end is kept for `memory`.
-    Outbox(SessionLog& log, const std::int64_t& clock_ns, Duration memory)
-        : log_(log), clock_ns_(clock_ns), memory_(memory) {}
+    Outbox(SessionLog& log, Annals& annals) : log_(log), annals_(annals) {}
 
     void replay(Kind kind, Bytes record);
-    // After the last record, and with the numbers that were saved. A file's messages are undated.
-    void resume(bool are_dated);
+    // After the last record, and with the numbers that were saved.
+    void resume(std::int64_t wall_ns);
 
-    void keep(Sequence sequence, const std::string& text) override;
-    [[nodiscard]] std::optional<Message> first_kept_from(Sequence sequence) const override;
-    void note_untold(Sequence sequence, bool may_have_left) override;
+    void keep(Sequence sequence, const Letter& letter, std::int64_t sent_us, bool leaves) override;
+    [[nodiscard]] std::optional<Message> first_kept_from(Sequence sequence) override;
+    void note_resent(Sequence sequence) override;
     void note_told(Sequence sequence) override;
     void confirm_before(Sequence sequence) override;
     void reset() override;
+    [[nodiscard]] bool can_resend_from(Sequence sequence) const {
+        return sequence > era_.last_in_annals || annals_.is_ready();
+    }
 
     // The messages that have been numbered may leave once the log has saved up to the result.
     Position reserve();
@@ -45,45 +45,68 @@ public:
     // For a gateway that stops in good order, so that its client meets no gap.
     void give_back_numbers();
 
-    void owe(std::uint64_t ticket, Outgoing message);
-    [[nodiscard]] bool owes_for(std::uint64_t ticket) const { return owing_.contains(ticket); }
+    // Gives its place among those that are owed.
+    std::int64_t owe(const Letter& letter);
+    [[nodiscard]] bool owes(std::int64_t place) const {
+        return !owed_.empty() && place >= owed_.front().head.sequence;
+    }
     [[nodiscard]] std::size_t owed() const { return owed_.size(); }
-    // The oldest, if it is saved. The caller must number it.
-    std::optional<Outgoing> take_owed();
+    // The oldest, if it is saved. It is owed no more once this very letter has been kept.
+    [[nodiscard]] std::optional<Letter> next_owed() const;
 
-    // Appends a few messages again, and forgets those that it need not keep. True after the last.
-    void begin_rewrite();
-    bool rewrite(std::size_t count);
+    void on_tick(Instant now);
+    // Appends the receipts so far, and lets a few old messages go. True if more are due.
+    bool tidy();
+    // Each step appends one message again. True after the last.
+    void begin_rewrite() { rewritten_before_ = 0; }
+    bool rewrite();
 
 private:
     struct Kept {
-        std::string text;
-        std::int64_t kept_ns = 0;
-    };
-    struct Owed {
-        Outgoing message;
-        std::uint64_t ticket = 0;
+        MessageHead head;  // One that is owed has its place for a sequence.
+        Text fields;
         Position needs = 0;
     };
     struct Reservation {
-        std::int32_t before = 0;
+        Sequence before = 0;
         Position position = 0;
     };
+    // From one reset to the next.
+    struct Era {
+        Sequence base = 0;  // What the annals add to its numbers.
+        Sequence last_in_annals = 0;
+    };
+    struct Receipts {
+        Sequence first = 0;
+        Sequence end = 0;
+        Receipt receipt = Receipt::told;
+        std::array<char, 7> padding{};
+    };
 
-    [[nodiscard]] bool must_keep(Sequence sequence, const Kept& kept) const;
+    void replay_whole(Bytes record);
+    void replay(const Receipts& receipts);
+    Kept* first_from(Sequence sequence);
+    void note(Sequence sequence, Receipt receipt);
+    void append_receipts();
+    void append(Kind kind, const Kept& kept);
+    Text flagged(const Text& fields);
 
     SessionLog& log_;
-    const std::int64_t& clock_ns_;
-    const Duration memory_;
-    // Trees, because a hash table would stall every client each time that it grew.
-    std::map<int, Kept> kept_;
-    std::map<int, bool> untold_;  // Some of their sequences. True for one that may have left.
-    std::map<std::int64_t, Owed> owed_;           // In their order. A place may be used again.
-    std::map<std::uint64_t, std::size_t> owing_;  // How many are about each ticket.
-    std::int32_t reserved_before_ = 0;
+    Annals& annals_;
+    Texts texts_;
+    std::deque<Kept> recent_;
+    std::map<Sequence, Kept> older_;  // Only those that the client may lack.
+    std::deque<Kept> owed_;
+    std::map<std::int64_t, Kept> replayed_owed_;
+    std::int64_t next_place_ = 1;  // A place may be used again.
+    Receipts unlogged_;
+    Era era_;
+    Sequence reserved_before_ = 0;
     std::deque<Reservation> reservations_;
-    int rewritten_before_ = 0;
-    int recent_from_ = 0;
+    Sequence used_lately_ = 0;
+    Sequence counted_from_ = 0;
+    Instant count_at_;
+    Sequence rewritten_before_ = 0;
 };
 
 }  // namespace headroom::fix

@@ -26,8 +26,8 @@ public:
         const bool has_forgotten = store_.may_have_forgotten_any();
         if (!first_logon_ || (!store_.was_taken_over() && !has_forgotten)) return false;
         if (sequence_in(request, tag::msg_seq_num) < first_logon_->sequence) return true;
-        if (store_.clock_ns() - first_logon_->clock_ns > Store::memory.count()) return false;
-        if (request.field(tag::poss_resend) == "Y") return true;
+        if (store_.clock_ns() - first_logon_->clock_ns > memory.count()) return false;
+        if (request.field(tag::poss_resend).starts_with('Y')) return true;
         // Both times are from the client's clock.
         return is_repeat(request) &&
                (has_forgotten || time_in(request, tag::orig_sending_time) <= first_logon_->sent_us);

@@ -8,7 +8,7 @@
 namespace headroom::fix {
 
 // For an order or a replacement. It fails on a value that would reach the venue cut short.
-Result<Labels> order_labels(const Incoming& request);
+Result<> read_order_labels(const Incoming& request, Labels& labels);
 // For a cancel or a mass cancel, which nothing may hold up.
 Labels cancel_labels(const Incoming& request);
 

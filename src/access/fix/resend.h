@@ -3,32 +3,31 @@
 #pragma once
 
 #include "fix/numbering.h"
-#include "fix_codec/codec.h"
+#include "fix_codec/writer.h"
 
 namespace headroom::fix {
-
-// A message that was kept, with `header` in place of its envelope.
-Outgoing repeat_of(Incoming first, std::vector<Field> header);
 
 class Resend {
 public:
     struct Repeat {
         Sequence sequence = 0;
-        Outgoing message;
+        char type = 0;
+        std::string_view fields;
     };
 
     // From `first` to just before `end`.
-    Resend(Sequence first, Sequence end) : unsent_(first), unread_(first), end_(end) {}
+    Resend(Sequence first, Sequence end) : next_(first), end_(end) {}
 
-    // Reads at most one stored message, and may have nothing to send for it yet. A gap fill was
-    // never sent before, so its OrigSendingTime is `sending_time`.
-    std::optional<Repeat> step(const Numbering& store, const std::string& sending_time);
-    [[nodiscard]] bool done() const { return unsent_ >= end_; }
+    // A gap fill was never sent before, so its OrigSendingTime is `sending_time`.
+    Repeat step(Numbering& store, const std::string& sending_time);
+    [[nodiscard]] Sequence next() const { return next_; }
+    [[nodiscard]] bool done() const { return next_ >= end_; }
 
 private:
-    Sequence unsent_;
-    Sequence unread_;
+    Sequence next_;
     Sequence end_;
+    Body body_;
+    Stamp first_sent_;
 };
 
 }  // namespace headroom::fix

@@ -16,7 +16,8 @@ using frontend::Permit;
 using frontend::Session;
 using frontend::Switchboard;
 
-constexpr int steps_per_turn_max = 4;
+constexpr int steps_per_turn_max = 32;
+constexpr int steps_per_catching_up = 8;  // A resend may have to unpack a page of the annals.
 constexpr std::string_view comp_id_stem = "HEADROOM";
 // For its session to be taken. That goes on meanwhile, so a later Logon may find it held.
 constexpr Duration logon_waits_max = 10s;
@@ -77,12 +78,16 @@ public:
     FixConnection& operator=(const FixConnection&) = delete;
 
     bool on_input(Instant now, Bytes& in) override {
+        if (claim_ && !logon_ && !ended) claim_->counterparty->begin_turn(now);
         for (int count = 0; count < steps_per_turn_max && !ended; ++count) {
             if (logon_ && !log_on(now)) break;
             if (claim_) {
                 Counterparty& counterparty = *claim_->counterparty;
                 if (counterparty.must_wait(now, next_ ? &*next_ : nullptr)) break;
-                if (counterparty.catch_up()) continue;
+                if (counterparty.catch_up()) {
+                    count += steps_per_catching_up - 1;
+                    continue;
+                }
                 if (next_) {
                     counterparty.receive(now, *std::exchange(next_, std::nullopt));
                     continue;

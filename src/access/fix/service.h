@@ -25,6 +25,7 @@ struct ServiceOptions {
     WallClock wall_us;
     std::function<void(Severity, const std::string&)> log;
     std::launch reading = std::launch::async;  // Of a session's journal, which may take seconds.
+    std::size_t ended_orders_max = 2'100'000;  // That a session can describe.
 };
 
 class Service : public frontend::Service {

@@ -1,49 +1,14 @@
-// A session's records, on their way to its journal and back.
-//
-//   entry:  | format, begins a batch, ends a batch | size, record | size, record | ... |
+// A session's records, on their way to its journal.
 //
 // A batch counts whole or not at all, so all that a successor reads is of one moment. Most batches
 // are one entry. Each record holds all of what it is about, or changes what an earlier one held.
 #pragma once
 
 #include <deque>
-#include <functional>
 
 #include "fix/keepers.h"
 
 namespace headroom::fix {
-
-// The numbers are stored. Those up to `unconfirmed` are in earlier releases' files too.
-enum class Kind : std::uint8_t {
-    numbers,
-    undated_message,  // Only in those files.
-    reset,
-    ticket,
-    counters,
-    change,
-    untold,
-    told,
-    unconfirmed,
-    owner,
-    reserved,
-    message,
-    owed,
-    posted,
-    pulse,
-};
-
-using RecordVisitor = std::function<void(Kind, Bytes)>;
-
-// Takes a journal's entries in order, from any of them on, and visits each whole batch's records.
-class BatchReader {
-public:
-    explicit BatchReader(RecordVisitor visit) : visit_(std::move(visit)) {}
-    Result<> take(Bytes entry);
-
-private:
-    RecordVisitor visit_;
-    Buffer batch_;
-};
 
 class SessionLog {
 public:
@@ -51,14 +16,10 @@ public:
 
     explicit SessionLog(std::unique_ptr<SessionJournal> journal) : journal_(std::move(journal)) {}
 
-    template <class... Parts>
-    void append(Kind kind, const Parts&... parts) {
-        record_.clear();
-        wire::put(record_, kind);
-        (wire::put(record_, parts), ...);
-        append_record();
-    }
-    // Sends all that has been appended as one batch, unless enough are on their way already.
+    void append(Kind kind, Bytes head = {}, Bytes tail = {});
+    // While enough batches are on their way the next one grows, so busy keepers get fewer.
+    [[nodiscard]] bool can_flush() const { return unsaved_.size() < unsaved_batches_max; }
+    // Sends all that has been appended as one batch.
     void flush();
     // Learns what has been saved.
     void poll();
@@ -71,17 +32,18 @@ public:
     void drop_before(journal::Index entry) { journal_->drop_before(entry); }
 
 private:
+    static constexpr std::size_t unsaved_batches_max = 4;
+
     struct Batch {
         journal::Index last_entry = 0;
         Position end = 0;
+        std::shared_ptr<Entry> first;  // Its memory is used again.
     };
 
-    void append_record();
-
     std::unique_ptr<SessionJournal> journal_;
-    Buffer record_;
-    std::vector<Buffer> unsent_;
+    std::vector<std::shared_ptr<Entry>> unsent_;
     std::deque<Batch> unsaved_;
+    std::vector<std::shared_ptr<Entry>> spare_;
     journal::Index entries_sent_ = 0;
     Position appended_ = 0;
     Position saved_ = 0;

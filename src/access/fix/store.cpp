@@ -6,10 +6,15 @@ namespace {
 // A journal that is not rewritten holds on to the keepers' old segments, whatever else is in them.
 // An idle session's clock is saved only then, so a reboot sets it back by no more.
 constexpr Duration rewritten_every = std::chrono::minutes(15);
-constexpr SessionLog::Position growth_before_rewrite_min = 16 << 20;
-constexpr std::size_t rewritten_per_turn = 32;
+// A successor reads up to so much more than it needs to.
+constexpr SessionLog::Position growth_before_rewrite_min = 48 << 20;
+// And twice what else was appended in that turn, so that it ends under any load.
+constexpr SessionLog::Position rewritten_per_turn = 4 << 10;
 // A rewrite keeps no more than this ahead of the keepers, as new orders' tickets queue behind it.
-constexpr SessionLog::Position rewrite_unsaved_max = 256 << 10;
+constexpr SessionLog::Position rewrite_unsaved_max = 128 << 10;
+constexpr std::size_t moved_per_turn = 16;
+constexpr std::size_t open_max = 2'000'000;
+constexpr std::size_t name_spans_max = 16'000'000;
 // More than a holder can give out beyond what it has saved.
 constexpr std::uint64_t ids_skipped = 1ULL << 32;
 
@@ -17,10 +22,10 @@ constexpr std::uint64_t ids_skipped = 1ULL << 32;
 
 Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
                                            std::unique_ptr<SessionJournal> journal,
-                                           const std::optional<Beginning>& beginning,
-                                           Moment moment) {
+                                           const std::optional<Beginning>& beginning, Moment moment,
+                                           Annals::Options annals) {
     std::vector<Buffer> entries = journal->take_earlier();
-    std::unique_ptr<Store> store(new Store(std::move(journal)));
+    std::unique_ptr<Store> store(new Store(std::move(journal), std::move(annals)));
     BatchReader reader([&](Kind kind, Bytes record) { store->replay(kind, record); });
     for (Buffer& entry : entries) {
         if (auto taken = reader.take(std::exchange(entry, {})); !taken) {
@@ -47,7 +52,6 @@ Result<> Store::begin(const Beginning& beginning, Moment moment) {
                                     [this](Kind kind, Bytes record) { replay(kind, record); });
     if (!read) return tl::unexpected(read.error());
     old_file_ = *read;
-    numbers_.may_lack_requests = 0;
     start_clock(moment);
     if (old_file_ != OldFile::absent || !beginning.has_lost_no_file) {
         numbers_.unsure = 1;
@@ -59,11 +63,17 @@ Result<> Store::begin(const Beginning& beginning, Moment moment) {
 void Store::replay(Kind kind, Bytes record) {
     if (kind == Kind::numbers) {
         numbers_ = wire::decode<Numbers>(record).value_or(numbers_);
+    } else if (kind == Kind::short_numbers) {
+        if (const auto old = wire::decode<NumbersOf<std::int32_t>>(record)) {
+            numbers_ = {old->next_outgoing, old->next_incoming, 0, old->unsure, old->loss_ns};
+        }
     } else if (kind == Kind::counters) {
         counters_ = wire::decode<Counters>(record).value_or(counters_);
+    } else if (kind == Kind::names) {
+        names_.replay(record);
     } else if (kind == Kind::owner) {
         owner_ = wire::decode<Owner>(record).value_or(Owner{});
-    } else if (replay_ticket(kind, record, tickets_) == nullptr) {
+    } else if (replay_ticket(kind, record, replayed_) == nullptr) {
         outbox_.replay(kind, record);
     }
 }
@@ -72,25 +82,23 @@ void Store::resume(const SessionName& name, Moment moment) {
     owner_ = {owner_ ? owner_->client : name.client, moment.boot};
     // The wall clock keeps them clear of the ids of a session that is forgotten.
     const std::uint64_t skipped = was_taken_over_ ? ids_skipped : 0;
-    const std::uint64_t last = tickets_.empty() ? 0 : tickets_.rbegin()->first;
+    const std::uint64_t last = replayed_.empty() ? 0 : replayed_.rbegin()->first;
     const std::uint64_t wall_ns = moment.wall_ns;
     counters_.order_id = std::max({counters_.order_id + skipped, last, wall_ns / 1000});
     counters_.exec_id = std::max(counters_.exec_id + skipped, wall_ns);
     outbox_.next_outgoing = numbers_.next_outgoing;
     outbox_.next_incoming = numbers_.next_incoming;
-    outbox_.resume(was_taken_over_);
-    std::erase_if(tickets_, [&](const auto& entry) {
-        return entry.second.closed() && expired(entry.second.changed_ns);
-    });
-    for (const auto& [number, ticket] : tickets_) {
-        for (const std::string& each : ticket.names) names_[each] = number;
-        file_under_state(ticket);
+    outbox_.resume(moment.wall_ns);
+    annals_.set_owner(wire::encode(*owner_));
+    for (auto& [number, ticket] : std::exchange(replayed_, {})) {
+        if (ticket.closed() && expired(ticket.changed_ns)) continue;
+        if (tickets_.add(std::move(ticket)).closed()) closed_.push_back({number});
     }
-    std::ranges::sort(closed_);
     outbox_.reserve();
+    rewrite_at_ns_ = counters_.clock_ns + rewritten_every.count();
     begin_rewrite();
     // A journal's first batch has all, as the file is never read again.
-    if (!was_taken_over_) continue_rewrite(SIZE_MAX);
+    while (!was_taken_over_ && !rewrite_->ended) rewrite_next();
 }
 
 void Store::start_clock(Moment moment) {
@@ -99,11 +107,11 @@ void Store::start_clock(Moment moment) {
         // Either the last stamp or the wall clock may be ahead, so it starts from the earlier. A
         // stamp of zero stands for never, and must be long past.
         std::int64_t last_ns = numbers_.loss_ns;
-        for (const auto& [number, ticket] : tickets_)
+        for (const auto& [number, ticket] : replayed_)
             last_ns = std::max(last_ns, ticket.changed_ns);
         counters_.clock_ns = std::max(std::min(last_ns, moment.wall_ns), 2 * memory.count());
         numbers_.loss_ns = std::min(numbers_.loss_ns, counters_.clock_ns);
-        for (auto& [number, ticket] : tickets_) {
+        for (auto& [number, ticket] : replayed_) {
             ticket.changed_ns = std::min(ticket.changed_ns, counters_.clock_ns);
         }
     } else if (owner_ && moment.boot != 0 && owner_->boot == moment.boot) {
@@ -112,39 +120,88 @@ void Store::start_clock(Moment moment) {
     counters_.clock_offset_ns = counters_.clock_ns - elapsed_ns;
 }
 
-Ticket& Store::add_ticket() {
-    const std::uint64_t number = ++counters_.order_id;
-    return tickets_.emplace_hint(tickets_.end(), number, Ticket{.number = number})->second;
-}
-
-void Store::add_name(Ticket& ticket, const std::string& name) {
-    ticket.names.push_back(name);
-    names_[name] = ticket.number;
+bool Store::is_full() const {
+    return tickets_.size() >= open_max || names_.size() >= name_spans_max;
 }
 
 Ticket* Store::find(std::uint64_t number) {
-    const auto found = tickets_.find(number);
-    return found == tickets_.end() ? nullptr : &found->second;
+    Ticket* ticket = tickets_.find(number);
+    return ticket != nullptr || number == 0 ? ticket : recall(annals_.find(number));
 }
 
 Ticket* Store::find(const std::string& name) {
-    const auto found = names_.find(name);
-    return found == names_.end() ? nullptr : find(found->second);
+    Ticket* ticket = tickets_.find(name);
+    return ticket != nullptr ? ticket : recall(annals_.find(name));
 }
 
-void Store::file_under_state(const Ticket& ticket) {
-    if (ticket.closed()) {
-        closed_.emplace_back(ticket.changed_ns, ticket.number);
-        open_.erase(ticket.number);
-    } else {
-        open_.insert(open_.end(), ticket.number);
+Ticket* Store::recall(Bytes record) {
+    if (record.empty()) return nullptr;
+    if (Ticket* at_hand = tickets_.find(number_in(record))) return at_hand;
+    auto stored = ticket_in(record);
+    if (!stored || expired(stored->changed_ns)) return nullptr;
+    Ticket& ticket = tickets_.add(std::move(*stored));
+    ticket.is_in_annals = true;
+    closed_.push_back({ticket.number});
+    return &ticket;
+}
+
+bool Store::can_find(std::uint64_t number) const {
+    return annals_.is_ready() || number == 0 || tickets_.find(number) != nullptr;
+}
+
+bool Store::can_find(const std::string& name) const {
+    return annals_.is_ready() || tickets_.find(name) != nullptr || !names_.may_have(name);
+}
+
+bool Store::may_have_had(const std::string& name) const {
+    return names_.may_have_forgotten(name) || (annals_.has_gaps() && names_.may_have(name));
+}
+
+std::vector<Ticket*> Store::tickets_at_hand() {
+    std::vector<Ticket*> all;
+    for (Ticket& ticket : tickets_.places()) {
+        if (ticket.number != 0) all.push_back(&ticket);
     }
+    if (!std::ranges::is_sorted(all, {}, &Ticket::number))
+        std::ranges::sort(all, {}, &Ticket::number);
+    return all;
 }
 
+// A closed one may leave before a rewrite comes to it, so its record can't rest on earlier ones.
 void Store::save(Ticket& ticket) {
     ticket.changed_ns = counters_.clock_ns;
-    file_under_state(ticket);
-    append_change(log_, ticket);
+    append(ticket, ticket.closed());
+}
+
+void Store::save_status(Ticket& ticket) {
+    log_.append(Kind::status, bytes_of(ticket.number), bytes_of(ticket.status));
+}
+
+void Store::append(Ticket& ticket, bool whole) {
+    const Bytes record = record_of(ticket, whole, record_);
+    log_.append(Kind::ticket, record);
+    ticket.logged_to = log_.appended();
+    ticket.is_in_annals = false;
+    if (!ticket.closed()) return;
+    ticket.of_account.unlink();
+    ticket.of_instrument.unlink();
+    closed_.push_back({ticket.number, ticket.logged_to, closed_records_.add(text_in(record))});
+}
+
+// True if more are due.
+bool Store::move_closed() {
+    if (!annals_.is_ready()) return false;
+    for (std::size_t count = std::min(moved_per_turn + closed_.size() / 64, 16 * moved_per_turn);
+         count > 0; --count, closed_.pop_front()) {
+        if (closed_.empty() || closed_.front().logged_to > log_.saved()) return false;
+        Ticket* ticket = tickets_.find(closed_.front().number);
+        if (ticket == nullptr || ticket->logged_to != closed_.front().logged_to) continue;
+        const Bytes made = bytes_of(closed_.front().record.view);
+        if (!ticket->is_in_annals)
+            annals_.add(*ticket, made.empty() ? record_of(*ticket, true, record_) : made);
+        tickets_.remove(*ticket);
+    }
+    return true;
 }
 
 void Store::on_logon() {
@@ -153,74 +210,99 @@ void Store::on_logon() {
 
 void Store::on_tick(Instant now) {
     counters_.clock_ns = std::max(counters_.clock_ns, nanos(now) + counters_.clock_offset_ns);
-    constexpr int tickets_max = 512;
-    for (int count = 0; count < tickets_max && !closed_.empty(); ++count, closed_.pop_front()) {
-        const auto [saved_ns, number] = closed_.front();
-        if (!expired(saved_ns)) return;
-        const Ticket* ticket = find(number);
-        if (ticket == nullptr || !expired(ticket->changed_ns)) continue;
-        for (const std::string& name : ticket->names) {
-            if (find(name) == ticket) names_.erase(name);  // A later order may have it by now.
-        }
-        open_.erase(number);
-        tickets_.erase(number);
-    }
+    outbox_.on_tick(now);
 }
 
 void Store::append_numbers(bool even_unchanged) {
     numbers_.next_outgoing = outbox_.next_outgoing;
     numbers_.next_incoming = outbox_.next_incoming;
     if (even_unchanged || numbers_ != numbers_logged_) {
-        log_.append(Kind::numbers, numbers_logged_ = numbers_);
+        log_.append(Kind::numbers, bytes_of(numbers_logged_ = numbers_));
     }
     if (even_unchanged || counters_.order_id != counters_logged_.order_id ||
         counters_.exec_id != counters_logged_.exec_id) {
-        log_.append(Kind::counters, counters_logged_ = counters_);
+        log_.append(Kind::counters, bytes_of(counters_logged_ = counters_));
     }
 }
 
 void Store::discard_if_spent() {
-    if (is_discarded_ || !tickets_.empty() || log_.saved() != log_.appended()) return;
+    if (is_discarded_ || tickets_.size() != 0 || names_.size() != 0 || !annals_.is_ready() ||
+        !annals_.is_empty() || log_.saved() != log_.appended())
+        return;
     is_discarded_ = true;
+    annals_.drop_before(annals_.first_needed());
     log_.drop_before(log_.next_entry());
 }
 
 bool Store::flush() {
     if (is_discarded_) return false;
     log_.poll();
-    if (!rewrite_ && (log_.appended() >= rewrite_at_ || counters_.clock_ns >= rewrite_at_ns_)) {
+    bool has_more = annals_.poll();
+    has_more |= move_closed();
+    has_more |= outbox_.tidy();
+    if (counters_.clock_ns >= rewrite_at_ns_ && !rewrite_) {
+        rewrite_at_ns_ = counters_.clock_ns + rewritten_every.count();
+        annals_.begin_rewrite();
+        is_rewrite_due_ = has_more = true;
+    }
+    if (!rewrite_ &&
+        (log_.appended() >= rewrite_at_ || (is_rewrite_due_ && !annals_.is_rewriting()))) {
+        is_rewrite_due_ = annals_.is_rewriting();
         begin_rewrite();
     }
-    const bool rewrites =
-        rewrite_ && !rewrite_->ended && log_.appended() - log_.saved() < rewrite_unsaved_max;
-    if (rewrites) continue_rewrite(rewritten_per_turn);
-    append_numbers(false);
-    log_.flush();
-    log_.poll();
-    if (rewrite_ && rewrite_->ended && *rewrite_->ended <= log_.saved()) {
-        log_.drop_before(rewrite_->first_entry);
-        const SessionLog::Position bytes = *rewrite_->ended - rewrite_->began;
-        rewrite_at_ = *rewrite_->ended + std::max(bytes, growth_before_rewrite_min);
-        rewrite_at_ns_ = counters_.clock_ns + rewritten_every.count();
-        rewrite_.reset();
+    if (rewrite_) has_more |= continue_rewrite();
+    if (log_.can_flush()) {
+        append_numbers(false);
+        log_.flush();
+        log_.poll();
     }
-    return rewrites;
+    if (rewrite_ && rewrite_->ended) end_rewrite();
+    flushed_to_ = log_.appended();
+    return has_more;
 }
 
+// The annals may drop only pages whose names this rewrite has as forgotten.
 void Store::begin_rewrite() {
-    rewrite_ = {.first_entry = log_.next_entry(), .began = log_.appended()};
-    log_.append(Kind::owner, *owner_);
+    rewrite_ = {.first_entry = log_.next_entry(),
+                .began = log_.appended(),
+                .first_in_annals = annals_.first_needed()};
+    log_.append(Kind::owner, wire::encode(*owner_));
     append_numbers(true);
     outbox_.begin_rewrite();
 }
 
-void Store::continue_rewrite(std::size_t count) {
-    auto next = tickets_.lower_bound(rewrite_->next_ticket);
-    for (; next != tickets_.end() && count > 0; ++next, --count) {
-        save_whole(next->second);
-        rewrite_->next_ticket = next->first + 1;
+bool Store::continue_rewrite() {
+    const SessionLog::Position start = log_.appended();
+    const bool has_room = start - log_.saved() < rewrite_unsaved_max;
+    const SessionLog::Position end =
+        start + 2 * (start - flushed_to_) + (has_room ? rewritten_per_turn : 0);
+    for (std::size_t steps = (end - start) / 16;
+         steps > 0 && !rewrite_->ended && log_.appended() < end; --steps)
+        rewrite_next();
+    return has_room && !rewrite_->ended;
+}
+
+// The names come after the tickets, as they must have each ticket that left before its turn.
+void Store::rewrite_next() {
+    if (rewrite_->next_ticket < tickets_.places().size()) {
+        const Ticket& ticket = tickets_.places()[rewrite_->next_ticket++];
+        if (ticket.number != 0 && !ticket.is_in_annals)
+            log_.append(Kind::ticket, record_of(ticket, true, record_));
+        return;
     }
-    if (count > 0 && outbox_.rewrite(count)) rewrite_->ended = log_.appended();
+    rewrite_->next_ticket = SIZE_MAX;
+    if (!names_.rewrite(log_, rewrite_->next_span) || !outbox_.rewrite()) return;
+    rewrite_->ended = log_.appended();
+    rewrite_->last_in_annals = annals_.flush();
+}
+
+void Store::end_rewrite() {
+    if (*rewrite_->ended > log_.saved() || rewrite_->last_in_annals > annals_.saved()) return;
+    log_.drop_before(rewrite_->first_entry);
+    annals_.drop_before(rewrite_->first_in_annals);
+    const SessionLog::Position bytes = *rewrite_->ended - rewrite_->began;
+    rewrite_at_ = *rewrite_->ended + std::max(bytes, growth_before_rewrite_min);
+    rewrite_.reset();
 }
 
 }  // namespace headroom::fix

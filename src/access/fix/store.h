@@ -1,16 +1,16 @@
 // What one FIX session must remember: its orders, its sequence numbers and its messages. They share
-// one journal on the keepers, so they are always of the same moment, and outlive any machine.
+// one journal on the keepers, so they are always of the same moment, and outlive any machine. What
+// is finished moves on to the annals, so that this journal stays short.
 //
 // To forget an order early is to let it trade twice, and the wall clock can step by any amount. So
 // the store keeps a clock of its own, of time that is known to have passed. It stands still from
 // one holder's last write until the next takes over, unless both ran in one boot of one machine.
 #pragma once
 
-#include <set>
-
 #include "fix/old_file.h"
 #include "fix/outbox.h"
 #include "fix/ticket_records.h"
+#include "fix/ticket_table.h"
 
 namespace headroom::fix {
 
@@ -29,15 +29,13 @@ struct Beginning {
 
 class Store {
 public:
-    // How long a closed order, and so its ClOrdID, is remembered.
-    static constexpr Duration memory = std::chrono::hours(24);
-
-    // Reads a journal that is held. After a busy day that takes seconds, and any thread may do it.
+    // Reads a journal that is held. Any thread may do it.
     // Only a session's own gateway has a beginning for it.
     static Result<std::unique_ptr<Store>> open(const SessionName& name,
                                                std::unique_ptr<SessionJournal> journal,
                                                const std::optional<Beginning>& beginning,
-                                               Moment moment);
+                                               Moment moment, Annals::Options annals);
+    [[nodiscard]] bool is_lost() const { return log_.is_lost() || annals_.is_lost(); }
     [[nodiscard]] OldFile old_file() const { return old_file_; }
     // An earlier holder may have answered requests that the journal lacks. None of those left.
     [[nodiscard]] bool was_taken_over() const { return was_taken_over_; }
@@ -54,41 +52,51 @@ public:
     void discard_if_spent();
     [[nodiscard]] bool is_discarded() const { return is_discarded_; }
 
-    Ticket& add_ticket();
-    void add_name(Ticket& ticket, const std::string& name);
+    [[nodiscard]] bool is_full() const;
+    Ticket& add_ticket(const std::string& name) { return tickets_.add(++counters_.order_id, name); }
+    void add_name(Ticket& ticket, const std::string& name) { tickets_.add_name(ticket, name); }
+    // A closed one is good only until flush().
     [[nodiscard]] Ticket* find(std::uint64_t number);
     [[nodiscard]] Ticket* find(const std::string& name);
-    [[nodiscard]] const Tickets& tickets() const { return tickets_; }
-    // The numbers of those that were not closed when last saved.
-    [[nodiscard]] const std::set<std::uint64_t>& open_tickets() const { return open_; }
+    // False while find() would need the annals, and they are still being read.
+    [[nodiscard]] bool can_find(std::uint64_t number) const;
+    [[nodiscard]] bool can_find(const std::string& name) const;
+    // For one that isn't found: an order may have had it that ended millions of orders ago.
+    [[nodiscard]] bool may_have_had(const std::string& name) const;
+    // By number. The other closed ones are in the annals.
+    [[nodiscard]] std::vector<Ticket*> tickets_at_hand();
+    [[nodiscard]] std::uint64_t last_number() const { return counters_.order_id; }
     // For a change that reaches no further back than its last two legs and names.
     void save(Ticket& ticket);
-    void save_whole(const Ticket& ticket) { log_.append(Kind::ticket, ticket); }
+    void save_status(Ticket& ticket);  // For one that is open.
+    void save_whole(Ticket& ticket) { append(ticket, true); }
     [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
     [[nodiscard]] std::int64_t clock_ns() const { return counters_.clock_ns; }
-    [[nodiscard]] Duration age_of(const Ticket& ticket) const {
+    [[nodiscard]] Duration age_of(const StoredTicket& ticket) const {
         return Duration{counters_.clock_ns - ticket.changed_ns};
     }
+    [[nodiscard]] Annals& annals() { return annals_; }
     [[nodiscard]] Outbox& outbox() { return outbox_; }
     [[nodiscard]] SessionLog& log() { return log_; }
 
-    // Moves the clock on, and forgets a few of the orders that are due.
+    // Moves the clock on.
     void on_tick(Instant now);
     // Sends all changes so far to the journal, as one, and learns which are saved. True if it has
     // more to do at once.
     bool flush();
 
 private:
-    // Earlier releases' files have these two as well.
-    struct Numbers {
-        std::int32_t next_outgoing = 1;
-        std::int32_t next_incoming = 1;
+    template <class Number>
+    struct NumbersOf {
+        Number next_outgoing = 1;
+        Number next_incoming = 1;
         std::int32_t may_lack_requests = 0;
         std::int32_t unsure = 0;  // The loss counts from the next Logon.
         std::int64_t loss_ns = 0;
 
-        friend bool operator==(const Numbers&, const Numbers&) = default;
+        friend bool operator==(const NumbersOf&, const NumbersOf&) = default;
     };
+    using Numbers = NumbersOf<Sequence>;
     // Format 1 has none, and its times are the wall clock's.
     struct Counters {
         std::uint64_t order_id = 0;
@@ -96,24 +104,37 @@ private:
         std::int64_t clock_ns = 0;
         std::int64_t clock_offset_ns = 0;  // What to add to the holder's elapsed time.
     };
+    struct Closed {
+        std::uint64_t number = 0;
+        SessionLog::Position logged_to = 0;
+        Text record;  // If this holder has made it.
+    };
     // The journal is kept short by appending all that matters again, a little at a time, and then
     // dropping what came before.
     struct Rewrite {
         journal::Index first_entry = 0;
         SessionLog::Position began = 0;
-        std::uint64_t next_ticket = 0;
+        journal::Index first_in_annals = 0;
+        std::size_t next_ticket = 0;  // SIZE_MAX after the last.
+        std::uint32_t next_span = 0;
+        journal::Index last_in_annals = 0;
         std::optional<SessionLog::Position> ended;
     };
 
-    explicit Store(std::unique_ptr<SessionJournal> journal) : log_(std::move(journal)) {}
+    Store(std::unique_ptr<SessionJournal> journal, Annals::Options annals)
+        : log_(std::move(journal)), annals_(std::move(annals), counters_.clock_ns, names_) {}
     Result<> begin(const Beginning& beginning, Moment moment);
     void replay(Kind kind, Bytes record);
     void resume(const SessionName& name, Moment moment);
     void start_clock(Moment moment);
-    void file_under_state(const Ticket& ticket);
+    void append(Ticket& ticket, bool whole);
+    Ticket* recall(Bytes record);
+    bool move_closed();
     void append_numbers(bool even_unchanged);
     void begin_rewrite();
-    void continue_rewrite(std::size_t count);
+    bool continue_rewrite();
+    void rewrite_next();
+    void end_rewrite();
     [[nodiscard]] bool expired(std::int64_t since_ns) const {
         return counters_.clock_ns - since_ns > memory.count();
     }
@@ -127,16 +148,19 @@ private:
     Numbers numbers_logged_;
     Counters counters_;
     Counters counters_logged_;
-    Outbox outbox_{log_, counters_.clock_ns, memory};
-    // Trees, because a hash table would stall every client each time that it grew.
-    Tickets tickets_;
-    std::map<std::string, std::uint64_t> names_;
-    std::set<std::uint64_t> open_;
-    // When each was saved, and its number. Oldest first.
-    std::deque<std::pair<std::int64_t, std::uint64_t>> closed_;
+    NameSpans names_{counters_.clock_ns};
+    Annals annals_;
+    Outbox outbox_{log_, annals_};
+    Tickets replayed_;
+    TicketTable tickets_;
+    Buffer record_;
+    Texts closed_records_;
+    std::deque<Closed> closed_;  // Oldest first.
+    SessionLog::Position flushed_to_ = 0;
     std::optional<Rewrite> rewrite_;
     SessionLog::Position rewrite_at_ = 0;
     std::int64_t rewrite_at_ns_ = 0;
+    bool is_rewrite_due_ = false;  // Once that of the annals has ended.
 };
 
 }  // namespace headroom::fix

@@ -1,6 +1,7 @@
 // One FIX order through all of its replacements, as it is kept and stored.
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <string>
 #include <vector>
 
@@ -26,7 +27,13 @@ struct Execution {
     Price price;
 };
 
-struct Ticket {
+constexpr bool is_trade_or_end(ExecType type) {
+    return type == ExecType::cancelled || type == ExecType::rejected ||
+           (type >= ExecType::trade && type <= ExecType::trade_cancel);
+}
+
+// Earlier releases' files have its fields in this order.
+struct StoredTicket {
     std::uint64_t number = 0;  // The OrderID.
     std::string account;
     std::string symbol;
@@ -78,6 +85,20 @@ struct Ticket {
     }
     // Nothing more will be said about it.
     [[nodiscard]] bool closed() const { return ended() && !replacing; }
+};
+
+// With what only its present holder needs.
+struct Ticket : StoredTicket {
+    using Hook = boost::intrusive::list_member_hook<
+        boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+    std::uint64_t logged_to = 0;         // The log's position after its last record.
+    bool is_in_annals = false;           // Just as it is.
+    std::int64_t last_owed = INT64_MIN;  // The place of its last report.
+    std::uint64_t awaited_serial = 0;    // Its events wait until this approval is saved.
+    std::string terms;  // The fields that its reports share, if they have been written.
+    Hook of_account;
+    Hook of_instrument;
 };
 
 }  // namespace headroom::fix

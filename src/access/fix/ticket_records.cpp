@@ -9,36 +9,57 @@ struct Unchanged {
     std::uint32_t names = 0;
 };
 
-std::optional<Ticket> decode_ticket(Bytes record) {
-    if (auto ticket = wire::decode<Ticket>(record)) return ticket;
+std::optional<StoredTicket> decode_ticket(Bytes record) {
+    if (auto ticket = wire::decode<StoredTicket>(record)) return ticket;
     // Earlier versions end before some fields, which are then zero or empty.
     Buffer lengthened(record.begin(), record.end());
-    lengthened.resize(record.size() + sizeof(Ticket));
+    lengthened.resize(record.size() + sizeof(StoredTicket));
     Bytes rest = lengthened;
-    Ticket ticket;
-    if (!wire::take(rest, ticket) || rest.size() > sizeof(Ticket)) return std::nullopt;
+    StoredTicket ticket;
+    if (!wire::take(rest, ticket) || rest.size() > sizeof(StoredTicket)) return std::nullopt;
     return ticket;
 }
 
-// Moves all but the last two out of `items`, and back when it ends.
-template <class Item>
-class OnlyLastTwo {
-public:
-    explicit OnlyLastTwo(std::vector<Item>& items) : items_(items), all_(std::move(items)) {
-        items_.assign(all_.begin() + left_out(), all_.end());
-    }
-    ~OnlyLastTwo() { items_ = std::move(all_); }
-    OnlyLastTwo(const OnlyLastTwo&) = delete;
-    OnlyLastTwo& operator=(const OnlyLastTwo&) = delete;
+// In a record, these follow its number, its names and its legs.
+auto usual_of(auto& ticket) {
+    return std::tie(ticket.account, ticket.symbol, ticket.side, ticket.account_id,
+                    ticket.instrument, ticket.changed_ns, ticket.status, ticket.has_instrument);
+}
 
-    [[nodiscard]] std::uint32_t left_out() const {
-        return std::max<std::size_t>(all_.size(), 2) - 2;
-    }
+// These come last, unless they are all empty or zero.
+auto others_of(auto& ticket) {
+    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 27);
+    return std::tie(ticket.filled, ticket.value, ticket.executions, ticket.replacing,
+                    ticket.cancel_name, ticket.text, ticket.listed, ticket.naming, ticket.handlings,
+                    ticket.undone, ticket.undone_value, ticket.expires_us, ticket.undoing_count,
+                    ticket.undoings, ticket.worst_prices, ticket.former_token);
+}
 
-private:
-    std::vector<Item>& items_;
-    std::vector<Item> all_;
-};
+template <class T>
+bool is_blank(const T& value) {
+    if constexpr (std::ranges::range<T>) {
+        return value.empty();
+    } else {
+        return value == T{};
+    }
+}
+
+void visit_each(const auto& fields, auto& visit) {
+    std::apply([&](auto&... each) { (visit(each), ...); }, fields);
+}
+
+std::optional<StoredTicket> unpack_ticket(Bytes record, Unchanged& unchanged) {
+    StoredTicket ticket;
+    if (!wire::take(record, ticket.number)) return std::nullopt;
+    Unpacker take{record};
+    take(ticket.names);
+    take(ticket.legs);
+    take(unchanged);
+    visit_each(usual_of(ticket), take);
+    if (!take.rest.empty()) visit_each(others_of(ticket), take);
+    if (!take.is_sound || ticket.legs.empty()) return std::nullopt;
+    return ticket;
+}
 
 // `earlier` may have fewer than `count`, in a damaged file or until a rewrite has come to it.
 template <class Item>
@@ -50,22 +71,54 @@ void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>&
 
 }  // namespace
 
-void append_change(SessionLog& log, Ticket& ticket) {
-    if (ticket.legs.size() <= 2 && ticket.names.size() <= 2)
-        return log.append(Kind::ticket, ticket);
-    // Or the journal would grow with the square of an order's replacements.
-    const OnlyLastTwo legs(ticket.legs);
-    const OnlyLastTwo names(ticket.names);
-    log.append(Kind::change, Unchanged{legs.left_out(), names.left_out()}, ticket);
+[[gnu::flatten]] Bytes record_of(const StoredTicket& ticket, bool whole, Buffer& room) {
+    const auto left_out = [&](const auto& items) -> std::uint32_t {
+        return whole ? 0 : std::max<std::size_t>(items.size(), 2) - 2;
+    };
+    const Unchanged unchanged{left_out(ticket.legs), left_out(ticket.names)};
+    Packer packer(room);
+    packer.put(bytes_of(ticket.number));
+    packer(std::span(ticket.names).subspan(unchanged.names));
+    packer(std::span(ticket.legs).subspan(unchanged.legs));
+    packer(unchanged);
+    visit_each(usual_of(ticket), packer);
+    const auto are_blank = [](const auto&... each) { return (is_blank(each) && ...); };
+    if (!std::apply(are_blank, others_of(ticket))) visit_each(others_of(ticket), packer);
+    return packer.bytes();
 }
 
-const Ticket* replay_ticket(Kind kind, Bytes record, Tickets& tickets) {
+std::uint64_t number_in(Bytes record) {
+    std::uint64_t number = 0;
+    return wire::take(record, number) ? number : 0;
+}
+
+void for_each_name(Bytes record, const std::function<void(std::string_view)>& visit) {
+    Unpacker take{record.subspan(std::min(record.size(), sizeof(std::uint64_t)))};
+    for (std::size_t count = take.count(); count > 0; --count) visit(take.text());
+}
+
+std::optional<StoredTicket> ticket_in(Bytes record) {
+    Unchanged none;
+    return unpack_ticket(record, none);
+}
+
+const StoredTicket* replay_ticket(Kind kind, Bytes record, Tickets& tickets) {
+    if (kind == Kind::status) {
+        const auto found = tickets.find(number_in(record));
+        if (found == tickets.end()) return nullptr;
+        found->second.status = static_cast<Status>(record.back());
+        return &found->second;
+    }
     Unchanged unchanged;
-    if (kind == Kind::change ? !wire::take(record, unchanged) : kind != Kind::ticket)
-        return nullptr;
-    auto changed = decode_ticket(record);
+    std::optional<StoredTicket> changed;
+    if (kind == Kind::ticket) {
+        changed = unpack_ticket(record, unchanged);
+    } else if (kind == Kind::loose_ticket ||
+               (kind == Kind::loose_change && wire::take(record, unchanged))) {
+        changed = decode_ticket(record);
+    }
     if (!changed) return nullptr;
-    Ticket& ticket = tickets[changed->number];
+    StoredTicket& ticket = tickets[changed->number];
     put_after(ticket.legs, unchanged.legs, changed->legs);
     put_after(ticket.names, unchanged.names, changed->names);
     return &(ticket = std::move(*changed));
@@ -74,14 +127,14 @@ const Ticket* replay_ticket(Kind kind, Bytes record, Tickets& tickets) {
 void TicketFinder::on_first_reading(Kind kind, Bytes record) {
     if (kind == Kind::owner) client_ = wire::decode<Owner>(record).value_or(Owner{}).client;
     Tickets alone;
-    const Ticket* ticket = replay_ticket(kind, record, alone);
+    const StoredTicket* ticket = replay_ticket(kind, record, alone);
     if (ticket != nullptr && std::ranges::count(ticket->names, cl_ord_id_) != 0) {
         number_ = std::max(number_, ticket->number);
     }
 }
 
 void TicketFinder::on_second_reading(Kind kind, Bytes record) {
-    const Ticket* ticket = replay_ticket(kind, record, found_);
+    const StoredTicket* ticket = replay_ticket(kind, record, found_);
     if (ticket != nullptr && ticket->number != number_) found_.erase(std::uint64_t{ticket->number});
 }
 

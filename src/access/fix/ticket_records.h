@@ -3,12 +3,12 @@
 
 #include <map>
 
-#include "fix/session_log.h"
+#include "fix/packing.h"
 #include "fix/ticket.h"
 
 namespace headroom::fix {
 
-using Tickets = std::map<std::uint64_t, Ticket>;
+using Tickets = std::map<std::uint64_t, StoredTicket>;
 
 // Whose session a journal is. Each holder appends it.
 struct Owner {
@@ -16,10 +16,15 @@ struct Owner {
     std::uint64_t boot = 0;  // The holder's.
 };
 
-// Appends all of it but for the legs and names before its last two, and leaves it as it was.
-void append_change(SessionLog& log, Ticket& ticket);
+// Unless it is to be whole, it lacks the legs and names before the last two. Or the journal would
+// grow with the square of an order's replacements.
+Bytes record_of(const StoredTicket& ticket, bool whole, Buffer& room);
+std::uint64_t number_in(Bytes record);
+void for_each_name(Bytes record, const std::function<void(std::string_view)>& visit);
+// For a whole one.
+std::optional<StoredTicket> ticket_in(Bytes record);
 // Gives the ticket that the record is about, or null if it is about none.
-const Ticket* replay_ticket(Kind kind, Bytes record, Tickets& tickets);
+const StoredTicket* replay_ticket(Kind kind, Bytes record, Tickets& tickets);
 
 // For a tool, which passes it the records of a session's journal.
 class TicketFinder {
@@ -32,7 +37,7 @@ public:
     void on_second_reading(Kind kind, Bytes record);
     [[nodiscard]] bool has_found() const { return number_ != 0; }
     [[nodiscard]] const std::string& client() const { return client_; }
-    [[nodiscard]] const Ticket& ticket() { return found_[number_]; }
+    [[nodiscard]] const StoredTicket& ticket() { return found_[number_]; }
 
 private:
     std::string cl_ord_id_;

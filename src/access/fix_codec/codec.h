@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -37,13 +38,13 @@ struct Outgoing {
 struct Incoming {
     std::vector<Field> fields;  // As they came, with the header and the trailer.
     bool oversized = false;     // These are only its first fields.
-    // By a tag's low byte: zero if no field has it, or else from which on to look, counting from 1.
+    // By slot_of() a tag: zero if no field has it, or else from which on to look, counting from 1.
     std::array<std::uint8_t, 256> starts{};
-    std::size_t fields_indexed = 0;
+    bool is_indexed = false;  // Then no field may be added.
 
     // The first with this tag. Empty if there is none.
     [[nodiscard]] const std::string& field(int tag) const {
-        const std::size_t start = fields_indexed == fields.size() ? starts[tag & 0xff] : 1;
+        const std::size_t start = is_indexed ? starts[slot_of(tag)] : 1;
         if (start == 0) return missing;
         for (auto at = fields.begin() + std::ptrdiff_t(start - 1); at != fields.end(); ++at) {
             if (at->tag == tag) return at->value;
@@ -51,8 +52,28 @@ struct Incoming {
         return missing;
     }
 
+    static constexpr std::uint8_t slot_of(unsigned tag) { return tag + (tag >> 8) * 2; }
     static const std::string missing;
 };
+
+// Most values are shorter than a call of memcpy is worth. Gives the end of the copy.
+inline char* copy_short(std::string_view text, char* to) {
+    const std::size_t size = text.size();
+    const auto copy_ends = [&](std::size_t bytes) {
+        std::memcpy(to, text.data(), bytes);
+        std::memcpy(to + size - bytes, text.data() + size - bytes, bytes);
+    };
+    if (size < 4) {
+        if (size != 0) copy_ends(1), to[size / 2] = text[size / 2];
+    } else if (size < 8) {
+        copy_ends(4);
+    } else if (size <= 16) {
+        copy_ends(8);
+    } else {
+        std::memcpy(to, text.data(), size);
+    }
+    return to + size;
+}
 
 // The sum of the bytes, modulo 256.
 std::uint8_t checksum_of(std::string_view bytes);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bitset>
 #include <map>
 
 #include "base/parse.h"
@@ -98,20 +97,20 @@ struct Grammar {
 // FIX also requires TransactTime of a request, and the order's terms of a cancel. They tell the
 // gateway nothing, so it does without.
 const Grammar* grammar_of(std::string_view type) {
-    static const std::map<std::string_view, Grammar> grammars{
-        {"0", {{}, {112}}},
-        {"1", {{112}, {}}},
-        {"2", {{7, 16}, {}}},
-        {"3", {{45}, {58, 354, 355, 371, 372, 373}}},
-        {"4", {{36}, {123}}},
-        {"5", {{}, {58, 354, 355}}},
-        {"A", {{108}, {95, 96, 98, 141, 372, 383, 384, 385, 464, 553, 554, 789}}},
-        {"D", {{11, 55, 54, 40}, {}}},
-        {"F", {{11, 41}, {}}},
-        {"G", {{11, 41, 55, 54, 40}, {}}},
-        {"H", {{11}, {}}},
-        {"q", {{11, 530}, {}}}};
-    const auto found = grammars.find(type);
+    static const std::map<char, Grammar> grammars{
+        {'0', {{}, {112}}},
+        {'1', {{112}, {}}},
+        {'2', {{7, 16}, {}}},
+        {'3', {{45}, {58, 354, 355, 371, 372, 373}}},
+        {'4', {{36}, {123}}},
+        {'5', {{}, {58, 354, 355}}},
+        {'A', {{108}, {95, 96, 98, 141, 372, 383, 384, 385, 464, 553, 554, 789}}},
+        {'D', {{11, 55, 54, 40}, {}}},
+        {'F', {{11, 41}, {}}},
+        {'G', {{11, 41, 55, 54, 40}, {}}},
+        {'H', {{11}, {}}},
+        {'q', {{11, 530}, {}}}};
+    const auto found = type.size() == 1 ? grammars.find(type[0]) : grammars.end();
     return found == grammars.end() ? nullptr : &found->second;
 }
 
@@ -130,31 +129,36 @@ bool is_decimal(std::string_view text) {
     return digits > 0 && digits + int(text.find('.') != std::string_view::npos) == std::ssize(text);
 }
 
-std::optional<Defect> defect_of(const Field& field) {
-    const Definition& definition = definition_of(field.tag);
-    const std::string& value = field.value;
-    if (field.tag <= 0) return Defect::invalid_tag;
-    if (value.empty()) return Defect::no_value;
-    if ((definition.format == Format::number && parse_number<int>(value).value_or(-1) < 0) ||
-        (definition.format == Format::sequence && parse_number<Sequence>(value).value_or(-1) < 0) ||
-        (definition.format == Format::decimal && !is_decimal(value)) ||
-        (definition.format == Format::timestamp && !parse_timestamp(value))) {
-        return Defect::wrong_format;
+bool is_among(std::string_view value, std::string_view letters) {
+    return value.size() == 1 && std::ranges::find(letters, value[0]) != letters.end();
+}
+
+bool has_format(std::string_view value, Format format) {
+    switch (format) {
+        case Format::text:
+            return true;
+        case Format::number:
+            return parse_number<int>(value).value_or(-1) >= 0;
+        case Format::sequence:
+            return parse_number<Sequence>(value).value_or(-1) >= 0;
+        case Format::decimal:
+            return is_decimal(value);
+        case Format::timestamp:
+            return parse_timestamp(value).has_value();
     }
-    const bool listed = value.size() == 1 && definition.letters.find(value[0]) != std::string::npos;
-    if (!definition.letters.empty() && !listed) return Defect::wrong_value;
-    if (field.tag == tag::security_type &&
-        security_types.find(" " + value + " ") == std::string_view::npos) {
-        return Defect::wrong_value;
-    }
-    return std::nullopt;
+    return false;
+}
+
+bool is_listed(const Field& field, const Definition& definition) {
+    if (!definition.letters.empty()) return is_among(field.value, definition.letters);
+    return field.tag != tag::security_type ||
+           security_types.find(" " + field.value + " ") != std::string_view::npos;
 }
 
 using Place = std::vector<Field>::const_iterator;
 
 bool is_miscounted(Place count, Place end) {
     const int first_member = definition_of(count->tag).first_member;
-    if (first_member == 0) return false;
     const auto next = std::ranges::find(count + 1, end, count->tag, &Field::tag);
     return std::ranges::count(count, next, first_member, &Field::tag) !=
            parse_number<int>(count->value);
@@ -162,20 +166,23 @@ bool is_miscounted(Place count, Place end) {
 
 // The body of a type that the gateway doesn't take is not looked into.
 std::optional<Flaw> find_flawed_field(const Incoming& message, bool with_body) {
-    std::bitset<standard_tag_max + 1> seen;
     Part part = Part::header;
     for (auto at = message.fields.begin(); at != message.fields.end(); ++at) {
         const Definition& definition = definition_of(at->tag);
         if (definition.part < part) return Flaw{Defect::misplaced_tag, at->tag};
         part = definition.part;
         if (part == Part::body && !with_body) continue;
-        if (const auto defect = defect_of(*at)) return Flaw{*defect, at->tag};
-        if (definition.single && seen[at->tag]) return Flaw{Defect::repeated_tag, at->tag};
-        if (definition.single) seen.set(at->tag);
-        const bool own = at->tag >= tag::venue_data && at->tag <= tag::wants_room;
-        if (own && &message.field(at->tag) != &at->value)
+        if (at->tag <= 0) return Flaw{Defect::invalid_tag, at->tag};
+        if (at->value.empty()) return Flaw{Defect::no_value, at->tag};
+        if (definition.format != Format::text && !has_format(at->value, definition.format))
+            return Flaw{Defect::wrong_format, at->tag};
+        if (!is_listed(*at, definition)) return Flaw{Defect::wrong_value, at->tag};
+        const bool is_single =
+            definition.single || (at->tag >= tag::venue_data && at->tag <= tag::wants_room);
+        if (is_single && &message.field(at->tag) != &at->value)
             return Flaw{Defect::repeated_tag, at->tag};
-        if (is_miscounted(at, message.fields.end())) return Flaw{Defect::group_count, at->tag};
+        if (definition.first_member != 0 && is_miscounted(at, message.fields.end()))
+            return Flaw{Defect::group_count, at->tag};
     }
     return std::nullopt;
 }
@@ -238,7 +245,7 @@ bool is_session_type(std::string_view type) {
     return type.size() == 1 && (type[0] == 'A' || (type[0] >= '0' && type[0] <= '5'));
 }
 
-bool is_side(std::string_view value) { return !defect_of({tag::side, std::string(value)}); }
+bool is_side(std::string_view value) { return is_among(value, definitions[tag::side].letters); }
 
 std::optional<int> data_tag_after(int tag) {
     const int data_tag = definition_of(tag).data_tag;

@@ -1,6 +1,7 @@
 #include "fix_codec/writer.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "csv/price.h"
 #include "fix_codec/dictionary.h"
@@ -19,15 +20,32 @@ int rank_of(int tag) {
 }
 
 [[gnu::always_inline]] inline char* put(char* at, std::string_view label, std::string_view value) {
-    at = std::copy(label.begin(), label.end(), at);
-    at = std::copy(value.begin(), value.end(), at);
+    at = copy_short(value, copy_short(label, at));
     *at = separator;
     return at + 1;
 }
 
-std::string_view text_of(const fmt::format_int& number) { return {number.data(), number.size()}; }
+// One in each byte, the first in the lowest. Each step halves all the parts at once.
+std::uint64_t eight_digits(std::uint64_t number) {
+    const std::uint64_t fours = number / 10'000 | number % 10'000 << 32;
+    const std::uint64_t hundreds = fours * 10'486 >> 20 & 0x7f'0000'007f;
+    const std::uint64_t twos = hundreds | (fours - 100 * hundreds) << 16;
+    const std::uint64_t tens = twos * 103 >> 10 & 0xf'000f'000f'000f;
+    return tens | (twos - 10 * tens) << 8;
+}
 
 }  // namespace
+
+char* put_digits(char* at, std::uint64_t number) {
+    constexpr std::uint64_t nine_digits = 100'000'000;
+    const bool is_long = number >= nine_digits;
+    if (is_long) at = put_digits(at, number / nine_digits);
+    const std::uint64_t digits = eight_digits(number % nine_digits);
+    const int zeros = is_long ? 0 : std::countr_zero(digits | 1ULL << 56) / 8;
+    const std::uint64_t text = (digits | 0x3030'3030'3030'3030) >> 8 * zeros;
+    std::memcpy(at, &text, sizeof text);
+    return at + sizeof text - zeros;
+}
 
 void Body::grow(std::size_t bytes) { room_.resize(2 * (size_ + bytes)); }
 
@@ -61,20 +79,19 @@ Body& Body::add_fields(const Outgoing& message) {
 
 void put_message(std::string& out, const Envelope& envelope, std::string_view type,
                  std::string_view fields) {
-    const fmt::format_int sequence(envelope.sequence);
-    std::size_t body_bytes = fields.size();
-    for (const std::string_view value :
-         {type, text_of(sequence), envelope.sender, envelope.sending_time, envelope.target}) {
-        body_bytes += std::size("35=") + value.size();
-    }
-    const fmt::format_int length(body_bytes);
+    std::array<char, 48> room;
+    const std::string_view sequence(room.data(), put_number(room.data(), envelope.sequence));
+    const std::size_t body_bytes = 5 * std::size("35=") + type.size() + sequence.size() +
+                                   envelope.sender.size() + envelope.sending_time.size() +
+                                   envelope.target.size() + fields.size();
+    const std::string_view length(&room[24], put_number(&room[24], body_bytes));
     const std::size_t start = out.size();
     out.resize(start + std::size("8=") + begin_string.size() + std::size("9=") + length.size() +
                body_bytes + std::size("10=000"));
     char* at = put(&out[start], "8=", begin_string);
-    at = put(at, "9=", text_of(length));
+    at = put(at, "9=", length);
     at = put(at, "35=", type);
-    at = put(at, "34=", text_of(sequence));
+    at = put(at, "34=", sequence);
     at = put(at, "49=", envelope.sender);
     at = put(at, "52=", envelope.sending_time);
     at = put(at, "56=", envelope.target);

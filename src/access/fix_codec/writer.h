@@ -1,14 +1,22 @@
 // Writes FIX messages. Keep each of these objects, and it soon allocates nothing.
 #pragma once
 
-#include <fmt/compile.h>
-
-#include <cstring>
+#include <concepts>
+#include <utility>
 
 #include "fix_codec/codec.h"
 #include "headroom/types.h"
 
 namespace headroom::fix {
+
+// These need room for 20 bytes, and give the end of what they wrote.
+char* put_digits(char* at, std::uint64_t number);
+char* put_number(char* at, std::integral auto number) {
+    auto size = static_cast<std::uint64_t>(number);
+    if (size < 10) return *at = static_cast<char>('0' + size), at + 1;
+    if (std::cmp_less(number, 0)) *at++ = '-', size = -size;
+    return put_digits(at, size);
+}
 
 // Fields, in the order of their adding. Any of the header must come first.
 class Body {
@@ -18,19 +26,18 @@ public:
         return *this;
     }
     // One with no value is left out.
-    Body& add(int tag, std::string_view value) {
+    [[gnu::always_inline]] Body& add(int tag, std::string_view value) {
         if (value.empty()) return *this;
         char* at = begin_field(tag, value.size());
-        std::memcpy(at, value.data(), value.size());
-        return end_field(at + value.size());
+        return end_field(copy_short(value, at));
     }
-    Body& add(int tag, char letter) {
+    [[gnu::always_inline]] Body& add(int tag, char letter) {
         char* at = begin_field(tag, 1);
         *at = letter;
         return end_field(at + 1);
     }
-    Body& add(int tag, std::integral auto number) {
-        return end_field(fmt::format_to(begin_field(tag, digits_max), FMT_COMPILE("{}"), number));
+    [[gnu::always_inline]] Body& add(int tag, std::integral auto number) {
+        return end_field(put_number(begin_field(tag, digits_max), number));
     }
     Body& add(int tag, Price price);
     // Whole ones, each with its separator.
@@ -47,7 +54,7 @@ private:
         if (room_.size() - size_ < bytes) grow(bytes);
         char* at = room_.data() + size_;
         if (tag < 0 || tag >= 1000) {
-            at = fmt::format_to(at, FMT_COMPILE("{}"), tag);
+            at = put_number(at, tag);
         } else {
             if (tag >= 100) *at++ = static_cast<char>('0' + tag / 100);
             if (tag >= 10) *at++ = static_cast<char>('0' + tag / 10 % 10);

@@ -19,13 +19,13 @@ std::string_view shortened(std::string_view text) {
     return text.substr(0, size);
 }
 
-std::string packed_field(const PassedFields& fields) { return text_of(fields); }
+void pack_field(const PassedFields& fields, std::string& packed) { packed += text_of(fields); }
 
-std::string packed_field(const std::string& field) {
-    std::string text(shortened(field));
+void pack_field(const std::string& field, std::string& packed) {
+    const std::ptrdiff_t start = std::ssize(packed);
+    packed += shortened(field);
     const auto is_control = [](unsigned char each) { return each < ' ' || each == 0x7f; };
-    std::ranges::replace_if(text, is_control, ' ');
-    return text;
+    std::replace_if(packed.begin() + start, packed.end(), is_control, ' ');
 }
 
 void unpack_field(std::string_view text, PassedFields& fields) { fields = fields_in(text); }
@@ -35,9 +35,12 @@ void unpack_field(std::string_view text, std::string& field) { field = text; }
 
 std::string pack(const Labels& labels) {
     std::string packed;
-    boost::pfr::for_each_field(
-        labels, [&](const auto& field) { packed.append(packed_field(field)).push_back(between); });
-    packed.erase(packed.find_last_not_of(between) + 1);
+    std::size_t fields_passed = 0;
+    boost::pfr::for_each_field(labels, [&](const auto& field) {
+        if (!field.empty())
+            pack_field(field, packed.append(std::exchange(fields_passed, 0), between));
+        ++fields_passed;
+    });
     return packed;
 }
 

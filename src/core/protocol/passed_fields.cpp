@@ -111,6 +111,7 @@ Reach reach_of(int tag) {
 }
 
 Result<PassedFields> arrange(const PassedFields& fields) {
+    if (fields.empty()) return {};
     constexpr int encoded_text_len = 354;
     constexpr int encoded_text = 355;
     Entry others;

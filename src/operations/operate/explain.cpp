@@ -2,6 +2,7 @@
 
 #include "archive/topics.h"
 #include "client/names.h"
+#include "fix/keepers.h"
 #include "fix/ticket_records.h"
 #include "lookup/aftermath.h"
 #include "operate/cancellers.h"
@@ -340,12 +341,15 @@ Result<std::string> explain_cl_ord_id(Session& session, const std::string& name)
     const auto journals = list_session_journals(session);
     if (!journals) return tl::unexpected(journals.error());
     std::string text;
+    journal::JournalId outdated{};  // The annals of a session that still has the order at hand.
     for (const journal::JournalInfo& info : *journals) {
+        if (info.journal == outdated) continue;
         fix::TicketFinder finder(name);
         if (auto read = find_ticket(session, info, finder); !read)
             return tl::unexpected(read.error());
         if (!finder.has_found()) continue;
-        const fix::Ticket& ticket = finder.ticket();
+        outdated = fix::SessionName{.found = info.journal}.annals().journal();
+        const fix::StoredTicket& ticket = finder.ticket();
         const NodeId home{Role::gateway, gateway_of(journal::incarnation_of(info.journal))};
         text += fmt::format("FIX       client {} on {}, OrderID {}\n", finder.client(),
                             node_name(home), ticket.number);
