@@ -57,6 +57,17 @@ const std::vector<std::pair<const char*, const char*>> other_units{
     {"228=0.01", "Factor"},       {"231=10", "lots are of 10"}, {"231=big", "Multiplier"},
     {"854=0", "lots are of 1 u"}, {"854=2", "QtyType"},         {"465=5", "QuantityType"}};
 
+TEST_F(Units, AMarketOrderWhoseCollarWasRoundedToZeroMayFillAtThat) {
+    OrderRequest bid = order(3, 10);
+    bid.instrument = add_call("FAR", corn_, 1);
+    bid.price = price_near(0.004);
+    bid.flags = OrderRequest::market;
+    ask(bid);
+    says("11=@3|37=Y|55=FAR|150=F|39=2|32=10|31=0|14=10|151=0");
+    EXPECT_EQ(position(raw(bid.instrument)), 10);
+    EXPECT_FALSE(is_stopped());
+}
+
 TEST_F(Units, AnOutsideTradeInOtherUnitsIsHeld) {
     is_copy_ = true;
     for (const auto& [fields, cause] : other_units) {

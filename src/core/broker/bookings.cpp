@@ -1,6 +1,7 @@
 #include "broker/bookings.h"
 
 #include "broker/units.h"
+#include "protocol/collar.h"
 
 namespace headroom::broker {
 namespace {
@@ -65,6 +66,12 @@ std::optional<std::int64_t> seconds_apart(const Trade& trade, const Event& event
 bool is_of_another_day(const Trade& trade, const Event& event) {
     if (trade.day != 0 && event.day != 0) return trade.day != event.day;
     return seconds_apart(trade, event).value_or(0) >= days_apart_s_min;
+}
+
+// A buyer's collar is rounded down.
+bool is_sent_at_zero(const OrderRequest& order, bool follows_v5) {
+    const bool has_collar = !follows_v5 && (order.flags & OrderRequest::market) != 0;
+    return order.price == Price{} || (has_collar && order.side == Side::buy && order.price < cent);
 }
 
 // A fill in a retired instrument is the ledger's to settle.
@@ -278,7 +285,8 @@ Result<> Bookings::check_price(const Event& event, InstrumentId instrument,
     }
     const InstrumentKind kind = reference_.contract(instrument).kind;
     const bool is_meant =
-        event.part == Part::leg || (ticket != nullptr && ticket->terms.request.price == Price{});
+        event.part == Part::leg ||
+        (ticket != nullptr && is_sent_at_zero(ticket->terms.request, follows_v5_));
     if (event.price < Price{} ? kind == InstrumentKind::future
                               : kind != InstrumentKind::stock && is_meant) {
         return {};
