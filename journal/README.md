@@ -99,5 +99,6 @@ One file for each key decision, with the options that were tried and their numbe
 - [A seeded simulator, and what it found](simulator.md)
 - [Checks that can fail](seeds-that-judge-more.md)
 - [A seeded venue for the adapter's books](seeded-venue.md)
+- [A bench through sockets](bench-through-sockets.md)
 - [Days shaped like real ones](market-days.md)
 - [What to build and check on two cores](small-machines.md)

@@ -4,6 +4,7 @@
 #include "bench/players.h"
 #include "bench/remote.h"
 #include "bench/run.h"
+#include "bench/witness.h"
 #include "cli/command.h"
 #include "workload/folder.h"
 
@@ -118,6 +119,21 @@ void add_host_flags(CLI::App& command, bench::HostOptions& options) {
         ->check(CLI::Range(1, 1'000'000));
 }
 
+void add_ways_flags(CLI::App& command, bench::WaysOptions& options) {
+    const std::map<std::string, outside::Protocol> protocols{{"fix", outside::Protocol::fix},
+                                                             {"binary", outside::Protocol::binary}};
+    add_choice(command, "--via", options.via, protocols,
+               "Send the orders over sockets, to standalone gateways")
+        ->excludes("--hosts")
+        ->excludes("--check-cores")
+        ->excludes("--agent-cores")
+        ->excludes("--waiting");
+    add_choice(command, "--venue", options.has_venues, std::map<std::string, bool>{{"fix", true}},
+               "Make each exchange an adapter to a FIX venue")
+        ->excludes("--hosts");
+    command.add_flag("--tls", options.tls, "Encrypt the sockets of --via and --venue");
+}
+
 void add_bench(Commands& commands) {
     auto flags = std::make_shared<Flags<bench::RunOptions>>();
     CLI::App& command =
@@ -166,6 +182,7 @@ void add_bench(Commands& commands) {
     command.add_flag("--archive", options.archives, "Archive and trim the journals during the run");
     command.add_flag("--live", options.live, "Start the console, and print a line each second");
     add_host_flags(command, options.hosts);
+    add_ways_flags(command, options.ways);
 }
 
 Result<int> run_demo(double seconds) {
@@ -275,10 +292,14 @@ void add_settle(Commands& commands) {
 // What `bench` starts for each gateway, each exchange and the feed.
 void add_bench_node(Commands& commands) {
     auto words = std::make_shared<std::array<std::string, 3>>();
+    auto is_standalone = std::make_shared<bool>();
     CLI::App& command = commands.add("bench-node", "", [=] {
         return node_named((*words)[0]).and_then([&](NodeId node) {
             return config::load((*words)[1]).and_then([&](const config::ClusterFile& file) {
-                return bench::play(file, node, bench::Stage((*words)[2])).map(success);
+                const bench::Stage stage((*words)[2]);
+                return (*is_standalone ? play_standalone(file, node.index, stage)
+                                       : play(file, node, stage))
+                    .map(success);
             });
         });
     });
@@ -286,6 +307,7 @@ void add_bench_node(Commands& commands) {
     command.add_option("node", (*words)[0])->required();
     command.add_option("cluster", (*words)[1])->required();
     command.add_option("stage", (*words)[2])->required();
+    command.add_flag("--standalone", *is_standalone);
 }
 
 }  // namespace

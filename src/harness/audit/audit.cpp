@@ -1,5 +1,7 @@
 #include "audit/audit.h"
 
+#include <nlohmann/json.hpp>
+
 #include "audit/books.h"
 
 namespace headroom::audit {
@@ -102,6 +104,19 @@ void count_unanswered(const Evidence& evidence, Findings& findings) {
     findings.violations[raw(Violation::unanswered)] = scheduled - answered;
 }
 
+// Clients on sockets know what they were told, and their driver has compared that with the history.
+void add_complaints(const History& history, Findings& findings) {
+    const auto facts = nlohmann::json::parse(history.facts, nullptr, false);
+    const auto all = facts.find("seen_by_clients");
+    for (std::size_t kind = 0; all != facts.end() && kind < violation_kinds; ++kind) {
+        const auto seen = all->find(name_of(static_cast<Violation>(kind)));
+        if (seen == all->end() || !seen->is_object()) continue;
+        findings.add(static_cast<Violation>(kind), history.setup.end_ns, "{}",
+                     seen->value("example", ""));
+        findings.violations[kind] += seen->value<std::uint64_t>("count", 1) - 1;
+    }
+}
+
 void describe_whole(const History& history, const Evidence& evidence, const Options& options,
                     Findings& findings) {
     findings.orders = findings.total().orders;
@@ -117,6 +132,7 @@ void describe_whole(const History& history, const Evidence& evidence, const Opti
         findings.ticks += log.records.size() + log.header->omitted;
     }
     count_unanswered(evidence, findings);
+    add_complaints(history, findings);
 }
 
 Findings judge(const History& history, const Evidence& evidence, const Options& options) {

@@ -82,6 +82,9 @@ Result<> Collector::take_shard_entry(Bytes entry) {
                 log_.append({event.token, event.account, event.quantity,
                              static_cast<std::uint32_t>(event.id), event.connection});
             }
+        } else if constexpr (std::is_same_v<Record, records::VenueNamed>) {
+            if (!names_) return;
+            for (const NamedEvent& named : record.names) names_(record.exchange, named);
         }
     });
 }

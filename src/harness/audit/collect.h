@@ -6,11 +6,16 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "history/history.h"
 #include "journal/reader.h"
+#include "protocol/exchange.h"
 
 namespace headroom::audit {
+
+// For each name that an adapter has recorded for an order or a fill.
+using NameSink = std::function<void(std::uint32_t exchange, const NamedEvent& named)>;
 
 // A tool's node. It tries for ever, so the caller sets the deadline. To read with several threads,
 // give each its own loop and the same `parts`.
@@ -19,6 +24,7 @@ public:
     Collector(Host& host, const Settings& settings, history::Recorder& recorder,
               std::uint32_t part = 0, std::uint32_t parts = 1);
 
+    void pass_names_to(NameSink sink) { names_ = std::move(sink); }
     void on_message(Instant now, NodeId from, Frame frame) override;
     Instant on_tick(Instant now) override;
 
@@ -47,6 +53,7 @@ private:
     std::deque<journal::JournalId> waiting_;
     std::vector<Reading> reading_;
     std::uint64_t gateway_journal_bytes_ = 0;
+    NameSink names_;
     Result<> outcome_;
 };
 

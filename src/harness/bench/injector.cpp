@@ -52,8 +52,10 @@ history::FaultRecord fault_record(const std::string& node, Action action, Instan
             .action = recorded_as(action)};
 }
 
-Injector::Injector(cluster::LocalCluster& cluster, history::Recorder& recorder)
-    : cluster_(cluster), log_(recorder.open<history::FaultRecord>(NodeId{Role::tool})) {}
+Injector::Injector(cluster::LocalCluster& cluster, history::Recorder& recorder, Ways& ways)
+    : cluster_(cluster),
+      ways_(ways),
+      log_(recorder.open<history::FaultRecord>(NodeId{Role::tool})) {}
 
 Result<> Injector::take_snapshots(const std::vector<workload::Fault>& faults) {
     // The search for the leader has little time, so its connections are opened now.
@@ -152,11 +154,13 @@ Result<> Injector::impair(const std::string& node, Action action, double amount)
 }
 
 Result<> Injector::stall_fills(const std::string& node, Duration stall) {
+    const NodeId exchange = runtime::parse_node(node).value_or(NodeId{});
+    if (ways_.stall_fills(exchange.index, stall)) return {};
     const venue::ExchangeControl request{.id = cluster_.client().loop().random(),
                                          .action = venue::ExchangeAction::stall_fills,
                                          .stall = stall};
     const auto reply = cluster_.client().ask<venue::ExchangeView>(
-        {runtime::parse_node(node).value_or(NodeId{})}, request, 10s,
+        {exchange}, request, 10s,
         [&](const venue::ExchangeView& view) { return view.id == request.id; });
     return reply ? Result<>() : failure("the exchange does not answer");
 }

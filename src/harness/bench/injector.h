@@ -1,6 +1,7 @@
 // Applies a workload's faults to this machine's nodes, and records when each really happened.
 #pragma once
 
+#include "bench/ways.h"
 #include "cluster/local_cluster.h"
 #include "history/history.h"
 #include "workload/faults.h"
@@ -12,7 +13,7 @@ history::FaultRecord fault_record(const std::string& node, workload::Action acti
 
 class Injector {
 public:
-    Injector(cluster::LocalCluster& cluster, history::Recorder& recorder);
+    Injector(cluster::LocalCluster& cluster, history::Recorder& recorder, Ways& ways);
 
     // Copies the disks that `faults` will roll back. Call it before time 0: a copy pauses its node.
     Result<> take_snapshots(const std::vector<workload::Fault>& faults);
@@ -34,6 +35,7 @@ private:
     Result<> stall_fills(const std::string& node, Duration stall);
 
     cluster::LocalCluster& cluster_;
+    Ways& ways_;
     history::Log<history::FaultRecord> log_;
     std::map<std::string, Condition> conditions_;
     std::string last_leader_ = "ledger:0";

@@ -24,16 +24,17 @@ constexpr Duration meter_interval = 250ms;  // While there are faults to come.
 }  // namespace
 
 Performance::Performance(cluster::LocalCluster& cluster, Hosts& hosts, const Stage& stage,
-                         const Prepared& prepared, const RunOptions& options)
+                         const Prepared& prepared, const RunOptions& options, Ways& ways)
     : cluster_(cluster),
       file_(cluster.file()),
       hosts_(hosts),
       stage_(stage),
       prepared_(prepared),
       options_(options),
+      ways_(ways),
       gateways_(file_.nodes(Role::gateway)),
       recorder_(file_.history_folder),
-      injector_(cluster, recorder_) {
+      injector_(cluster, recorder_, ways) {
     std::erase_if(gateways_, [&](NodeId gateway) { return !is_here(file_, node_name(gateway)); });
 }
 
@@ -57,6 +58,7 @@ Result<> Performance::open() {
         .and_then(
             [&] { return wait_as_first([&] { return cluster::check_opened(client, file_); }); })
         .and_then([&] { return cluster_.start_all(); })
+        .and_then([&] { return ways_.start_clients(file_); })
         .and_then([&] { return wait_for_seats(&Seat::ready, "ready"); })
         .and_then([&] { return injector_.take_snapshots(prepared_.faults); })
         .and_then([&] { return wait_for_all([] { return Result<>(); }); })
@@ -130,12 +132,16 @@ Result<> Performance::close() {
     if (!finished || !hosts_.is_first()) return finished;
     const auto settled = settle(file_, cluster_.client(), settle_patience);
     if (!settled) say("The cluster did not settle: {}", settled.error());
+    ways_.close_venues();
     return cluster_.check_children()
         .and_then([&] {
             return record_books(file_, cluster_.client(), prepared_.reference.accounts().size(),
-                                recorder_);
+                                recorder_, std::bind_front(&Ways::on_named, &ways_));
         })
-        .map([&](std::uint64_t bytes) { journal_bytes_ = bytes; });
+        .and_then([&](std::uint64_t bytes) {
+            journal_bytes_ = bytes;
+            return ways_.record(file_.history_folder);
+        });
 }
 
 Result<> Performance::record_facts(Floor& floor) {
@@ -156,8 +162,10 @@ Result<> Performance::record_facts(Floor& floor) {
     return hosts_.pool(own).map([&](const Json& machines) {
         if (!hosts_.is_first()) return;
         facts_.machines = machines;
-        recorder_.write_facts(
+        Json all = Json::parse(
             facts_json(options_.source, file_, prepared_.orders(), journal_bytes_, facts_));
+        all.update(ways_.facts());
+        recorder_.write_facts(all.dump());
     });
 }
 
@@ -167,6 +175,7 @@ Result<> Performance::wait_for_all(const std::function<Result<>()>& attempt) {
     for (const Instant deadline = runtime::now() + start_patience;;) {
         Result<> outcome = attempt();
         if (is_hopeless_) return outcome;
+        if (auto sound = ways_.check(); !sound) return sound;
         const auto all = cluster_.check_children().and_then(
             [&] { return hosts_.pool(outcome ? Json() : Json(outcome.error())); });
         if (!all) return tl::unexpected(all.error());

@@ -17,7 +17,7 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
 class Performance {
 public:
     Performance(cluster::LocalCluster& cluster, Hosts& hosts, const Stage& stage,
-                const Prepared& prepared, const RunOptions& options);
+                const Prepared& prepared, const RunOptions& options, Ways& ways);
 
     // `began` is when the command did.
     Result<> perform(const CorePlan& plan, Floor& floor, Instant began);
@@ -38,6 +38,7 @@ private:
     const Stage& stage_;
     const Prepared& prepared_;
     const RunOptions& options_;
+    Ways& ways_;
     std::vector<NodeId> gateways_;  // On this machine.
     history::Recorder recorder_;
     Injector injector_;

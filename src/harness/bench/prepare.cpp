@@ -178,7 +178,7 @@ Result<Prepared> prepare(const Source& source, const Stage* stage, const NodeFil
         faults_file = csv::find_table(source.name, "faults").value_or(Path());
     }
     Result<std::vector<workload::Fault>> faults;
-    if (!faults_file.empty()) faults = workload::read_faults(faults_file);
+    if (!faults_file.empty()) faults = workload::read_faults(faults_file, source.has_adapters);
     if (!faults) return tl::unexpected(faults.error());
 
     Schedules schedules(stage, only, source.gateways);

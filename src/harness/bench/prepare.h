@@ -15,6 +15,7 @@ struct Source {
     std::optional<workload::Recipe> recipe;  // Without one, `name` is a folder.
     std::uint32_t gateways = 0;              // For a folder, zero means as many as it names.
     Path faults_file;                        // If not empty, it replaces the workload's own.
+    bool has_adapters = false;               // Each exchange is an adapter to a FIX venue.
 };
 
 struct Prepared {

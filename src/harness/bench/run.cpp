@@ -16,14 +16,17 @@ namespace headroom::bench {
 namespace {
 
 // The cluster's own command starts every role but the three that play the workload.
-cluster::LocalOptions with_players(const Scratch& scratch, const Stage& stage, bool is_part) {
+cluster::LocalOptions with_players(const Scratch& scratch, const Stage& stage,
+                                   const WaysOptions& ways, bool is_part) {
     return {.command = [&](const std::string& name) -> std::vector<std::string> {
-                if (!name.starts_with("gateway:") && !name.starts_with("exchange:") &&
-                    name != "feed:0") {
-                    return {};
-                }
-                return {std::filesystem::read_symlink("/proc/self/exe"), "bench-node", name,
-                        scratch.disk() / "cluster.toml", stage.folder()};
+                const bool is_gateway = name.starts_with("gateway:");
+                const bool is_simulated = name.starts_with("exchange:") && !ways.has_venues;
+                if (!is_gateway && !is_simulated && name != "feed:0") return {};
+                std::vector<std::string> words{std::filesystem::read_symlink("/proc/self/exe"),
+                                               "bench-node", name, scratch.disk() / "cluster.toml",
+                                               stage.folder()};
+                if (is_gateway && ways.via) words.emplace_back("--standalone");
+                return words;
             },
             .is_part = is_part};
 }
@@ -51,6 +54,11 @@ public:
             return tl::unexpected(ready.error());
         }
         lay_out(file_, options_, prepared_, scratch_);
+        if (options_.ways.has_venues) {
+            auto named = with_exchanges_named(prepared_.reference, file_.settings.topology);
+            if (!named) return tl::unexpected(named.error());
+            prepared_.reference = std::move(*named);
+        }
         place();
         history_ = file_.history_folder;
         say("Starting {} processes for {} accounts and {} gateways", file_.process_names().size(),
@@ -62,6 +70,7 @@ public:
         const Result<> kept = keep_outputs(options_, file_, history_);
         if (!performed) return tl::unexpected(performed.error());
         say("Auditing{}", hosts_.is_first() ? "" : " on " + options_.hosts.names[0]);
+        fmt::print("{}", ways_summary_);
         auto clean = hosts_.is_first() ? judge(history_, options_.report) : true;
         return kept ? clean : tl::unexpected(kept.error());
     }
@@ -104,9 +113,10 @@ private:
 
     // Each machine makes only its own schedules, and learns the others' sizes.
     Result<> prepare_stage() {
-        auto prepared = prepare(options_.source, &stage_, [&](NodeId player) {
-            return host_of(player) == options_.hosts.me;
-        });
+        Source source = options_.source;
+        source.has_adapters = options_.ways.has_venues;
+        auto prepared = prepare(
+            source, &stage_, [&](NodeId player) { return host_of(player) == options_.hosts.me; });
         if (!prepared) return tl::unexpected(prepared.error());
         prepared_ = std::move(*prepared);
         if (!prepared_.remark.empty()) fmt::print(stderr, "{}\n", prepared_.remark);
@@ -126,7 +136,7 @@ private:
         for (const NodeId gateway : file_.nodes(Role::gateway)) {
             here.push_back(host_of(gateway) == options_.hosts.me);
         }
-        const CoreWishes wishes = with_needs(options_.cores, file_);
+        CoreWishes wishes = with_needs(options_.cores, file_);
         const auto plan = [&] {
             const auto& orders = prepared_.orders_by_gateway;
             return hosts_.are_several() ? plan_host(cpus, orders, here, wishes.check_cores)
@@ -134,6 +144,7 @@ private:
         };
         claims_ = claim_cores(cpus, plan().check_cores + 1);
         plan_ = plan();
+        ways_plan_ = plan_ways(options_.ways, file_, wishes, plan_);
         plan_.waiting = options_.waiting.value_or(plan_.waiting);
         hosts_.are_several() ? place_on_hosts(file_, options_.hosts, machines_, wishes.risk_cores)
                              : place_on_cores(file_, wishes, plan_);
@@ -146,22 +157,27 @@ private:
         seat_players(stage_.board(), plan_);
         stage_.board().orders = prepared_.orders();
         Floor floor(stage_);
+        Ways ways(options_.ways, ways_plan_, stage_, prepared_);
         const std::vector<int> all_cpus = allowed_cpus();
         auto performed =
             csv::write_reference(prepared_.reference, file_.reference_folder)
                 .and_then([&] { return floor.prepare(plan_, prepared_.length_us * 1us); })
                 .and_then([&] {
                     run_on(plan_.service_cpus);
+                    return ways.open(file_, plan_);
+                })
+                .and_then([&] {
                     return cluster::LocalCluster::create(
                         file_, scratch_.disk(),
-                        with_players(scratch_, stage_, hosts_.are_several()));
+                        with_players(scratch_, stage_, options_.ways, hosts_.are_several()));
                 })
                 .and_then([&](const auto& cluster) {
                     file_ = cluster->file();
-                    return Performance(*cluster, hosts_, stage_, prepared_, options_)
+                    return Performance(*cluster, hosts_, stage_, prepared_, options_, ways)
                         .perform(plan_, floor, began_);
                 });
         run_on(all_cpus);
+        ways_summary_ = ways.summary();
         return performed;
     }
 
@@ -185,6 +201,8 @@ private:
     Prepared prepared_;
     std::vector<Descriptor> claims_;
     CorePlan plan_;
+    WaysPlan ways_plan_;
+    std::string ways_summary_;
     Path history_;
 };
 
@@ -192,6 +210,7 @@ private:
 
 Result<bool> run(const RunOptions& options) {
     const Instant began = runtime::now();
+    if (options.ways.tls && !options.ways.is_used()) return failure("--tls needs --via or --venue");
     auto file = check_outputs(options).and_then([&] { return wanted_cluster(options); });
     if (!file) return tl::unexpected(file.error());
     const Scratch scratch(options.scratch, own_bulk_bytes(options));

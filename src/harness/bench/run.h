@@ -3,6 +3,7 @@
 
 #include "bench/hosts.h"
 #include "bench/prepare.h"
+#include "bench/ways_options.h"
 #include "config/cluster_file.h"
 
 namespace headroom::bench {
@@ -17,6 +18,7 @@ struct RunOptions {
     Path scratch;
     HostOptions hosts;
     CoreWishes cores;
+    WaysOptions ways;
     std::optional<Waiting> waiting;
     std::optional<AnswerWhen> answer_when;
     std::uint32_t shards = 0;

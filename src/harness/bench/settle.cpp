@@ -3,7 +3,6 @@
 #include <set>
 #include <thread>
 
-#include "audit/collect.h"
 #include "base/parallel.h"
 #include "cluster/probes.h"
 #include "runtime/clock.h"
@@ -118,11 +117,12 @@ Result<history::Books> read_books(const config::ClusterFile& file, runtime::Clie
 }
 
 Result<std::uint64_t> collect_part(const config::ClusterFile& file, std::uint32_t part,
-                                   std::uint32_t parts) try {
+                                   std::uint32_t parts, const audit::NameSink& names) try {
     auto client = cluster::connect(file);
     if (!client) return tl::unexpected(client.error());
     history::Recorder recorder(file.history_folder);
     audit::Collector collector(client->loop(), file.settings, recorder, part, parts);
+    collector.pass_names_to(names);
     const Instant deadline = runtime::now() + collect_patience;
     while (!collector.done()) {
         if (runtime::now() > deadline) return failure("the keepers did not give up their journals");
@@ -133,10 +133,12 @@ Result<std::uint64_t> collect_part(const config::ClusterFile& file, std::uint32_
     return failure("{}", error.what());
 }
 
-Result<std::uint64_t> collect_approvals(const config::ClusterFile& file) {
+Result<std::uint64_t> collect_approvals(const config::ClusterFile& file,
+                                        const audit::NameSink& names) {
     std::vector<Result<std::uint64_t>> parts(std::min<std::size_t>(allowed_cpus().size(), 8));
-    on_all_cores(parts.size(),
-                 [&](std::size_t part) { parts[part] = collect_part(file, part, parts.size()); });
+    on_all_cores(parts.size(), [&](std::size_t part) {
+        parts[part] = collect_part(file, part, parts.size(), names);
+    });
     std::uint64_t bytes = 0;
     for (const auto& part : parts) {
         if (!part) return part;
@@ -188,13 +190,14 @@ Result<history::Books> read_at_rest(const std::function<Result<Epochs>()>& look,
 }
 
 Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
-                                   std::size_t accounts, history::Recorder& recorder) {
+                                   std::size_t accounts, history::Recorder& recorder,
+                                   const audit::NameSink& names) {
     return read_at_rest([&] { return shards_at_rest(file, client); },
                         [&] { return read_books(file, client, accounts); },
                         runtime::now() + rereading_patience)
         .and_then([&](const history::Books& books) {
             recorder.write(books);
-            return collect_approvals(file);
+            return collect_approvals(file, names);
         });
 }
 

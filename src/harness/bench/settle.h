@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "audit/collect.h"
 #include "bench/prepare.h"
 #include "config/cluster_file.h"
 #include "history/history.h"
@@ -28,6 +29,7 @@ Result<history::Books> read_at_rest(const std::function<Result<Epochs>()>& look,
 
 // Also reads every approval back from the keepers. Returns the size of the gateways' journals.
 Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
-                                   std::size_t accounts, history::Recorder& recorder);
+                                   std::size_t accounts, history::Recorder& recorder,
+                                   const audit::NameSink& names = {});
 
 }  // namespace headroom::bench

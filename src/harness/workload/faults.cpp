@@ -23,7 +23,7 @@ double usual_amount(Action action) {
     return action == Action::slow_link || action == Action::slow_disk ? 20 : 0;
 }
 
-Result<> check_node(const Fault& fault) {
+Result<> check_node(const Fault& fault, bool has_adapters) {
     const std::string_view index =
         std::string_view(fault.node).substr(std::min(fault.node.size(), fault.role().size() + 1));
     const bool numbered = !index.empty() && index.size() < 10 &&
@@ -43,8 +43,9 @@ Result<> check_node(const Fault& fault) {
     if (fault.action == Action::stall_fills && !exchange) {
         return failure("only an exchange can stall its fills");
     }
-    if (exchange && (fault.action == Action::kill || fault.action == Action::wipe ||
-                     fault.action == Action::rollback)) {
+    if (exchange && !has_adapters &&
+        (fault.action == Action::kill || fault.action == Action::wipe ||
+         fault.action == Action::rollback)) {
         return failure("an exchange stands for the outside world, and never loses its orders");
     }
     return {};
@@ -56,7 +57,7 @@ std::string_view name_of(Action action) {
     return action_names.begin()[static_cast<std::size_t>(action)];
 }
 
-Result<std::vector<Fault>> read_faults(const std::filesystem::path& file) {
+Result<std::vector<Fault>> read_faults(const std::filesystem::path& file, bool has_adapters) {
     enum : std::size_t { time_us, action, node, amount };
     csv::Reader rows(file, {{"time_us"}, {"action"}, {"node"}, {"amount", false}});
     std::vector<Fault> faults;
@@ -70,7 +71,8 @@ Result<std::vector<Fault>> read_faults(const std::filesystem::path& file) {
             fault.amount > 500'000) {
             rows.fail(amount, "is out of range");
         }
-        if (const auto valid = check_node(fault); !valid) rows.fail(node, valid.error());
+        if (const auto valid = check_node(fault, has_adapters); !valid)
+            rows.fail(node, valid.error());
         faults.push_back(std::move(fault));
     }
     return rows.status().map([&] { return std::move(faults); });

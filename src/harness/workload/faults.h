@@ -42,7 +42,9 @@ struct Fault {
     friend bool operator==(const Fault&, const Fault&) = default;
 };
 
-Result<std::vector<Fault>> read_faults(const std::filesystem::path& file);
+// An exchange may be killed only if it is an adapter.
+Result<std::vector<Fault>> read_faults(const std::filesystem::path& file,
+                                       bool has_adapters = false);
 Result<> write_faults(const std::vector<Fault>& faults, const std::filesystem::path& file);
 
 // Empty unless the recipe is chaos or hostile. Each role has one faulty node at a time, and only

@@ -1,0 +1,1 @@
+headroom_module(outside hr_fix_codec hr_client hr_workload hr_history hr_venue)

@@ -1,0 +1,54 @@
+#include "outside/requests.h"
+
+#include "base/parse.h"
+#include "fix_codec/tags.h"
+#include "runtime/clock.h"
+
+namespace headroom::outside {
+namespace {
+
+namespace tag = fix::tag;
+
+constexpr int transact_time_tag = 60;
+constexpr std::string_view unknown_name = "(unknown)";
+
+void add_name(fix::Body& body, int tag, std::uint32_t sequence) {
+    std::array<char, 16> text{'B'};
+    body.add(tag, std::string_view(text.data(),
+                                   fmt::format_to(text.data() + 1, FMT_COMPILE("{}"), sequence)));
+}
+
+}  // namespace
+
+client::Submit binary_order(const Call& call, std::uint32_t position) {
+    const workload::ScheduledOrder& row = call.orders[position];
+    return {position + 1,   row.account, row.instrument, row.quantity, row.price,
+            row.venue_data, 0,           row.side};
+}
+
+char write_fix_order(const Call& call, std::uint32_t position, std::uint32_t replaces,
+                     fix::Stamp& stamp, fix::Body& body) {
+    const workload::ScheduledOrder& row = call.orders[position];
+    add_name(body, tag::cl_ord_id, position + 1);
+    if (replaces != 0) add_name(body, tag::orig_cl_ord_id, replaces);
+    body.add(tag::account, row.account == workload::unknown_account
+                               ? unknown_name
+                               : call.reference.account(row.account).name)
+        .add(tag::symbol, row.instrument == workload::unknown_instrument
+                              ? unknown_name
+                              : call.reference.instrument(row.instrument).symbol)
+        .add(tag::side, row.side == Side::buy ? '1' : '2')
+        .add(tag::order_qty, row.quantity)
+        .add(tag::ord_type, row.price == market_price ? '1' : '2')
+        .add(transact_time_tag, stamp.of(runtime::wall_ns() / 1000))
+        .add(tag::venue_data, row.venue_data);
+    if (row.price != market_price) body.add(tag::price, row.price);
+    return replaces != 0 ? 'G' : 'D';
+}
+
+std::uint32_t sequence_in(std::string_view cl_ord_id) {
+    if (!cl_ord_id.starts_with('B')) return 0;
+    return parse_number<std::uint32_t>(cl_ord_id.substr(1)).value_or(0);
+}
+
+}  // namespace headroom::outside

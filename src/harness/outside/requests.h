@@ -1,0 +1,18 @@
+// A position of a schedule, as each protocol sends it.
+#pragma once
+
+#include "client/protocol.h"
+#include "fix_codec/writer.h"
+#include "outside/caller.h"
+
+namespace headroom::outside {
+
+// Its sequence is the position plus one.
+client::Submit binary_order(const Call& call, std::uint32_t position);
+// So is its ClOrdID, after a letter. Returns the MsgType. See Trip for `replaces`.
+char write_fix_order(const Call& call, std::uint32_t position, std::uint32_t replaces,
+                     fix::Stamp& stamp, fix::Body& body);
+// Zero unless the ClOrdID is such a one.
+std::uint32_t sequence_in(std::string_view cl_ord_id);
+
+}  // namespace headroom::outside
