@@ -1,5 +1,7 @@
 #include "outside/requests.h"
 
+#include <fmt/compile.h>
+
 #include "base/parse.h"
 #include "fix_codec/tags.h"
 #include "runtime/clock.h"
