@@ -90,6 +90,8 @@ public:
     [[nodiscard]] virtual Index saved() const = 0;
     // Saving has stood still for so long that a change of leader would be slow too.
     [[nodiscard]] virtual bool is_saving_slowly(Instant now) const = 0;
+    // It stands by for a leader that is heard, and has about all that is saved.
+    [[nodiscard]] virtual bool is_at_rest() const = 0;
     // Invites each standby in turn to take over now. This node leads until one has, and then stands
     // last for a few seconds. It never calls the state machine, and may be repeated.
     virtual void resign(Instant now) = 0;

@@ -101,6 +101,12 @@ public:
         return leading_ && takeover_->stalled_for(now) > settings_.leader_timeout / 2;
     }
 
+    [[nodiscard]] bool is_at_rest() const override {
+        return !leading_ && ballot_ && !is_leaderless() && !has_backlog_ &&
+               !checkpoints_.searching() && !checkpoints_.drafting() &&
+               applied_ + warm_lag_entries / 2 >= ballot_->highest_saved();
+    }
+
     void resign(Instant now) override {
         if (!leading_) return;
         resigned_until_ = now + resigned_for;
@@ -210,6 +216,7 @@ private:
         const std::uint64_t bytes_max = sizes_.applied_per_tick_bytes * (is_leaderless() ? 16 : 1);
         for (std::uint64_t bytes = 0; bytes < bytes_max;) {
             const auto item = cursor_->next();
+            has_backlog_ = item.has_value();
             if (!item) break;
             applied_ = item->stamp.index;
             if (!item->bytes.empty()) follower().apply(now, applied_, item->bytes);
@@ -377,6 +384,7 @@ private:
     Instant invite_at_;
     std::uint32_t uninvited_ = 0;
     bool leading_ = false;
+    bool has_backlog_ = false;  // It has fetched entries that it has yet to apply.
     Spell ahead_;
     Spell stranded_;
 };

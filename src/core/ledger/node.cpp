@@ -12,6 +12,10 @@ namespace {
 constexpr Duration unexpectant_time = 60s;
 // Long enough for a link whose first handshake hangs to be made again.
 constexpr Duration first_prices_time = 4s;
+// Waking costs a standby more than its work does, so one at rest has a turn only this often. A
+// message that is not part of that routine keeps it awake for a while.
+constexpr Duration resting_tick = 4ms;
+constexpr Duration wakeful_time = 100ms;
 
 // What the shards of one node share.
 struct Premises {
@@ -24,6 +28,7 @@ struct Premises {
     Lender* const lender;
     prices::Client prices;
     std::ptrdiff_t shards_led = 0;
+    Instant awake_until;
 };
 
 // Going on with books that can't be read would give wrong answers.
@@ -177,6 +182,9 @@ public:
             understudy_->marks.move(market.prices(), changed_prices, market.place());
         }
         if (replica_) replica_->on_tick(now);
+        if (is_standing_by() && now >= premises_.awake_until && replica_ && replica_->is_at_rest())
+            return std::max(next,
+                            now + std::min(resting_tick, premises_.settings.leader_heartbeat / 5));
         return understudy_ && prepared_at_ == now && !understudy_->is_ready() ? now : next;
     }
 
@@ -283,6 +291,8 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (premises_.prices.on_message(now, from, frame)) return;
+        if (from.role != Role::keeper && from.role != Role::risk)
+            premises_.awake_until = now + wakeful_time;
         for (Shard& shard : shards_) {
             if (shard.on_message(now, from, frame)) return;
         }
