@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "valuer.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -25,6 +29,79 @@ TEST(Lookout, ADebtThatWasBorneIsAtStakeInALaterBlindSpot) {
     lookout.on_blind_spots({.has_grown = true});
     EXPECT_TRUE(lookout.exposed_to(0.05).empty());
     EXPECT_EQ(lookout.exposed_to(0.5).size(), 1U);
+}
+
+// Each account holds one stock and a call on another, and has more leeway than the last.
+class Sleepers : public testing::Test {
+protected:
+    static constexpr std::uint32_t stocks = 20;
+    static constexpr std::uint32_t accounts = 60;
+
+    static Reference make_firm() {
+        Reference firm;
+        Contract contract{.scan_range = 0.12, .opening_price = price_near(100)};
+        for (std::uint32_t each = 0; each < 2 * stocks; ++each) {
+            if (each >= stocks) {
+                contract.underlying = InstrumentId{each - stocks};
+                contract.kind = InstrumentKind::call;
+                contract.strike = contract.expiry_days = 100;
+                contract.volatility = 0.3;
+            }
+            EXPECT_TRUE(firm.add(Instrument{fmt::format("I{}", each), "all", contract}));
+        }
+        for (std::uint32_t each = 0; each < accounts; ++each)
+            EXPECT_TRUE(firm.add(Account{.name = fmt::format("A{}", each), .desk = "D"}));
+        return firm;
+    }
+    Sleepers() {
+        lookout.resize(accounts);
+        for (std::uint32_t each = 0; each < accounts; ++each) {
+            const Quantity lots = each % 2 == 0 ? 10 : -10;
+            books.apply(records::AccountOpened{AccountId{each},
+                                               {},
+                                               {{InstrumentId{each % stocks}, 0, lots},
+                                                {InstrumentId{stocks + each / 3}, 0, lots}}});
+            review(each);
+        }
+    }
+    static double leeway_of(std::uint32_t place) { return 1 + place; }
+    void review(std::uint32_t place) {
+        rooms[place].value({books.reference(), books.account(AccountId{place})}, valuer.marks);
+        lookout.on_reviewed(place, rooms[place].gauge(), {.drift_max = leeway_of(place)});
+    }
+    void tick(double part_max) {
+        const InstrumentId id{static_cast<std::uint32_t>(dice()) % (2 * stocks)};
+        const double figure =
+            model::figure_of(books.reference().contract(id), valuer.prices()[raw(id)]);
+        valuer.set(id, price_near(figure * std::uniform_real_distribution(1 - part_max,
+                                                                          1 + part_max)(dice)));
+    }
+
+    std::mt19937 dice{1};
+    Books books{Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, make_firm()};
+    Valuer valuer{books};
+    std::vector<Room> rooms{accounts};
+    Lookout lookout;
+};
+
+TEST_F(Sleepers, AreFoundAtTheVeryLookAtWhichTheirLeewayIsGone) {
+    std::size_t found = 0;
+    std::size_t awake = 0;
+    constexpr std::size_t looks = 40'000;
+    for (std::size_t look = 0; look < looks; ++look) {
+        tick(look % 1000 == 0 ? 0.1 : 0.0005);
+        std::vector<std::uint32_t> beyond;
+        for (std::uint32_t place = 0; place < accounts; ++place) {
+            if (rooms[place].gauge().read(valuer.marks).loss > float_above(leeway_of(place)))
+                beyond.push_back(place);
+        }
+        ASSERT_TRUE(std::ranges::equal(lookout.look(valuer.marks, 0), beyond)) << look;
+        for (const std::uint32_t place : beyond) review(place);
+        found += beyond.size();
+        awake += lookout.awake();
+    }
+    EXPECT_GT(found, 50U);
+    EXPECT_LT(awake, looks * accounts / 2);
 }
 
 }  // namespace

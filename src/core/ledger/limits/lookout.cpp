@@ -4,11 +4,16 @@ namespace headroom::ledger {
 namespace {
 
 constexpr std::size_t gauges_ahead = 4;
+// These two are in looks. An account that is awake is tried this often,
+constexpr std::uint64_t sleep_interval = 32;
+constexpr std::uint64_t holders_memory = 32'768;  // and what it has sold wakes it for this long.
 
 }  // namespace
 
 void Lookout::resize(std::size_t accounts) {
-    classes_.resize(accounts, due);
+    if (accounts == due_.size()) return;
+    for (Places* each : {&due_, &awake_, &woken_, &listed_}) each->resize(accounts, true);
+    forget_holders();
     watches_.resize(accounts);
     blindnesses_.resize(accounts);
     blindness_max_.resize(accounts);
@@ -38,7 +43,9 @@ bool Lookout::bears_blindness(std::size_t place, double stretch, double hidden) 
 
 void Lookout::on_reviewed(std::size_t place, const Room::Gauge& gauge,
                           const Limits::Leeway& leeway) {
-    classes_[place] = static_cast<std::int8_t>(Marks::class_for(leeway.stretch));
+    due_.reset(place);
+    awake_.set(place);
+    listed_.reset(place);
     blindnesses_[place] = {static_cast<float>(leeway.blindness), float_above(leeway.stake),
                            leeway.is_stopped_unseen};
     blindness_max_[place] = HUGE_VALF;
@@ -49,6 +56,8 @@ void Lookout::on_reviewed(std::size_t place, const Room::Gauge& gauge,
 void Lookout::on_fill(std::size_t place, const Room::Gauge& gauge, double cost) {
     Watch& watch = watches_[place];
     watch.gauge = gauge;
+    awake_.set(place);
+    listed_.reset(place);
     watch.fills_left -= static_cast<float>(cost);
     if (watch.fills_left < 0) make_due(place);
 }
@@ -60,15 +69,53 @@ bool Lookout::bears_debt(std::size_t place, double cost) {
     if (watch.unseen > 0) watch.unseen = float_above(watch.unseen + cost);
     blindnesses_[place].stake = float_above(blindnesses_[place].stake + cost);
     if (blindness_max_[place] != HUGE_VALF) blindness_max_[place] = 0;
-    return watch.fills_left >= 0 && classes_[place] != due;
+    return watch.fills_left >= 0 && !due_[place];
+}
+
+void Lookout::forget_holders() {
+    for (Places& holders : holders_) holders = Places(due_.size());
+    listed_.reset();
+    awake_.set();
+}
+
+// A gain no longer counts once its span is wide.
+void Lookout::wake_holders(Marks& marks) {
+    if (++looks_ % holders_memory == 0) forget_holders();
+    const Bands::Left left = marks.price_bands.take_left() | marks.volatility_bands.take_left();
+    if (std::exchange(doubts_version_, marks.doubts.version()) != marks.doubts.version()) {
+        woken_.set();
+    } else {
+        woken_.reset();
+        for (std::size_t bucket = 0; bucket < Bands::buckets; ++bucket) {
+            if (left[bucket]) woken_ |= holders_[bucket];
+        }
+    }
+    woken_ -= awake_;
+    awake_ |= woken_;
+}
+
+bool Lookout::falls_asleep(std::size_t place, const Marks& marks) {
+    if (!woken_[place] && (place + looks_) % sleep_interval != 0) return false;
+    const auto& [gauge, drift_max, drift_min, unseen, fills_left] = watches_[place];
+    if (unseen > 0 || drift_min != -HUGE_VALF || !(gauge.worst(marks) <= drift_max)) return false;
+    awake_.reset(place);
+    if (listed_.test_set(place)) return true;
+    const auto options = gauge.options ? gauge.options->blocks() : gauge.held.first(0);
+    for (const auto blocks : {gauge.held, gauge.rest, options}) {
+        for (const Slopes::Block& block : blocks) {
+            for (const auto slot : block.slots) holders_[slot % Bands::buckets].set(place);
+        }
+    }
+    return true;
 }
 
 std::span<const std::uint32_t> Lookout::look(Marks& marks, double blind_stretch) {
-    const int due_class = marks.take_due_class();
+    const bool has_moved = std::exchange(marks_version_, marks.version()) != marks.version();
+    if (has_moved) wake_holders(marks);
+    const Places& read = has_moved ? awake_ |= due_ : due_;
     places_.clear();
-    for (std::uint32_t place = 0; place < classes_.size(); ++place) {
-        if (classes_[place] <= due_class) places_.push_back(place);
-    }
+    for (auto place = read.find_first(); place != Places::npos; place = read.find_next(place))
+        places_.push_back(static_cast<std::uint32_t>(place));
     std::size_t kept = 0;
     for (std::size_t next = 0; next < places_.size(); ++next) {
         if (next + 2 * gauges_ahead < places_.size()) {
@@ -76,7 +123,8 @@ std::span<const std::uint32_t> Lookout::look(Marks& marks, double blind_stretch)
             watches_[places_[next + gauges_ahead]].gauge.prefetch();
         }
         const std::uint32_t place = places_[next];
-        if (classes_[place] != due) {
+        if (!due_[place]) {
+            if (falls_asleep(place, marks)) continue;
             const Watch& watch = watches_[place];
             const Slopes::Drift drift = watch.gauge.read(marks);
             const double unseen = watch.unseen > 0 ? watch.unseen * blind_stretch : 0;

@@ -1,9 +1,12 @@
 // Finds the accounts that prices may have brought near a stop, without reviewing the others.
 //
-// Most accounts' drift is read only now and then, by their class in Marks. Reading it takes some
-// tens of nanoseconds, and a review a few microseconds, so a review follows only if the drift has
-// left the leeway that the last one allowed.
+// An account that can bear every figure at the worse end of its band sleeps until one of its own
+// leaves that. The others' drift is read at each look. That takes some tens of nanoseconds, and a
+// review a few microseconds, so a review follows only if the drift has left the leeway that the
+// last one allowed. See journal/ledger-cost.md.
 #pragma once
+
+#include <boost/dynamic_bitset.hpp>
 
 #include "ledger/limits/limits.h"
 
@@ -18,7 +21,7 @@ public:
     void on_fill(std::size_t place, const Room::Gauge& gauge, double cost);
     // False if the account must be reviewed for that.
     [[nodiscard]] bool bears_debt(std::size_t place, double cost);
-    void make_due(std::size_t place) { classes_[place] = due; }
+    void make_due(std::size_t place) { due_.set(place); }
     void on_blind_spots(BlindSpots::Change change);
     // The places that new blind spots could hurt, if they hid all that those have.
     std::span<const std::uint32_t> exposed_to(double stretch);
@@ -27,9 +30,10 @@ public:
 
     // The places that need a review. `blind_stretch` is the largest of any blind spot.
     std::span<const std::uint32_t> look(Marks& marks, double blind_stretch);
+    [[nodiscard]] std::size_t awake() const { return awake_.count(); }
 
 private:
-    static constexpr std::int8_t due = -1;
+    using Places = boost::dynamic_bitset<>;
 
     struct alignas(64) Watch {
         Room::Gauge gauge;
@@ -45,7 +49,18 @@ private:
         bool is_stopped = false;
     };
 
-    std::vector<std::int8_t> classes_;
+    void wake_holders(Marks& marks);
+    void forget_holders();
+    bool falls_asleep(std::size_t place, const Marks& marks);
+
+    Places due_;
+    Places awake_;
+    Places woken_;                                 // By a band, for this look.
+    Places listed_;                                // Among the holders of all that they hold.
+    std::vector<Places> holders_{Bands::buckets};  // And former ones.
+    std::uint64_t looks_ = 0;
+    std::uint64_t marks_version_ = 0;
+    std::uint64_t doubts_version_ = 0;
     std::vector<Watch> watches_;
     std::vector<Blindness> blindnesses_;
     // How far spots that have come since its review may stretch, as far as that is worked out.

@@ -24,6 +24,8 @@ void Marks::extend(const Reference& reference, std::span<const Price> market) {
     ticks_.resize(underlyings_.instruments());
     volatilities_.resize(ticks_.size());
     stated_.resize(ticks_.size());
+    price_bands.resize(prices_.size());
+    volatility_bands.resize(ticks_.size());
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
         const Price tick = ticks_[index_of(id)] = market[index_of(id)];
@@ -32,11 +34,12 @@ void Marks::extend(const Reference& reference, std::span<const Price> market) {
         stated_[index_of(id)] = contract.volatility;
         if (contract.is_option()) {
             volatilities_[index_of(id)] = static_cast<float>(model::volatility_of(contract, tick));
+            volatility_bands.see(index_of(id), volatilities_[index_of(id)]);
             swings.specify(index_of(id), model::Specification(contract));
             swings.note(index_of(id), static_cast<float>(contract.volatility),
                         volatilities_[index_of(id)]);
         } else {
-            prices_[underlyings_.slot_of(id)] = tick;
+            set_price(id, tick);
             ids_[underlyings_.slot_of(id)] = id;
         }
     }
@@ -63,9 +66,16 @@ void Marks::revise(const Reference& reference) {
     swings.end_batch();
 }
 
+inline void Marks::set_price(InstrumentId underlying, Price price) {
+    const Slot slot = underlyings_.slot_of(underlying);
+    prices_[slot] = price;
+    price_bands.see(slot, static_cast<float>(to_double(price)));
+}
+
 // Gives the change.
 double Marks::set_volatility(std::uint32_t index, double volatility) {
     const float before = std::exchange(volatilities_[index], static_cast<float>(volatility));
+    volatility_bands.see(index, volatilities_[index]);
     swings.note(index, before, volatilities_[index]);
     return model::volatility_change(before, volatilities_[index]);
 }
@@ -78,7 +88,7 @@ void Marks::move(std::span<const Price> market, std::span<const InstrumentId> ch
     for (const InstrumentId id : changed) {
         const std::uint32_t index = index_of(id);
         if (underlyings_.is_underlying(id)) {
-            prices_[underlyings_.slot_of(id)] = market[index];
+            set_price(id, market[index]);
         } else if (index < ticks_.size() && volatilities_[index] > 0 && market[index] > Price{}) {
             change = std::max(change, set_volatility(index, to_double(market[index])));
         } else {
@@ -108,31 +118,10 @@ std::vector<UnderlyingPrice> Marks::ticked_volatilities(const Reference& referen
     return ticked;
 }
 
-// No two volatilities are further apart than the bound, which keeps the stretch finite.
-double Marks::volatility_stretch_since(double changes) const {
-    constexpr double change_max = 17;
-    return model::volatility_stretch(std::min(volatility_changes_ - changes, change_max));
-}
-
 int Marks::class_for(double stretch) {
     if (!(stretch > 0)) return 0;
     return std::clamp(classes - 1 + std::ilogb(stretch / tuning::stretch_between_looks_max), 0,
                       classes - 1);
-}
-
-// An account may have had its own last look at any prices since its class had. So the class is due
-// at half of its stretch.
-int Marks::take_due_class() {
-    if (std::exchange(looked_at_version_, version_) == version_) return -1;
-    int due = classes - 1;
-    for (double stretch = tuning::stretch_between_looks_max / 2; due > 0; --due, stretch /= 2) {
-        const auto& before = looked_at_[due];
-        const double left = stretch - volatility_stretch_since(looked_at_changes_[due]);
-        if (before.size() != prices_.size() || underlyings_.stretch_since(before) > left) break;
-    }
-    std::fill_n(looked_at_.begin() + 1, due, underlyings_.snapshot());
-    std::fill_n(looked_at_changes_.begin() + 1, due, volatility_changes_);
-    return due;
 }
 
 }  // namespace headroom::ledger

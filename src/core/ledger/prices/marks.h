@@ -1,10 +1,7 @@
-// The prices at which a leader values accounts, and a cheap test of which accounts need a look.
-//
-// Each account is in a class, by how far any price may stretch before it could matter to it. Each
-// class keeps the prices of its last look. Prices wander far more than they travel, so this calls
-// for a small part of the looks that a sum of each tick's worst move would.
+// The prices at which a leader values accounts.
 #pragma once
 
+#include "ledger/prices/bands.h"
 #include "ledger/prices/discounts.h"
 #include "ledger/prices/doubts.h"
 #include "ledger/prices/guesses.h"
@@ -54,8 +51,6 @@ public:
         const Reference& reference) const;
     // No volatility has changed by more than this has grown. See model::volatility_change().
     [[nodiscard]] double volatility_changes() const { return volatility_changes_; }
-    // Since volatility_changes() was that.
-    [[nodiscard]] double volatility_stretch_since(double changes) const;
     [[nodiscard]] std::uint32_t edition() const { return edition_; }
     [[nodiscard]] FeedPlace place() const { return place_; }
 
@@ -65,8 +60,6 @@ public:
     // Class 0 is due at any change, and each later one can wait for twice the stretch of the last.
     static constexpr int classes = 8;
     [[nodiscard]] static int class_for(double stretch);
-    // All classes up to this one are due now, if any.
-    [[nodiscard]] int take_due_class();
 
     const model::Model& model;
     model::CellValues values;
@@ -74,8 +67,11 @@ public:
     Doubts doubts;
     Discounts discounts;
     Guesses guesses;
+    Bands price_bands;       // By slot.
+    Bands volatility_bands;  // By index.
 
 private:
+    void set_price(InstrumentId underlying, Price price);
     [[nodiscard]] double set_volatility(std::uint32_t index, double volatility);
 
     model::Underlyings underlyings_;
@@ -89,9 +85,6 @@ private:
     Instant fresh_until_;
     std::uint32_t edition_ = 0;
     std::uint64_t version_ = 0;
-    std::uint64_t looked_at_version_ = 0;
-    std::array<model::Underlyings::Snapshot, classes> looked_at_;
-    std::array<double, classes> looked_at_changes_{};
 };
 
 }  // namespace headroom::ledger

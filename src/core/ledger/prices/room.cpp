@@ -58,9 +58,10 @@ double vega_of(const Contract& option) {
            std::sqrt(model::days_left(option) / 365);
 }
 
-Slopes::Drift drift_by_volatilities(const Slopes* options, const Marks& marks) {
+Slopes::Drift drift_by_volatilities(const Slopes* options, const Marks& marks,
+                                    const float* volatilities) {
     if (marks.volatility_changes() == 0 || options == nullptr) return {};
-    return Slopes::drift_of(options->blocks(), marks.volatilities().data());
+    return Slopes::drift_of(options->blocks(), volatilities);
 }
 
 // As a move of a usual stock.
@@ -551,14 +552,25 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
 }
 
 // A gain on the run's holdings can't lift the room above the run's, and is left to a valuation.
-Slopes::Drift Room::Gauge::read(const Marks& marks) const {
-    const float* prices = marks.underlyings().snapshot().data();
+Slopes::Drift Room::Gauge::read_at(const Marks& marks, const float* prices,
+                                   const float* volatilities) const {
     const Slopes::Drift of_run = marks.doubts.drift_of(held, prices);
     const Slopes::Drift since = marks.doubts.drift_of(rest, prices);
-    const Slopes::Drift by_vega = drift_by_volatilities(options, marks);
+    const Slopes::Drift by_vega = drift_by_volatilities(options, marks, volatilities);
     const double passed = of_run.doubt + by_vega.doubt > 0 || !rest.empty() ? let_pass : 0;
     return {std::max(0.0, of_run.loss + passed) + since.loss + by_vega.loss,
             of_run.doubt + since.doubt + by_vega.doubt + passed + std::max(0.0, -of_run.loss)};
+}
+
+double Room::Gauge::worst(const Marks& marks) const {
+    const Bands& prices = marks.price_bands;
+    const Slopes::Drift drift = read_at(marks, prices.centres(), marks.volatility_bands.centres());
+    double loss = drift.loss + (drift.doubt > 0 ? 0 : let_pass) +
+                  Slopes::loss_within(held, prices.reaches()) +
+                  Slopes::loss_within(rest, prices.reaches());
+    if (marks.volatility_changes() != 0 && options != nullptr)
+        loss += Slopes::loss_within(options->blocks(), marks.volatility_bands.reaches());
+    return loss;
 }
 
 void Room::Gauge::prefetch() const {
@@ -575,7 +587,8 @@ void Room::look(const Marks& marks) {
     // Only a valuation can tell whether fills have gained by a sudden move.
     drift_ = marks.doubts.has_any(Grade::sudden) ? std::max(drift.loss, 0.0) : drift.loss;
     doubt_ = drift.doubt + drift_ - drift.loss;
-    vega_risen_ = model::volatility_shock * drift_by_volatilities(&options_, marks).doubt;
+    vega_risen_ = model::volatility_shock *
+                  drift_by_volatilities(&options_, marks, marks.volatilities().data()).doubt;
 }
 
 }  // namespace headroom::ledger

@@ -40,7 +40,14 @@ public:
         const Slopes* options = nullptr;
         double let_pass = 0;
 
-        [[nodiscard]] Slopes::Drift read(const Marks& marks) const;
+        [[nodiscard]] Slopes::Drift read(const Marks& marks) const {
+            return read_at(marks, marks.underlyings().snapshot().data(),
+                           marks.volatilities().data());
+        }
+        [[nodiscard]] Slopes::Drift read_at(const Marks& marks, const float* prices,
+                                            const float* volatilities) const;
+        // The most that it can read while every figure keeps to its band.
+        [[nodiscard]] double worst(const Marks& marks) const;
         void prefetch() const;
     };
     [[nodiscard]] Gauge gauge() const {

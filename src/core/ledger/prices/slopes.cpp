@@ -1,5 +1,7 @@
 #include "ledger/prices/slopes.h"
 
+#include <numeric>
+
 #ifdef __x86_64__
 #include <immintrin.h>
 #endif
@@ -46,6 +48,17 @@ constexpr float rounding = 1e-3;
 #endif
 
 }  // namespace
+
+double Slopes::loss_within(std::span<const Block> blocks, const float* distances) {
+    std::array<float, width> sums{};
+    for (const Block& block : blocks) {
+        for (std::size_t lane = 0; lane < width; ++lane) {
+            sums[lane] +=
+                std::max(block.falls[lane], block.rises[lane]) * distances[block.slots[lane]];
+        }
+    }
+    return std::reduce(sums.begin(), sums.end()) * (1 + 3 * rounding);
+}
 
 Slopes::Drift Slopes::drift_of(std::span<const Block> blocks, const float* prices,
                                const float* least) {

@@ -51,6 +51,8 @@ public:
         }
         return false;
     }
+    // The most that they lose if each moves by its slot's distance, whichever way.
+    [[nodiscard]] static double loss_within(std::span<const Block> blocks, const float* distances);
     // No holding counts as losing less than the `least` of its slot, if those are given.
     [[nodiscard]] static Drift drift_of(std::span<const Block> blocks, const float* prices,
                                         const float* least = nullptr);
