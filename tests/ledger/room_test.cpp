@@ -303,7 +303,7 @@ double cost_by(const Sheet& sheet, const Story& story, const model::Underlyings:
     }
     gateway::SheetTable table(1, underlyings);
     table.set(sheet);
-    return table.loss({}, moves, {.before = 1, .after = 1}, false).value_or(NAN);
+    return table.loss({}, moves, {.from = {1, 1, {1, 1}}}, false).value_or(NAN);
 }
 
 TEST_P(Rooms, LoseNoMoreToAnyMoveThanAnOldSheetSaysWithHowFarItIsOff) {
@@ -363,6 +363,42 @@ TEST(Room, GivesUpNoMoreThanThePricesDoubt) {
         ++checked;
     }
     EXPECT_GT(checked, 2000);
+}
+
+TEST(Sheets, AGatewayThatTakesEachChangeHasTheLedgersSheet) {
+    constexpr std::uint32_t instruments = 64;
+    int changes = 0;
+    for (std::uint64_t seed = 0; seed < 300; ++seed) {
+        Story story(seed);
+        Sheets sheets(story.marks());
+        Listing listing;
+        gateway::SheetTable table(1, instruments);
+        gateway::MoveTable moves(1, instruments);
+        for (int step = 1; step < 20; ++step) {
+            story.fill();
+            if (story.dice.chance(0.1)) story.run();
+            story.value();
+            listing.needs_comparing = true;
+            sheets.follow(Instant{step * 10s}, {}, {story.dice.reference, story.book()}, story.room,
+                          0, listing);
+            for (const Sheet& sheet : std::exchange(sheets.changed, {})) {
+                table.set(sheet);
+                changes += sheet.is_change() && sheet.rows.size() == 1;
+            }
+            const auto [of_run, rest] = table.parts({});
+            ASSERT_EQ(of_run.size(), listing.sheet.of_run) << seed;
+            ASSERT_EQ(std::vector(of_run.data(), rest.data() + rest.size()), listing.sheet.rows)
+                << seed;
+            const std::vector<std::uint32_t>& options = listing.sheet.options;
+            for (std::uint32_t index = 0; index < instruments; moves.swung_at[index++] = 0) {
+                moves.swung_at[index] = 1;
+                ASSERT_EQ(table.may_hold_swung({}, moves, 0),
+                          options.empty() || std::ranges::binary_search(options, index))
+                    << seed;
+            }
+        }
+    }
+    EXPECT_GT(changes, 3000);
 }
 
 TEST(Room, IsValuedAgainOnlyForDoubtsOfWhatItHolds) {

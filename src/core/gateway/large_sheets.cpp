@@ -19,7 +19,8 @@ LargeSheets::LargeSheets(Board& board, const Moments& moments, const StretchClas
 
 void LargeSheets::on_sheet(const Sheet& sheet) {
     norms_[raw(sheet.account)] = unknown;
-    const bool is_large = sheet.rows.size() > tuning::deltas_checked_max;
+    const auto [of_run, rest] = board_.sheets.parts(sheet.account);
+    const bool is_large = of_run.size() + rest.size() > tuning::deltas_checked_max;
     is_large ? large_.add(sheet.account) : large_.remove(sheet.account);
 }
 

@@ -68,42 +68,77 @@ double loss_of(std::span<const Sensitivity> rows, std::size_t of_run, const Move
     return loss;
 }
 
+// A check that meets a change may take such a row for a holding's, so its slot must be one too.
+Sensitivity row_of(std::uint32_t option) { return {0, std::bit_cast<float>(option)}; }
+std::uint32_t option_in(const Sensitivity& row) {
+    return std::bit_cast<std::uint32_t>(read_shared(row.fall));
+}
+
 }  // namespace
 
 void SheetTable::prefetch(std::span<const Sheet> sheets) const {
     sheets = sheets.first(std::min(sheets.size(), tuning::batch_max));
-    for (const Sheet& sheet : sheets) prefetch_item(lines_, raw(sheet.account));
+    for (const Sheet& sheet : sheets) {
+        prefetch_item(lines_, raw(sheet.account));
+        prefetch_item(ends_, raw(sheet.account));
+    }
     for (const Sheet& sheet : sheets) {
         if (raw(sheet.account) >= lines_.size()) continue;
         const Line& line = lines_[raw(sheet.account)];
-        prefetch_start(std::span(line.rows.load(), line.capacity));
+        prefetch_start(std::span(line.rows.load(), ends_[raw(sheet.account)])
+                           .subspan(sheet.is_change() ? line.of_run.load() : 0));
     }
 }
 
 void SheetTable::set(const Sheet& sheet) {
     const auto is_known = [&](const Sensitivity& row) { return row.slot < slots_max_; };
     if (!std::ranges::all_of(sheet.rows, is_known)) return forget(sheet.account);
-    Line& line = lines_[raw(sheet.account)];
-    const auto count = static_cast<std::uint32_t>(sheet.rows.size());
+    sheet.is_change() ? merge(sheet) : write(0, sheet);
+}
+
+// With no sheet to change, the whole one is still to come.
+void SheetTable::merge(const Sheet& change) {
+    const Line& line = lines_[raw(change.account)];
+    if (line.count == none) return;
+    const std::span all(line.rows.load(), ends_[raw(change.account)]);
+    merged_.account = change.account;
+    merged_.of_run = line.of_run;
+    merged_.rows.clear();
+    std::ranges::set_union(change.rows, all.first(line.count).subspan(line.of_run),
+                           std::back_inserter(merged_.rows), {}, &Sensitivity::slot,
+                           &Sensitivity::slot);
+    std::erase_if(merged_.rows, [](const Sensitivity& row) { return row.is_empty(); });
+    std::vector<std::uint32_t>& options = merged_.options;
+    options.clear();
+    std::ranges::transform(all.subspan(line.count), std::back_inserter(options), option_in);
+    for (const std::uint32_t option : change.options) {
+        if (std::erase(options, option) == 0) options.push_back(option);
+    }
+    write(line.of_run, merged_);
+}
+
+void SheetTable::write(std::uint32_t kept, const Sheet& rest) {
+    Line& line = lines_[raw(rest.account)];
+    const auto count = static_cast<std::uint32_t>(kept + rest.rows.size());
     const std::uint32_t version = line.version.load(std::memory_order_relaxed);
     line.version.store(version + 1, std::memory_order_relaxed);
-    const auto end = static_cast<std::uint32_t>(count + sheet.held.size());
+    const auto end = static_cast<std::uint32_t>(count + rest.options.size());
+    const std::span first(line.rows.load(std::memory_order_relaxed), kept);
+    Sensitivity* next = first.data() + kept;
+    const auto append = [&](const Sensitivity& row) {
+        write_shared(next->slot, row.slot);
+        write_shared(next->fall, row.fall);
+        write_shared((next++)->rise, row.rise);
+    };
     if (end > line.capacity) {
         line.capacity = end + end / 2 + 4;
-        line.rows.store(storage_.make<Sensitivity>(line.capacity), release);
+        line.rows.store(next = storage_.make<Sensitivity>(line.capacity), release);
+        std::ranges::for_each(first, append);
     }
-    Sensitivity* row = line.rows.load(std::memory_order_relaxed);
-    for (const Sensitivity& each : sheet.rows) {
-        write_shared(row->slot, each.slot);
-        write_shared(row->fall, each.fall);
-        write_shared((row++)->rise, each.rise);
-    }
-    for (const Held& each : sheet.held) {
-        write_shared(row->slot, each.index);
-        write_shared((row++)->fall, each.lots);
-    }
-    ends_[raw(sheet.account)].store(end, release);
-    line.of_run.store(std::min(sheet.of_run, count), release);
+    std::ranges::for_each(rest.rows, append);
+    std::ranges::for_each(rest.options, append, row_of);
+    ends_[raw(rest.account)].store(end, release);
+    line.of_run.store(std::min(rest.of_run, count), release);
     line.count.store(count, release);
     line.version.store(version + 2, release);
 }
@@ -153,15 +188,19 @@ std::optional<double> SheetTable::loss(AccountId account, const MoveTable& moves
 
 bool SheetTable::may_hold_swung(AccountId account, const MoveTable& moves,
                                 std::uint32_t swings) const {
-    bool lists_any = false;
-    bool has_swung = false;
-    const bool is_read = visit_held(account, [&](Held each) {
-        lists_any = true;
+    const Line& line = lines_[raw(account)];
+    const std::uint32_t version = line.version.load(acquire);
+    const std::uint32_t count = line.count.load(acquire);
+    const std::uint32_t end = ends_[raw(account)].load(acquire);
+    if (count >= end || end - count > Sheet::options_max) return true;
+    for (const Sensitivity& row : std::span(line.rows.load(acquire), end).subspan(count)) {
+        const std::uint32_t option = option_in(row);
         // The numbers wrap around.
-        has_swung = has_swung || each.index >= slots_max_ ||
-                    static_cast<std::int32_t>(read_shared(moves.swung_at[each.index]) - swings) > 0;
-    });
-    return !is_read || !lists_any || has_swung;
+        if (option >= slots_max_ ||
+            static_cast<std::int32_t>(read_shared(moves.swung_at[option]) - swings) > 0)
+            return true;
+    }
+    return version % 2 != 0 || line.version.load(acquire) != version;
 }
 
 }  // namespace headroom::gateway

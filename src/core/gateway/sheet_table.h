@@ -34,28 +34,12 @@ public:
     // being replaced, or it is large and the agent has not kept that loss.
     [[nodiscard]] std::optional<double> loss(AccountId account, const MoveTable& moves,
                                              MoveTable::Look look, bool unshared) const;
-    // Visits each of Sheet::held. False if there is no sheet, or it was being replaced.
-    template <class Visit>
-    [[nodiscard]] bool visit_held(AccountId account, Visit visit) const {
-        constexpr auto acquire = std::memory_order_acquire;
-        const Line& line = lines_[raw(account)];
-        const std::uint32_t version = line.version.load(acquire);
-        const std::uint32_t count = line.count.load(acquire);
-        const std::uint32_t end = ends_[raw(account)].load(acquire);
-        if (count > end || end - count > rows_searched_max) return false;
-        for (const Sensitivity& row : std::span(line.rows.load(acquire), end).subspan(count)) {
-            visit(Held{read_shared(row.slot), read_shared(row.fall)});
-        }
-        return version % 2 == 0 && line.version.load(acquire) == version;
-    }
     // False if it is known that none of its options has had a large step after so many.
     [[nodiscard]] bool may_hold_swung(AccountId account, const MoveTable& moves,
                                       std::uint32_t swings) const;
 
 private:
     static constexpr std::uint32_t none = UINT32_MAX;
-    // A few microseconds of the check.
-    static constexpr std::uint32_t rows_searched_max = 8192;
 
     struct alignas(8) Kept {
         float loss = 0;
@@ -74,8 +58,13 @@ private:
         std::uint32_t capacity = 0;
     };
 
+    void merge(const Sheet& change);
+    // It keeps so many of the first rows, and has those of `rest` after them.
+    void write(std::uint32_t kept, const Sheet& rest);
+
+    Sheet merged_;
     Table<Line> lines_;
-    Table<std::atomic<std::uint32_t>> ends_;  // Sheet::held follows its rows, up to here.
+    Table<std::atomic<std::uint32_t>> ends_;  // Its options follow its rows, up to here.
     std::size_t slots_max_;
     // The check may still be reading rows that were left.
     Arena storage_;

@@ -79,24 +79,23 @@ struct Sensitivity {
     std::uint32_t slot = 0;  // As in model::Underlyings.
     float fall = 0;
     float rise = 0;
+
+    [[nodiscard]] bool is_empty() const { return fall == 0 && rise == 0; }
+    friend auto operator<=>(const Sensitivity&, const Sensitivity&) = default;
 };
 
-struct Held {
-    std::uint32_t index = 0;  // The instrument's.
-    float lots = 0;
-
-    friend bool operator==(const Held&, const Held&) = default;
-};
-
+// It may be only a change to the last one sent. Its rows then replace those of their slots among
+// the ones that are not of the run, and an empty row ends one. Each of its options has come or
+// gone.
 struct Sheet {
     AccountId account{};
-    std::uint32_t of_run = 0;  // So many rows, the first, are for the holdings of its run.
-    std::vector<Sensitivity> rows;
-    // A row is an upper bound, and tells what is held only if it is for the run's stock alone. This
-    // has the underlyings of all other rows, and every option, ascending. If the options are too
-    // many, `any_option` stands for them, and their underlyings have no lots.
-    std::vector<Held> held;
+    std::uint32_t of_run = 0;       // So many rows, the first, are for the holdings of its run.
+    std::vector<Sensitivity> rows;  // The others ascend by slot.
+    std::vector<std::uint32_t> options;  // Their indexes, ascending, or `any_option` for too many.
 
+    [[nodiscard]] bool is_change() const { return of_run == change; }
+
+    static constexpr std::uint32_t change = UINT32_MAX;
     static constexpr std::uint32_t any_option = UINT32_MAX;
     static constexpr std::size_t options_max = 192;
 };

@@ -6,18 +6,22 @@ namespace headroom::ledger {
 
 using namespace tuning;
 
-// It lists all of these, and only lots that are still held.
-static bool tells_of(const Sheet& sheet, std::span<const Held> held, const Basis& basis) {
-    const auto is_true = [&](const Held& each) {
-        if (each.lots == 0) return true;
-        const Quantity lots = basis.book.position_in(basis.reference.id_at(each.index));
-        return each.lots == static_cast<float>(lots);
-    };
-    const auto is_listed = [&](const Held& each) {
-        const auto found = std::ranges::lower_bound(sheet.held, each.index, {}, &Held::index);
-        return found != sheet.held.end() && *found == each;
-    };
-    return std::ranges::all_of(held, is_listed) && std::ranges::all_of(sheet.held, is_true);
+// To find an account's sheet costs a gateway as much as to write so many rows.
+constexpr std::size_t rows_per_sheet = 24;
+
+// Both have the same rows of their run.
+static Sheet change_between(const Sheet& before, const Sheet& after) {
+    const auto old_rows = std::span(before.rows).subspan(before.of_run);
+    const auto new_rows = std::span(after.rows).subspan(after.of_run);
+    Sheet change{.account = after.account, .of_run = Sheet::change};
+    std::ranges::set_difference(old_rows, new_rows, std::back_inserter(change.rows), {},
+                                &Sensitivity::slot, &Sensitivity::slot);
+    for (Sensitivity& gone : change.rows) gone = {gone.slot};
+    std::ranges::set_difference(new_rows, old_rows, std::back_inserter(change.rows));
+    std::ranges::sort(change.rows, {}, &Sensitivity::slot);
+    std::ranges::set_symmetric_difference(before.options, after.options,
+                                          std::back_inserter(change.options));
+    return change;
 }
 
 void Listing::on_fill(const Reference& reference, const DropEvent& fill, const Marks& marks) {
@@ -40,38 +44,18 @@ void Sheets::add_rows(std::span<const Slopes::Block> blocks) {
     });
     each_lane([&](const Slopes::Block& block, std::size_t lane) {
         const Sensitivity sum = std::exchange(sums_[block.slots[lane]], {});
-        if (sum.fall != 0 || sum.rise != 0)
-            next_.rows.push_back({block.slots[lane], sum.fall, sum.rise});
+        if (!sum.is_empty()) next_.rows.push_back({block.slots[lane], sum.fall, sum.rise});
     });
 }
 
-void Sheets::list_held(const Basis& basis, const Room& room) {
-    std::vector<Held>& listed = next_.held;
+void Sheets::list_options(const Slopes& options) {
+    std::vector<std::uint32_t>& listed = next_.options;
+    if (options.size() > Sheet::options_max) return listed.assign(1, Sheet::any_option);
     listed.clear();
-    const auto add = [&](InstrumentId id, bool with_lots) {
-        const Quantity lots = with_lots ? basis.book.position_in(id) : 0;
-        listed.push_back({index_of(id), static_cast<float>(lots)});
-    };
-    const Slopes& options = *room.gauge().options;
-    const bool lists_options = options.size() <= Sheet::options_max;
-    if (!lists_options) listed.push_back({Sheet::any_option});
-    for (std::size_t each = 0; each < options.size(); ++each) {
-        const InstrumentId id = basis.reference.id_at(
-            options.blocks()[each / Slopes::width].slots[each % Slopes::width]);
-        if (lists_options) add(id, true);
-        add(basis.reference.contract(id).underlying, lists_options);
-    }
-    for (const Sensitivity& row : std::span(next_.rows).subspan(next_.of_run)) {
-        add(marks_.underlying_in(row.slot), true);
-    }
-    // Of two entries for one underlying, that without lots stands.
-    std::ranges::sort(listed, {}, [](const Held& each) {
-        return std::pair{each.index, std::abs(each.lots)};
-    });
-    const auto is_same = [](const Held& one, const Held& other) {
-        return one.index == other.index;
-    };
-    listed.erase(std::unique(listed.begin(), listed.end(), is_same), listed.end());
+    for (std::size_t each = 0; each < options.size(); ++each)
+        listed.push_back(options.blocks()[each / Slopes::width].slots[each % Slopes::width]);
+    std::ranges::sort(listed);
+    listed.erase(std::unique(listed.begin(), listed.end()), listed.end());
 }
 
 double Sheets::excess(std::span<const Sensitivity> rows, std::span<const Sensitivity> listed) {
@@ -91,7 +75,7 @@ double Sheets::excess(std::span<const Sensitivity> rows, std::span<const Sensiti
     return excess;
 }
 
-void Sheets::follow(Instant now, AccountId id, const Basis& basis, const Room& room,
+void Sheets::follow(Instant now, AccountId id, const Basis& /*basis*/, const Room& room,
                     double tolerated, Listing& listing) {
     sent_until_ = std::max(sent_until_, now - sheet_burst);
     const auto is_due = [&](Duration age) {
@@ -111,17 +95,22 @@ void Sheets::follow(Instant now, AccountId id, const Basis& basis, const Room& r
     const std::span<const Sensitivity> listed = listing.sheet.rows;
     listing.off = excess(rows.first(next_.of_run), listed.first(listing.sheet.of_run)) +
                   excess(rows.subspan(next_.of_run), listed.subspan(listing.sheet.of_run));
-    list_held(basis, room);
+    list_options(*room.gauge().options);
     // One option for another may change no row, and the sheet must still be sent in its turn.
-    if (!tells_of(listing.sheet, next_.held, basis)) listing.off = std::max(listing.off, 1e-9);
+    if (listing.sheet.options != next_.options) listing.off = std::max(listing.off, 1e-9);
     listing.compared_at = now;
     if (listing.is_sent && !is_due(age)) return;
 
+    std::ranges::sort(std::span(next_.rows).subspan(next_.of_run), {}, &Sensitivity::slot);
+    const bool is_change =
+        listing.is_sent &&
+        std::ranges::equal(rows.first(next_.of_run), listed.first(listing.sheet.of_run));
+    changed.push_back(is_change ? change_between(listing.sheet, next_) : next_);
+    const std::size_t written = rows.size() - (is_change ? next_.of_run : 0) + next_.options.size();
+    if (std::exchange(listing.is_sent, true))
+        sent_until_ += sheet_row_time * (written + rows_per_sheet);
     listing.sheet = next_;
     listing.off = 0;
-    if (std::exchange(listing.is_sent, true))
-        sent_until_ += sheet_row_time * (rows.size() + next_.held.size() * 2 / 3 + 1);
-    changed.push_back(next_);
 }
 
 }  // namespace headroom::ledger

@@ -1,7 +1,7 @@
 // What gateways are told of each account's holdings, so that they can price a move by themselves.
 //
-// Sending every fill to every gateway would swamp both. So a sheet is sent again only once it is
-// far enough off, and meanwhile the terms say how far that may be.
+// Sending every fill to every gateway would swamp both. So a sheet's changes are sent only once
+// it is far enough off, and meanwhile the terms say how far that may be.
 #pragma once
 
 #include "ledger/prices/room.h"
@@ -32,7 +32,7 @@ public:
 
 private:
     void add_rows(std::span<const Slopes::Block> blocks);
-    void list_held(const Basis& basis, const Room& room);
+    void list_options(const Slopes& options);
     [[nodiscard]] double excess(std::span<const Sensitivity> rows,
                                 std::span<const Sensitivity> listed);
 
