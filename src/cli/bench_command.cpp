@@ -132,6 +132,10 @@ void add_ways_flags(CLI::App& command, bench::WaysOptions& options) {
                "Make each exchange an adapter to a FIX venue")
         ->excludes("--hosts");
     command.add_flag("--tls", options.tls, "Encrypt the sockets of --via and --venue");
+    command
+        .add_flag("--failover", options.fails_over,
+                  "Give FIX clients every gateway's address, and each adapter a standby")
+        ->needs("--via");
 }
 
 void add_bench(Commands& commands) {

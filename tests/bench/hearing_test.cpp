@@ -111,6 +111,22 @@ TEST_F(Hearings, AndASecondApprovalOrAFillThatIsNotTold) {
                 ElementsAre(Key(Violation::double_charge), Key(Violation::fill_count)));
 }
 
+TEST_F(Hearings, ASessionThatMovesIsFollowedToTheOtherGateway) {
+    history::ClientLog other(recorder_, 1);
+    Order order = order_at({&row_, 1}, 0);
+    for (const std::uint32_t client : {0, 1}) {
+        order.id.connection.number = first_fix_connection + client;
+        const Token token{make_incarnation(1, 3, 7), client + 1};
+        other.answered(order, {.reason = Reason::none, .token = token, .worst_price = row_.price},
+                       {}, {});
+        recorder_.open<history::FillRecord>({Role::exchange, 0})
+            .append({.token = token, .quantity = 5});
+    }
+    const Heard moved{.trips = {&trip_, 1}, .lots_filled = 5, .may_move = true};
+    EXPECT_THAT(hear(stage_, 0, moved, folder_, history::read_segments(folder_).value()).complaints,
+                IsEmpty());
+}
+
 TEST_F(Hearings, AnApprovalThatABreakLostIsLate) {
     check(Reason::none);
     trip_.reason = Reason::stale_connection;

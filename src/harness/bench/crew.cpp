@@ -27,6 +27,7 @@ void sleep_for_any(const std::vector<Chore>& chores, std::vector<pollfd>& watche
 void Crew::start(std::vector<Chore> chores, int cpu) {
     threads_.emplace_back([this, cpu, chores = std::move(chores)](const std::stop_token& stop) {
         if (cpu != any_cpu) run_on({cpu});
+        prctl(PR_SET_NAME, name_);
         prctl(PR_SET_TIMERSLACK, 1);
         try {
             for (std::vector<pollfd> watched; !stop.stop_requested();) {

@@ -20,6 +20,8 @@ struct Chore {
 
 class Crew {
 public:
+    explicit Crew(const char* name) : name_(name) {}
+
     // One thread does them all in turn. It spins, unless `cpu` is any_cpu.
     void start(std::vector<Chore> chores, int cpu);
     void stop() { threads_.clear(); }
@@ -27,6 +29,7 @@ public:
     Result<> check();
 
 private:
+    const char* name_;  // Of its threads.
     std::mutex mutex_;
     Result<> outcome_;
     std::list<std::jthread> threads_;

@@ -4,6 +4,7 @@
 
 #include "bench/players.h"
 #include "bench/stand_in.h"
+#include "bench/witness.h"
 #include "headroom/gateway.h"
 #include "runtime/clock.h"
 
@@ -12,10 +13,13 @@ namespace {
 
 class GatewayPlayer final : public Player, private Listener {
 public:
-    GatewayPlayer(Board& board, std::uint32_t index, Orders orders, history::Recorder& recorder,
-                  const config::ClusterFile& file)
-        : Player(board, index, orders, recorder),
-          gateway_({.cluster_file = file.path, .index = index, .deliver_reports = false}),
+    GatewayPlayer(const Stage& stage, std::uint32_t index, Orders orders,
+                  history::Recorder& recorder, const config::ClusterFile& file)
+        : Player(stage.board(), index, orders, recorder),
+          refusals_(Refusals::if_wanted(stage, index)),
+          gateway_({.cluster_file = file.path,
+                    .index = index,
+                    .deliver_reports = refusals_.has_value()}),
           called_ns_(file.settings.answer_when == AnswerWhen::recorded ? borrowing_max : held_max) {
         connect();
     }
@@ -64,11 +68,15 @@ private:
     void on_acknowledged(std::uint64_t serial) override {
         log_.acknowledged(nanos(runtime::now()), serial);
     }
+    void on_report(const Report& report) override {
+        if (refusals_) refusals_->on_report(report);
+    }
     void on_restart(Incarnation incarnation) override {
         log_.restarted(incarnation);
         connect();
     }
 
+    std::optional<Refusals> refusals_;
     Gateway gateway_;
     std::vector<std::int64_t> called_ns_;
     std::uint64_t waiting_ = 0;
@@ -93,7 +101,7 @@ Result<> play_gateway(const config::ClusterFile& file, std::uint32_t gateway, co
     // The gateway's own thread inherits this thread's cores and signal mask. The check thread must
     // be the one that hears of a resume, before it takes its next order.
     mask_resume_signal(SIG_BLOCK);
-    GatewayPlayer player(board, gateway, orders.rows, recorder, file);
+    GatewayPlayer player(stage, gateway, orders.rows, recorder, file);
     mask_resume_signal(SIG_UNBLOCK);
     const auto before_start = [&] {
         return board.start_ns == 0 || nanos(runtime::now() + 200ms) < board.start_ns;

@@ -1,5 +1,6 @@
 #include "bench/hearing.h"
 
+#include <bitset>
 #include <boost/interprocess/file_mapping.hpp>
 #include <boost/interprocess/mapped_region.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -44,11 +45,14 @@ public:
     Hearing hear() {
         for (const auto& segment : segments_) {
             const history::Header& header = segment->header();
-            if (header.type == OrderRecord::type && header.node.index == gateway_)
+            if (header.type == OrderRecord::type &&
+                (header.node.index == gateway_ || heard_.may_move))
                 read_checks(header);
         }
-        each_record<OrderEvent>(segments_,
-                                [&](const OrderEvent& event) { on_exchange_event(event); });
+        for (const auto& segment : segments_) {
+            if (segment->header().type == OrderEvent::type)
+                read_exchange(segment->records<OrderEvent>());
+        }
         end_the_refused();
         for (std::uint32_t position = 0; position < heard_.trips.size(); ++position) {
             judge(position);
@@ -58,7 +62,10 @@ public:
             return check.is_approved() && !check.is_accepted &&
                    !check.record->has(OrderRecord::amend);
         });
-        const Quantity traded = lots_traded(segments_, gateway_);
+        Quantity traded = 0;
+        each_record<history::FillRecord>(segments_, [&](const history::FillRecord& fill) {
+            if (check_of(fill.token) != nullptr) traded += fill.quantity;
+        });
         if (heard_.lots_filled && heard_.lots_filled != traded) {
             complain(Violation::fill_count, "was told of {} lots, but {} traded",
                      *heard_.lots_filled, traded);
@@ -119,6 +126,7 @@ private:
     }
 
     void on_check(OrderRecord& record, Incarnation incarnation) {
+        if (heard_.may_move && record.connection != first_fix_connection + gateway_) return;
         const std::uint32_t position = record.sequence - 1;
         Check& check = checks_.at(position);
         ++check.count;
@@ -128,6 +136,7 @@ private:
             if (check.is_approved())
                 complain(Violation::double_charge, "had order {} approved twice", record.sequence);
             positions_[{raw(incarnation), record.serial}] = position;
+            approvers_.set(gateway_of(incarnation));
         }
         if (check.is_approved()) return;
         check.record = &record;
@@ -146,21 +155,30 @@ private:
             trip.answered_ns == 0 ? audit::never : std::max(trip.answered_ns, earliest_ns));
     }
 
-    Check* check_of(const OrderEvent& event) {
-        if (gateway_of(event.incarnation) != gateway_) return nullptr;
+    Check* check_of(const auto& event) {
+        if (!approvers_[gateway_of(event.incarnation)]) return nullptr;
         const auto found = positions_.find({raw(event.incarnation), std::uint64_t{event.serial}});
         return found != positions_.end() ? &checks_[found->second] : nullptr;
     }
 
-    void on_exchange_event(const OrderEvent& event) {
-        Check* check = check_of(event);
-        if (check == nullptr) return;
-        check->is_seen = true;
-        check->is_accepted |=
-            event.kind == OrderEventKind::accepted || event.kind == OrderEventKind::amended;
-        if (event.kind != OrderEventKind::accepted) return;
-        hearing_.to_venue_ns.add(event.time_ns - check->record->decided_ns +
-                                 check->record->called_before_ns);
+    void read_exchange(std::span<const OrderEvent> events) {
+        std::int64_t last_ns = audit::never;
+        const auto pause_until = [&](std::int64_t time_ns) {
+            hearing_.pause_ns_max =
+                std::max(hearing_.pause_ns_max, time_ns - std::exchange(last_ns, time_ns));
+        };
+        for (const OrderEvent& event : events) {
+            Check* check = check_of(event);
+            if (check == nullptr) continue;
+            check->is_seen = true;
+            check->is_accepted |=
+                event.kind == OrderEventKind::accepted || event.kind == OrderEventKind::amended;
+            if (event.kind != OrderEventKind::accepted) continue;
+            hearing_.to_venue_ns.add(event.time_ns - check->record->decided_ns +
+                                     check->record->called_before_ns);
+            pause_until(event.time_ns);
+        }
+        if (!checks_.empty()) pause_until(due_ns(checks_.size() - 1));
     }
 
     void end_the_refused() {
@@ -246,6 +264,7 @@ private:
     boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, std::uint32_t>
         positions_;  // By token.
     std::optional<history::ClientLog> unchecked_;
+    std::bitset<gateways_max> approvers_;
     Hearing hearing_;
 };
 
@@ -258,6 +277,7 @@ void Hearing::merge(const Hearing& other) {
     }
     to_venue_ns.merge(other.to_venue_ns);
     not_at_venue += other.not_at_venue;
+    pause_ns_max = std::max(pause_ns_max, other.pause_ns_max);
 }
 
 Hearing hear(const Stage& stage, std::uint32_t gateway, const Heard& heard,
@@ -265,11 +285,10 @@ Hearing hear(const Stage& stage, std::uint32_t gateway, const Heard& heard,
     return Hearer(stage, gateway, heard, history_folder, segments).hear();
 }
 
-Quantity lots_traded(const history::Segments& segments, std::uint32_t gateway) {
+Quantity lots_traded(const history::Segments& segments) {
     Quantity lots = 0;
     each_record<history::FillRecord>(segments, [&](const history::FillRecord& fill) {
-        if (fill.token != Token{} && gateway_of(fill.token.incarnation) == gateway)
-            lots += fill.quantity;
+        if (fill.token != Token{}) lots += fill.quantity;
     });
     return lots;
 }

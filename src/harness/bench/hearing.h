@@ -15,6 +15,7 @@ namespace headroom::bench {
 struct Heard {
     std::span<const outside::Trip> trips;  // None for a gateway that is linked into its player.
     std::optional<Quantity> lots_filled;   // If the client is owed every fill.
+    bool may_move = false;                 // Its FIX session, to another gateway.
 };
 
 struct Hearing {
@@ -26,6 +27,7 @@ struct Hearing {
     std::map<audit::Violation, Complaint> complaints;
     audit::Histogram to_venue_ns;  // From a client's send.
     std::uint64_t not_at_venue = 0;
+    std::int64_t pause_ns_max = 0;  // In the orders that one exchange got from one client.
 
     void merge(const Hearing& other);
 };
@@ -35,6 +37,6 @@ Hearing hear(const Stage& stage, std::uint32_t gateway, const Heard& heard,
              const Path& history_folder, const history::Segments& segments);
 
 // By the exchanges' word.
-Quantity lots_traded(const history::Segments& segments, std::uint32_t gateway);
+Quantity lots_traded(const history::Segments& segments);
 
 }  // namespace headroom::bench

@@ -68,6 +68,9 @@ Result<> Ways::open(config::ClusterFile& file, const CorePlan& cores) {
         if (!written) return written;
         file.placements[node_name({Role::exchange, index})].venue_file =
             std::filesystem::absolute(path);
+        if (options_.fails_over)
+            file.placements[node_name({Role::standby, index})].cpus =
+                file.cpus_of(node_name({Role::exchange, index}));
         venue_crew_.start({{[&] { venue.turn(); }, [&] { return venue.descriptor(); }}},
                           plan_.venue_cpu[index]);
     }
@@ -80,7 +83,7 @@ Result<> Ways::time_echo(const CorePlan& cores) {
     std::deque<Client> clients;
     std::deque<std::atomic<bool>> finished;
     std::atomic<std::int64_t> start_ns = 0;
-    Crew crew;
+    Crew crew("hr-echo");
     for (std::uint32_t gateway = 0; gateway < plan_.client_cpu.size(); ++gateway) {
         outside::Echo& echo = echoes.emplace_back(WaysTls(stage_).server());
         Client& client = clients.emplace_back();
@@ -137,10 +140,15 @@ Result<> Ways::start_clients(const config::ClusterFile& file) {
     for (std::uint32_t gateway = 0; gateway < plan_.client_cpu.size(); ++gateway) {
         Client& client = clients_.emplace_back();
         client.orders = stage_.orders(gateway);
+        std::vector<runtime::Address> others;
+        for (std::uint32_t step = 1; options_.fails_over && step < plan_.client_cpu.size();
+             ++step) {
+            others.push_back(file.fix_address((gateway + step) % plan_.client_cpu.size()));
+        }
         client.caller = (is_fix ? outside::make_fix_caller : outside::make_binary_caller)(
             {client.orders.rows, prepared_.reference, gateway,
              is_fix ? file.fix_address(gateway) : file.binary_address(gateway), *login,
-             WaysTls(stage_).client()});
+             WaysTls(stage_).client(), std::move(others)});
         client_crew_.start({chore_of(gateway)}, plan_.client_cpu[gateway]);
     }
     return {};
@@ -194,6 +202,7 @@ Result<> Ways::record(const Path& history_folder) {
         if (options_.via) {
             const Caller& caller = *clients_[gateway].caller;
             heard.trips = caller.trips();
+            heard.may_move = options_.fails_over && options_.via == outside::Protocol::fix;
             if (caller.is_owed_every_fill()) heard.lots_filled = caller.lots_filled();
         }
         hearings[gateway] = hear(stage_, gateway, heard, history_folder, *segments);
@@ -206,14 +215,15 @@ Result<> Ways::record(const Path& history_folder) {
 
 // The orders of a gateway that has restarted are followed in the records, which takes a while.
 void Ways::wait_for_reports(const history::Segments& segments) {
-    Instant deadline = runtime::now() + report_patience;
-    for (std::uint32_t gateway = 0; const Client& client : clients_) {
-        const Quantity traded = lots_traded(segments, gateway++);
-        for (Quantity heard = client.lots_heard; heard < traded && runtime::now() < deadline;) {
-            std::this_thread::sleep_for(watch_interval);
-            if (std::exchange(heard, client.lots_heard) != heard)
-                deadline = runtime::now() + report_patience;
-        }
+    const Quantity traded = lots_traded(segments);
+    Quantity heard_before = -1;
+    for (Instant deadline = Instant::max(); !clients_.empty() && runtime::now() < deadline;) {
+        Quantity heard = 0;
+        for (const Client& client : clients_) heard += std::min(traded, client.lots_heard.load());
+        if (heard >= traded) return;
+        if (std::exchange(heard_before, heard) != heard)
+            deadline = runtime::now() + report_patience;
+        std::this_thread::sleep_for(watch_interval);
     }
 }
 
@@ -221,11 +231,14 @@ void Ways::report(const Hearing& hearing) {
     const char* via = options_.via == outside::Protocol::fix ? "fix" : "binary";
     facts_["ways"] = {{"via", options_.via ? via : "library"},
                       {"venue", options_.has_venues ? "fix" : "simulated"},
-                      {"tls", options_.tls}};
+                      {"tls", options_.tls},
+                      {"failover", options_.fails_over}};
     facts_["to_venue_ns"] = spread_of(hearing.to_venue_ns);
     facts_["not_at_venue"] = hearing.not_at_venue;
-    summary_ += fmt::format("{}; {} approved orders never got there\n",
-                            line_of("venue", hearing.to_venue_ns), hearing.not_at_venue);
+    const double pause_ms = static_cast<double>(hearing.pause_ns_max) / 1e6;
+    facts_["pause_ms_max"] = pause_ms;
+    summary_ += fmt::format("{}; {} approved orders never got there; longest pause {:.1f} ms\n",
+                            line_of("venue", hearing.to_venue_ns), hearing.not_at_venue, pause_ms);
     for (const auto& [kind, complaint] : hearing.complaints) {
         facts_["seen_by_clients"][std::string(name_of(kind))] = {{"count", complaint.count},
                                                                  {"example", complaint.example}};

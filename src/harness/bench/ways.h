@@ -56,8 +56,8 @@ private:
     std::vector<std::unique_ptr<outside::Venue>> venues_;
     Json facts_ = Json::object();
     std::string summary_;
-    Crew client_crew_;
-    Crew venue_crew_;
+    Crew client_crew_{"hr-client"};
+    Crew venue_crew_{"hr-venue"};
 };
 
 // An adapter takes only the instruments that name it. They go where they would have gone anyway.

@@ -11,6 +11,7 @@ struct WaysOptions {
     std::optional<outside::Protocol> via;  // Without one, each player links its gateway.
     bool has_venues = false;               // Each exchange is an adapter to a FIX venue.
     bool tls = false;
+    bool fails_over = false;  // FIX clients try other gateways, and adapters have standbys.
 
     [[nodiscard]] bool is_used() const { return via || has_venues; }
 };

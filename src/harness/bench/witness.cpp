@@ -9,27 +9,28 @@
 namespace headroom::bench {
 namespace {
 
-// The journals have a FIX session's own sequences, which must not be taken for positions.
-constexpr std::uint32_t fix_connection = UINT16_MAX;
-
 class CheckWitness final : public standalone::Witness {
 public:
-    CheckWitness(history::Recorder& recorder, const Stage& stage, std::uint32_t gateway)
+    CheckWitness(history::Recorder& recorder, const Stage& stage, std::uint32_t gateway,
+                 AnswerWhen answer_when)
         : log_(recorder, gateway, stage.orders(gateway).rows.size() + 1),
-          refusals_(stage, gateway) {}
+          refusals_(stage, gateway),
+          waiting_max_(answer_when == AnswerWhen::recorded ? 1 << 14 : 1 << 20) {}
 
 private:
     void on_label(const OrderId& id, const Labels& labels) override {
         if (labels.cl_ord_id.empty()) return;
-        is_fix_ = true;
-        sequences_[id.sequence % waiting_max] = outside::sequence_in(labels.cl_ord_id);
+        std::vector<outside::OrderName>& names = names_[id.connection.number];
+        names.resize(waiting_max_);
+        names[id.sequence & (waiting_max_ - 1)] = outside::name_in(labels.cl_ord_id);
     }
 
     void on_answer(const Order& order, const Answer& answer) override {
         Order scheduled = order;
-        if (is_fix_)
-            scheduled.id = {{.number = fix_connection},
-                            sequences_[order.id.sequence % waiting_max]};
+        if (const auto names = names_.find(order.id.connection.number); names != names_.end()) {
+            const auto [client, sequence] = names->second[order.id.sequence & (waiting_max_ - 1)];
+            scheduled.id = {{.number = first_fix_connection + client}, sequence};
+        }
         const std::int64_t time_ns =
             answer.decided_ns != 0 ? answer.decided_ns : nanos(runtime::now());
         log_.answered(scheduled, answer, {time_ns, time_ns, time_ns}, script_of(order));
@@ -40,13 +41,10 @@ private:
     void on_report(const Report& report) override { refusals_.on_report(report); }
     void on_restart(Incarnation incarnation) override { log_.restarted(incarnation); }
 
-    // So many orders may come while one waits for its answer.
-    static constexpr std::size_t waiting_max = 1 << 20;
-
     history::ClientLog log_;
     Refusals refusals_;
-    bool is_fix_ = false;
-    std::vector<std::uint32_t> sequences_ = std::vector<std::uint32_t>(waiting_max);
+    std::size_t waiting_max_;  // So many orders may come while one waits for its answer.
+    std::map<std::uint32_t, std::vector<outside::OrderName>> names_;  // By connection and sequence.
 };
 
 }  // namespace
@@ -54,6 +52,11 @@ private:
 Refusals::Refusals(const Stage& stage, std::uint32_t gateway)
     : log_(
           history::Recorder(folder_in(stage)).open<history::OrderEvent>({Role::gateway, gateway})) {
+}
+
+std::optional<Refusals> Refusals::if_wanted(const Stage& stage, std::uint32_t gateway) {
+    if (!std::filesystem::exists(folder_in(stage))) return std::nullopt;
+    return Refusals(stage, gateway);
 }
 
 void Refusals::on_report(const Report& report) {
@@ -65,7 +68,7 @@ void Refusals::on_report(const Report& report) {
 Result<> play_standalone(const config::ClusterFile& file, std::uint32_t gateway,
                          const Stage& stage) {
     history::Recorder recorder(file.history_folder);
-    CheckWitness witness(recorder, stage, gateway);
+    CheckWitness witness(recorder, stage, gateway, file.settings.answer_when);
     return standalone::run_gateway(file, gateway, {&witness, WaysTls(stage).certificate()});
 }
 

@@ -33,6 +33,7 @@ struct Call {
     runtime::Address address;
     ClientOptions login;
     std::optional<runtime::TlsContext> tls;
+    std::vector<runtime::Address> others;  // A FIX client tries these in turn, after its own.
 };
 
 class Caller {

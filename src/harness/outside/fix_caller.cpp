@@ -28,8 +28,11 @@ class FixCaller final : public Caller, private FixSession::Owner {
 public:
     explicit FixCaller(Call call)
         : Caller(std::move(call)),
-          address_(or_throw(runtime::resolve(call_.address))),
-          session_(call_.login.name, fmt::format("HEADROOM{}", call_.gateway), *this) {}
+          session_(call_.login.name, fmt::format("HEADROOM{}", call_.gateway), *this) {
+        addresses_.push_back(or_throw(runtime::resolve(call_.address)));
+        for (const auto& other : call_.others)
+            addresses_.push_back(or_throw(runtime::resolve(other)));
+    }
 
     [[nodiscard]] int descriptor() const override { return session_.descriptor(); }
     [[nodiscard]] bool is_up() const override { return session_.is_logged_on(); }
@@ -43,10 +46,13 @@ private:
         if (!session_.is_connected() && now >= dial_at_) {
             on_break(true);
             dial_at_ = now + redial_after;
-            client::Socket socket(runtime::begin_dial(address_));
+            // Only its own gateway can begin a session.
+            if (has_been_up_) tried_ = (tried_ + 1) % addresses_.size();
+            client::Socket socket(runtime::begin_dial(addresses_[tried_]));
             if (call_.tls) socket.stream().start_tls(*call_.tls, call_.address.host);
             session_.call(std::move(socket), call_.login.secret);
         }
+        has_been_up_ = has_been_up_ || is_up();
         session_.flush();
     }
     void receive(Instant /*now*/) override { session_.receive(); }
@@ -64,7 +70,7 @@ private:
 
     [[nodiscard]] std::uint32_t sequence_of(const fix::Incoming& message) const {
         const std::string_view type = message.field(tag::msg_type);
-        if (type != "3" && type != "j") return sequence_in(message.field(tag::cl_ord_id));
+        if (type != "3" && type != "j") return name_in(message.field(tag::cl_ord_id)).sequence;
         const auto note = session_.note_of(number_in(message, tag::ref_seq_num));
         return note ? (*note & ~repeat_bit) + 1 : 0;
     }
@@ -91,7 +97,9 @@ private:
         }
     }
 
-    sockaddr_in address_;
+    std::vector<sockaddr_in> addresses_;
+    std::size_t tried_ = 0;
+    bool has_been_up_ = false;
     FixSession session_;
     fix::Stamp stamp_;
     Instant dial_at_;

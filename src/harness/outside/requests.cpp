@@ -14,10 +14,10 @@ namespace tag = fix::tag;
 constexpr int transact_time_tag = 60;
 constexpr std::string_view unknown_name = "(unknown)";
 
-void add_name(fix::Body& body, int tag, std::uint32_t sequence) {
-    std::array<char, 16> text{'B'};
-    body.add(tag, std::string_view(text.data(),
-                                   fmt::format_to(text.data() + 1, FMT_COMPILE("{}"), sequence)));
+void add_name(fix::Body& body, int tag, OrderName name) {
+    std::array<char, 24> text{};
+    const char* end = fmt::format_to(text.data(), FMT_COMPILE("{}-{}"), name.client, name.sequence);
+    body.add(tag, std::string_view(text.data(), end - text.data()));
 }
 
 }  // namespace
@@ -31,8 +31,8 @@ client::Submit binary_order(const Call& call, std::uint32_t position) {
 char write_fix_order(const Call& call, std::uint32_t position, std::uint32_t replaces,
                      fix::Stamp& stamp, fix::Body& body) {
     const workload::ScheduledOrder& row = call.orders[position];
-    add_name(body, tag::cl_ord_id, position + 1);
-    if (replaces != 0) add_name(body, tag::orig_cl_ord_id, replaces);
+    add_name(body, tag::cl_ord_id, {call.gateway, position + 1});
+    if (replaces != 0) add_name(body, tag::orig_cl_ord_id, {call.gateway, replaces});
     body.add(tag::account, row.account == workload::unknown_account
                                ? unknown_name
                                : call.reference.account(row.account).name)
@@ -48,9 +48,11 @@ char write_fix_order(const Call& call, std::uint32_t position, std::uint32_t rep
     return replaces != 0 ? 'G' : 'D';
 }
 
-std::uint32_t sequence_in(std::string_view cl_ord_id) {
-    if (!cl_ord_id.starts_with('B')) return 0;
-    return parse_number<std::uint32_t>(cl_ord_id.substr(1)).value_or(0);
+OrderName name_in(std::string_view cl_ord_id) {
+    const std::size_t dash = cl_ord_id.find('-');
+    if (dash == std::string_view::npos) return {};
+    return {parse_number<std::uint32_t>(cl_ord_id.substr(0, dash)).value_or(0),
+            parse_number<std::uint32_t>(cl_ord_id.substr(dash + 1)).value_or(0)};
 }
 
 }  // namespace headroom::outside

@@ -9,10 +9,14 @@ namespace headroom::outside {
 
 // Its sequence is the position plus one.
 client::Submit binary_order(const Call& call, std::uint32_t position);
-// So is its ClOrdID, after a letter. Returns the MsgType. See Trip for `replaces`.
+// Its ClOrdID is CLIENT-SEQUENCE. Returns the MsgType. See Trip for `replaces`.
 char write_fix_order(const Call& call, std::uint32_t position, std::uint32_t replaces,
                      fix::Stamp& stamp, fix::Body& body);
-// Zero unless the ClOrdID is such a one.
-std::uint32_t sequence_in(std::string_view cl_ord_id);
+
+struct OrderName {
+    std::uint32_t client = 0;
+    std::uint32_t sequence = 0;  // Zero unless the ClOrdID is such a one.
+};
+OrderName name_in(std::string_view cl_ord_id);
 
 }  // namespace headroom::outside

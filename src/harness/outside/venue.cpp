@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory_resource>
 
+#include "base/huge_pages.h"
 #include "base/parse.h"
 #include "client/names.h"
 #include "fix_codec/tags.h"
@@ -24,6 +25,7 @@ constexpr int list_id = 584;
 }  // namespace tag
 
 constexpr Duration door_interval = 1ms;
+constexpr std::size_t bytes_per_order = 160;
 // Above any id that an adapter gives.
 constexpr std::uint64_t first_unnamed_id = 1ULL << 48;
 
@@ -78,7 +80,10 @@ class FixVenue final : public Venue, private FixSession::Owner, private venue::E
 public:
     FixVenue(const Reference& reference, std::size_t orders_expected,
              const std::optional<runtime::TlsContext>& tls)
-        : reference_(reference), order_door_(tls), copy_door_(tls) {
+        : reference_(reference),
+          order_door_(tls),
+          copy_door_(tls),
+          room_(1 + orders_expected * bytes_per_order) {
         numbers_.reserve(orders_expected);
     }
 
@@ -141,7 +146,7 @@ private:
     }
 
     std::uint32_t add(std::string_view name, std::uint32_t first) {
-        auto* kept = static_cast<char*>(names_.allocate(name.size(), 1));
+        auto* kept = static_cast<char*>(memory_.allocate(name.size(), 1));
         std::ranges::copy(name, kept);
         requests_.push_back({.name = {kept, name.size()}, .first = first});
         return requests_.size() - 1;
@@ -308,10 +313,14 @@ private:
                           logins_,   clearing_,
                           *this,     [](InstrumentId) { return std::optional<Price>(); }};
 
-    std::pmr::monotonic_buffer_resource names_;
-    std::deque<Request> requests_{1};  // The first stands for any that is unknown.
-    boost::unordered_flat_map<std::string_view, std::uint32_t> numbers_;
-    std::deque<Said> said_;     // By ExecID.
+    Table<std::byte> room_;  // Its pages are touched before the first order.
+    std::pmr::monotonic_buffer_resource memory_{room_.data(), room_.size()};
+    std::pmr::deque<Request> requests_{1, &memory_};  // The first stands for any that is unknown.
+    boost::unordered_flat_map<
+        std::string_view, std::uint32_t, std::hash<std::string_view>, std::equal_to<>,
+        std::pmr::polymorphic_allocator<std::pair<const std::string_view, std::uint32_t>>>
+        numbers_{&memory_};
+    std::pmr::deque<Said> said_{&memory_};  // By ExecID.
     std::uint32_t cancel_ = 0;  // The request that the market is carrying out, if it is a cancel.
     std::string list_id_;
     fix::Stamp stamp_;
