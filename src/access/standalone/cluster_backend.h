@@ -41,6 +41,7 @@ public:
         return gateway_.find_options(underlying, strike);
     }
     [[nodiscard]] const Listings& listings() const override { return listings_; }
+    void spin_agent(int cpu) { gateway_.spin_agent(cpu); }
     void set_listings(Listings listings) { listings_ = std::move(listings); }
     std::optional<std::chrono::sys_days> business_date() override {
         return gateway_.business_date();

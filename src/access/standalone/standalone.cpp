@@ -14,17 +14,18 @@
 #include "frontend/server.h"
 #include "runtime/clock.h"
 #include "runtime/heap.h"
+#include "runtime/own_core.h"
 #include "runtime/standard_streams.h"
 #include "runtime/stop_signals.h"
 #include "standalone/cluster_backend.h"
+#include "standalone/cores.h"
 
 namespace headroom::standalone {
 namespace {
 
 using frontend::Listings;
 
-// A FIX order is remembered for a day, in about 650 bytes. This spares the first 200,000 the page
-// faults of a growing heap.
+// This spares the first million FIX orders the page faults of a growing heap.
 constexpr std::size_t warm_heap_bytes = 128 << 20;
 
 constexpr Duration last_words_wait = 1s;
@@ -41,6 +42,7 @@ Duration nap_after(Duration idle) { return idle < 100us ? 0us : idle < 20ms ? 10
 // Returns true once `done` is, or false after a stop signal.
 bool serve(frontend::Server& server, bool spin, const Descriptor& stop_signals,
            const std::function<bool()>& done) {
+    runtime::OwnCore own_core(1);
     for (Instant worked_at, look_at;;) {
         const Instant now = runtime::now();
         if (now > look_at) {
@@ -49,7 +51,8 @@ bool serve(frontend::Server& server, bool spin, const Descriptor& stop_signals,
             if (done()) return true;
             look_at = now + 10ms;
         }
-        if (server.turn(spin ? Duration{} : nap_after(now - worked_at)) != 0) {
+        if (server.turn(spin || own_core.is_had(now) ? Duration{} : nap_after(now - worked_at)) !=
+            0) {
             worked_at = runtime::now();
         }
     }
@@ -93,6 +96,7 @@ fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t i
 Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const Trial& trial) {
     runtime::fill_standard_streams();
     const Descriptor stop = runtime::catch_stop_signals();
+    const auto agent_cpu = keep_first_cpu(own_cpus(file, node_name({Role::gateway, index})));
     const auto clients = frontend::load_clients(file.clients_path());
     if (!clients) return tl::unexpected(clients.error());
     const config::Path folder = file.disk_folder(NodeId{Role::gateway, index});
@@ -115,6 +119,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const
     if (!keepers) return tl::unexpected(keepers.error());
 
     ClusterBackend backend(file, index, std::move(*lookup), trial.witness);
+    if (agent_cpu) backend.spin_agent(*agent_cpu);
     // It can take seconds, and the binary protocol need not wait for it.
     auto listing = std::async(std::launch::async, frontend::load_listings, file.reference_folder,
                               file.path.parent_path() / "listings.csv");

@@ -9,7 +9,6 @@
 namespace headroom::runtime {
 namespace {
 
-constexpr int cores_max = 2;  // The second is for its process's other threads.
 constexpr Duration look_every = 100ms;
 constexpr Duration wait_max = look_every / 4;
 // A thread that finds its core shared tries again ever less often.
@@ -23,7 +22,7 @@ void OwnCore::look(Instant now) {
     std::int64_t ran_ns = 0;
     std::int64_t waited_ns = 0;
     const bool is_confined = sched_getaffinity(0, sizeof allowed, &allowed) == 0 &&
-                             CPU_COUNT(&allowed) <= cores_max &&
+                             CPU_COUNT(&allowed) <= cores_max_ &&
                              std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns;
     const Duration wait = Duration{waited_ns} - std::exchange(waited_, Duration{waited_ns});
     const bool is_shared = is_had_ && wait > wait_max;

@@ -10,6 +10,9 @@ namespace headroom::runtime {
 
 class OwnCore {
 public:
+    // A second core is for its process's other threads.
+    explicit OwnCore(int cores_max = 2) : cores_max_(cores_max) {}
+
     // Cheap enough for each turn of a loop.
     bool is_had(Instant now) {
         if (now >= look_at_) look(now);
@@ -19,6 +22,7 @@ public:
 private:
     void look(Instant now);
 
+    int cores_max_;
     bool is_had_ = false;
     Instant look_at_;
     Duration waited_{};
