@@ -401,6 +401,62 @@ TEST(Sheets, AGatewayThatTakesEachChangeHasTheLedgersSheet) {
     EXPECT_GT(changes, 3000);
 }
 
+TEST(Room, OfALargeBookIsSoundAfterEachSliceAndWholeAfterAll) {
+    Reference firm;
+    std::vector<Position> positions;
+    Contract contract{.scan_range = 0.12, .opening_price = price_near(100)};
+    for (std::uint32_t each = 0; each < 9000; ++each) {
+        if (each >= 9) {
+            contract.underlying = InstrumentId{each / 1000};
+            contract.kind = InstrumentKind::put;
+            contract.strike = contract.expiry_days = 80 + each % 40;
+            contract.volatility = 0.3;
+        }
+        const InstrumentId id =
+            firm.add(Instrument{fmt::format("I{}", each), "all", contract}).value();
+        if (each != 10) positions.push_back({id, 0, each % 3 == 0 ? 1 : -1});
+    }
+    ASSERT_TRUE(firm.add(Account{.name = "A", .desk = "D"}));
+    Books books(Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, firm);
+    books.apply(records::AccountOpened{{}, {}, positions});
+    books.apply(records::RunStarted{});
+    records::RunCompleted run{.run = books.account({}).run_started};
+    run.outcome.limit = run.outcome.equity = money_below(1e6);
+    for (std::uint32_t each = 0; each < 9; ++each)
+        run.prices.push_back({InstrumentId{each}, 0, price_near(100)});
+    books.apply(run);
+
+    Valuer valuer(books);
+    const Basis basis{firm, books.account({})};
+    for (std::uint32_t each = 0; each < 9; ++each) valuer.set(InstrumentId{each}, price_near(98));
+    valuer.set(InstrumentId{8999}, price_near(0.31));
+    Room sliced;
+    Room whole;
+    for (int slice = 0; slice < 5; ++slice) {
+        Room::Unloaded unloaded;
+        whole.value(basis, valuer.marks, &unloaded);
+        sliced.value(basis, valuer.marks);
+        EXPECT_LE(excess(sliced.by_scenario(), whole.by_scenario()), sliced.drift() + 1e-3);
+        EXPECT_EQ(sliced.drift() > 0, slice < 4);
+        EXPECT_NEAR(sliced.gross(), whole.gross(), 1e-3);
+        const DropEvent fill{.id = books.fills() + 1,
+                             .instrument = InstrumentId{10},
+                             .quantity = 1,
+                             .kind = DropKind::fill};
+        books.apply(records::Dropped{0, {fill}});
+    }
+    EXPECT_LE(excess(whole.by_scenario(), sliced.by_scenario()), 1e-3);
+
+    // A jump that may be false leaves no more room than there was.
+    valuer.marks.doubts.begin(firm, valuer.prices(), 0);
+    Room::Unloaded unloaded;
+    valuer.set(InstrumentId{3}, price_near(60));
+    valuer.marks.doubts.confirm(3);
+    whole.value(basis, valuer.marks, &unloaded);
+    valuer.set(InstrumentId{3}, price_near(100));
+    EXPECT_LE(excess(valuer.room().by_scenario(), whole.by_scenario()), valuer.room().drift());
+}
+
 TEST(Room, IsValuedAgainOnlyForDoubtsOfWhatItHolds) {
     Reference firm;
     const Contract stock{.scan_range = 0.12, .opening_price = price_near(100)};

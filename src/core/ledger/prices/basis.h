@@ -12,6 +12,13 @@ struct Basis {
     const records::RunCompleted* pending = nullptr;
     double threshold = 0;
 
+    [[nodiscard]] const model::Outcome& outcome() const {
+        return pending ? pending->outcome : book.outcome;
+    }
+    [[nodiscard]] bool is_capped() const { return book.cap < money_max; }
+    // To price all its options would take a leader several milliseconds.
+    [[nodiscard]] bool is_large() const { return book.holdings.size() > 8192; }
+
     // What the run saw of a holding: its lots, its underlying's price and its contract.
     [[nodiscard]] Quantity lots_of(const Holding& holding) const {
         return pending ? holding.in_snapshot : holding.in_run;

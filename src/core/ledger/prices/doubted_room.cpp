@@ -3,6 +3,8 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 
+#include "ledger/valuation/exposure.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -94,6 +96,21 @@ double fear_of(double lots, const Quote& now, const QuoteDoubt& doubt) {
     return fear;
 }
 
+// The most that these options gain or lose in any cell, with no need to price them.
+double steepest_swing(double lots, const Contract& option, const QuoteDoubt& doubt) {
+    return Exposure::steepest(option, lots) * (doubt.price.span.high - doubt.price.span.low) +
+           Exposure::vega_of(option, lots) *
+               (doubt.volatility.span.high - doubt.volatility.span.low);
+}
+
+// So loose a bound is no deficit that orders could use.
+DoubtedRoom::Bounds flat_bounds(double by_jumps, double by_others) {
+    DoubtedRoom::Bounds bounds;
+    bounds.fear.fill(by_jumps + by_others);
+    bounds.hope.fill(by_jumps);
+    return bounds;
+}
+
 // Of all that is held on one underlying, at each place of its price and any of its volatilities.
 Swing swing_of(std::span<const Part> parts, bool with_equity) {
     const bool has_options =
@@ -135,8 +152,10 @@ Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks) 
 
 void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span<const Price> ticks,
                                Grade least) {
-    const bool is_capped = basis.book.cap < money_max;
+    const bool is_capped = basis.is_capped();
     boost::container::small_vector<Part, 32> parts;
+    double by_jumps = 0;
+    double by_others = 0;
     for (const Holding& holding : basis.book.holdings) {
         const Quantity filled = holding.quantity - basis.lots_of(holding);
         if (holding.quantity == 0 && filled == 0) continue;
@@ -146,8 +165,18 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
         if (doubt.grade() == Grade::none) continue;
         if (is_capped && filled != 0)
             fear_on_fills_ += fear_of(static_cast<double>(filled), now, doubt);
+        if (basis.is_large() && now.contract.is_option()) {
+            grade_ = std::max(grade_, doubt.grade());
+            (doubt.grade() == Grade::jump ? by_jumps : by_others) +=
+                steepest_swing(static_cast<double>(holding.quantity), now.contract, doubt);
+            continue;
+        }
         parts.push_back({marks.underlyings().slot_of(id), id, now, doubt,
                          static_cast<double>(holding.quantity)});
+    }
+    if (by_jumps + by_others > 0) {
+        values_ = flat_bounds(by_jumps, by_others);
+        if (is_capped) margins_ = values_;
     }
     const auto order = [](const Part& part) { return std::pair{part.slot, part.id}; };
     if (!std::ranges::is_sorted(parts, {}, order)) std::ranges::sort(parts, {}, order);

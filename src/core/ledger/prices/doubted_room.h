@@ -74,7 +74,7 @@ public:
     [[nodiscard]] const Bounds& of_orders() const;
 
 private:
-    // In these two, `fear` has only the jumps'.
+    // In these two, `fear` is only what it has beyond `fear_without_jumps`.
     std::optional<Bounds> values_;   // Of the holdings,
     std::optional<Bounds> margins_;  // and without their equity, as it counts above a cap.
     std::optional<Bounds> orders_;

@@ -27,7 +27,7 @@ static Sheet change_between(const Sheet& before, const Sheet& after) {
 void Listing::on_fill(const Reference& reference, const DropEvent& fill, const Marks& marks) {
     const Contract& contract = reference.contract(fill.instrument);
     const model::Underlyings& underlyings = marks.underlyings();
-    off += Room::steepest(contract, static_cast<double>(fill.quantity)) *
+    off += Exposure::steepest(contract, static_cast<double>(fill.quantity)) *
            underlyings.stride(underlyings.slot_of(fill.instrument));
 }
 

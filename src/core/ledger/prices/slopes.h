@@ -30,16 +30,21 @@ public:
     };
 
     void add(model::Underlyings::Slot slot, float price, float fall, float rise) {
+        Block& block =
+            size_ == blocks_.size() * width ? blocks_.emplace_back() : blocks_[size_ / width];
         const std::size_t lane = size_++ % width;
-        Block& block = lane == 0 ? blocks_.emplace_back() : blocks_.back();
         block.slots[lane] = slot;
         block.prices[lane] = price;
         block.falls[lane] = fall;
         block.rises[lane] = rise;
     }
-    void clear() {
-        blocks_.clear();
-        size_ = 0;
+    // The next ones that are added replace those after the first so many.
+    void rewind(std::size_t size) { size_ = size; }
+    // Keeps so many of all that it has had.
+    void cut(std::size_t size) {
+        blocks_.resize((size + width - 1) / width);
+        for (size_ = size; size_ % width != 0;) add(0, 0, 0, 0);
+        size_ = size;
     }
     [[nodiscard]] std::size_t size() const { return size_; }
 
