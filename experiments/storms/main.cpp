@@ -64,9 +64,9 @@ void print_chatter(const Chatter& chatter, double seconds) {
     const auto rate = [&](std::uint64_t count) { return static_cast<double>(count) / seconds; };
     fmt::print(
         "a second: messages in {:.0f} out {:.0f}  usages {:.0f}  budgets {:.0f}  recalls {:.0f}  "
-        "slacks {:.0f}  terms {:.0f}  ledger_cores {:.2f}\n",
+        "stocks {:.0f}  terms {:.0f}  ledger_cores {:.2f}\n",
         rate(chatter.messages_in), rate(chatter.messages_out), rate(chatter.usages),
-        rate(chatter.budgets), rate(chatter.recalls), rate(chatter.slacks), rate(chatter.terms),
+        rate(chatter.budgets), rate(chatter.recalls), rate(chatter.stocks), rate(chatter.terms),
         seconds_in(chatter.ledger_time) / seconds);
 }
 

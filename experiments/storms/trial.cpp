@@ -85,10 +85,10 @@ void count_chatter(sim::World& world, Chatter& chatter) {
             frame, [&](const BudgetReport& report) { chatter.usages += report.usage.size(); });
         host.dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
             chatter.terms += update.terms.size() + update.sheets.size();
-            chatter.slacks += update.slacks.size();
+            chatter.stocks += update.stocks.size();
             chatter.budgets += update.budgets.size();
             for (const Budget& budget : update.budgets) {
-                chatter.recalls += budget.keep >= 0 || budget.weight_keep != whole_weight;
+                chatter.recalls += budget.keep >= 0;
             }
         });
         return true;

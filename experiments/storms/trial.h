@@ -37,7 +37,7 @@ struct Chatter {
     std::uint64_t usages = 0;  // These are entries in those messages.
     std::uint64_t budgets = 0;
     std::uint64_t recalls = 0;
-    std::uint64_t slacks = 0;
+    std::uint64_t stocks = 0;
     std::uint64_t terms = 0;  // And sheets.
     Duration ledger_time{};   // Real time in all ledger nodes, standbys too.
 };

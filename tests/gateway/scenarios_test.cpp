@@ -7,19 +7,19 @@
 
 #include "desk.h"
 #include "gateway/open_orders.h"
+#include "model/rounded.h"
 #include "model/widths.h"
 
 namespace headroom::gateway {
 namespace {
 
 // The account holds the stock, so it has this much slack where that rises most.
-Slack slack_of(double most) {
+ByScenario slack_of(double most) {
     const model::CellMap cells = model::stand_in.cells_of(Desk::stock, 0);
-    Slack slack{.step = static_cast<float>(most / 248)};
-    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
-        slack.steps[scenario] = 31 * (model::shock_of(cells[scenario]).price_level + 4);
-    }
-    return slack;
+    const auto slack = [&](std::size_t scenario) {
+        return most * (model::shock_of(cells[scenario]).price_level + 4) / 8;
+    };
+    return model::rounded(model::Rounding::down, slack, most);
 }
 
 // A Desk with the agent's books behind it. The test stands for the ledger and the exchange.
@@ -33,15 +33,13 @@ struct Counter : Desk {
     }
 
     // The agent's calls.
-    void grant(double amount, Weight weight = 0) {
+    void grant(double amount) {
         budget.granted += dollars(amount);
-        budget.weight_granted += weight;
         purses.on_budget(budget);
     }
-    void recall(float keep, Weight weight_keep) {
+    void recall(float keep) {
         Budget recalled = budget;
         recalled.keep = keep;
-        recalled.weight_keep = weight_keep;
         purses.on_budget(recalled);
     }
     void read_ring() {
@@ -64,9 +62,11 @@ struct Counter : Desk {
     const Usage& settle() {
         orders.claims().settle();
         purses.settle();
-        BudgetReport report;
+        BudgetReport report{.sequence = 1};
         purses.take_usage(0, report);
         if (!report.usage.empty()) usage = report.usage.front();
+        if (!report.by_scenario.empty()) held = report.by_scenario.front().held;
+        loans_settled = report.loans_settled;
         return usage;
     }
     const Usage& turn() { return read_ring(), settle(); }
@@ -81,6 +81,8 @@ struct Counter : Desk {
     OpenOrders orders{purses, closings, guard, 1024};
     Budget budget{.room = {1e9, 1e9, 1e9, 1e9}};
     Usage usage;
+    ByScenario held;
+    std::uint64_t loans_settled = 0;
     std::uint64_t position = 0;
     std::deque<Open> open;
     std::array<Quantity, 2> lots{};  // Open, by side.
@@ -116,16 +118,14 @@ struct Writer : testing::Test {
         made.price = price_near(0.01);
         return made;
     }
-    void note(Total asked) {
-        desk.budget.slope_noted = asked;
-        desk.grant(0);
-        desk.turn();
+    void lend_slope(double slope) {
+        desk.purses.on_stock(Desk::account, {.slope = static_cast<float>(slope)});
     }
     // As the ledger has it.
     double bound() {
         const Usage& usage = desk.usage;
-        return to_double(std::max(desk.budget.granted - usage.returned, usage.used) +
-                         (usage.slope_asked - usage.slope_returned));
+        return to_double(std::max(desk.budget.granted - usage.returned, usage.used)) +
+               desk.held.slope;
     }
     void sell_and_count() {
         ASSERT_EQ(desk.reason_for(calls()), Reason::none);
@@ -138,52 +138,134 @@ struct Writer : testing::Test {
     double charge = 0;
 };
 
-TEST_F(Writer, AFarOptionKeepsItsWholeChargeUntilItsSlopeIsNoted) {
+TEST_F(Writer, AFarOptionKeepsItsWholeChargeUntilItsSlopeIsLent) {
     sell_and_count();
     EXPECT_NEAR(to_double(desk.usage.used), charge, charge / 100);
     EXPECT_EQ(desk.reason_for(calls()), Reason::budget_elsewhere);
-    note(desk.usage.slope_asked);
+    lend_slope(1.25 * charge);
+    desk.turn();
     EXPECT_LT(to_double(desk.usage.used), charge / 10);
     EXPECT_EQ(desk.reason_for(calls()), Reason::none);
 }
 
-TEST_F(Writer, AnAnswerThatCrossesTheNotesReturnBringsNothingBack) {
+TEST_F(Writer, MoneyThatGoesBackLeavesItsSlopeBehind) {
     sell_and_count();
-    const Total asked = desk.usage.slope_asked;
-    ASSERT_NE(asked, Total{});
-    desk.end_oldest(ReportKind::cancelled);
+    desk.budget.gap_max = 0;
+    desk.recall(0);
     desk.turn();
-    for (int batch = 0; batch < 20; ++batch) desk.purses.refresh_in_turn(desk.now + batch * 1s);
-    ASSERT_EQ(desk.turn().slope_returned, asked);
-    note(asked);
-    sell_and_count();
-    EXPECT_EQ(desk.reason_for(calls()), Reason::budget_elsewhere);
+    EXPECT_EQ(desk.budget.granted, desk.usage.returned);
+    EXPECT_LT(model::largest(desk.held), charge / 10);
+    EXPECT_GE(bound(), charge);
 }
 
-TEST_F(Writer, ANoteThatGoesBackMakesADebtOfAnOrderThatTheAgentHasNotSeen) {
-    sell_and_count();
-    note(desk.usage.slope_asked);
-    desk.end_oldest(ReportKind::cancelled);
-    desk.recall(static_cast<float>(charge / 10), whole_weight);
+TEST_F(Writer, SlopeStaysForAnOrderThatTheAgentHasNotSeen) {
+    lend_slope(1.25 * charge);
+    desk.recall(static_cast<float>(charge / 10));
     desk.turn();
     ASSERT_EQ(desk.reason_for(calls()), Reason::none);
-    for (int batch = 0; batch < 20; ++batch) desk.purses.refresh_in_turn(desk.now + batch * 1s);
-    ASSERT_EQ(desk.settle().slope_returned, desk.usage.slope_asked);
+    lend_slope(0);
+    desk.settle();
     EXPECT_GE(bound(), charge);
     desk.turn();
     EXPECT_GE(bound(), charge);
+    desk.end_oldest(ReportKind::cancelled);
+    desk.turn();
+    EXPECT_TRUE(desk.held.empty());
+}
+
+struct LoanByScenario : testing::Test {
+    LoanByScenario() {
+        desk.board.lenders[0].open(0, 1);
+        desk.grant(0);
+        desk.turn();
+    }
+    void ask(const Order& order) { ASSERT_FALSE(desk.checker->submit(order, {})); }
+    void lend() {
+        desk.lender.reply({});
+        desk.lender.replied.by_scenario = 1;
+    }
+    Reason outcome() {
+        desk.checker->poll(desk);
+        desk.now += 50us;
+        desk.checker->poll(desk);
+        return desk.answers.back().reason;
+    }
+    Reason borrow(const Order& order) {
+        ask(order);
+        lend();
+        return outcome();
+    }
+    Counter desk;
+};
+
+TEST_F(LoanByScenario, IsForWhatTheOrderLacksAndGoesBackWithIt) {
+    desk.grant(400);
+    desk.turn();
+    ASSERT_EQ(borrow(desk.order(100)), Reason::none);
+    desk.turn();
+    EXPECT_NEAR(model::largest(desk.held), 600, 2);
+    EXPECT_GT(std::ranges::count(desk.held.steps, 0), 128);
+    desk.end_oldest(ReportKind::cancelled);
+    desk.turn();
+    EXPECT_TRUE(desk.held.empty());
+    EXPECT_EQ(desk.free(), dollars(400));
+}
+
+TEST_F(LoanByScenario, IsNotSettledBeforeTheAgentHasItsOrder) {
+    ASSERT_EQ(borrow(desk.order(100)), Reason::none);
+    desk.settle();
+    EXPECT_LT(desk.loans_settled, desk.lender.asked.number);
+    desk.turn();
+    EXPECT_EQ(desk.loans_settled, desk.lender.asked.number);
+}
+
+TEST_F(LoanByScenario, DoesNotMakeTheNextOrderAskForMoreNorServeIt) {
+    for (int turn = 0; turn < 3; ++turn) {
+        ASSERT_EQ(borrow(desk.order(100)), Reason::none);
+    }
+    desk.turn();
+    EXPECT_NEAR(model::largest(desk.held), 3000, 6);
+    EXPECT_EQ(desk.free(), Money{});
+}
+
+TEST_F(LoanByScenario, ThatComesLateIsVoid) {
+    ask(desk.order(100));
+    ASSERT_EQ(outcome(), Reason::budget_elsewhere);
+    desk.turn();
+    EXPECT_EQ(desk.loans_settled, desk.lender.asked.number);
+    lend();
+    ask(desk.order(100));
+    EXPECT_EQ(outcome(), Reason::budget_elsewhere);
+}
+
+TEST_F(LoanByScenario, IsVoidInANewSession) {
+    ask(desk.order(100));
+    lend();
+    desk.board.lenders[0].open(1, 2);
+    EXPECT_EQ(outcome(), Reason::budget_elsewhere);
+}
+
+TEST_F(LoanByScenario, PassesAStopOnlyIfThatHasStoodSinceTheAsk) {
+    const Terms stop{.stop = Reason::recalled, .reduces = 1};
+    desk.line().terms.publish(stop);
+    EXPECT_EQ(borrow(desk.sale(100)), Reason::none);
+    ask(desk.sale(100));
+    lend();
+    desk.line().terms.publish({.stop = Reason::recalled});
+    desk.line().terms.publish(stop);
+    EXPECT_EQ(outcome(), Reason::recalled);
 }
 
 struct Holder : testing::Test {
     Holder() {
-        desk.grant(0, whole_weight / 2);
-        desk.purses.on_slack(Desk::account, slack_of(4200));
+        desk.grant(0);
+        desk.purses.on_stock(Desk::account, slack_of(2100));
         desk.turn();
     }
     Counter desk;
 };
 
-TEST_F(Holder, ASaleNeedsOnlyItsWeightsPartOfTheSlack) {
+TEST_F(Holder, ASaleNeedsOnlyItsGatewaysStock) {
     EXPECT_EQ(desk.reason_for(desk.order(1)), Reason::budget_elsewhere);
     EXPECT_EQ(desk.reason_for(desk.sale(210)), Reason::budget_elsewhere);
     EXPECT_EQ(desk.reason_for(desk.sale(150)), Reason::none);
@@ -195,23 +277,25 @@ TEST_F(Holder, ASaleNeedsOnlyItsWeightsPartOfTheSlack) {
     EXPECT_EQ(desk.reason_for(desk.sale(50)), Reason::none);
 }
 
-TEST_F(Holder, ARecallLeavesTheWeightThatOrdersRestOn) {
+TEST_F(Holder, ASmallerStockLeavesWhatOrdersRestOn) {
     EXPECT_EQ(desk.reason_for(desk.sale(100)), Reason::none);
     desk.turn();
-    desk.recall(0, 0);
-    EXPECT_NEAR(part_of(desk.turn().weight), 0.238, 0.001);
+    desk.purses.on_stock(Desk::account, {});
+    desk.turn();
+    EXPECT_NEAR(model::largest(desk.held), 1000, 0.1);
     EXPECT_EQ(desk.usage.used, Money{});
     EXPECT_EQ(desk.reason_for(desk.sale(1)), Reason::budget_elsewhere);
 }
 
-TEST_F(Holder, ASmallerLoanMakesADebtEvenOfAnOrderThatTheAgentHasNotSeen) {
+TEST_F(Holder, ItDoesSoEvenForAnOrderThatTheAgentHasNotSeen) {
     EXPECT_EQ(desk.reason_for(desk.sale(100)), Reason::none);
-    desk.purses.on_slack(Desk::account, {});
-    EXPECT_GE(desk.settle().used, dollars(1000));
-    EXPECT_GE(desk.turn().used, dollars(1000));
+    desk.purses.on_stock(Desk::account, {});
+    desk.settle();
+    EXPECT_GE(model::largest(desk.held), 1000);
+    EXPECT_LT(desk.turn().used, dollars(0.01));
 }
 
-TEST_F(Holder, AStopLetsPassOnlyWhatLosesWhereSlackIsLent) {
+TEST_F(Holder, AStopLetsPassOnlyWhatLosesWhereThereIsAStock) {
     desk.grant(1e6);
     desk.turn();
     desk.line().terms.publish(Terms{.stop = Reason::deficit, .reduces = 1});
@@ -243,21 +327,19 @@ TEST(SecondTry, NeverLeansOnMoneyOrSlackThatWasGivenUp) {
     });
 
     std::minstd_rand dice(2);
-    double slack = 0;
     for (int round = 0; round < 5000; ++round) {
         // Each change opens some room and takes it away again, while the check is going for it.
-        desk.grant(static_cast<double>(dice() % 300), whole_weight - desk.usage.weight);
-        desk.purses.on_slack(Desk::account, slack_of(slack = 4000));
+        desk.grant(static_cast<double>(dice() % 300));
+        desk.purses.on_stock(Desk::account, slack_of(4000));
         while (!desk.open.empty() && dice() % 8 != 0) {
             desk.end_oldest(dice() % 8 == 0 ? ReportKind::fill : ReportKind::cancelled);
         }
         desk.turn();
         if (dice() % 2 == 0) desk.read_ring();
         if (dice() % 2 == 0)
-            desk.purses.on_slack(Desk::account,
-                                 slack_of(slack = static_cast<double>(dice() % 1000)));
-        desk.recall(static_cast<float>(dice() % 200),
-                    dice() % 2 == 0 ? whole_weight : dice() % whole_weight);
+            desk.purses.on_stock(Desk::account, slack_of(static_cast<double>(dice() % 1000)));
+        desk.budget.gap_max = dice() % 2 == 0 ? -1 : 0;
+        desk.recall(static_cast<float>(dice() % 200));
         const Usage& usage = desk.settle();
         const double claim = to_double(std::max(desk.budget.granted - usage.returned, usage.used));
 
@@ -265,8 +347,11 @@ TEST(SecondTry, NeverLeansOnMoneyOrSlackThatWasGivenUp) {
             std::this_thread::yield();
         }
         desk.read_ring();
-        ASSERT_LE(10.0 * desk.lots[raw(Side::buy)], claim + 1e-3) << round;
-        ASSERT_LE(10.0 * desk.lots[raw(Side::sell)], claim + part_of(usage.weight) * slack + 1e-3)
+        ASSERT_LE(10.0 * desk.lots[raw(Side::buy)],
+                  claim + desk.held[model::corner_cells[0]] + 1e-3)
+            << round;
+        ASSERT_LE(10.0 * desk.lots[raw(Side::sell)],
+                  claim + desk.held[model::corner_cells[3]] + 1e-3)
             << round;
     }
     EXPECT_GT(leant.load(), 1000U);

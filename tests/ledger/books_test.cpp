@@ -207,26 +207,27 @@ TEST_F(Shard, ACheckpointGivesTheSameBooks) {
     EXPECT_EQ(copy.halt_of(account), Halt::none);
 }
 
-TEST_F(Shard, AnEarmarkOutlastsACheckpointAndEndsWithItsGateway) {
+TEST_F(Shard, AnEarmarkOfVersion3OutlastsACheckpointAndEndsWithItsGateway) {
     books.apply(SlackEarmarked{account, 0, {0, 70}});
     Books copy = new_books();
     ASSERT_TRUE(copy.restore(checkpoint_of(books)));
-    EXPECT_EQ(copy.earmarks().largest(account), 70);
+    EXPECT_EQ(copy.ceilings().earmarked(account), 70);
     drop(DropKind::login_closed, 0);
-    EXPECT_EQ(books.earmarks().largest(account, 0), 70);
+    EXPECT_EQ(books.ceilings().earmarked(account), 70);
     drop(DropKind::login_closed, 0, 0, 1);
-    EXPECT_FALSE(books.earmarks().has_any(account));
+    EXPECT_EQ(books.ceilings().earmarked(account), 0);
 }
 
-TEST_F(Shard, ANotedSlopeOutlastsACheckpointAndEndsWithItsGateway) {
-    books.apply(records::SlopeNoted{account, 0, money_above(70)});
+TEST_F(Shard, ACeilingReplacesVersion3sLoanAndOutlastsACheckpoint) {
+    books.apply(SlackLent{account, {2, {0, 255}}});
+    books.apply(SlackEarmarked{account, 0, {0, 70}});
+    EXPECT_EQ(books.ceilings().slope(account, books.account(account).ceiling), 510);
+    books.apply(CeilingSet{account, 900, {4, {0, 200}}});
     Books copy = new_books();
     ASSERT_TRUE(copy.restore(checkpoint_of(books)));
-    EXPECT_EQ(copy.noted_slopes().of(account, 0), money_above(70));
-    drop(DropKind::login_closed, 0);
-    EXPECT_EQ(books.noted_slopes().sum(account), 70);
-    drop(DropKind::login_closed, 0, 0, 1);
-    EXPECT_EQ(books.noted_slopes().sum(account), 0);
+    EXPECT_EQ(copy.account(account).ceiling[1], 800);
+    EXPECT_EQ(copy.ceilings().slope(account, copy.account(account).ceiling), 900);
+    EXPECT_EQ(copy.ceilings().earmarked(account), 0);
 }
 
 Command import_of(const std::string& symbol) {

@@ -62,6 +62,47 @@ TEST(Till, IgnoresRepeatsOtherTermsAndOtherShardsAccounts) {
     EXPECT_FALSE(till.lend(ask_for(6, 1, 1)));
 }
 
+class Drawers : public testing::Test {
+protected:
+    Drawers() {
+        till.open(5);
+        till.drawer_of(account).fill([](std::size_t s) { return s < 2 ? 100.0F : 0.0F; }, 1000);
+    }
+    LoanReply lend(std::uint16_t first, std::uint16_t second, float slope = 0) {
+        const std::int64_t need =
+            money_above(std::max<float>({1.0F * first, 1.0F * second, slope})).micros;
+        const ByScenario lack{1, slope, {first, second}};
+        return till.lend(ask_for(++number, need, need), &lack).value();
+    }
+
+    Till till{2, 8};
+    std::uint64_t number = 0;
+};
+
+TEST_F(Drawers, LendEachScenariosRoomOnce) {
+    EXPECT_NEAR(lend(70, 0).spare, 30, 1e-3);
+    EXPECT_EQ(lend(20, 90).by_scenario, 1);
+    const LoanReply refusal = lend(5, 11);
+    EXPECT_EQ(refusal.by_scenario, 0);
+    EXPECT_EQ(refusal.scenario, 1);
+    float booked = 0;
+    till.take_scenario_loans([&](const ScenarioLoan& loan) { booked += loan.amounts[0]; });
+    EXPECT_EQ(booked, 90);
+}
+
+TEST_F(Drawers, LendNoMoreSlopeThanTheyHave) {
+    EXPECT_EQ(lend(1, 0, 600).by_scenario, 1);
+    EXPECT_EQ(lend(0, 1, 600).by_scenario, 0);
+}
+
+TEST_F(Drawers, MoneyMakesUpWhatTheyLack) {
+    till.put(account, money_above(60));
+    const LoanReply reply = lend(150, 20);
+    EXPECT_EQ(reply.by_scenario, 1);
+    EXPECT_NEAR(to_double(reply.amount), 51, 0.01);
+    EXPECT_EQ(lend(11, 0).amount, Money{});
+}
+
 TEST(Till, EveryUnitIsLentOrTakenBackOnce) {
     Till till(2, 8);
     till.open(5);

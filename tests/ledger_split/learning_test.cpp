@@ -87,7 +87,7 @@ protected:
 
     bool refuse(Refusal refusal) {
         wants.expire(now);
-        const Want want{.seat = refusal.seat, .cost = refusal.charge, .charge = refusal.charge};
+        const Want want{.seat = refusal.seat, .charge = refusal.charge};
         wants.on_refusal(now, want, refusal.waiting, flow, 10, hold);
         return served(refusal.seat);
     }
@@ -150,7 +150,7 @@ TEST_F(Wanting, ALargeOrderWaitsForASlowCallerUntilAnotherGatewayIsShort) {
 }
 
 TEST_F(Wanting, ALongHoldFromAStallGivesWayToAnOrderThatWaits) {
-    wants.on_refusal(now, {.seat = 0, .cost = 9, .charge = 9}, true, flow, 10, 5s);
+    wants.on_refusal(now, {.seat = 0, .charge = 9}, true, flow, 10, 5s);
     refuse({1, 8, true});
     EXPECT_TRUE(served(0));
     now += 200ms;

@@ -23,7 +23,8 @@ TEST_F(LeaningOffer, ThatAMoveTakesBeyondTheRoomStopsNothingOnceThePriceIsBack) 
     start();
     offer(2200);
     move_to(100.6);
-    EXPECT_FALSE(buys());
+    EXPECT_FALSE(insist(0, sale(geared, 1), 500ms));
+    EXPECT_TRUE(buys());
     move_to(100);
     EXPECT_TRUE(buys());
     EXPECT_LE(detail(geared).row.exposure, money_above(3000));

@@ -15,6 +15,7 @@
 #include "gateway/instrument_line.h"
 #include "gateway/sheet_table.h"
 #include "gateway/span_table.h"
+#include "gateway/spent_loans.h"
 #include "gateway/tuning.h"
 #include "model/model.h"
 #include "protocol/budget.h"
@@ -159,6 +160,7 @@ struct Board {
     MoveTable moves;
     SheetTable sheets;
     ClosingTable closings;
+    SpentLoans spent_loans;
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};
 

@@ -31,6 +31,7 @@ Borrower::Borrower(Board& board, const Settings& settings, const Clock& clock, C
       clock_(clock),
       courier_(settings.loan_wait > Duration{} ? courier : nullptr),
       wait_(settings.loan_wait),
+      by_scenario_(board, wait_),
       lines_(board.accounts.size()),
       links_(board.shards.size()) {}
 
@@ -66,23 +67,42 @@ double Borrower::low_mark_of(AccountId account) const {
     return board_.accounts[raw(account)].low_mark.load(std::memory_order_relaxed).value();
 }
 
-Borrower::Outlook Borrower::ask(Instant now, AccountId account, Money lacking, Money charge) {
-    if (courier_ == nullptr) return Outlook::not_asked;
+bool Borrower::is_prompt(AccountId account) const {
+    const LenderLine& lender = board_.lenders[board_.accounts[raw(account)].shard];
+    return courier_ != nullptr && !lender.is_late.load(std::memory_order_relaxed) &&
+           by_scenario_.has_room();
+}
+
+void Borrower::spend(const ScenarioLoans::Loan& loan, const Order& order, Money unpaid) {
+    Line& line = lines_[raw(order.account)];
+    if (line.term == loan.term) line.borrowed += unpaid;
+    by_scenario_.spend(loan, order.id, unpaid);
+}
+
+Borrower::Outlook Borrower::ask(Instant now, const Request& request,
+                                ScenarioLoans::Ticket& ticket) {
+    const auto& [account, lacking, charge, lack] = request;
+    if (courier_ == nullptr || (lacking == Money{} && lack == nullptr)) return Outlook::not_asked;
     Line& line = lines_[raw(account)];
     const std::uint32_t shard = board_.accounts[raw(account)].shard;
     const bool is_late = board_.lenders[shard].is_late.load(std::memory_order_relaxed);
     const Duration age = now - line.asked_at;
     const bool is_under_way = line.awaited != 0 && age < (is_late ? reply_wait_max : wait_);
     // What the budget has is spoken for by the orders that already wait.
-    const Money need = is_under_way && !is_late ? charge : lacking;
-    if (is_under_way && line.unpromised >= need) {
+    const Money need = is_under_way && !is_late && lacking != Money{} ? charge : lacking;
+    const bool expects_money = lacking != Money{} && (lack == nullptr || !line.is_dry);
+    if (is_under_way && expects_money && line.unpromised >= need) {
         line.unpromised -= is_late ? charge : need;
         return is_late ? Outlook::asked : Outlook::worth_waiting;
     }
-    if (age < refusal_stands * (line.refusals > 1 ? 2 : 1) && line.lender_left < need)
+    const bool may_have_it =
+        (need != Money{} && line.lender_left >= need) ||
+        (lack != nullptr && (*lack)[line.scarcest.scenario] <= line.scarcest.room);
+    if (age < refusal_stands * (line.refusals > 1 ? 2 : 1) && !may_have_it)
         return Outlook::not_asked;
-    if (!send(now, account, need, need + refill_for(now, account, charge)))
-        return Outlook::not_asked;
+    const Money want = need != Money{} ? need + refill_for(now, account, charge) : need;
+    if (!send(now, account, need, want, lack)) return Outlook::not_asked;
+    by_scenario_.end(std::exchange(ticket, lack != nullptr ? last_ticket_ : 0));
     return is_worth_waiting(now, shard) ? Outlook::worth_waiting : Outlook::asked;
 }
 
@@ -99,7 +119,8 @@ void Borrower::ask_ahead(Instant now, AccountId account, Money left, Money charg
 }
 
 // The term is read first. If the rest is newer than that, the loan is void anyway.
-bool Borrower::send(Instant now, AccountId account, Money need, Money want) {
+bool Borrower::send(Instant now, AccountId account, Money need, Money want,
+                    const ByScenario* lack) {
     const std::uint32_t shard = board_.accounts[raw(account)].shard;
     const std::uint64_t term = board_.lenders[shard].term.load();
     if (!LenderLine::is_open(term) || paid_until_ > now) return false;
@@ -116,8 +137,10 @@ bool Borrower::send(Instant now, AccountId account, Money need, Money want) {
     line.want = std::min(want, money_max);
     line.unpromised = line.want - need;
     line.lender_left = money_max;
+    line.scarcest = {};
 
-    transmit(now, term, {.shard = shard, .account = account, .need = need, .want = line.want});
+    transmit(now, term, {.shard = shard, .account = account, .need = need, .want = line.want},
+             lack);
     return true;
 }
 
@@ -131,7 +154,7 @@ void Borrower::ping() {
     transmit(now, term, {.shard = shard, .account = any_account});
 }
 
-void Borrower::transmit(Instant now, std::uint64_t term, LoanAsk ask) {
+void Borrower::transmit(Instant now, std::uint64_t term, LoanAsk ask, const ByScenario* lack) {
     Link& link = links_[ask.shard];
     if (link.term != term) link = {.term = term, .replied = link.replied};
     if (link.timed == 0) {
@@ -144,7 +167,10 @@ void Borrower::transmit(Instant now, std::uint64_t term, LoanAsk ask) {
     ask.incarnation = board_.incarnation.load();
     ask.epoch = lender.epoch.load();
     ask.number = asks_;
-    courier_->send({Role::ledger, lender.ledger.load()}, ask);
+    const NodeId ledger{Role::ledger, lender.ledger.load()};
+    if (lack == nullptr) return courier_->send(ledger, ask);
+    last_ticket_ = by_scenario_.add(now, ask, term, *lack);
+    courier_->send(ledger, ScenarioAsk{ask, *lack});
 }
 
 void Borrower::note_timing(std::uint32_t shard, bool was_prompt) {
@@ -172,8 +198,11 @@ void Borrower::on_reply(const LoanReply& reply) {
     Line& line = lines_[raw(reply.account)];
     if (reply.number == line.awaited) line.awaited = 0;
     line.lender_left = reply.left;
-    line.refusals = reply.amount == Money{} ? std::min(line.refusals + 1, 2) : 0;
-    line.is_dry = reply.amount.micros < line.want.micros / 4;
+    if (by_scenario_.on_reply(reply)) ++line.loans;
+    const bool is_refused = reply.amount == Money{} && reply.by_scenario == 0;
+    if (is_refused) line.scarcest = {reply.spare, reply.scenario % std::uint32_t{scenarios_max}};
+    line.refusals = is_refused ? std::min(line.refusals + 1, 2) : 0;
+    line.is_dry = reply.by_scenario != 0 || reply.amount.micros < line.want.micros / 4;
     if (reply.number < line.first_good || reply.amount == Money{}) return;
     line.borrowed += reply.amount;
     ++line.loans;
@@ -192,6 +221,7 @@ bool Borrower::collect_replies() {
         link.timed = 0;
         note_timing(shard, false);
     }
+    by_scenario_.expire(now);
     if (now - asked_at_ > reply_wait_max) {
         unanswered_ = 0;
         given_up_ = asks_;

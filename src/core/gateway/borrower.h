@@ -2,11 +2,12 @@
 //
 // A loan never reaches the Board. It is leave to overdraw the budget there, until the grant that
 // repays it comes by the usual way. So the agent's books know only budgets and debts.
+// A loan by scenario is such leave too, until the agent has read its order.
 #pragma once
 
 #include <functional>
 
-#include "gateway/board.h"
+#include "gateway/scenario_loans.h"
 #include "protocol/courier.h"
 
 namespace headroom::gateway {
@@ -22,8 +23,20 @@ public:
     [[nodiscard]] Money advance(AccountId account) const;
 
     enum class Outlook : std::uint8_t { not_asked, asked, worth_waiting };
-    // For an order of this charge that lacks so much. One ask may serve several orders.
-    Outlook ask(Instant now, AccountId account, Money lacking, Money charge);
+    struct Request {
+        AccountId account{};
+        Money lacking;  // Zero if no money can help.
+        Money charge;
+        const ByScenario* lack = nullptr;
+    };
+    // One ask for money may serve several orders. A new ask ends the `ticket`, and may give
+    // another.
+    Outlook ask(Instant now, const Request& request, ScenarioLoans::Ticket& ticket);
+    // Otherwise no loan by scenario could come in time.
+    [[nodiscard]] bool is_prompt(AccountId account) const;
+    [[nodiscard]] ScenarioLoans& by_scenario() { return by_scenario_; }
+    // So much of the order's debit no longer counts against the next.
+    void spend(const ScenarioLoans::Loan& loan, const Order& order, Money unpaid);
     // An order has passed, and left so much. It asks if that is low, or won't last in a burst.
     void ask_ahead(Instant now, AccountId account, Money left, Money charge);
 
@@ -49,11 +62,12 @@ private:
         std::uint64_t awaited = 0;
         std::uint64_t loans = 0;
         Instant asked_at;
-        Money want;           // Of the last ask,
-        Money unpromised;     // and how much of that no waiting order counts on.
-        Money lender_left;    // As of the last reply.
-        int refusals = 0;     // In a row.
-        bool is_dry = false;  // That had little of what was wanted.
+        Money want;             // Of the last ask,
+        Money unpromised;       // and how much of that no waiting order counts on.
+        Money lender_left;      // As of the last reply.
+        ScenarioRoom scarcest;  // What it had where the last order lacked most.
+        int refusals = 0;       // In a row.
+        bool is_dry = false;    // That had little of what was wanted.
     };
     struct Link {
         std::uint64_t term = 0;
@@ -68,8 +82,9 @@ private:
     [[nodiscard]] double low_mark_of(AccountId account) const;
     bool collect_replies();
     void on_reply(const LoanReply& reply);
-    bool send(Instant now, AccountId account, Money need, Money want);
-    void transmit(Instant now, std::uint64_t term, LoanAsk ask);
+    bool send(Instant now, AccountId account, Money need, Money want,
+              const ByScenario* lack = nullptr);
+    void transmit(Instant now, std::uint64_t term, LoanAsk ask, const ByScenario* lack = nullptr);
     void note_timing(std::uint32_t shard, bool was_prompt);
     [[nodiscard]] bool is_worth_waiting(Instant now, std::uint32_t shard);
 
@@ -77,6 +92,8 @@ private:
     const Clock& clock_;
     Courier* courier_;
     const Duration wait_;
+    ScenarioLoans by_scenario_;
+    ScenarioLoans::Ticket last_ticket_ = 0;
     Table<Line> lines_;
     std::vector<Link> links_;  // By shard.
     std::uint64_t asks_ = 0;

@@ -13,10 +13,6 @@ constexpr std::uint32_t timed_one_in = 256;
 // About a millisecond on a thread that spins, and hardly ever on one that sleeps.
 constexpr std::uint32_t polls_per_ping = 1 << 14;
 
-constexpr bool loan_may_help(Reason reason) {
-    return reason == Reason::budget_elsewhere || reason == Reason::price_move;
-}
-
 Answer refusal(Reason reason, Instant now) {
     return {.verdict = verdict_of(reason), .reason = reason, .decided_ns = nanos(now)};
 }
@@ -174,7 +170,8 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
                               ? answer_deadline_
                               : std::max(patience, borrows ? loan_wait_ : Duration{});
     waiting_.push_back({order, answer, after(now, wait), now, now, patient,
-                        borrows ? borrower_.loans(order.account) : 0, generation, replaced});
+                        borrows ? borrower_.loans(order.account) : 0, generation, replaced,
+                        judge_.loan()});
     look_at_ = std::min(look_at_, waiting_.back().only_borrows() ? waiting_.back().deadline : now);
     return false;
 }
@@ -187,16 +184,15 @@ Reason Checker::try_to_spend(const Order& order, Answer& answer) {
     }
     const Reason reason = judge_.spend(order, answer);
     // A loan may have come that nobody has looked for yet.
-    const bool may_have_come = loan_may_help(reason) && borrower_.awaits(order.account);
+    const bool may_have_come = may_pass_soon(reason) && borrower_.awaits(order.account);
     return may_have_come && borrower_.collect() ? judge_.spend(order, answer) : reason;
 }
 
 // True if a reply can be expected in time.
 bool Checker::borrow(const Order& order, Reason reason, Answer& answer) {
-    if (!loan_may_help(reason) || judge_.lacking() == Money{}) [[likely]]
+    if (!may_pass_soon(reason)) [[likely]]
         return false;
-    const Borrower::Outlook outlook = borrower_.ask(Instant{Duration{answer.decided_ns}},
-                                                    order.account, judge_.lacking(), answer.charge);
+    const Borrower::Outlook outlook = judge_.borrow(order, answer);
     answer.asked = answer.asked || outlook != Borrower::Outlook::not_asked;
     return outlook == Borrower::Outlook::worth_waiting;
 }
@@ -209,6 +205,7 @@ bool Checker::conclude(const Order& order, Reason reason, Answer& answer) {
         answer.retry_after_us = board_.retry_after_us.load(std::memory_order_relaxed);
     }
     if (reason == Reason::none) judge_.count_approval(order);
+    judge_.end_loan(order, reason == Reason::none);
     const bool held = reason == Reason::none && answer_when_ != AnswerWhen::recorded;
     return record(held ? Entry::held_approval : Entry::answer, order, answer);
 }
@@ -395,11 +392,12 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     if (!waiting.is_patient && has_time && !has_news && borrower_.awaits(order.account))
         return false;
     Reason reason = judge_.price(order, waiting.replaced, waiting.generation, answer);
+    judge_.set_loan(waiting.loan);
     if (reason == Reason::none) reason = try_to_spend(order, answer);
-    if (has_time && loan_may_help(reason) &&
-        (borrower_.awaits(order.account) || borrow(order, reason, answer)) && !waiting.is_patient) {
-        return false;
-    }
+    const bool borrows = has_time && may_pass_soon(reason) &&
+                         (borrower_.awaits(order.account) || borrow(order, reason, answer));
+    waiting.loan = judge_.loan();
+    if (borrows && !waiting.is_patient) return false;
     if (waiting.is_patient && is_by_position(reason) &&
         board_.closings.told_at(right_of(order)) < waiting.came_at) {
         reason = Reason::budget_elsewhere;
@@ -408,6 +406,7 @@ bool Checker::advance(Waiting& waiting, Instant now) {
         if (now - waiting.wished_at < wish_again_after) return false;
         waiting.wished_at = now;
         std::ignore = borrow(order, reason, answer);  // The last ask may have been lost.
+        waiting.loan = judge_.loan();
         record(Entry::wish, waiting.order, answer);
         return false;
     }

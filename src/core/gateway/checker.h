@@ -68,6 +68,7 @@ private:
         std::uint64_t loans_seen = 0;
         std::uint8_t generation = 0;
         Standing replaced;
+        ScenarioLoans::Ticket loan = 0;
 
         [[nodiscard]] bool only_borrows() const { return !is_patient && answer.token.serial == 0; }
     };

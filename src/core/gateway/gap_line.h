@@ -9,14 +9,15 @@
 
 #include "base/prefetch.h"
 #include "model/lot.h"
+#include "protocol/budget.h"
 
 namespace headroom::gateway {
 
-// The sign is set, on a zero too, where no slack is lent. A stopped account can't lose there.
+// The sign is set, on a zero too, where there is no stock. A stopped account can't use those.
 struct alignas(64) Gaps : std::array<float, scenarios_max> {
     Gaps() { fill(-0.0F); }
 
-    model::ByWay<float> slopes{};  // Negative while the ledger has yet to note some.
+    model::ByWay<float> slopes{};  // Negative if open orders have more than is held.
 };
 
 class alignas(64) GapLine {
@@ -59,6 +60,8 @@ public:
     [[nodiscard]] bool is_still(std::uint64_t version) const {
         return version % 2 == 0 && version_.load() == version;
     }
+
+    std::atomic<ScenarioRoom> other_room{};  // As in a Budget.
 
 private:
     std::atomic<std::uint64_t> version_{0};

@@ -139,6 +139,7 @@ Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t g
     generation_ = generation;
     replaced_ = replaced;
     counting_.reset();
+    loan_ = 0;
     if (raw(order.account) >= board_.account_count.load(acquire) ||
         board_.accounts[raw(order.account)].generation.load(acquire) != generation) {
         return if_leased(Reason::unknown_account);
@@ -293,6 +294,8 @@ void Judge::count_order(const Order& order) {
 Reason Judge::spend(const Order& order, Answer& answer) {
     AccountLine& line = board_.accounts[raw(order.account)];
     Reason reason = spend_money(line, order, answer);
+    if (loan_ != 0) [[unlikely]]
+        reason = spend_loan(line, order, answer, reason);
     // A charge that rests on a guess or a doubt proves nothing.
     if ((reason == Reason::no_headroom && basis_.guess != 0) ||
         ((reason == Reason::no_headroom || reason == Reason::deficit) && basis_.jump_loss != 0)) {
@@ -369,7 +372,8 @@ Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer)
     const bool paid = tried && covers(free);
     lacking_ = {};
     Reason reason = check_guards(line, order, answer);
-    const Terms terms = line.terms.load();
+    const Terms terms = terms_ = line.terms.load();
+    losses_ = Losses::barred;
     if (reason == Reason::none && paid && terms.stop == Reason::none) [[likely]] {
         if (stands(order, answer, terms, to_double(Money{free - charge}))) {
             if (to_double(Money{free - charge}) >= line.low_mark.load(relaxed).value()) [[likely]]
@@ -382,26 +386,21 @@ Reason Judge::spend_money(AccountLine& line, const Order& order, Answer& answer)
         reason = Reason::price_move;
     }
     if (tried) line.free_micros.fetch_add(charge);
-    return reason != Reason::none ? reason : spend_by_scenario(line, order, answer, terms);
+    losses_ = Losses::unknown;
+    return reason != Reason::none ? reason : spend_by_scenario(line, order, answer);
 }
 
-// It takes the whole charge all the same, into debt if need be, and the agent gives back the rest.
-// So an order that the agent has not seen yet counts in full against the next.
-Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& answer,
-                                Terms terms) {
+// Works out the order's losses. It gives the answer if no room by scenario can let the order pass.
+Reason Judge::begin_by_scenario(const Order& order, const Answer& answer) {
+    const Terms terms = terms_;
+    losses_ = Losses::barred;
     if (terms.stop == Reason::kill_switch) return terms.stop;
     const bool is_stopped = terms.stop != Reason::none;
-    if (!is_stopped && order.replaces.token.serial == 0 &&
-        by_scenario_.is_vain(order.account, answer.charge)) {
-        const Money usable = Money{line.free_micros.load()} + borrower_.advance(order.account);
-        lacking_ = std::max(answer.charge - usable, Money{1});
-        return Reason::budget_elsewhere;
-    }
     // Prices may have taken the order that an amend replaces below its token's charge. While the
     // account is stopped, that must not pay for a worse price. Nor may it spare the amend the
     // guard.
     Money replaced = order.replaces.token.unit_charge;
-    double credit_max = HUGE_VAL;
+    credit_max_ = HUGE_VAL;
     if (adds_nothing(order, replaced_, answer.worst_price)) {
         replaced = std::max(replaced, answer.token.unit_charge);
     } else if (order.replaces.token.serial != 0) {
@@ -410,7 +409,7 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
             model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.value));
         if (answer.token.unit_charge > passive + Money{1}) {
             if (is_stopped) replaced = std::min(replaced, passive);
-            if (replaced > passive && answer.charge == Money{}) credit_max = 0;
+            if (replaced > passive && answer.charge == Money{}) credit_max_ = 0;
         }
     }
     if (const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
@@ -424,10 +423,21 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
     if (verdict_of(terms.stop) == Verdict::block && !order.closes &&
         chases_the_market(order, replaced_, answer.worst_price)) {
         by_scenario_.begin(order, replaced_.filled, answer.token.unit_charge, Money{}, risks_);
-        if (!by_scenario_.cost(/*only_where_lent=*/true))
+        if (!by_scenario_.cost(/*only_where_stocked=*/true))
             return by_scenario_.loses_in(terms.full_in) ? terms.stop : Reason::budget_elsewhere;
     }
     by_scenario_.begin(order, replaced_.filled, answer.token.unit_charge, replaced, risks_);
+    losses_ = Losses::known;
+    return Reason::none;
+}
+
+// It takes the whole charge all the same, into debt if need be, and the agent gives back the rest.
+// So an order that the agent has not seen yet counts in full against the next.
+Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& answer) {
+    if (const Reason barred = begin_by_scenario(order, answer); barred != Reason::none)
+        return barred;
+    const Terms terms = terms_;
+    const bool is_stopped = terms.stop != Reason::none;
     const std::int64_t charge = answer.charge.micros;
     for (int tries = 0; tries < 3 && (!is_stopped || terms.reduces != 0); ++tries) {
         const std::optional<double> cost = by_scenario_.cost(is_stopped);
@@ -448,14 +458,82 @@ Reason Judge::spend_by_scenario(AccountLine& line, const Order& order, Answer& a
         Reason reason = check_guards(line, order, answer);
         if (reason == Reason::none && paid) {
             lacking_ = {};
-            const double credit = std::min(-cost.value_or(0), credit_max);
-            if (stands(order, answer, terms, to_double(Money{free}) + credit)) return reason;
+            const double credit = std::min(-cost.value_or(0), credit_max_);
+            if (stands(order, answer, terms, to_double(Money{free}) + credit)) {
+                losses_ = Losses::barred;
+                return reason;
+            }
             reason = Reason::price_move;
         }
         line.free_micros.fetch_add(charge);
         if (reason != Reason::none) return reason;
     }
     return denial(terms);
+}
+
+bool Judge::may_borrow_by_scenario(const Order& order, const Answer& answer) {
+    if (!terms_.lets_trade()) return false;
+    if (losses_ == Losses::unknown) begin_by_scenario(order, answer);
+    return losses_ == Losses::known;
+}
+
+// It leaves free what a move may have cost, unless the lender turns out to have that much left.
+Borrower::Outlook Judge::borrow(const Order& order, const Answer& answer) {
+    const Instant now{Duration{answer.decided_ns}};
+    const AccountId account = order.account;
+    if (!borrower_.is_prompt(account) || !may_borrow_by_scenario(order, answer))
+        return borrower_.ask(now, {account, lacking_, answer.charge}, loan_);
+    const Money free{board_.accounts[raw(account)].free_micros.load()};
+    // What the gateway has is spoken for by the orders that already wait.
+    const double own = borrower_.awaits(account) ? -to_double(cash_max)
+                                                 : to_double(free + borrower_.advance(account));
+    const double loss =
+        std::min(unborne_loss(board_, account, terms_, now, 0), to_double(cash_max));
+    const ByScenario lack = by_scenario_.lack({own - loss, terms_.stop != Reason::none});
+    return borrower_.ask(now, {account, lacking_, answer.charge, lack.empty() ? nullptr : &lack},
+                         loan_);
+}
+
+// `reason` is how it went without the loan.
+Reason Judge::spend_loan(AccountLine& line, const Order& order, Answer& answer, Reason reason) {
+    unpaid_.reset();
+    ScenarioLoans& loans = borrower_.by_scenario();
+    const ScenarioLoans::Loan* loan = loans.find(loan_);
+    if (loan == nullptr || !may_pass_soon(reason)) return reason;
+    if (may_borrow_by_scenario(order, answer)) {
+        const bool is_stopped = terms_.stop != Reason::none;
+        const Money seen{line.free_micros.load()};
+        const Money borrowed = borrower_.advance(order.account);
+        const auto [spare, of_own] = by_scenario_.with_loan(
+            {to_double(seen + borrowed), is_stopped}, loan->amounts, loan->spare);
+        const Money free{line.free_micros.fetch_sub(answer.charge.micros)};
+        const bool has_own =
+            free + borrower_.advance(order.account) >= seen + borrowed && by_scenario_.gaps_stand();
+        const Reason guard = check_guards(line, order, answer);
+        const Instant now{Duration{answer.decided_ns}};
+        const double left = std::min<double>(has_own ? spare : loan->spare,
+                                             to_double(seen + borrowed) + credit_max_);
+        if (guard != Reason::none) {
+            reason = guard;
+        } else if (spare >= 0 && (has_own || of_own <= 0) &&
+                   loans.is_good(*loan, order.account, is_stopped, now)) {
+            if (stands(order, answer, terms_, left - to_double(borrowed))) {
+                unpaid_ = answer.charge - std::clamp(money_above(of_own), Money{}, answer.charge);
+                losses_ = Losses::barred;
+                return Reason::none;
+            }
+            reason = Reason::price_move;
+        }
+        line.free_micros.fetch_add(answer.charge.micros);
+    }
+    loans.end(std::exchange(loan_, 0));
+    return reason;
+}
+
+void Judge::settle_loan(const Order& order, bool is_approved) {
+    const ScenarioLoans::Loan* loan = borrower_.by_scenario().find(loan_);
+    if (is_approved && unpaid_ && loan != nullptr) borrower_.spend(*loan, order, *unpaid_);
+    borrower_.by_scenario().end(std::exchange(loan_, 0));
 }
 
 // All that it seems to lose in any cell is the quote's rounding, which its price more than pays

@@ -45,9 +45,16 @@ public:
     // Takes the charge of the order that was priced last, unless a guard says no, and sets the
     // answer's time.
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
-    // If spend() gave budget_elsewhere or price_move: the loan that would have let the order pass,
-    // or zero.
-    [[nodiscard]] Money lacking() const { return lacking_; }
+    // Asks the lender for what spend() has just found the order to lack.
+    Borrower::Outlook borrow(const Order& order, const Answer& answer);
+    // The order's loan by scenario. One that waits keeps it, and gives it back after each price().
+    [[nodiscard]] ScenarioLoans::Ticket loan() const { return loan_; }
+    void set_loan(ScenarioLoans::Ticket loan) { loan_ = loan; }
+    // Call it once the order has its answer, and before that is recorded.
+    void end_loan(const Order& order, bool is_approved) {
+        if (loan_ != 0) [[unlikely]]
+            settle_loan(order, is_approved);
+    }
 
     // How much of the right to trade the order took that was approved last. It tells only once.
     [[nodiscard]] Quantity take_traded() { return traded_ == 0 ? 0 : std::exchange(traded_, 0); }
@@ -90,7 +97,11 @@ private:
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
-    Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer, Terms terms);
+    Reason begin_by_scenario(const Order& order, const Answer& answer);
+    Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer);
+    Reason spend_loan(AccountLine& line, const Order& order, Answer& answer, Reason reason);
+    [[nodiscard]] bool may_borrow_by_scenario(const Order& order, const Answer& answer);
+    void settle_loan(const Order& order, bool is_approved);
     [[nodiscard]] bool sells_off_worthless(const Order& order, const Answer& answer) const;
     [[nodiscard]] Reason denial(Terms terms) const;
     Reason check_guards(const AccountLine& line, const Order& order, Answer& answer);
@@ -100,7 +111,14 @@ private:
     Board& board_;
     const Clock& clock_;
     Borrower& borrower_;
-    Money lacking_;
+    // How far spend() got with the order's losses by scenario.
+    enum class Losses : std::uint8_t { unknown, known, barred };
+    Losses losses_ = Losses::unknown;
+    Terms terms_;
+    double credit_max_ = 0;
+    Money lacking_;  // The money that would have let the order pass, or zero.
+    ScenarioLoans::Ticket loan_ = 0;
+    std::optional<Money> unpaid_;  // If it has passed on that loan.
     Quantity traded_ = 0;
     std::uint8_t generation_ = 0;
     double market_collar_;

@@ -131,7 +131,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     market.take_spans(update.shard, update.spans);
     take_sheets(update);
     bool kills = !update.rules.empty() && board.shards[update.shard].killed.load();
-    // A stop comes before the grants that rest on it, and its end after any smaller slack.
+    // A stop comes before the grants that rest on it, and its end after any smaller stock.
     for_known(update.terms, [&](const AccountTerms& each) {
         const auto& [account, padding, terms] = each;
         if (terms.stop == Reason::none) return;
@@ -139,8 +139,8 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         kills = kills || terms.stop == Reason::kill_switch;
     });
     if (kills) routing_.withdraw_killed(now);
-    for (const auto& [account, slack] : update.slacks) {
-        if (is_known(account)) purses_.on_slack(account, slack);
+    for (const auto& [account, stock] : update.stocks) {
+        if (is_known(account)) purses_.on_stock(account, stock);
     }
     for (const Repayment& repayment : update.repayments) {
         if (is_known(repayment.account)) purses_.on_repayment(repayment);
@@ -151,7 +151,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     }
     // These grants may rest on the old limits, and then go back with the rest.
     for (const Rules& rules : update.rules) set_position_limits(update.shard, rules);
-    if (!update.slacks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
+    if (!update.stocks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
     EarlyStops& early = links_[update.shard].early_stops();
     if (update.sequence == 0) market.guard().moments().on_new_leader(update.shard);
     for_known(update.terms, [&](const AccountTerms& each) {

@@ -208,13 +208,12 @@ void OrderFlow::on_shortage(std::uint64_t serial, const RingRecord& record) {
     if (may_have_cover(around_.board.model.source, record.closes)) want_cover(serial, record);
     const bool waits = record.entry == Entry::wish;
     if (!purses_.on_refusal(record.account, record.charge, waits)) return;
-    // An amend's extra charge is taken for so many more lots. One that is free may lack weight.
+    // An amend's extra charge is taken for so many more lots. One that is free may lack a stock.
     const Money charge = record.charge == Money{} ? record.unit_charge : record.charge;
     const auto losses =
         orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
                                    to_double(charge) / to_double(record.unit_charge));
-    purses_.on_shortage(record.account, losses, around_.market.guard().cells(record.instrument),
-                        waits);
+    purses_.on_shortage(record.account, record.instrument, losses, waits);
 }
 
 void OrderFlow::want_right(const RingRecord& record) {

@@ -19,10 +19,10 @@ struct alignas(64) Purse {
     bool due = false;
     bool known = false;  // The ledger has heard that this account trades here.
     bool watched = false;
-    bool is_short = false;    // An order was refused since the last report.
-    bool is_pressed = false;  // The ledger wants its use by scenario.
-    bool counting = false;    // As its tally does. Here it costs no cache miss.
-    bool narrowed = false;    // Its slack has changed since the last report.
+    bool is_short = false;      // An order was refused since the last report.
+    bool is_pressed = false;    // The ledger wants its use by scenario.
+    bool counting = false;      // As its tally does. Here it costs no cache miss.
+    bool is_overdrawn = false;  // A check may have spent what the next report gives up.
 
     Money settled;  // `used` without the uplift, as of the last settling.
     Total granted;
@@ -31,16 +31,11 @@ struct alignas(64) Purse {
     float free_max = -1;              // As in a Budget.
     Money free_reported;              // Plus what has been granted since.
     float unreported_fills = 0;
-    float keep = -1;  // Recalls that wait for the next settling.
-    Weight weight_keep = whole_weight;
-    Weight weight_granted = 0;
-    bool must_earmark = false;
+    float keep = -1;  // A recall that waits for the next settling.
     bool recalled = false;
-    bool leans = false;     // As in a Usage.
     bool blocked = false;   // An order was, for want of room, since the last report.
     bool is_asked = false;  // It was pressed just before this settling.
     bool has_reported_use = false;
-    bool has_new_use = false;  // Its tally has changed since the last report.
     std::uint8_t pressed_turns = 0;
 
     [[nodiscard]] Money free() const { return (granted - returned) - used; }

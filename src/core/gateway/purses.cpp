@@ -80,10 +80,31 @@ void Purses::set_uplift(AccountId account, double risen, double reserve) {
     spares_[raw(account)].reserved = static_cast<float>(std::max(0.0, purse.uplift - risen));
 }
 
+// A loan of an earlier term is void, and its order just a debt.
+void Purses::take_loan(const RingRecord& approval, Purse& purse) {
+    SpentLoans& loans = board_.spent_loans;
+    const SpentLoan* loan = loans.front();
+    for (; loan != nullptr && loan->order.connection.incarnation != approval.incarnation;
+         loan = loans.front()) {
+        loans.pop();
+    }
+    const OrderId id{{approval.incarnation, approval.connection}, approval.sequence};
+    if (loan == nullptr || loan->order != id) return;
+    if (loan->term == board_.lenders[board_.topology.shard_of(approval.account)].term.load()) {
+        tally_of(approval.account).add_loan(loan->amounts);
+        on_repayment({.account = approval.account, .amount = loan->unpaid});
+        purse.is_pressed = true;
+    }
+    loans.pop();
+}
+
 void Purses::on_order(const RingRecord& record) {
     Purse& purse = touch(record.account);
     const auto charge = static_cast<float>(to_double(record.charge));
-    if (record.approves()) purse.used += record.charge;
+    if (record.approves()) {
+        purse.used += record.charge;
+        take_loan(record, purse);
+    }
     if (record.reason == Reason::no_headroom) purse.blocked = true;
     ++purse.orders;
     purse.demand += charge;
@@ -103,14 +124,14 @@ bool Purses::on_refusal(AccountId account, Money charge, bool waiting) {
     return !purse.is_short || waiting || to_double(charge) > shortages_.at(account).cost;
 }
 
-void Purses::on_shortage(AccountId account, const Prospect& order, const model::CellMap& cells,
+void Purses::on_shortage(AccountId account, InstrumentId instrument, const Prospect& order,
                          bool waiting) {
+    const model::CellMap& cells = *board_.instruments[index_of(instrument)].cells.load();
     const model::RoughCells& losses = order.losses;
     Purse& purse = touch(account);
     const double worst = losses[model::worst_cell];
     const Money used = purse.used - money_above(purse.uplift);
-    double cost = purse.tally ? purse.tally->cost_of(losses, cells, used) : worst;
-    tally_of(account).on_wish(order, cells, used);
+    double cost = purse.tally ? purse.tally->cost_of(order, cells, used) : worst;
     // The check's gaps are floats, so it may find the order a hair dearer.
     if (cost > 0 && cost < worst) cost += 10 * float_error * worst;
     if (!is_stopped(account) && cost <= to_double(purse.free())) return;
@@ -120,9 +141,10 @@ void Purses::on_shortage(AccountId account, const Prospect& order, const model::
     shortage.waiting = shortage.waiting || waiting;
     if (cost < shortage.cost) return;
     shortage.cost = float_above(cost);
-    for (std::size_t probe = 0; probe < probe_count; ++probe) {
-        shortage.losses[probe] = float_below(losses[cells[board_.model.probes[probe]]]);
-    }
+    shortage.instrument = instrument;
+    shortage.slope = float_above(std::ranges::max(order.slope));
+    static_assert(Shortage{}.losses.size() == model::worst_cell + 1);
+    std::copy_n(losses.begin(), shortage.losses.size(), shortage.losses.begin());
 }
 
 void Purses::on_fill(AccountId account, InstrumentId instrument, Money charge, Money held) {
@@ -161,18 +183,11 @@ void Purses::on_budget(const Budget& budget) {
     publish(line.low_mark, Coarse::below(budget.free_max * (low_mark_part / free_max_targets)));
     spares_[raw(account)].elsewhere = budget.spare_elsewhere;
     if (budget.keep >= 0) purse.keep = budget.keep;
-    if (purse.tally != nullptr) purse.tally->on_noted(budget.slope_noted);
-    if (budget.weight_granted != purse.weight_granted) {
-        tally_of(account).add_weight(budget.weight_granted - purse.weight_granted);
-        purse.weight_granted = budget.weight_granted;
-    }
-    purse.weight_keep = std::min(purse.weight_keep, budget.weight_keep);
-    purse.must_earmark = purse.must_earmark || budget.earmarks != 0;
-}
-
-void Purses::on_slack(AccountId account, const Slack& slack) {
-    tally_of(account).set_slack(slack);
-    purses_[raw(account)].narrowed = true;
+    if (purse.tally == nullptr && budget.gap_max < 0 && budget.other_room == ScenarioRoom{}) return;
+    Tally& tally = tally_of(account);
+    tally.set_gap_max(budget.gap_max);
+    if (budget.keep >= 0) tally.press();
+    publish(board_.gap_line(account).other_room, budget.other_room);
 }
 
 // No count by scenario can lift a kill switch, and one for the firm names every account at once.
@@ -181,6 +196,7 @@ void Purses::on_stop(AccountId account) {
     if (!before.known || board_.accounts[raw(account)].terms.load().stop == Reason::kill_switch)
         return;
     touch(account).is_pressed = true;
+    if (before.tally != nullptr) before.tally->press();
     if (before.charges != 0 || before.free() != before.free_reported) make_due(account);
 }
 
@@ -202,7 +218,8 @@ void Purses::take_pressed(std::vector<AccountId>& pressed) {
         const bool recalled =
             purse.keep >= 0 && to_double(purse.stand_alone()) > pressed_times_free * purse.keep;
         const bool is_full = purse.charges > pressed_times_free * (budget.micros - purse.charges);
-        if (!is_pressed && !recalled && !is_full) continue;
+        const bool converts = purse.tally != nullptr && purse.tally->converts();
+        if (!is_pressed && !recalled && !is_full && !converts) continue;
         set_counting(account, true);
         purse.pressed_turns = turns_pressed;
         pressed.push_back(account);
@@ -252,20 +269,33 @@ bool Purses::is_worth_working_out(const Purse& purse) {
     return loose > (is_asked ? 0 : std::max(0.0, loose_part * to_double(purse.free())));
 }
 
-void Purses::give_back_slack(AccountId account, Purse& purse) {
-    Tally* tally = purse.tally;
-    const Weight keep = std::exchange(purse.weight_keep, whole_weight);
-    const bool must_earmark = std::exchange(purse.must_earmark, false);
-    purse.recalled = purse.recalled || keep != whole_weight;
-    if (tally == nullptr) return;
-    if (must_earmark) tally->trade_weight_for_earmark(tallies_);
-    if (must_earmark || tally->trim_earmark()) {
-        purse.narrowed = true;
-        make_due(account);
-    }
-    if (keep == whole_weight) return;
-    if (tally->shed_weight(keep) != 0) purse.narrowed = true;
-    purse.leans = tally->weight() > keep;
+// The ledger lends again whatever a trim gives up. An order that rests on it has not reached the
+// ring yet, perhaps, but it made its debit first. So the Board tells.
+void Purses::publish_gaps(AccountId account, Purse& purse) {
+    Tally& tally = *purse.tally;
+    const auto unseen_overdraft = [&] {
+        const Money on_board{board_.accounts[raw(account)].free_micros.load()};
+        const Money unseen = std::max(purse.free() - purse.unposted - on_board, Money{});
+        return std::clamp(unseen - purse.free(), Money{}, unseen);
+    };
+    if (purse.watched) tally.press();
+    const Money unseen = unseen_overdraft();
+    const bool trims = tally.plan_trim(purse.settled, to_double(unseen), trim_);
+    Gaps gaps;
+    tally.fill_gaps(purse.settled, gaps, trims ? &trim_ : nullptr);
+    bool was_overtaken = false;
+    board_.gap_line(account).publish(gaps, [&] {
+        was_overtaken = unseen_overdraft() > unseen;
+        post(account, purse);
+    });
+    if (!trims) return;
+    if (was_overtaken) return tally.press();
+    tally.make(trim_);
+    if (trim_.converted == Money{}) return;
+    purse.returned += take_from_board(account, std::max(purse.free() - trim_.rounding, Money{}));
+    purse.returned += trim_.converted;
+    purse.used -= trim_.converted;
+    purse.settled -= trim_.converted;
 }
 
 void Purses::give_back(AccountId account, Purse& purse) {
@@ -286,7 +316,6 @@ void Purses::give_back(AccountId account, Purse& purse) {
 void Purses::settle(AccountId account, Purse& purse) {
     Tally* tally = purse.tally;
     if (tally != nullptr && purse.charges == 0) tally->clear();
-    give_back_slack(account, purse);
     const bool has_new_gaps = tally != nullptr && is_worth_working_out(purse);
     Money used = purse.stand_alone();
     if (has_new_gaps) {
@@ -294,32 +323,23 @@ void Purses::settle(AccountId account, Purse& purse) {
     } else if (purse.counts()) {
         used = std::min(purse.settled + money_above(tally->take_growth()), 2 * money_max);
     }
-    if (tally != nullptr && tally->ask_for_note()) make_due(account);
     purse.settled = used;
     const Money with_uplift = used + money_above(purse.uplift);
     purse.unposted += std::exchange(purse.used, with_uplift) - with_uplift;
     if (has_new_gaps) {
-        Gaps gaps;
-        tally->fill_gaps(used, gaps);
-        board_.gap_line(account).publish(gaps, [&] { post(account, purse); });
+        publish_gaps(account, purse);
     } else if (purse.keep >= 0 || is_worth_posting(purse.unposted, purse.free())) {
         post(account, purse);
     }
     give_back(account, purse);
     show_beside(account, purse);
     const bool is_new = purse.orders != 0 && !std::exchange(purse.known, true);
-    const bool by_scenario =
-        purse.counts() && ((purse.watched && purse.has_new_use) || purse.narrowed);
-    // Orders that rested on slack have freed no money, but the ledger still counts them.
+    const Tally::News least = purse.watched ? Tally::News::little : Tally::News::much;
+    // Orders that rested on a stock have freed no money, but the ledger still counts them.
     const bool has_emptied = purse.has_reported_use && purse.charges == 0;
-    if (is_new || has_emptied || purse.is_short || purse.recalled || has_news(purse) ||
-        (by_scenario && (purse.charges != 0 || purse.has_reported_use))) {
+    if (is_new || has_emptied || purse.is_short || purse.recalled || purse.is_overdrawn ||
+        has_news(purse) || (tally != nullptr && tally->news() >= least)) {
         make_due(account);
-    } else if (purse.narrowed) {
-        // A check may have just leant on the old slack. See usage_of().
-        const Money on_board{board_.accounts[raw(account)].free_micros.load()};
-        if (on_board < Money{}) make_due(account);
-        purse.narrowed = purse.due;
     }
 }
 
@@ -374,18 +394,16 @@ void Purses::refresh_in_turn(Instant now) {
     for (std::uint32_t index = batch_; index < accounts; index += batches_per_turn) {
         prefetch(AccountId{index + purses_ahead * batches_per_turn});
         Purse& purse = purses_[index];
-        // A check may have just leant on the note, as on slack.
-        const bool has_trimmed = purse.tally != nullptr && purse.tally->trim_note();
-        purse.narrowed = purse.narrowed || has_trimmed;
-        if (has_trimmed || (purse.counts() && purse.tally->loose() > 0)) {
+        if (purse.tally != nullptr && purse.tally->loose() > 0) {
             make_due(AccountId{index});
             settle(AccountId{index}, purse);
         }
         post(AccountId{index}, purse);
         if (!purse.touched) show_beside(AccountId{index}, purse);
         if (purse.counts()) relax(AccountId{index}, purse);
+        const bool has_aged_news = purse.tally != nullptr && purse.tally->age_news();
         if (purse.free() != purse.free_reported || purse.unreported_fills > 0 || purse.blocked ||
-            (purse.has_new_use && purse.has_reported_use)) {
+            has_aged_news) {
             make_due(AccountId{index});
         }
     }
@@ -396,25 +414,26 @@ void Purses::report_all(std::uint32_t shard) {
         Purse& purse = purses_[account];
         if (purse.returned != Total{}) purse.exchanges_due = UINT32_MAX;
         // A check may have just spent a loan. See usage_of().
-        if (board_.accounts[account].free_micros.load() < 0) purse.narrowed = true;
-        if (purse.known || purse.tally || purse.returned != Total{} || purse.narrowed) {
+        if (board_.accounts[account].free_micros.load() < 0) purse.is_overdrawn = true;
+        if (purse.known || purse.tally || purse.returned != Total{} || purse.is_overdrawn) {
             make_due(AccountId{account});
         }
     }
 }
 
-// The ledger lends again whatever slack or loan is confirmed to be given up. A check that relied on
-// it has not reached the ring yet, perhaps, but it made its debit first. So the Board tells.
+// The ledger lends again whatever loans a new session voids, and what a fill takes. Here too the
+// Board tells.
 Usage Purses::usage_of(AccountId account, Purse& purse) {
     Money free = purse.free();
-    if (std::exchange(purse.narrowed, false)) {
+    const Money given_up =
+        std::exchange(purse.is_overdrawn, false) ? cash_max : money_above(purse.unreported_fills);
+    if (given_up != Money{}) {
         const Money on_board{board_.accounts[raw(account)].free_micros.load()};
-        free = std::min(free, std::max(on_board + purse.unposted, Money{} - cash_max));
-        if (free != purse.free()) touch(account).narrowed = true;
+        free -= std::clamp(free - purse.unposted - on_board, Money{}, given_up);
+        if (free != purse.free()) touch(account).is_overdrawn = true;
     }
     purse.free_reported = free;
     purse.unreported_fills = 0;
-    purse.has_new_use = false;
     purse.has_reported_use = purse.counts() && purse.charges != 0;
     return {.account = account,
             .orders = std::exchange(purse.orders, 0),
@@ -423,19 +442,23 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .reserved = money_above(spares_[raw(account)].reserved),
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
             .overheld = purse.has_reported_use ? float_above(purse.tally->overheld()) : 0,
-            .leans = std::exchange(purse.leans, false),
-            .has_earmark = purse.tally != nullptr && purse.tally->has_earmark(),
             .demand = std::exchange(purse.demand, 0.0F),
             .demand_squares = std::exchange(purse.demand_squares, 0.0F),
-            .weight_granted = purse.weight_granted,
-            .weight = purse.tally ? purse.tally->weight() : Weight{0},
             .recalled = std::exchange(purse.recalled, false),
-            .blocked = std::exchange(purse.blocked, false),
-            .slope_asked = purse.tally ? purse.tally->note().asked() : Total{},
-            .slope_returned = purse.tally ? purse.tally->note().returned() : Total{}};
+            .blocked = std::exchange(purse.blocked, false)};
+}
+
+// Prices change a little of it all the time, which can wait for the account's turn.
+static bool owes_scenarios(const Purse& purse, bool is_first) {
+    if (purse.tally == nullptr) return false;
+    const Tally::News news = purse.tally->news();
+    if (news >= Tally::News::much || (is_first && purse.tally->holds_any())) return true;
+    if (purse.watched && purse.charges != 0 && !purse.tally->holds_any()) return true;
+    return news != Tally::News::none && (purse.watched || purse.is_short || purse.charges == 0);
 }
 
 void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
+    report.loans_settled = board_.spent_loans.settled();
     const auto retry_after_ms = static_cast<std::uint16_t>(board_.retry_after_us.load() / 1000);
     for (const AccountId account : due_[shard]) {
         prefetch(account);
@@ -452,8 +475,10 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
             if (filled != Total{}) report.fills.push_back({account, exchange, filled, risen});
         }
         report.usage.push_back(usage_of(account, purse));
-        if (report.usage.back().has_earmark != 0)
-            report.earmarks.push_back({account, purse.tally->earmark()});
+        if (owes_scenarios(purse, report.sequence == 0)) {
+            report.by_scenario.push_back(purse.tally->take_usage(account));
+            report.usage.back().by_scenario = report.by_scenario.size();
+        }
         if (!std::exchange(purse.is_short, false)) continue;
         report.shortages.push_back(shortages_.at(account));
         report.shortages.back().retry_after_ms = retry_after_ms;

@@ -15,7 +15,7 @@ namespace headroom::gateway {
 class Purses {
 public:
     explicit Purses(Board& board);
-    // Takes all of this incarnation's money and slack off the Board.
+    // Takes all of this incarnation's money and gaps off the Board.
     ~Purses();
     Purses(const Purses&) = delete;
     Purses& operator=(const Purses&) = delete;
@@ -37,7 +37,7 @@ public:
     // An order was refused for want of budget. Only if that is news for the ledger is it worth
     // working out its losses, for on_shortage().
     [[nodiscard]] bool on_refusal(AccountId account, Money charge, bool waiting);
-    void on_shortage(AccountId account, const Prospect& order, const model::CellMap& cells,
+    void on_shortage(AccountId account, InstrumentId instrument, const Prospect& order,
                      bool waiting);
     // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
     void on_fill(AccountId account, InstrumentId instrument, Money charge, Money held);
@@ -45,7 +45,9 @@ public:
     // Call it before on_budget() for the same update.
     void on_repayment(const Repayment& repayment);
     void on_budget(const Budget& budget);
-    void on_slack(AccountId account, const Slack& slack);
+    void on_stock(AccountId account, const ByScenario& stock) {
+        tally_of(account).set_stock(stock);
+    }
     void on_stop(AccountId account);
 
     // Accounts whose tallies are blank, and must be given their open orders. Call it before
@@ -86,7 +88,8 @@ private:
     void set_counting(AccountId account, bool counting);
     void prefetch_to_settle(std::span<const AccountId> accounts) const;
     void settle(AccountId account, Purse& purse);
-    void give_back_slack(AccountId account, Purse& purse);
+    void take_loan(const RingRecord& approval, Purse& purse);
+    void publish_gaps(AccountId account, Purse& purse);
     void give_back(AccountId account, Purse& purse);
     void relax(AccountId account, Purse& purse);
     void post(AccountId account, Purse& purse);
@@ -108,6 +111,7 @@ private:
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.
     boost::unordered_flat_map<AccountId, Shortage> shortages_;
+    Tally::Trim trim_;
     std::uint32_t batch_ = 0;
     Instant batch_due_;
 };

@@ -1,6 +1,20 @@
 #include "gateway/scenario_check.h"
 
+#include "model/rounded.h"
+
 namespace headroom::gateway {
+namespace {
+
+// The order is priced again when its loan has come.
+constexpr float asked_margin = 0.001;
+
+float own_in(float gap, float money, bool only_where_stocked) {
+    const float own = std::abs(gap) + money;
+    const float barred = only_where_stocked ? std::copysign(1.0F, gap) : 1.0F;
+    return std::min(own, barred) > 0 ? own : 0;
+}
+
+}  // namespace
 
 // A pending amend holds the larger open quantity at the larger unit charge, as either may fill.
 void ScenarioCheck::begin(const Order& order, Quantity filled, Money unit_charge, Money replaced,
@@ -38,16 +52,16 @@ void ScenarioCheck::begin(const Order& order, Quantity filled, Money unit_charge
     for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses_[cell] -= before[cell];
 }
 
-std::optional<double> ScenarioCheck::cost(bool only_where_lent) {
+std::optional<double> ScenarioCheck::cost(bool only_where_stocked) {
     if (losses_[model::worst_cell] <= 0) {
         line_ = nullptr;
         return -HUGE_VAL;
     }
     if (line_ == nullptr) return std::nullopt;
-    version_ = line_->read(gaps_);
+    read_gaps();
     model::RoughLosses losses{};
     model::add(losses, losses_, *cells_);
-    const float barred = only_where_lent ? HUGE_VALF : 0;
+    const float barred = only_where_stocked ? HUGE_VALF : 0;
     const double cost = model::most_of([this, barred, &losses](std::size_t scenario) {
         const float gap = gaps_[scenario];
         const float over =
@@ -55,8 +69,8 @@ std::optional<double> ScenarioCheck::cost(bool only_where_lent) {
         return losses[scenario] > 0 ? over : -HUGE_VALF;
     });
     if (cost == HUGE_VAL) return std::nullopt;
-    // Orders whose slope is not noted yet are paid for in full, and nothing may net with them. An
-    // order that pays in full needs no note itself.
+    // Orders whose slope is not held are paid for in full, and nothing may net with them. An order
+    // that pays in full needs no slope itself.
     double for_slope = -HUGE_VAL;
     for (const model::Way way : model::ways) {
         if (slope_[way] > 0 || gaps_.slopes[way] < 0)
@@ -65,13 +79,44 @@ std::optional<double> ScenarioCheck::cost(bool only_where_lent) {
     return std::max(cost, std::min<double>(for_slope, losses_[model::worst_cell]));
 }
 
-bool ScenarioCheck::is_vain(AccountId account, Money charge) const {
-    const ScenarioLine& line = board_.scenario_lines[raw(account)];
-    const auto has_room = [&](const std::atomic<float>& room) {
-        return to_double(charge) <= room.load(std::memory_order_relaxed);
+void ScenarioCheck::read_gaps() {
+    if (line_ == nullptr) gaps_ = {};
+    if (line_ != nullptr) version_ = line_->read(gaps_);
+}
+
+ByScenario ScenarioCheck::lack(Own own) {
+    read_gaps();
+    model::RoughLosses losses{};
+    model::add(losses, losses_, *cells_);
+    double slope = 0;
+    for (const model::Way way : model::ways) {
+        const double held = std::max(gaps_.slopes[way] + own.money, 0.0);
+        slope = std::max(slope, slope_[way] * (1 + asked_margin) - held);
+    }
+    const auto lacking = [this, own, money = float_below(own.money), &losses](std::size_t s) {
+        return losses[s] * (1 + asked_margin) - own_in(gaps_[s], money, own.only_where_stocked);
     };
-    return line.gaps.load(std::memory_order_relaxed) == nullptr &&
-           std::ranges::all_of(line.room, has_room);
+    return model::rounded(model::Rounding::up, lacking, slope);
+}
+
+ScenarioCheck::WithLoan ScenarioCheck::with_loan(Own own, const ByScenario& loan,
+                                                 float lender_spare) {
+    read_gaps();
+    model::RoughLosses losses{};
+    model::add(losses, losses_, *cells_);
+    const auto over = [&, own, lender_spare, money = float_below(own.money)](std::size_t s) {
+        const float left = own_in(gaps_[s], money, own.only_where_stocked) + loan[s] - losses[s];
+        const float elsewhere = std::min(left, loan[s]) > 0 ? lender_spare : 0;
+        return losses[s] > 0 ? -left - elsewhere : -HUGE_VALF;
+    };
+    WithLoan result{-model::most_of(over),
+                    model::most_of([&](std::size_t s) { return losses[s] - loan[s]; })};
+    for (const model::Way way : model::ways) {
+        const double beside = slope_[way] - loan.slope;
+        result.of_own = std::max(result.of_own, beside);
+        if (beside > std::max(gaps_.slopes[way] + own.money, 0.0)) result.spare = -HUGE_VAL;
+    }
+    return result;
 }
 
 bool ScenarioCheck::is_beyond_advice() const {
@@ -80,7 +125,9 @@ bool ScenarioCheck::is_beyond_advice() const {
         const double loss = proved_in(board_.model.probes[probe]);
         if (loss > line.room[probe].load(std::memory_order_relaxed)) return true;
     }
-    return false;
+    if (line_ == nullptr) return false;
+    const ScenarioRoom other = line_->other_room.load(std::memory_order_relaxed);
+    return proved_in(other.scenario % scenarios_max) > other.room;
 }
 
 }  // namespace headroom::gateway

@@ -16,12 +16,23 @@ public:
 
     // The free budget that it needs, with the gaps as they are now. It may be negative, as a debt
     // is in every gap. Empty if it loses where it may not, or if there are no gaps.
-    [[nodiscard]] std::optional<double> cost(bool only_where_lent);
+    [[nodiscard]] std::optional<double> cost(bool only_where_stocked);
     // The gaps are as cost() saw them, and so was whatever has been read of the free budget since.
     [[nodiscard]] bool gaps_stand() const { return line_ == nullptr || line_->is_still(version_); }
 
-    // An order of this charge can neither pass here nor be blocked, so it needs no begin().
-    [[nodiscard]] bool is_vain(AccountId account, Money charge) const;
+    // What an order may use of the gateway's own: the gaps, and so much money beside each.
+    struct Own {
+        double money = 0;
+        bool only_where_stocked = false;
+    };
+    // What it must borrow, with a little for rounding.
+    [[nodiscard]] ByScenario lack(Own own);
+    struct WithLoan {
+        double spare = 0;   // The least that stays free where it loses. Negative if it doesn't fit.
+        double of_own = 0;  // The most that it needs beside the loan.
+    };
+    // The lender still had `lender_spare` wherever it lent.
+    [[nodiscard]] WithLoan with_loan(Own own, const ByScenario& loan, float lender_spare);
 
     // These two are proofs for a block, so they leave out what may only be the quote's rounding.
     [[nodiscard]] bool loses_in(std::size_t scenario) const { return proved_in(scenario) > 0; }
@@ -29,6 +40,7 @@ public:
     [[nodiscard]] bool is_beyond_advice() const;
 
 private:
+    void read_gaps();
     [[nodiscard]] double proved_in(std::size_t scenario) const {
         const double loss = losses_[(*cells_)[scenario]];
         return loss > rounding_ ? loss : 0;

@@ -105,7 +105,7 @@ bool ShardLink::flush(Instant now, FeedPlace marked) {
     report_.usage.clear();
     report_.closings.clear();
     report_.shortages.clear();
-    report_.earmarks.clear();
+    report_.by_scenario.clear();
     owes_confirmation_ = false;
     return refill;
 }

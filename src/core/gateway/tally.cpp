@@ -1,6 +1,24 @@
 #include "gateway/tally.h"
 
+#include "model/rounded.h"
+
 namespace headroom::gateway {
+namespace {
+
+// Unless it is pressed, a trim leaves open orders this part more than they lose, so that rounding
+// makes no debt.
+constexpr float trim_margin = 1.0005F;
+// Each trim is a long report. One is worth that for this part of what open orders lose, or of
+// `gap_max`. Prices change the money in use all the time, so it takes more to convert that.
+constexpr double trimmed_part_min = 0.003;
+constexpr double gap_part_min = 0.5;
+constexpr double converted_part_min = 0.03;
+// Each change of an owed slope may be new terms for every gateway.
+constexpr double owed_slope_lead = 1.25;
+// The ledger refills a stock, so it hears once this part of what was unused may have gone.
+constexpr float stock_report_part = 0.25;
+
+}  // namespace
 
 void Tally::set_counting(bool counts) {
     counts_ = counts;
@@ -14,6 +32,7 @@ void Tally::clear() {
     if (std::exchange(error_, 0.0F) == 0) return;
     size_ = 0;
     use_.fill(0);
+    if (holds_any_) tell(News::little);
     loose_ = HUGE_VAL;
 }
 
@@ -22,127 +41,139 @@ void Tally::add(const model::RoughCells& losses, const model::CellMap& cells) {
     const auto [least, most] = model::range_of(losses);
     growth_ += std::max(most, 0.0F);
     loose_ += std::max(most, 0.0F) - std::min(least, 0.0F);
+    unreported_max_ -= losses[model::worst_cell];
+    if (holds_any_) tell(stock_.step != 0 && unreported_max_ < 0 ? News::much : News::little);
     size_ += losses[model::worst_cell];
     error_ +=
         static_cast<float>(0x1p-24 * (std::abs(size_) + 2 * (std::abs(most) + std::abs(least))));
 }
 
 // A scenario in which no order loses has had only zeros added, and must show no debt.
-float Tally::most_over_slack(const model::RoughLosses& use) const {
-    const float step = lent_step();
+float Tally::most_over_held(const model::RoughLosses& use) const {
     const float error = 2 * error_;
-    const Earmark& own = earmark();
-    return model::most_of([this, step, error, &use, &own](std::size_t scenario) {
+    return model::most_of([this, error, &use](std::size_t scenario) {
         const float lost = use[scenario];
-        return lost + (lost != 0 ? error : 0) - own[scenario] - step * slack_.steps[scenario];
+        return lost + (lost != 0 ? error : 0) - held_[scenario];
     });
 }
 
 Money Tally::used(Money charges) const {
     if (!counts_ || charges == Money{}) return charges;
-    const double most = std::clamp<double>(most_over_slack(use_), 0, 2 * to_double(money_max));
+    const double most = std::clamp<double>(most_over_held(use_), 0, 2 * to_double(money_max));
     return std::min(Money{static_cast<std::int64_t>(std::ceil(most * 1e6))}, charges);
 }
 
-model::ByWay<double> Tally::bare_slopes() const {
-    const double earmarked = has_earmark_ ? std::ranges::max(*earmark_) : 0;
-    const double slack = double{lent_step()} * steps_max_ + earmarked;
-    model::ByWay<double> bare{};
-    for (const model::Way way : model::ways)
-        bare[way] = static_cast<double>(slopes_[way]) / 1e6 - slack;
-    return bare;
+double Tally::steepest() const { return static_cast<double>(std::ranges::max(slopes_)) / 1e6; }
+
+void Tally::follow_slope(double needed) {
+    const bool is_beyond = needed > std::max(held_slope_, owed_slope_);
+    if (!is_beyond && (owed_slope_ == 0 || 2 * needed > owed_slope_)) return;
+    owed_slope_ = needed > held_slope_ ? float_above(owed_slope_lead * needed) : 0;
+    holds_any_ = true;
+    tell(News::much);
 }
 
-// Slopes make no debt: the report that frees slack or money also asks for the note.
+// Slopes make no debt. The ledger is told of those that are not held, and nothing nets with them.
 Money Tally::work_out(Money charges, Money paid) {
-    const Money netted = used(charges);
-    const double steepest = std::ranges::max(bare_slopes());
-    note_.on_need(steepest - to_double(netted));
-    const double unnoted = steepest - note_.amount();
+    Money in_use = used(charges);
+    const double bare = steepest() - held_slope_;
     growth_ = loose_ = 0;
-    if (unnoted <= to_double(netted)) return netted;
-    loose_ = HUGE_VAL;
-    return std::max(netted, std::min({money_above(unnoted), charges, paid}));
-}
-
-void Tally::on_noted(Total noted) {
-    if (note_.on_noted(noted)) loose_ = HUGE_VAL;
-}
-
-void Tally::on_wish(const Prospect& order, const model::CellMap& cells, Money used) {
-    const double netted = std::max(used_with(order.losses, cells, used), 0.0);
-    const model::ByWay<double> bare = bare_slopes();
-    for (const model::Way way : model::ways) {
-        const double slope = bare[way] + order.slope[way] + (counts_ ? 0 : to_double(used));
-        if (slope - netted > float_error * (netted + order.slope[way]))
-            note_.on_wish(slope - netted);
+    if (bare > to_double(in_use)) {
+        loose_ = HUGE_VAL;
+        in_use = std::max(in_use, std::min({money_above(bare), charges, paid}));
     }
+    follow_slope(steepest() * (1 - 10 * float_error) - to_double(in_use));
+    return in_use;
 }
 
-bool Tally::trim_note() {
-    if (!note_.trim()) return false;
+void Tally::set_stock(const ByScenario& stock) {
+    stock_ = stock;
+    model::for_scenarios([this](std::size_t s) { held_[s] = std::max(held_[s], stock_[s]); });
+    held_slope_ = std::max(held_slope_, stock.slope);
+    holds_any_ = true;
+    tell(News::answer);
+    press();
+}
+
+void Tally::add_loan(const ByScenario& loan) {
+    model::for_scenarios([this, &loan](std::size_t s) { held_[s] += loan[s]; });
+    held_slope_ += loan.slope;
+    holds_any_ = true;
     loose_ = HUGE_VAL;
-    return true;
+    tell(News::much);
 }
 
-Weight Tally::shed_weight(Weight keep) {
-    if (keep >= weight_) return 0;
-    double needed = 0;
-    if (counts_ && !slack_.empty()) {
-        const double used = to_double(this->used(cash_max));
-        const float error = 2 * error_;
-        const Earmark& own = earmark();
-        const double per_step = model::most_of([this, used, error, &own](std::size_t scenario) {
-            const double steps = slack_.steps[scenario];
-            return (use_[scenario] + (use_[scenario] != 0 ? error : 0) - own[scenario] - used) /
-                   (steps > 1 ? steps : 1);
-        });
-        needed = per_step > 1e-6 ? std::ceil(per_step / slack_.step * whole_weight) : 0;
+void Tally::set_gap_max(float gap_max) {
+    if (gap_max >= 0 && (!converts() || gap_max < gap_max_ / 2)) press();
+    gap_max_ = gap_max;
+}
+
+bool Tally::plan_trim(Money used, double unseen, Trim& trim) {
+    const bool is_pressed = std::exchange(is_pressed_, is_pressed_ && unseen > 0);
+    if (unseen > 0) loose_ = HUGE_VAL;
+    const double gap_max = size_ > 0 ? std::max(gap_max_, 0.0F) : 0;
+    const double least =
+        is_pressed ? 0 : std::max(gap_part_min * gap_max, trimmed_part_min * size_);
+    const bool does_convert = converts() && counts_ && used > Money{} &&
+                              (is_pressed || to_double(used) > least + converted_part_min * size_);
+    if (!holds_any_ && !does_convert) return false;
+
+    trim.converted = does_convert ? used : Money{};
+    const float added = does_convert ? float_above(to_double(used)) : 0;
+    const float beyond = float_above(gap_max + unseen);
+    const float margin = is_pressed ? 1 + float_error : trim_margin;
+    model::for_scenarios([this, added, beyond, margin, error = 4 * error_, &trim](std::size_t s) {
+        const float needed = (use_[s] != 0 ? use_[s] * margin + error : 0) + beyond;
+        trim.held[s] = std::min(held_[s] + added, std::max(needed, stock_[s]));
+    });
+    const float slope_needed = float_above(steepest() * trim_margin) + beyond;
+    trim.slope = std::min(held_slope_ + added, std::max(slope_needed, stock_.slope));
+    const float freed = model::most_of([&](std::size_t s) { return held_[s] - trim.held[s]; });
+    if (does_convert) {
+        const float most = model::most_of([&](std::size_t s) { return trim.held[s]; });
+        trim.rounding = money_above(2 * most / ByScenario::steps_max);
     }
-    const auto kept = static_cast<Weight>(std::clamp<double>(needed, keep, weight_));
-    loose_ = HUGE_VAL;
-    return std::exchange(weight_, kept) - kept;
+    return does_convert || freed > least || held_slope_ - trim.slope > least + trim.slope / 4;
 }
 
-void Tally::trade_weight_for_earmark(Arena& arena) {
-    if (earmark_ == nullptr) earmark_ = arena.make<Earmark>();
-    const float step = lent_step();
-    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
-        float& own = (*earmark_)[scenario];
-        const float lent = step * static_cast<float>(slack_.steps[scenario]);
-        own = std::min(own + lent, worth_earmarking(scenario));
-    }
-    has_earmark_ = *earmark_ != no_earmark;
-    weight_ = 0;
-    loose_ = HUGE_VAL;
+void Tally::make(const Trim& trim) {
+    converted_ += static_cast<float>(to_double(trim.converted));
+    held_ = trim.held;
+    held_slope_ = trim.slope;
+    holds_any_ = true;
+    tell(News::much);
 }
 
-bool Tally::trim_earmark() {
-    if (!has_earmark_) return false;
-    bool is_trimmed = false;
-    for (std::size_t scenario = 0; scenario < scenarios_max; ++scenario) {
-        const float needed = worth_earmarking(scenario);
-        if ((*earmark_)[scenario] <= needed * earmark_margin) continue;
-        (*earmark_)[scenario] = needed;
-        is_trimmed = true;
-    }
-    if (!is_trimmed) return false;
-    has_earmark_ = *earmark_ != no_earmark;
-    loose_ = HUGE_VAL;
-    return true;
+ScenarioUsage Tally::take_usage(AccountId account) {
+    using model::Rounding;
+    ScenarioUsage usage{
+        .account = account,
+        .has_stock = !stock_.empty(),
+        .answers_stock = std::exchange(news_, News::none) == News::answer,
+        .converted = std::exchange(converted_, 0.0F),
+        .held = model::rounded(Rounding::up, [this](std::size_t s) { return held_[s]; }),
+        .open = model::rounded(
+            Rounding::down, [this, error = error_](std::size_t s) { return use_[s] - error; },
+            steepest())};
+    usage.held.slope = std::max(held_slope_, owed_slope_);
+    holds_any_ = !usage.held.empty() || !usage.open.empty();
+    if (stock_.step == 0) return usage;
+    unreported_max_ =
+        stock_report_part * model::most_of([this](std::size_t s) { return held_[s] - use_[s]; });
+    return usage;
 }
 
-double Tally::used_with(const model::RoughCells& losses, const model::CellMap& cells,
-                        Money used) const {
+double Tally::cost_of(const Prospect& order, const model::CellMap& cells, Money used) const {
     model::RoughLosses use = use_;
     if (!counts_) use.fill(float_above(to_double(used)));
-    model::add(use, losses, cells);
-    return most_over_slack(use);
-}
-
-double Tally::cost_of(const model::RoughCells& losses, const model::CellMap& cells,
-                      Money used) const {
-    return std::max(0.0, used_with(losses, cells, used) - to_double(used));
+    model::add(use, order.losses, cells);
+    double cost = most_over_held(use) - to_double(used);
+    for (const model::Way way : model::ways) {
+        const double own = counts_ ? static_cast<double>(slopes_[way]) / 1e6 - to_double(used) : 0;
+        const double for_slope = own + order.slope[way] - held_slope_;
+        cost = std::max(cost, std::min<double>(for_slope, order.losses[model::worst_cell]));
+    }
+    return std::max(cost, 0.0);
 }
 
 Probes Tally::use_in(const model::Model& model) const {
@@ -153,18 +184,18 @@ Probes Tally::use_in(const model::Model& model) const {
     return use;
 }
 
-void Tally::fill_gaps(Money used, Gaps& gaps) const {
-    const float step = lent_step();
-    const float level = counts_ ? float_below(to_double(used)) - 2 * error_ : 0;
-    const Earmark& own = earmark();
-    model::for_scenarios([this, step, level, &gaps, &own](std::size_t scenario) {
-        const float lent = step * slack_.steps[scenario] + own[scenario];
-        const float gap = (level + lent) * (1 - 0x1p-21F) - use_[scenario];
-        gaps[scenario] = std::copysign(gap > 0 ? gap : 0.0F, lent > 0 ? 1.0F : -1.0F);
+void Tally::fill_gaps(Money used, Gaps& gaps, const Trim* trim) const {
+    const double money = counts_ ? to_double(used - (trim ? trim->converted : Money{})) : 0;
+    const model::RoughLosses& held = trim ? trim->held : held_;
+    const float level = float_below(money) - 2 * error_;
+    model::for_scenarios([this, level, &gaps, &held](std::size_t scenario) {
+        const float gap = (level + held[scenario]) * (1 - 0x1p-21F) - use_[scenario];
+        gaps[scenario] =
+            std::copysign(gap > 0 ? gap : 0.0F, stock_.steps[scenario] != 0 ? 1.0F : -1.0F);
     });
-    const double held = (counts_ ? to_double(used) : 0) + note_.amount();
-    const model::ByWay<double> bare = bare_slopes();
-    for (const model::Way way : model::ways) gaps.slopes[way] = float_below(held - bare[way]);
+    const double slope = money + (trim ? trim->slope : held_slope_);
+    for (const model::Way way : model::ways)
+        gaps.slopes[way] = float_below(slope - static_cast<double>(slopes_[way]) / 1e6);
 }
 
 }  // namespace headroom::gateway

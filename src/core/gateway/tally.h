@@ -1,6 +1,6 @@
-// One account's open orders on this gateway, by scenario, against its part of the account's slack.
+// One account's open orders on this gateway, against what the gateway holds by scenario.
 //
-//   used = max over s of (use[s] - weight x slack[s] - earmark[s])
+//   used = max over s of (use[s] - held[s])
 //
 // That one number is all that the budget must cover. What each scenario falls short of it by is its
 // gap: an order that loses only where there are gaps costs nothing more.
@@ -8,11 +8,10 @@
 // Others bound what a move adds to these orders by what this gateway holds, and netting must not
 // shrink that. So the orders' slopes are summed for each way, and no money goes back unless
 //
-//   slope[way] <= used + weight x largest slack + largest earmark + noted slope
+//   slope[way] <= used + held slope
 #pragma once
 
 #include "gateway/board.h"
-#include "gateway/slope_note.h"
 #include "model/model.h"
 
 namespace headroom::gateway {
@@ -41,25 +40,39 @@ public:
     // Clears what rounding has left of orders that have all ended.
     void clear();
 
-    void set_slack(const Slack& slack) {
-        slack_ = slack;
-        steps_max_ = std::ranges::max(slack.steps);
+    void set_stock(const ByScenario& stock);
+    void add_loan(const ByScenario& loan);
+    // As in a Budget.
+    void set_gap_max(float gap_max);
+    [[nodiscard]] bool converts() const { return gap_max_ >= 0; }
+    // The next trim gives back all that it can, however little that is.
+    void press() {
+        is_pressed_ = true;
         loose_ = HUGE_VAL;
     }
-    [[nodiscard]] Weight weight() const { return weight_; }
-    void add_weight(Weight added) {
-        weight_ += added;
-        loose_ = HUGE_VAL;
-    }
-    // Gives up weight beyond `keep` that no open order rests on, and returns how much.
-    Weight shed_weight(Weight keep);
 
-    [[nodiscard]] bool has_earmark() const { return has_earmark_; }
-    [[nodiscard]] const Earmark& earmark() const { return has_earmark_ ? *earmark_ : no_earmark; }
-    // Gives up all weight. Of the slack that it had, it earmarks what open orders lose.
-    void trade_weight_for_earmark(Arena& arena);
-    // Gives up what of the earmark they no longer need. False if that is too little to tell of.
-    bool trim_earmark();
+    // What the gateway would hold once it has given back its surplus.
+    struct Trim {
+        Money converted;  // Of `used`. It goes back to the ledger, and is held by scenario instead.
+        Money rounding;   // The most that a report's rounding adds to what the ledger counts.
+        float slope = 0;
+        model::RoughLosses held;
+    };
+    // Orders that it has yet to see may rest on so much of each gap. False if it isn't worth it.
+    [[nodiscard]] bool plan_trim(Money used, double unseen, Trim& trim);
+    // Call it only once the check has the smaller gaps.
+    void make(const Trim& trim);
+
+    // How much the ledger has yet to hear of it.
+    enum class News : std::uint8_t { none, little, much, answer };
+    [[nodiscard]] News news() const { return news_; }
+    // In the account's turn, a little is enough. False if there is none.
+    bool age_news() {
+        if (news_ != News::none) tell(News::much);
+        return news_ != News::none;
+    }
+    [[nodiscard]] bool holds_any() const { return holds_any_; }
+    ScenarioUsage take_usage(AccountId account);
 
     // Working out `used` and the gaps reads every scenario. Until that is done again, the old gaps
     // stay good with `used` higher by this much, and it could be lower by at most loose().
@@ -69,56 +82,45 @@ public:
     // of which they keep what their slopes need.
     Money work_out(Money charges, Money paid);
 
-    [[nodiscard]] const SlopeNote& note() const { return note_; }
-    void on_noted(Total noted);
-    // For an order that was refused, while the others had `used`.
-    void on_wish(const Prospect& order, const model::CellMap& cells, Money used);
-    // These two are true if the ledger must hear of it.
-    bool ask_for_note() { return note_.ask(); }
-    bool trim_note();
-
     // By scenario alone.
     [[nodiscard]] Money used(Money charges) const;
-    // How much an order with these losses would add to `used`.
-    [[nodiscard]] double cost_of(const model::RoughCells& losses, const model::CellMap& cells,
+    // How much the order would add to `used`.
+    [[nodiscard]] double cost_of(const Prospect& order, const model::CellMap& cells,
                                  Money used) const;
     [[nodiscard]] float use_in(std::size_t scenario) const {
         return std::max(0.0F, use_[scenario] - error_);
     }
     [[nodiscard]] Probes use_in(const model::Model& model) const;
 
-    void fill_gaps(Money used, Gaps& gaps) const;
+    // With a `trim`, as they will be after it.
+    void fill_gaps(Money used, Gaps& gaps, const Trim* trim = nullptr) const;
 
 private:
     static constexpr double worn_part = 0.002;
-    // An earmark bears a few ticks, until its gateway has weight again.
-    static constexpr float earmark_margin = 1.01F;
 
-    [[nodiscard]] float worth_earmarking(std::size_t scenario) const {
-        return use_[scenario] > 0 ? (use_[scenario] + 2 * error_) * earmark_margin : 0;
-    }
-
-    [[nodiscard]] float lent_step() const { return float_below(part_of(weight_) * slack_.step); }
-    [[nodiscard]] float most_over_slack(const model::RoughLosses& use) const;
-    [[nodiscard]] double used_with(const model::RoughCells& losses, const model::CellMap& cells,
-                                   Money used) const;
-    // What slack doesn't stand for.
-    [[nodiscard]] model::ByWay<double> bare_slopes() const;
+    void tell(News news) { news_ = std::max(news_, news); }
+    [[nodiscard]] float most_over_held(const model::RoughLosses& use) const;
+    [[nodiscard]] double steepest() const;
+    void follow_slope(double needed);
 
     model::ByWay<WideMicros> slopes_{};
-    SlopeNote note_;
     double overheld_ = 0;
     double growth_ = 0;
     double loose_ = HUGE_VAL;
     double size_ = 0;  // No scenario's use is above this,
     float error_ = 0;  // nor off by more than this.
-    Weight weight_ = 0;
-    std::uint8_t steps_max_ = 0;
+    float gap_max_ = -1;
+    float converted_ = 0;
+    float held_slope_ = 0;
+    float owed_slope_ = 0;      // The ledger is told this instead, if open orders need more.
+    float unreported_max_ = 0;  // With a stock, so much more of orders may come or go unreported.
+    News news_ = News::none;
     bool counts_ = false;
-    bool has_earmark_ = false;
-    Earmark* earmark_ = nullptr;  // Few accounts ever have one.
-    Slack slack_;
+    bool holds_any_ = false;
+    bool is_pressed_ = false;
     model::RoughLosses use_{};
+    model::RoughLosses held_{};
+    ByScenario stock_;
 };
 
 }  // namespace headroom::gateway

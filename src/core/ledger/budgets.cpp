@@ -12,10 +12,10 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       sessions_(sessions),
       market_(market),
       marks_(std::move(understudy.marks)),
-      blind_spots_(office, sessions, marks_),
       allotments_(office, sessions, lender),
-      limits_(office, sessions, marks_, blind_spots_, allotments_),
-      leveller_(office, sessions, allotments_, policies, marks_.model),
+      blind_spots_(office, sessions, marks_, escrow_),
+      limits_(office, sessions, marks_, blind_spots_, allotments_, escrow_),
+      leveller_(office, sessions, allotments_, escrow_, policies, marks_.model),
       closings_(office, sessions),
       states_(std::move(understudy.states)),
       turn_due_(now),
@@ -89,15 +89,33 @@ void Budgets::on_account_changed(Instant now, AccountId id) {
 }
 
 void Budgets::book_loans(Instant now) {
+    escrow_.book_loans();
     while (const std::optional<Loan> loan = allotments_.next_loan()) {
         leveller_.on_loan(*loan, edit(loan->account).allocation);
         office_.append_if_large(now);
     }
 }
 
+// It comes before the same Usage's money. True if the account's ceiling has become steeper.
+bool Budgets::take_scenario_usage(Instant now, Seat seat, const Usage& usage,
+                                  const BudgetReport& report) {
+    const AccountId id = usage.account;
+    const bool is_first = report.sequence == 0;
+    if (usage.by_scenario == 0 || usage.by_scenario > report.by_scenario.size() ||
+        report.by_scenario[usage.by_scenario - 1].account != id) {
+        if (is_first) escrow_.on_nothing_held(seat, id);
+        return false;
+    }
+    const ScenarioUsage& by_scenario = report.by_scenario[usage.by_scenario - 1];
+    leveller_.on_scenario_usage(now, seat, by_scenario, edit(id).allocation);
+    const Money returned = usage.returned - office_.books.account(id).stake_of(seat).returned;
+    escrow_.on_settled(seat, report.loans_settled, id);
+    return escrow_.on_usage(seat, by_scenario, returned, is_first);
+}
+
 void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
-                       std::span<const Usage> usages, std::span<const AccountEarmark> earmarks,
-                       bool is_first) {
+                       std::span<const Usage> usages, const BudgetReport& report) {
+    const bool is_first = report.sequence == 0;
     const Books& books = office_.books;
     book_loans(now);
     ahead().each(fills, seat, &FillUsage::account, [&](const FillUsage& filled) {
@@ -108,19 +126,21 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
     ahead().each(usages, seat, &Usage::account, [&](const Usage& usage) {
         AccountState& state = edit(usage.account);
         const WideMicros claimed = books.account(usage.account).claimed;
-        const bool has_earmarked = limits_.on_earmark(seat, usage, earmarks, state.safety);
+        const Money debt = books.account(usage.account).stake_of(seat).debt;
+        const bool is_steeper = take_scenario_usage(now, seat, usage, report);
         const bool is_pressing = leveller_.on_usage(now, seat, usage, is_first, state.allocation);
-        // As for a fill: what it adds, and as much again for a move.
-        const double added = to_double(books.account(usage.account).claimed - claimed);
-        const double noted = leveller_.note_slope(seat, usage, state.allocation);
+        // As for a fill: what it adds, and as much again for a move. A debt that is held by
+        // scenario adds to no claim.
+        const AccountBook& book = books.account(usage.account);
+        const double added =
+            std::max(to_double(book.claimed - claimed),
+                     usage.by_scenario != 0 ? to_double(book.stake_of(seat).debt - debt) : 0);
         const std::uint32_t place = books.place_of(usage.account);
-        if (((added > 0 && !lookout_.bears_debt(place, 2 * added)) || noted > 0) &&
+        if (((added > 0 && !lookout_.bears_debt(place, 2 * added)) || is_steeper) &&
             !std::exchange(state.safety.has_new_debt, true)) {
             debtors_.push_back(place);
         }
-        if (state.allocation.owes_notes) lookout_.make_due(place);
-        if (has_earmarked || (!is_first && (is_pressing || !state.safety.fit.is_open)))
-            touch(now, usage.account);
+        if (!is_first && (is_pressing || !state.safety.fit.is_open)) touch(now, usage.account);
     });
 }
 
@@ -128,12 +148,16 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
     const Books& books = office_.books;
     Session& session = sessions_.all()[seat];
     session.marked = report.marked;
+    escrow_.on_settled(seat, report.loans_settled);
     if (std::exchange(session.joined_now, false)) {
         session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
     }
     for (const Shortage& shortage : report.shortages) {
-        if (!books.owns(shortage.account)) continue;
-        leveller_.on_shortage(now, seat, shortage, edit(shortage.account));
+        const model::Underlyings& names = marks_.underlyings();
+        if (!books.owns(shortage.account) || index_of(shortage.instrument) >= names.instruments())
+            continue;
+        leveller_.on_shortage(now, seat, shortage, names.cells(names.slot_of(shortage.instrument)),
+                              edit(shortage.account));
         agenda_.add(now, books.place_of(shortage.account));
     }
     closings_.on_report(now, seat, report.closings);
@@ -155,7 +179,9 @@ void Budgets::on_booked(Instant now, const DropEvent& event) {
     const double charge = to_double(event.token.unit_charge) * event.quantity;
     lookout_.on_fill(office_.books.place_of(event.account), safety.room.gauge(), 2 * charge);
     const bool is_reported = office_.books.seat_of(event.token.incarnation).has_value();
-    if (!is_reported) touch(now, event.account);
+    // Otherwise its gateway's report is still to come, and does this.
+    if (!is_reported || office_.books.account(event.account).counted_twice == 0)
+        touch(now, event.account);
 }
 
 void Budgets::touch(Instant now, AccountId id) {
@@ -166,9 +192,9 @@ void Budgets::touch(Instant now, AccountId id) {
 // The seat's resting orders have just left its claim, and are not in any room yet.
 void Budgets::on_reclaimed(Seat seat) {
     sessions_.all()[seat] = {};
+    escrow_.on_reclaimed(seat);
     for (std::size_t place = 0; place < states_.size(); ++place) {
         Leveller::on_reclaimed(seat, states_[place].allocation);
-        if (states_[place].safety.earmarked != 0) states_[place].safety.needs_summing = true;
         if (!office_.books.account(office_.books.account_at(place)).resting.empty()) {
             Limits::on_book_changed(states_[place].safety);
         }
@@ -177,18 +203,14 @@ void Budgets::on_reclaimed(Seat seat) {
 }
 
 void Budgets::review(Instant now, AccountId id, Limits::Occasion occasion) {
-    AccountState& state = edit(id);
-    limits_.review(now, id, state, occasion);
-    if (std::exchange(limits_.has_new_slack, false)) leveller_.on_new_slack(id, state.allocation);
+    limits_.review(now, id, edit(id), occasion);
 }
 
 void Budgets::finish_review(Instant now, AccountId id) {
-    auto& [safety, allocation] = edit(id);
+    const Safety& safety = state(id).safety;
     const Limits::Leeway leeway = limits_.set_allowance(now, id, edit(id));
-    if (allocation.owes_notes && limits_.do_terms_allow_for_notes(id, safety))
-        leveller_.answer_notes(id, allocation);
     lookout_.on_reviewed(office_.books.place_of(id), safety.room.gauge(), leeway);
-    if (Limits::is_waiting(safety) || allocation.owes_notes)
+    if (Limits::is_waiting(safety) || escrow_.is_held_back(id))
         lookout_.make_due(office_.books.place_of(id));
     office_.append_if_large(now);
 }
@@ -199,6 +221,7 @@ void Budgets::level(Instant now, AccountId id) {
     leveller_.write_off_stranded(state.allocation);
     review(now, id, Limits::Occasion::levelling);
     if (office_.books.account(id).run_completed != 0) {
+        if (leveller_.level_stocks(now, id, state)) review(now, id, Limits::Occasion::levelling);
         leveller_.level(now, id, state.safety, state.allocation);
     }
     finish_review(now, id);
@@ -219,7 +242,11 @@ void Budgets::review_for_prices(Instant now, std::uint32_t place) {
         fit.is_sure && (!before.is_sure || fit.is_open != before.is_open || is_unpledged);
     const bool has_gained = fit.capacity > before.capacity + fit.cushion;
     const bool is_wanted = allocation.advice.watching || !allocation.wants.all().empty();
-    if ((holds_too_much && allocation.free > 0) || may_grant || (has_gained && is_wanted)) {
+    const bool has_closed = before.is_open && !fit.is_open;
+    const bool holds_stocks =
+        before.is_sure && !fit.is_sure && safety.capacity.where_stocked != HUGE_VAL;
+    if ((holds_too_much && allocation.free > 0) || may_grant || has_closed || holds_stocks ||
+        (has_gained && is_wanted)) {
         touch(now, id);
     }
 }
@@ -292,9 +319,14 @@ void Budgets::settle_open_orders(Instant now) {
 bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     watch_doubts(now);
     book_loans(now);
-    if (allotments_.hear_heirs()) hurry_until_review_ = reviews_ + states_.size();
+    if (allotments_.hear_heirs()) {
+        escrow_.end_inheritance();
+        hurry_until_review_ = reviews_ + states_.size();
+    }
+    for (const AccountId id : escrow_.changed) touch(now, id);
+    escrow_.changed.clear();
     leveller_.begin_round(now);
-    limits_.begin_round();
+    limits_.begin_round(now);
     for (const AccountId id : covers_.work(now)) revalue(now, id);
     const Instant fills_known = std::min(exchanges_heard_at, awaited_fills_.booked_until(now));
     lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));

@@ -20,13 +20,16 @@ public:
     Budgets(Office& office, Sessions& sessions, const Policies& policies, Understudy&& understudy,
             prices::Client& market, Lender* lender, Instant now);
 
-    // The parts of a report, in this order. A session's first calls on_session() for every account.
+    // The parts of a report, in this order. A session's first calls one of two for every account.
     void on_session(Seat seat, AccountId id) {
         leveller_.on_session(seat, id, edit(id).allocation);
     }
+    void on_unlisted(Seat seat, AccountId id) {
+        on_session(seat, id);
+        escrow_.on_nothing_held(seat, id);
+    }
     void on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
-                  std::span<const Usage> usages, std::span<const AccountEarmark> earmarks,
-                  bool is_first);
+                  std::span<const Usage> usages, const BudgetReport& report);
     void on_report_end(Instant now, Seat seat, const BudgetReport& report);
     void on_prices(std::span<const InstrumentId> changed) {
         marks_.move(market_.prices(), changed, market_.place());
@@ -66,6 +69,7 @@ public:
         return states_[office_.books.place_of(id)];
     }
     [[nodiscard]] Lookahead ahead() const { return {office_.books, states_, blind_spots_}; }
+    [[nodiscard]] const Escrow& escrow() const { return escrow_; }
     [[nodiscard]] const Covers& covers() const { return covers_; }
     [[nodiscard]] const Marks& marks() const { return marks_; }
     [[nodiscard]] bool is_deaf() const { return blind_spots_.is_deaf(); }
@@ -76,6 +80,8 @@ private:
     AccountState& edit(AccountId id) { return states_[office_.books.place_of(id)]; }
     void watch_doubts(Instant now);
     void book_loans(Instant now);
+    bool take_scenario_usage(Instant now, Seat seat, const Usage& usage,
+                             const BudgetReport& report);
     void review(Instant now, AccountId id, Limits::Occasion occasion = Limits::Occasion::change);
     void finish_review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
@@ -98,9 +104,10 @@ private:
     prices::Client& market_;
     Marks marks_;
     DoubtWatch doubt_watch_{office_, market_, marks_};
+    Allotments allotments_;
+    Escrow escrow_{office_, sessions_, allotments_.till()};
     BlindSpots blind_spots_;
     AwaitedFills awaited_fills_{office_.books};
-    Allotments allotments_;
     Limits limits_;
     Leveller leveller_;
     Closings closings_;

@@ -125,13 +125,13 @@ void Budgets::send_update(Instant now, Seat seat, bool has_stops) {
     update_.rules.assign(rules_changed_ ? 1 : 0, rules_changed_ ? take_rules(session) : Rules{});
     add_spans(session, update_);
     update_.budgets.clear();
-    update_.slacks.clear();
+    update_.stocks.clear();
     ahead().each(session.changed_budgets, seat, std::identity{},
                  [&](AccountId id) { leveller_.add_budget(seat, id, edit(id), update_); });
     update_.repayments = session.repayments;
     update_.closings = session.closings;
     // A renewal's confirmation keeps the round trip measured.
-    update_.confirm = rules_changed_ || has_stops || !update_.slacks.empty() || session.owes_answer;
+    update_.confirm = rules_changed_ || has_stops || !update_.stocks.empty() || session.owes_answer;
     sessions_.send(now, session, update_);
 }
 

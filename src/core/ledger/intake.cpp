@@ -50,7 +50,7 @@ bool Intake::read(Instant now, NodeId from, const BudgetReport& report, Bookmark
     for (; is_first && bookmark.place < books.size(); ++bookmark.place, --work_left) {
         if (work_left == 0) return false;
         if (bookmark.is_listed[bookmark.place]) continue;
-        budgets_.on_session(*seat, books.account_at(bookmark.place));
+        budgets_.on_unlisted(*seat, books.account_at(bookmark.place));
     }
     sessions_.on_report(now, *seat, report);
     budgets_.on_report_end(now, *seat, report);
@@ -82,7 +82,7 @@ void Intake::read_usage(Instant now, Seat seat, const BudgetReport& report, Book
         bookmark.is_listed[office_.books.place_of(each.account)] = true;
         budgets_.on_session(seat, each.account);
     }
-    budgets_.on_usage(now, seat, fills, usage, report.earmarks, is_first);
+    budgets_.on_usage(now, seat, fills, usage, report);
     office_.append_if_large(now);
 }
 

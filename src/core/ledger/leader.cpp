@@ -129,11 +129,7 @@ void Leader::on_account_query(Instant now, NodeId from, const AccountQuery& quer
 void Leader::on_room_query(Instant now, NodeId from, const RoomQuery& query) {
     if (!office_.books.owns(query.account)) return;
     budgets_.revalue(now, query.account);
-    RoomView view = views_.of_room(now, query);
-    if (const Safety& safety = budgets_.state(query.account).safety;
-        safety.terms.stop == Reason::none)
-        view.money = safety.capacities.sure.all - safety.room.drift();
-    office_.send(from, view);
+    office_.send(from, views_.of_room(now, query));
 }
 
 Instant Leader::on_tick(Instant now) {

@@ -8,7 +8,7 @@ void Lookahead::ask_headers(AccountId id, Seat seat) const {
     if (!books_.owns(id)) return;
     const AccountBook& book = books_.account(id);
     const auto& [safety, allocation] = states_[books_.place_of(id)];
-    prefetch_between(&book, &book.slack_lent.step + 1);
+    prefetch_between(&book, &book.ceiling);
     prefetch_between(&allocation, &allocation + 1);
     if (seat < to_review) {
         prefetch_to_read(&book.closings);
@@ -25,10 +25,9 @@ void Lookahead::ask_arrays(AccountId id, Seat seat) const {
     const auto& [safety, allocation] = states_[books_.place_of(id)];
     if (seat >= to_review) {
         safety.room.gauge().prefetch();
-        if (safety.loan) prefetch_to_read(safety.loan.get());
         if (seat == to_level) prefetch_start(allocation.seats);
     }
-    if (seat >= blind_seats) return spots_.prefetch(book, allocation);
+    if (seat >= blind_seats) return spots_.prefetch(book);
     prefetch_item(book.stakes, seat);
     prefetch_item(book.fills, book.fills_near(seat));
     prefetch_item(allocation.seats, seat);

@@ -1,19 +1,16 @@
 #include "ledger/outlook.h"
 
 #include "ledger/prices/room.h"
-#include "ledger/tuning.h"
 #include "model/lot.h"
 
 namespace headroom::ledger {
 namespace {
 
-// A loan keeps a part back, is cut to its steps, and is raised only for a gain that is worth it.
-// Together that is less than this part of the largest slack.
-constexpr double unlent_part = 3 * tuning::slack_kept_min + 2 / Slack::steps_max;
-// Weight is moved to an order only if that saves it a tenth of its cost.
-constexpr double money_beside_slack = 0.88;
-// Gateways count in floats.
-constexpr double rounding = 2e-5;
+// Gateways hold a little more than their orders lose, and count in floats.
+constexpr double held_margin = 1.002;
+constexpr double rounding = 3e-4;
+// Of the largest amount, for an order that needs only money.
+constexpr double money_rounding = 2 / ByScenario::steps_max;
 
 Quantity lots_within(const model::Losses& left, const model::Losses& lot) {
     double lots = order_quantity_max;
@@ -32,10 +29,7 @@ Outlook::Outlook(const Reference& reference, const model::Model& model,
     marks_.extend(reference, ticks);
     for (const OpenLotsView& gateway : gateways) {
         if (std::ranges::count(held.seated, gateway.incarnation) == 0) continue;
-        model::Losses losses{};
-        for (const OpenLots& order : gateway.rows) add(order, losses);
-        on_budget_ += std::min(to_double(gateway.used), std::ranges::max(losses));
-        for (std::size_t s = 0; s < scenarios_max; ++s) open_[s] += losses[s];
+        for (const OpenLots& order : gateway.rows) add(order, open_);
     }
 }
 
@@ -72,31 +66,28 @@ Left Outlook::room_after(const model::Outcome& run) {
     return left;
 }
 
-// The worst place for an order is a gateway with no other. It gets the money that the others'
-// orders don't take, and the slack if they need none.
+// An order that waits gets all the room that no other holds.
 LargestOrder Outlook::largest(InstrumentId instrument, Side side, Price price) const {
     model::Losses lot{};
     add({.price = price, .lots = 1, .instrument = instrument, .side = side}, lot);
-    const auto [least, most] = std::ranges::minmax(held_.room);
-    const double claimed = (on_budget_ + std::ranges::min(held_.unlisted)) * (1 + rounding);
-    const double level = std::max(least + held_.depth, claimed);
-    const double money = std::max(0.0, held_.money - claimed) * (1 - rounding);
-    // Weight moves between gateways by the probes alone, so slack that must be shared may not come.
-    const bool is_shared = std::ranges::max(open_) > 0 || std::ranges::max(held_.unlisted) > 0;
-    const double unlent = is_shared ? HUGE_VAL : unlent_part * (most + held_.depth - level);
+    const double worst = std::ranges::max(lot);
+    const double open = std::ranges::max(open_);
+    double money = HUGE_VAL;
     model::Losses left;
     model::Losses sure;
+    model::Losses rounded;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
         const double room = held_.room[s] + held_.depth;
         left[s] = room - open_[s];
-        sure[s] =
-            std::min(money_beside_slack * money + std::max(0.0, room - level - unlent), left[s]);
+        sure[s] = room - held_margin * open_[s] - rounding * open - held_.unlisted[s];
+        money = std::min(money, held_.room[s] - open_[s] - held_.unlisted[s]);
+        rounded[s] = lot[s] > 0 ? lot[s] + rounding * worst : 0;
     }
     LargestOrder largest;
     if (held_.stop == Reason::none && held_.has_doubts == 0) {
         model::Losses money_alone;
-        for (std::size_t s = 0; s < scenarios_max; ++s) money_alone[s] = std::min(money, left[s]);
-        largest.min = std::max(lots_within(sure, lot), lots_within(money_alone, lot));
+        money_alone.fill((money - money_rounding * open) * (1 - 10 * float_error));
+        largest.min = std::max(lots_within(sure, rounded), lots_within(money_alone, lot));
     }
     if (!model::has_groups(marks_.model.source)) largest.max = lots_within(left, lot);
     return largest;

@@ -43,7 +43,6 @@ private:
     const RoomView& held_;
     Marks marks_;
     model::Losses open_{};  // What the listed gateways' orders lose,
-    double on_budget_ = 0;  // and the money that they take between them.
 };
 
 }  // namespace headroom::ledger

@@ -20,7 +20,6 @@ struct RoomView {
     std::uint32_t shard = 0;
     AccountId account{};
     ByScenario room{};  // No gateway's open orders are in it.
-    double money = 0;   // What budgets may come to beside the slack that is lent. None in a stop.
     double depth = 0;   // Of the account's own deficit. An order that can't deepen that has room.
     // The most that is taken by gateways which are not listed, and by fills on their way.
     ByScenario unlisted{};

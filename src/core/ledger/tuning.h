@@ -118,24 +118,14 @@ inline constexpr Duration sheet_burst = 200ms;
 // New sessions are sent every sheet, so many rows between them in one call: about 100 MB/s.
 inline constexpr std::ptrdiff_t first_rows_per_call = 4096;
 
-// Slack is lent if it is at least this part of the spare, and the spare is less than so many large
-// orders. A shard with no more than so many accounts times gateways lends before it sees any order.
-inline constexpr double slack_part_min = 0.25;
-inline constexpr double slack_within_orders = 16;
-inline constexpr std::size_t slack_blind_stakes_max = 8192;
-inline constexpr Duration slack_after_refusal = 5s;
-// This part of the slack is kept back, so that small changes need no new loan. It grows fourfold
-// each time that one forces a new loan within `slack_rest`, and shrinks after `slack_calm`.
-inline constexpr double slack_kept_min = 0.01;
-inline constexpr double slack_kept_max = 0.3;
-inline constexpr double slack_kept_under_orders = 1e-4;  // If open orders need all the rest.
-inline constexpr Duration slack_rest = 250ms;
-inline constexpr Duration slack_calm = 1s;
-// An order that is refused with this much of the weight gets a loan of so many times its size, if
-// that is less than this part of the slack.
-inline constexpr double small_order_weight_min = 0.9;
-inline constexpr double small_loan_orders = 8;
-inline constexpr double small_loan_part_max = 0.25;
+// Unless an account is nearly full, its ceiling has only this part of its slack. A new leader then
+// finds that it fits, though prices have moved a little.
+inline constexpr double slack_lent_part = 0.9;
+// A nearly full account's lender has slope for so many large orders that lose next to nothing, and
+// gets its room for the last so many mean ones.
+inline constexpr double steep_orders = 2;
+inline constexpr double last_orders = 30;
+inline constexpr Duration ceiling_interval = 10ms;
 
 // A fill is counted twice until its gateway reports it. For so many round trips that stops nothing.
 inline constexpr int fill_report_round_trips = 6;
@@ -160,6 +150,6 @@ inline constexpr Duration no_stocks_for = 100ms;
 // beyond this part, proves an account full.
 inline constexpr double overcharge_part = 0.01;
 
-static_assert(slack_kept_min < slack_kept_max && cushion_part_max < 1 && terms_spare > 1);
+static_assert(cushion_part_max < 1 && terms_spare > 1);
 
 }  // namespace headroom::ledger::tuning

@@ -114,7 +114,24 @@ Views::Leased Views::leased(AccountId id, std::span<const HolderRow> holders) co
         open += (needed + stake.in_transit).micros;
         if (!is_heard) unaccounted += (budget - needed).micros;
     }
-    return {bounded(open), bounded(unaccounted)};
+    const Pool* pool = budgets_.escrow().pool(id);
+    if (pool == nullptr) return {bounded(open), bounded(unaccounted)};
+
+    // What is held by scenario counts for as much as it takes from the least room.
+    model::Losses room = budgets_.state(id).safety.room.by_scenario();
+    const auto take = [&](const ByScenario& held, const ByScenario& most) {
+        const double before = model::least(room);
+        for (std::size_t s = 0; s < scenarios_max; ++s) room[s] -= std::min(held[s], most[s]);
+        return before - model::least(room);
+    };
+    double taken = 0;
+    for (Seat seat = 0; seat < holders.size(); ++seat) {
+        if (const Pool::Holder* holder = pool->holder(seat))
+            taken += take(holder->held, holder->has_stock ? holder->open : holder->held);
+    }
+    if (const Pool::Holder* unheard = pool->unheard())
+        unaccounted += money_near(take(unheard->held, unheard->held)).micros;
+    return {bounded(open + money_near(taken).micros), bounded(unaccounted), money_near(taken)};
 }
 
 // Room::largest_move() is scaled by scan ranges, and has volatilities in it.
@@ -148,7 +165,7 @@ AccountRow Views::row_of(Instant now, AccountId id, std::int64_t wall_ns,
     const bool is_reviewed = safety.stop_version != 0;
     const bool is_frozen = safety.step == Step::frozen;
     const Money own = own_use(id);
-    const auto [open, unaccounted] = leased(id, holders);
+    const auto [open, unaccounted, by_scenario] = leased(id, holders);
     const double drift = safety.room.drift();
     const Money price_cost =
         money_near(std::max(0.0, safety.room.by_run().least - safety.valued_least + drift));
@@ -163,7 +180,7 @@ AccountRow Views::row_of(Instant now, AccountId id, std::int64_t wall_ns,
         .limit_pending = is_frozen || office_.books.is_outdated(id),
         .limit = book.limit,
         .capacity = book.limit - price_cost,
-        .held = bounded(book.claimed - allocation.allotted.micros) + own,
+        .held = bounded(book.claimed - allocation.allotted.micros) + own + by_scenario,
         .exposure = open + unaccounted + own,
         .unabsorbed = own,
         .cash = book.cash,
@@ -337,7 +354,12 @@ RoomView Views::of_room(Instant now, const RoomQuery& query) const {
                            marks.guesses.move_of(marks.underlyings().slot_of(id)) != 0;
     }
     double money = to_double(book.allotted - allocation.allotted);
-    double weight = 0;
+    const Pool* pool = budgets_.escrow().pool(query.account);
+    const auto add_unlisted = [&](const Pool::Holder* holder) {
+        for (std::size_t s = 0; holder != nullptr && s < scenarios_max; ++s)
+            view.unlisted[s] += holder->held[s];
+    };
+    if (pool != nullptr) add_unlisted(pool->unheard());
     for (Seat seat = 0; seat < books.holders().size(); ++seat) {
         const Holder& holder = books.holders()[seat];
         if (holder.stage == Stage::vacant) continue;
@@ -349,13 +371,11 @@ RoomView Views::of_room(Instant now, const RoomQuery& query) const {
             continue;
         }
         money += to_double(stake.claim());
-        weight += allocation.weight_of(seat).value_or(1);
-        if (const Earmark* earmark = books.earmarks().find(query.account, seat))
-            std::ranges::transform(view.unlisted, *earmark, view.unlisted.begin(), std::plus{});
+        if (pool != nullptr) add_unlisted(pool->holder(seat));
     }
     for (std::size_t s = 0; s < scenarios_max; ++s) {
         view.room[s] = safety.room.by_scenario()[s] - safety.room.drift();
-        view.unlisted[s] += money + std::min(weight, 1.0) * book.slack_lent[s];
+        view.unlisted[s] += money;
     }
     return view;
 }

@@ -33,6 +33,7 @@ private:
     struct Leased {
         Money open;
         Money unaccounted;
+        Money by_scenario;  // The part of `open` that is held so.
     };
 
     [[nodiscard]] Leased leased(AccountId id, std::span<const HolderRow> holders) const;

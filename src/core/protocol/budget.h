@@ -36,9 +36,19 @@ struct Total {
     }
 };
 
-struct AccountSlack {
+// The gateway is to hold at least this by scenario, and to give back what neither that nor its open
+// orders need. Where it is not zero, orders may lose in spite of a stop that `reduces`.
+struct AccountStock {
     AccountId account{};
-    Slack slack;
+    ByScenario stock;
+};
+
+// An order that loses more than this in that scenario can't fit anywhere.
+struct alignas(8) ScenarioRoom {
+    float room = std::numeric_limits<float>::max();
+    std::uint32_t scenario = 0;
+
+    friend bool operator==(ScenarioRoom, ScenarioRoom) = default;
 };
 
 // A gateway reports once its use has changed by this part of what the ledger takes to be free
@@ -57,15 +67,14 @@ struct Budget {
     float keep = -1;  // Unless it is negative, a recall: return at once what is free beyond this.
     Total granted;
     Probes room{};  // An order that loses more than one of these can't fit anywhere.
-    Weight weight_granted = 0;
-    Weight weight_keep = whole_weight;  // Less is a recall of what no open order rests on.
-    std::uint16_t watched = 0;          // If set, report every change.
-    std::uint16_t earmarks = 0;  // If set, earmark what open orders rest on, and return all weight.
+    ScenarioRoom other_room;
+    std::uint32_t watched = 0;  // If set, report every change.
+    // Unless it is negative: hold by scenario what open orders use, and about this much beyond.
+    float gap_max = -1;
     // Unless it is negative: whenever much more than this is free, return the excess unasked.
     float free_max = -1;
     // The account's room beside what this gateway has free or reserved. Only for telling a client.
     float spare_elsewhere = 0;
-    Total slope_noted;  // What the gateway has asked, once that is in every gateway's terms.
 };
 
 struct Usage {
@@ -76,22 +85,21 @@ struct Usage {
     Money reserved;            // The part of that which is only set aside for further moves.
     Probes open{};             // Their losses, or zeros if they are not counted by scenario.
     float overheld = 0;        // The part of each that tokens hold, and present prices don't need.
-    std::uint16_t leans = 0;   // Open orders have kept it from returning recalled weight.
-    std::uint16_t has_earmark = 0;  // The report has it. Otherwise there is none.
+    std::uint32_t by_scenario = 0;  // Unless it is zero, its number among the report's.
     float demand = 0;               // The sum of the orders' charges,
     float demand_squares = 0;       // and of their squares.
-    Weight weight_granted = 0;
-    Weight weight = 0;
-    std::uint16_t recalled = 0;  // It answers a recall.
-    std::uint16_t blocked = 0;   // A client has been told the room.
-    // The difference is the slope that open orders may have beyond its budget and slack.
-    Total slope_asked;
-    Total slope_returned;
+    std::uint16_t recalled = 0;     // It answers a recall.
+    std::uint16_t blocked = 0;      // A client has been told the room.
 };
 
-struct AccountEarmark {
+// It comes with a Usage, if it has changed. A session's first report has all that are not empty.
+struct ScenarioUsage {
     AccountId account{};
-    Earmark earmark{};
+    std::uint16_t has_stock = 0;
+    std::uint16_t answers_stock = 0;
+    float converted = 0;  // Of the money that open orders used, since the last. It has gone back.
+    ByScenario held;      // Beside its budget. The slope is more if its open orders need more.
+    ByScenario open;      // What they lose, and their slope.
 };
 
 // An account's fills at one exchange, at their tokens' charges, as the drop copy has them. It comes
@@ -106,8 +114,10 @@ struct FillUsage {
 // The dearest order since the last report that was refused for want of budget.
 struct Shortage {
     AccountId account{};
-    float cost = 0;  // In money, with the slack that the gateway has.
-    Probes losses{};
+    float cost = 0;  // In money, with what the gateway holds by scenario.
+    InstrumentId instrument{};
+    float slope = 0;
+    std::array<float, 28> losses{};    // By the model's cells, with the worst last.
     std::uint16_t retry_after_ms = 0;  // What the refusal told the caller.
     std::uint16_t waiting = 0;         // Some order is waiting for budget.
 };
@@ -161,17 +171,18 @@ struct BudgetReport {
     std::uint64_t epoch = 0;    // Of the leader that invited it.
     std::uint64_t session = 0;  // Ascending.
     std::uint64_t sequence = 0;
-    std::uint64_t applied = 0;   // How many of the session's updates.
-    std::uint8_t seated = 0;     // It has had an update from this shard, in any session.
-    std::uint8_t asks_late = 0;  // The lender's replies don't come within an order's deadline.
-    std::uint32_t edition = 0;   // Of the contracts that it has.
-    Instant lease_request;       // If set, the gateway's time of asking for a renewal.
-    FeedPlace marked;            // It has reported every debt at prices up to here.
+    std::uint64_t applied = 0;        // How many of the session's updates.
+    std::uint8_t seated = 0;          // It has had an update from this shard, in any session.
+    std::uint8_t asks_late = 0;       // The lender's replies don't come within an order's deadline.
+    std::uint32_t edition = 0;        // Of the contracts that it has.
+    Instant lease_request;            // If set, the gateway's time of asking for a renewal.
+    FeedPlace marked;                 // It has reported every debt at prices up to here.
+    std::uint64_t loans_settled = 0;  // Those by scenario up to this ask are reported, or void.
     std::vector<FillUsage> fills;
     std::vector<Usage> usage;
     std::vector<Shortage> shortages;
     std::vector<ClosingUsage> closings;
-    std::vector<AccountEarmark> earmarks;
+    std::vector<ScenarioUsage> by_scenario;
 };
 
 // Sent only once all that it rests on is saved.
@@ -189,7 +200,7 @@ struct BudgetUpdate {
     std::vector<Rules> rules;  // One, if they have changed.
     std::vector<AccountTerms> terms;
     std::vector<Sheet> sheets;
-    std::vector<AccountSlack> slacks;
+    std::vector<AccountStock> stocks;
     std::vector<Repayment> repayments;
     std::vector<Budget> budgets;
     std::vector<ClosingGrant> closings;

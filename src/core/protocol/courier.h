@@ -12,7 +12,7 @@ namespace headroom {
 
 class Courier {
 public:
-    static constexpr std::size_t body_bytes_max = 64;
+    static constexpr std::size_t body_bytes_max = 576;
 
     virtual ~Courier() = default;
     virtual void send_frame(NodeId to, Frame frame) = 0;
@@ -42,8 +42,7 @@ public:
 private:
     template <class Message>
     static Frame frame_of(const Message& message) {
-        static_assert(std::has_unique_object_representations_v<Message> &&
-                      sizeof message <= body_bytes_max);
+        static_assert(wire::Flat<Message> && sizeof message <= body_bytes_max);
         return {Message::type, {reinterpret_cast<const std::uint8_t*>(&message), sizeof message}};
     }
 };

@@ -3,8 +3,11 @@
 // A loan lets the check run its budget into debt. The leader hears of it from the lender, and a
 // moment later pays that debt with an ordinary grant, whether or not the reply ever arrived. So a
 // lost or repeated message only puts budget on a gateway that has no use for it.
+//
+// A loan by scenario is for one order, and is never repaid. The gateway reports it as its own.
 #pragma once
 
+#include "protocol/by_scenario.h"
 #include "protocol/node.h"
 
 namespace headroom {
@@ -20,15 +23,37 @@ struct LoanAsk {
     Money want;                // Zero in a ping.
 };
 
+// The order can also pass on what it lacks in each scenario. With no `need`, money is no use to it.
+struct ScenarioAsk {
+    static constexpr MessageType type = 107;
+    LoanAsk money;
+    ByScenario lack;
+};
+
 struct LoanReply {
     static constexpr MessageType type = 106;
     std::uint32_t shard = 0;
     AccountId account{};
     Incarnation incarnation{};
     std::uint64_t number = 0;
-    Money amount;  // Zero, or at least the need.
-    Money left;    // What the lender still has for the account.
+    Money amount;  // Zero, at least the need, or a part of a loan by scenario.
+    Money left;    // The money that the lender still has for the account.
+    // After a loan by scenario, the least that is left wherever it lent. After a refusal, what is
+    // there in the scenario that lacked most.
+    float spare = 0;
+    std::uint16_t scenario = 0;
+    std::uint16_t by_scenario = 0;  // All of the lack is lent that the `amount` doesn't cover.
 };
+
+// Leaves of a lack what so much money doesn't cover. Lender and borrower get the same.
+inline void take_out(ByScenario& lack, Money money) {
+    if (money == Money{}) return;
+    const float amount = float_below(to_double(money));
+    const double steps = lack.step > 0 ? amount / lack.step : 0;
+    const auto covered = static_cast<std::uint16_t>(std::min(steps, ByScenario::steps_max));
+    for (std::uint16_t& each : lack.steps) each -= std::min(each, covered);
+    lack.slope = std::max(lack.slope - amount, 0.0F);
+}
 
 // In a BudgetUpdate: so much of its grants pays for loans.
 struct Repayment {

@@ -66,25 +66,24 @@ struct FillsRisen {
     Money amount;
 };
 
-// No gateway holds more of the account's slack than its weight's part of this.
+// Up to version 3, in place of a CeilingSet.
 struct SlackLent {
     AccountId account{};
     Slack slack;
 };
 
-// All that the seat has of it beside its weight's part, until it is reclaimed.
+// Up to version 3: what the seat has beside that, until it is reclaimed.
 struct SlackEarmarked {
     AccountId account{};
     Seat seat = 0;
-    Earmark earmark{};
+    std::array<float, scenarios_max> earmark{};
 };
 
-// The slope that the seat's open orders may have beyond its budget and slack, until it is
-// reclaimed. It takes no room unless the seat is a blind spot.
-struct SlopeNoted {
+// The most that gateways may hold by scenario between them, beside the money in the books.
+struct CeilingSet {
     AccountId account{};
-    Seat seat = 0;
-    Money amount;
+    float slope = 0;
+    Slack money;
 };
 
 struct ClosingMoved {
@@ -266,7 +265,7 @@ using ShardRecord =
                  PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
                  PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
                  SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
-                 SlopeNoted, VenueNamed, CoursesNoted>;
+                 CeilingSet, VenueNamed, CoursesNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

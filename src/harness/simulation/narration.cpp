@@ -1,5 +1,6 @@
 #include "simulation/narration.h"
 
+#include "model/rounded.h"
 #include "protocol/budget.h"
 
 namespace headroom::sim {
@@ -13,9 +14,13 @@ void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
                           amount(filled), exchange);
         }
         for (const Usage& usage : report.usage) {
-            world.narrate("{}: account {} uses {:.2f}, returned {:.2f}, weight {:.2f}", link(),
-                          raw(usage.account), to_double(usage.used), amount(usage.returned),
-                          part_of(usage.weight));
+            world.narrate("{}: account {} uses {:.2f}, returned {:.2f}", link(), raw(usage.account),
+                          to_double(usage.used), amount(usage.returned));
+        }
+        for (const ScenarioUsage& usage : report.by_scenario) {
+            world.narrate("{}: account {} holds up to {:.2f} for {:.2f}, and slope {:.2f}", link(),
+                          raw(usage.account), model::largest(usage.held),
+                          model::largest(usage.open), usage.held.slope);
         }
         for (const Shortage& shortage : report.shortages) {
             world.narrate("{}: account {} wants {:.2f}", link(), raw(shortage.account),
@@ -28,9 +33,9 @@ void narrate_budgets(World& world, NodeId from, NodeId to, Frame frame) {
                           terms.allowance.value(), name_of(terms.stop),
                           terms.reduces != 0 ? " unless it reduces" : "");
         }
-        for (const auto& [account, slack] : update.slacks) {
-            world.narrate("{}: account {} slack up to {:.2f}", link(), raw(account),
-                          slack.step * Slack::steps_max);
+        for (const auto& [account, stock] : update.stocks) {
+            world.narrate("{}: account {} stock up to {:.2f}, slope {:.2f}", link(), raw(account),
+                          model::largest(stock), stock.slope);
         }
         for (const Budget& budget : update.budgets) {
             world.narrate("{}: account {} granted {:.2f}, {} {:.2f}", link(), raw(budget.account),

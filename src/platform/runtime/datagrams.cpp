@@ -100,9 +100,8 @@ private:
 
     [[nodiscard]] Signature signature_of(const Datagram& datagram) const {
         Signature signature;
-        const auto* bytes = reinterpret_cast<const std::uint8_t*>(&datagram);
-        crypto_shorthash_siphashx24(signature.data(), bytes + sizeof signature,
-                                    sizeof datagram - sizeof signature, key_.data());
+        const Bytes rest = datagram.bytes().subspan(sizeof signature);
+        crypto_shorthash_siphashx24(signature.data(), rest.data(), rest.size(), key_.data());
         return signature;
     }
 
@@ -116,11 +115,11 @@ private:
         const Instant sent = now();
         faults_.refresh(sent);
         if (faults_.loses_to(to)) return std::nullopt;
-        Datagram datagram{.sent = sent,
-                          .delay = std::max(faults_.delay_to(to), hop_min_),
-                          .from = self_,
-                          .type = frame.type,
-                          .size = static_cast<std::uint16_t>(frame.body.size())};
+        Datagram datagram({.sent = sent,
+                           .delay = std::max(faults_.delay_to(to), hop_min_),
+                           .from = self_,
+                           .type = frame.type,
+                           .size = static_cast<std::uint16_t>(frame.body.size())});
         std::ranges::copy(frame.body, datagram.body.begin());
         datagram.signature = signature_of(datagram);
         return datagram;
@@ -128,18 +127,19 @@ private:
 
     // Encrypts or decrypts all but the signature, which is the nonce: it is secret-keyed, and
     // differs whenever the rest does. That is the SIV construction, and needs no counter.
-    void toggle_cipher(Datagram& datagram) const {
+    void toggle_cipher(Datagram& datagram, std::size_t size) const {
         std::array<std::uint8_t, crypto_stream_xchacha20_NONCEBYTES> nonce{};
         std::ranges::copy(datagram.signature, nonce.begin());
         auto* rest = reinterpret_cast<std::uint8_t*>(&datagram) + sizeof(Signature);
-        crypto_stream_xchacha20_xor(rest, rest, sizeof datagram - sizeof(Signature), nonce.data(),
+        crypto_stream_xchacha20_xor(rest, rest, size - sizeof(Signature), nonce.data(),
                                     cipher_key_.data());
     }
 
     void transmit(const sockaddr_in& address, Datagram datagram) {
-        toggle_cipher(datagram);
-        sendto(socket_.get(), &datagram, sizeof datagram, 0,
-               reinterpret_cast<const sockaddr*>(&address), sizeof address);
+        const std::size_t size = datagram.bytes().size();
+        toggle_cipher(datagram, size);
+        sendto(socket_.get(), &datagram, size, 0, reinterpret_cast<const sockaddr*>(&address),
+               sizeof address);
     }
 
     // False if nothing has come.
@@ -154,8 +154,11 @@ private:
             const ssize_t size =
                 recvfrom(socket_.get(), &datagram, sizeof datagram, MSG_TRUNC,
                          reinterpret_cast<sockaddr*>(&arrival.source.emplace()), &source_size);
-            if (size != sizeof datagram) return size >= 0;
-            toggle_cipher(datagram);
+            if (std::cmp_less(size, sizeof(DatagramHeader)) ||
+                std::cmp_greater(size, sizeof datagram))
+                return size >= 0;
+            toggle_cipher(datagram, size);
+            if (size != std::ssize(datagram.bytes())) return true;
         }
         if (!is_genuine(datagram)) return true;
         faults_.refresh(seen);

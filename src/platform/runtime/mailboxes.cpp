@@ -41,8 +41,7 @@ void OwnMailboxes::offer(std::uint32_t ledger, const sockaddr_in& address,
                          const Datagram& datagram) {
     if (ledger >= boxes_.size() || datagram.sent - offered_at_[ledger] < offer_interval) return;
     offered_at_[ledger] = datagram.sent;
-    send_offer(socket_.get(), address,
-               {reinterpret_cast<const std::uint8_t*>(&datagram), sizeof datagram}, memory_);
+    send_offer(socket_.get(), address, datagram.bytes(), memory_);
 }
 
 AttendedMailboxes::AttendedMailboxes(std::uint32_t ledger, const sockaddr_in& address)
@@ -66,7 +65,8 @@ void AttendedMailboxes::attend(Instant now,
         const ssize_t size = receive_with_descriptor(
             socket_.get(), {reinterpret_cast<std::uint8_t*>(&datagram), sizeof datagram}, memory);
         if (size < 0) break;
-        if (size == sizeof datagram && is_genuine(datagram)) take_up(datagram.from.index, memory);
+        if (size == std::ssize(datagram.bytes()) && is_genuine(datagram))
+            take_up(datagram.from.index, memory);
     }
     for (const Attended& each : attended_) {
         if (each.box->attended_until.load() - now > attention_span / 2) continue;

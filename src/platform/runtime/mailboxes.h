@@ -13,7 +13,7 @@
 
 namespace headroom::runtime {
 
-struct Datagram {
+struct DatagramHeader {
     std::array<std::uint8_t, 16> signature{};
     // A test's or a benchmark's delay is served at the receiver, as no thread wakes to send late.
     Instant sent;
@@ -22,9 +22,29 @@ struct Datagram {
     MessageType type = 0;
     std::uint16_t size = 0;
     std::uint32_t padding = 0;
-    std::array<std::uint8_t, Courier::body_bytes_max> body{};
 };
-static_assert(std::has_unique_object_representations_v<Datagram>);
+static_assert(std::has_unique_object_representations_v<DatagramHeader>);
+
+// Most bodies are short, so only what is in use is ever copied, signed or sent.
+struct Datagram : DatagramHeader {
+    Datagram() = default;
+    explicit Datagram(const DatagramHeader& header) : DatagramHeader(header) {}
+    Datagram(const Datagram& other) : DatagramHeader(other) { *this = other; }
+    Datagram& operator=(const Datagram& other) {
+        if (this == &other) return *this;
+        DatagramHeader::operator=(other);
+        std::memcpy(body.data(), other.body.data(), bytes().size() - sizeof(DatagramHeader));
+        return *this;
+    }
+
+    [[nodiscard]] Bytes bytes() const {
+        return {reinterpret_cast<const std::uint8_t*>(this),
+                sizeof(DatagramHeader) + std::min<std::size_t>(size, Courier::body_bytes_max)};
+    }
+
+    std::array<std::uint8_t, Courier::body_bytes_max> body;
+};
+static_assert(sizeof(Datagram) == sizeof(DatagramHeader) + Courier::body_bytes_max);
 
 struct Mailbox {
     using Queue = boost::lockfree::spsc_queue<Datagram, boost::lockfree::capacity<127>>;

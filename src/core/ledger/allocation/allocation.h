@@ -19,6 +19,9 @@ struct SeatState {
     float orders = 0;             // The account's recent ones here.
     float free_max = -1;          // As in a Budget.
     float spare_told = NAN;       // The account's, as the gateway now reckons it.
+    Coarse gap_max;               // As in a Budget, while the account is counted whole,
+    Coarse gap_told;              // and what it was last told,
+    bool converts = false;        // if anything.
     bool reported : 1 = false;    // `free` is known.
     bool changed : 1 = false;     // Its budget goes out with the next update.
     bool knows_room : 1 = false;  // It has the sharp advice.
@@ -32,15 +35,13 @@ static_assert(sizeof(SeatState) == 40);
 struct ScenarioSeat {
     Probes open{};
     float overheld = 0;  // As in a Usage.
-    Weight granted = 0;  // A total.
-    Weight weight = 0;   // The most that it may hold.
-    Weight keep = whole_weight;
-    bool recalling = false;
-    bool must_earmark = false;  // That goes out with the recall.
-    bool leans = false;         // Its open orders kept it from meeting the last recall.
-    bool has_slack = false;     // It has been sent the present loan.
-    Total slope_asked;          // As in a Usage,
-    Total slope_noted;          // and in a Budget.
+};
+
+// How much of an account's room moves by scenario.
+enum class Counting : std::uint8_t {
+    money,  // None.
+    slack,  // What some scenarios have beyond the least.
+    whole,  // All, as it is nearly full. Gateways hold by scenario what their open orders use.
 };
 
 // The last split of an account, which stands until something has changed enough.
@@ -56,6 +57,7 @@ struct LastSplit {
 struct Advice {
     std::optional<Probes> plain;  // With no order open.
     Probes sharp{};               // For those that have refused an order which can't fit.
+    ScenarioRoom other;           // The same, where no probe shows that.
     float spare = 0;              // The room, less all open orders.
     float spare_checked = 0;      // What that was when gateways' figures were last checked.
     Instant check_due;
@@ -75,11 +77,12 @@ struct Allocation {
     std::vector<SeatState> seats;
     std::vector<ScenarioSeat> scenario_seats;  // Empty until it is needed.
     bool has_debts = false;
-    bool owes_notes = false;     // Some gateway has asked for slope, and has had no answer.
-    bool is_earmarking = false;  // No weight is granted until all of it is back.
-    Instant refused_at;          // When a gateway was last short.
-    Instant weighed_at;
-    Instant earmarked_at;  // When all weight was last traded for earmarks.
+    Counting counting = Counting::money;
+    // Stocks that could not be granted need this much of the room for money, and of slope.
+    double wanted_money = 0;
+    double wanted_slope = 0;
+    Instant stocks_due;
+    Instant refused_at;  // When a gateway was last short.
     Flow flow;
     Instant flow_at;
     Sample unlearned;
@@ -87,14 +90,12 @@ struct Allocation {
     Wants wants;
     Advice advice;
 
-    // Empty until the gateway has reported to this leader.
-    [[nodiscard]] std::optional<double> weight_of(Seat seat) const {
-        if (seat >= seats.size() || !seats[seat].reported) return std::nullopt;
-        return seat < scenario_seats.size() ? part_of(scenario_seats[seat].weight) : 0;
-    }
     // The least that gateways' open orders lose there.
     [[nodiscard]] double proved_in(std::size_t probe, const AccountBook& book) const {
-        const double needed = open[probe] - overheld - to_double(book.counted_twice);
+        return proved_of(open[probe], book);
+    }
+    [[nodiscard]] double proved_of(double reported, const AccountBook& book) const {
+        const double needed = reported - overheld - to_double(book.counted_twice);
         return std::max(0.0, needed) * (1 - tuning::overcharge_part);
     }
     // The part of `claimed` that is not known to be free.

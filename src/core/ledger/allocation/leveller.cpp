@@ -46,25 +46,24 @@ void Leveller::begin_round(Instant now) {
     }
     const std::size_t expected =
         std::max<std::size_t>(office_.settings.topology.gateways, seated) - seated;
-    const Duration near_max = loans_ == Loans::far ? near_round_trip : far_round_trip;
+    const Duration near_max = roster_.loans == Loans::far ? near_round_trip : far_round_trip;
     const bool is_near = allotments_.has_lender() && sessions_.round_trip() < near_max;
     const Loans loans = allotments_.are_quick(now) ? Loans::quick
                         : is_near                  ? Loans::near
                                                    : Loans::far;
-    if (seats != seats_ || expected != expected_ || loans != loans_) ++roster_;
-    loans_ = loans;
-    seats_.swap(seats);
-    expected_ = expected;
+    Roster roster{std::move(seats), expected, loans};
+    if (roster != roster_) ++rosters_;
+    roster_ = std::move(roster);
 }
 
 void Leveller::on_session(Seat seat, AccountId id, Allocation& allocation) {
     allocation.seats.resize(sessions_.all().size());
     allocation.split.settled = false;
-    allocation.weighed_at = {};
+    allocation.stocks_due = {};
     SeatState& seated = allocation.seats[seat];
     seated.keep = -1;
     seated.recalling = false;
-    if (seat < allocation.scenario_seats.size()) note_scenario_use(seat, {}, true, allocation);
+    note_probes(seat, {}, allocation);
     if (seated.reported) return;
     seated.reported = true;
     set_use(allocation, seat, office_.books.account(id).stake_of(seat), {}, {});
@@ -79,7 +78,7 @@ void Leveller::on_reclaimed(Seat seat, Allocation& allocation) {
     allocation.overheld -= allocation.scenario_seats[seat].overheld;
     const Probes open = std::exchange(allocation.scenario_seats[seat], {}).open;
     for (std::size_t probe = 0; probe < probe_count; ++probe) allocation.open[probe] -= open[probe];
-    allocation.weighed_at = {};
+    allocation.stocks_due = {};
 }
 
 // No recall can reach it. Taken for free, it would seem to be all that the live gateways need.
@@ -91,6 +90,19 @@ void Leveller::write_off_stranded(Allocation& allocation) const {
     }
 }
 
+void Leveller::note_probes(Seat seat, const Usage& usage, Allocation& allocation) {
+    if (seat >= allocation.scenario_seats.size()) {
+        if (usage.open == Probes{}) return;
+        allocation.scenario_seats.resize(sessions_.all().size());
+    }
+    ScenarioSeat& counted = allocation.scenario_seats[seat];
+    for (std::size_t probe = 0; probe < probe_count; ++probe) {
+        allocation.open[probe] += static_cast<double>(usage.open[probe]) - counted.open[probe];
+    }
+    allocation.overheld += static_cast<double>(usage.overheld) - counted.overheld;
+    counted = {usage.open, usage.overheld};
+}
+
 // What has filled is no longer in the seat's use, but was not released either.
 void Leveller::on_fills(Seat seat, const FillUsage& fills, Allocation& allocation) {
     const AccountBook& book = office_.books.account(fills.account);
@@ -98,6 +110,20 @@ void Leveller::on_fills(Seat seat, const FillUsage& fills, Allocation& allocatio
     if (amount == Money{}) return;
     office_.commit(records::FillsReported{fills.account, seat, fills.exchange, amount});
     allocation.seats[seat].used -= static_cast<float>(to_double(amount));
+}
+
+// Nor was what has been converted.
+void Leveller::on_scenario_usage(Instant now, Seat seat, const ScenarioUsage& usage,
+                                 Allocation& allocation) {
+    static const ByScenario nothing;
+    allocation.seats[seat].used -= usage.converted;
+    const Pool* pool = escrow_.pool(usage.account);
+    const Pool::Holder* holder = pool != nullptr ? pool->holder(seat) : nullptr;
+    const ByScenario& before = holder != nullptr ? holder->open : nothing;
+    if (holder != nullptr && usage.converted == 0)
+        allocation.wants.on_opened(seat, before, usage.open);
+    if (largest_fall(before, usage.open) > 0.1 * allocation.flow.mean + 2 * before.step)
+        allocation.advice.released_at = now;
 }
 
 bool Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_first,
@@ -130,7 +156,9 @@ bool Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
         seated.blocked = true;
         allocation.advice.check_due = now;
     }
-    note_scenario_use(seat, usage, is_first, allocation);
+    note_probes(seat, usage, allocation);
+    if (used > Money{} && allocation.counting == Counting::whole && !seated.converts)
+        mark_changed(seat, usage.account, allocation);
     if (usage.recalled != 0) seated.recalling = seated.keep >= 0;
     if (to_double(seated.free) < seated.low) allocation.split.settled = false;
     seated.orders += static_cast<float>(usage.orders);
@@ -144,17 +172,28 @@ bool Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
     return !can_wait;
 }
 
-void Leveller::on_shortage(Instant now, Seat seat, const Shortage& shortage, AccountState& state) {
+void Leveller::on_shortage(Instant now, Seat seat, const Shortage& shortage,
+                           const model::CellMap& cells, AccountState& state) {
     Allocation& allocation = state.allocation;
     allocation.split.settled = false;
     allocation.refused_at = now;
     const Duration hold = std::max<Duration>(wanted_round_trips * sessions_.round_trip(),
                                              2ms * shortage.retry_after_ms);
-    // With slack, an order may fit that costs more than all the money there is.
-    const double largest = std::ranges::max(shortage.losses);
-    const double spare = state.safety.fit.capacity - allocation.used_of(state.safety.fit.claimed);
-    Want want{.seat = seat, .cost = shortage.cost, .losses = shortage.losses};
-    weigh_want(shortage.account, want, state.safety, allocation);
+    const Fit& fit = state.safety.fit;
+    Want want{.seat = seat,
+              .charge = shortage.cost,
+              .slope = shortage.slope,
+              .losses = shortage.losses,
+              .cells = &cells};
+    const double largest = want.worst();
+    double spare = fit.capacity - allocation.used_of(fit.claimed);
+    // By scenario, an order may fit that costs more than all the money there is.
+    if (want.charge > spare * (1 + float_error)) {
+        want.is_by_scenario = true;
+        want.charge = largest;
+        spare =
+            largest * stocker_.times_within_room(shortage.account, state.safety, allocation, want);
+    }
     allocation.wants.on_refusal(now, want, shortage.waiting != 0, allocation.flow,
                                 std::max(spare, 0.0), hold);
     // The ceiling must make way for it in the next review, which comes before learn_flow().
@@ -195,7 +234,7 @@ void Leveller::learn_flow(Instant now, Allocation& allocation) {
 // A debt counts among the claims already, so paying it takes nothing from the pool.
 void Leveller::cover_debts(AccountId id, Allocation& allocation) {
     const AccountBook& book = office_.books.account(id);
-    for (const Seat seat : seats_) {
+    for (const Seat seat : roster_.seats) {
         const Money debt = book.stake_of(seat).debt;
         if (debt == Money{}) continue;
         office_.commit(records::Granted{id, seat, debt});
@@ -204,24 +243,34 @@ void Leveller::cover_debts(AccountId id, Allocation& allocation) {
     allocation.has_debts = false;
 }
 
+bool Leveller::level_stocks(Instant now, AccountId id, AccountState& state) {
+    Allocation& allocation = state.allocation;
+    allocation.wants.expire(now);
+    const Counting before = allocation.counting;
+    const Stocker::Outcome outcome = stocker_.level(now, id, state.safety, allocation);
+    for (const Seat seat : outcome.stocked) mark_changed(seat, id, allocation);
+    if (allocation.counting != before || outcome.lacks_room) tell_gaps(id, allocation);
+    if (allocation.counting != before) level_again(now, id);
+    if (outcome.is_unfinished)
+        level_again(now + (outcome.lacks_room ? sessions_.round_trip() / 4 : calm_wait), id);
+    return outcome.needs_review;
+}
+
 void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allocation) {
     const Fit& fit = safety.fit;
     if (fit.is_sure && allocation.has_debts) cover_debts(id, allocation);
 
-    allocation.wants.expire(now);
-    for (Want& want : allocation.wants.all()) weigh_want(id, want, safety, allocation);
     const WideMicros claimed = office_.books.account(id).claimed;
     const double pool = pool_of(fit, allocation);
     const double leased = fit.claimed - to_double(allocation.allotted);
     safety.wants_pledge = fit.pledged > 0 && pool > 0 && pool > fit.ceiling - leased &&
-                          pool + leased > fit.capacity - fit.pledged;
+                          pool + leased > fit.capacity - fit.with_lender - fit.pledged;
     // The Fit knows nothing of the moves below, and they leave this as it is.
     const double spare = fit.capacity - allocation.used_of(fit.claimed);
     allocation.flow.used_max = std::max(allocation.flow.used_max, fit.capacity - spare);
     if (!split_stands(now, allocation, pool)) split(now, id, fit, allocation, pool);
     restock(id, fit, allocation,
             fit.claimed + to_double(office_.books.account(id).claimed - claimed));
-    level_weights(now, id, safety, allocation);
     advise_plainly(id, safety, allocation);
     advise_sharply(now, id, safety, allocation, spare);
     tell_spare(now, id, fit, allocation, spare + allocation.reserved);
@@ -244,26 +293,6 @@ std::optional<AccountId> Leveller::take_due(Instant now) {
     return place ? std::optional(office_.books.account_at(*place)) : std::nullopt;
 }
 
-double Leveller::note_slope(Seat seat, const Usage& usage, Allocation& allocation) {
-    if (usage.slope_asked == Total{} && usage.slope_returned == Total{}) return 0;
-    const Money before = office_.books.noted_slopes().of(usage.account, seat);
-    const Money amount = std::clamp(usage.slope_asked - usage.slope_returned, Money{}, money_max);
-    if (amount != before) office_.commit(records::SlopeNoted{usage.account, seat, amount});
-    ScenarioSeat& counted = scenario_seat(seat, allocation);
-    counted.slope_asked = usage.slope_asked;
-    allocation.owes_notes = allocation.owes_notes || counted.slope_asked != counted.slope_noted;
-    return std::max(to_double(amount - before), 0.0);
-}
-
-void Leveller::answer_notes(AccountId id, Allocation& allocation) {
-    allocation.owes_notes = false;
-    for (Seat seat = 0; seat < allocation.scenario_seats.size(); ++seat) {
-        ScenarioSeat& counted = allocation.scenario_seats[seat];
-        if (std::exchange(counted.slope_noted, counted.slope_asked) != counted.slope_asked)
-            mark_changed(seat, id, allocation);
-    }
-}
-
 void Leveller::mark_changed(Seat seat, AccountId id, Allocation& allocation) {
     SeatState& seated = allocation.seats[seat];
     if (!seated.changed) sessions_.all()[seat].changed_budgets.push_back(id);
@@ -278,25 +307,22 @@ void Leveller::add_budget(Seat seat, AccountId id, AccountState& state,
     constexpr float any = std::numeric_limits<float>::max();
     const Advice& advice = allocation.advice;
     seated.spare_told = advice.spare;
-    Budget& budget = update.budgets.emplace_back(
-        Budget{.account = id,
-               .keep = std::exchange(seated.keep, -1.0F),
-               .granted = office_.books.account(id).stake_of(seat).granted,
-               .room = seated.knows_room ? advice.sharp
-                                         : advice.plain.value_or(Probes{any, any, any, any}),
-               .watched = seated.watched,
-               .free_max = seated.free_max,
-               .spare_elsewhere =
-                   advice.spare - seated.reserved - static_cast<float>(to_double(seated.free))});
-    if (seat >= allocation.scenario_seats.size()) return;
-    ScenarioSeat& counted = allocation.scenario_seats[seat];
-    budget.weight_granted = counted.granted;
-    budget.slope_noted = counted.slope_noted;
-    budget.weight_keep = std::exchange(counted.keep, whole_weight);
-    budget.earmarks = std::exchange(counted.must_earmark, false);
-    if (counted.weight != 0 && !std::exchange(counted.has_slack, true)) {
-        update.slacks.push_back({id, state.safety.loan ? state.safety.loan->lent() : Slack{}});
-    }
+    seated.converts = allocation.counting == Counting::whole;
+    seated.gap_told = seated.gap_max;
+    update.budgets.push_back(
+        {.account = id,
+         .keep = std::exchange(seated.keep, -1.0F),
+         .granted = office_.books.account(id).stake_of(seat).granted,
+         .room =
+             seated.knows_room ? advice.sharp : advice.plain.value_or(Probes{any, any, any, any}),
+         .other_room = seated.knows_room ? advice.other : ScenarioRoom{},
+         .watched = seated.watched,
+         .gap_max = seated.converts ? static_cast<float>(seated.gap_max.value()) : -1,
+         .free_max = seated.free_max,
+         .spare_elsewhere =
+             advice.spare - seated.reserved - static_cast<float>(to_double(seated.free))});
+    if (const ByScenario* stock = escrow_.take_stock(id, seat))
+        update.stocks.push_back({id, *stock});
 }
 
 }  // namespace headroom::ledger

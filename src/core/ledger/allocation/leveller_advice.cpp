@@ -59,6 +59,40 @@ void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& al
     }
 }
 
+// An order that the probes let pass gets a figure for the scenario in which it lacks most.
+void Leveller::advise_beyond_probes(Instant now, AccountId id, const Safety& safety,
+                                    Allocation& allocation) {
+    Advice& advice = allocation.advice;
+    const Pool* pool = escrow_.pool(id);
+    if (!advice.watching || now < advice.exact_from) {
+        advice.other = {};
+        return;
+    }
+    const model::Losses open = pool != nullptr ? pool->open() : model::Losses{};
+    const auto left_in = [&](std::size_t scenario) {
+        const double proved = allocation.proved_of(open[scenario], office_.books.account(id));
+        return float_above(with_deficit(safety.room.by_scenario()[scenario] - proved, safety));
+    };
+    if (left_in(advice.other.scenario) > advice.other.room) advice.other = {};
+    for (const Want& want : allocation.wants.all()) {
+        bool is_blocked = false;
+        for (std::size_t probe = 0; probe < probe_count; ++probe)
+            is_blocked = is_blocked || want.loss_in(model_.probes[probe]) > advice.sharp[probe];
+        if (is_blocked || !want.is_by_scenario) continue;
+        if (want.loss_in(advice.other.scenario) <= advice.other.room) {
+            const auto lack_in = [&](std::size_t s) { return want.loss_in(s) - left_in(s); };
+            std::uint32_t worst = 0;
+            for (std::uint32_t s = 1; s < scenarios_max; ++s) {
+                if (lack_in(s) > lack_in(worst)) worst = s;
+            }
+            if (lack_in(worst) <= tuning::overcharge_part * want.worst()) continue;
+            advice.other = {(left_in(worst) + want.loss_in(worst)) / 2, worst};
+        }
+        if (!allocation.seats[want.seat].knows_room) mark_changed(want.seat, id, allocation);
+        allocation.seats[want.seat].knows_room = true;
+    }
+}
+
 void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
                               Allocation& allocation, double spare) {
     Advice& advice = allocation.advice;
@@ -66,7 +100,8 @@ void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
     const Flow& flow = allocation.flow;
     const bool was_watching = advice.watching;
     const bool is_short = std::ranges::any_of(allocation.wants.all(), [&](const Want& want) {
-        return want.charge > spare * (1 + float_error);
+        return want.is_by_scenario ? stocker_.times_within_room(id, safety, allocation, want) < 1
+                                   : want.charge > spare * (1 + float_error);
     });
     if (is_short || (was_watching && spare < flow.size_at(3))) advice.watch_until = now + watch_for;
     advice.watching = now < advice.watch_until && safety.fit.has_prices &&
@@ -91,19 +126,23 @@ void Leveller::advise_sharply(Instant now, AccountId id, const Safety& safety,
     for (const Want& want : allocation.wants.all()) {
         if (!advice.watching || now < advice.exact_from) break;
         for (std::size_t probe = 0; probe < probe_count; ++probe) {
-            if (want.losses[probe] <= left[probe] || want.losses[probe] > plain[probe]) continue;
-            if (want.losses[probe] <= advice.sharp[probe]) {
-                advice.sharp[probe] = (left[probe] + want.losses[probe]) / 2;
+            const float loss = want.loss_in(model_.probes[probe]);
+            if (loss <= left[probe] || loss > plain[probe]) continue;
+            if (loss <= advice.sharp[probe]) {
+                advice.sharp[probe] = (left[probe] + loss) / 2;
             }
             if (!allocation.seats[want.seat].knows_room) mark_changed(want.seat, id, allocation);
             allocation.seats[want.seat].knows_room = true;
         }
     }
+    const ScenarioRoom other_before = advice.other;
+    advise_beyond_probes(now, id, safety, allocation);
     for (Seat seat = 0; seat < allocation.seats.size(); ++seat) {
         SeatState& seated = allocation.seats[seat];
         if (!seated.knows_room) continue;
-        if (advice.sharp != before) mark_changed(seat, id, allocation);
-        seated.knows_room = advice.sharp != plain;
+        if (advice.sharp != before || advice.other != other_before)
+            mark_changed(seat, id, allocation);
+        seated.knows_room = advice.sharp != plain || advice.other != ScenarioRoom{};
     }
     set_watches(id, allocation);
 }
@@ -119,13 +158,14 @@ void Leveller::tell_spare(Instant now, AccountId id, const Fit& fit, Allocation&
     if (now < advice.check_due && !(is_slow && has_moved)) return;
     advice.spare_checked = advice.spare;
     advice.check_due = now + check_interval;
-    for (const Seat seat : seats_) {
+    for (const Seat seat : roster_.seats) {
         SeatState& seated = allocation.seats[seat];
         const bool has_blocked = seated.blocked;
         seated.blocked = false;
         if (seated.changed || std::abs(advice.spare - seated.spare_told) <= off) continue;
         if (!has_blocked) {
-            const bool is_likely = seats_.size() <= few_gateways || (is_slow && seated.orders > 0);
+            const bool is_likely =
+                roster_.seats.size() <= few_gateways || (is_slow && seated.orders > 0);
             if (!is_likely || told_until_ > now + 1s) continue;
             told_until_ = std::max(told_until_, now) + telling_cost;
         }
@@ -135,9 +175,9 @@ void Leveller::tell_spare(Instant now, AccountId id, const Fit& fit, Allocation&
 
 // While any gateway blocks by the sharp advice, the ledger must hear of every release.
 void Leveller::set_watches(AccountId id, Allocation& allocation) {
-    for (const Seat seat : seats_) {
+    for (const Seat seat : roster_.seats) {
         SeatState& seated = allocation.seats[seat];
-        // Orders that rest on slack use no money.
+        // Orders that are held by scenario use no money.
         const bool has_orders =
             seated.used > 0 || (seat < allocation.scenario_seats.size() &&
                                 allocation.scenario_seats[seat].open != Probes{});

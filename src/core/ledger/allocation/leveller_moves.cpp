@@ -37,7 +37,8 @@ bool awaits_budget(const Share& share) {
 
 // What may be claimed without breaking the word that gateways have been given.
 double unpledged(const Fit& fit) {
-    return std::min(fit.capacity, std::max(fit.claimed, fit.capacity - fit.pledged));
+    return std::min(fit.capacity,
+                    std::max(fit.claimed, fit.capacity - fit.with_lender - fit.pledged));
 }
 
 double keep_of(const Share& share) { return share.target * (share.is_idle ? idle_keep_part : 1); }
@@ -54,7 +55,7 @@ double Leveller::pool_of(const Fit& fit, const Allocation& allocation) {
     for (const Want& want : allocation.wants.all()) {
         const double charge = want.charge * (1 + float_error);
         const double needed = charge - to_double(allocation.free);
-        if (!want.served || needed > unleased) continue;
+        if (!want.served || want.is_by_scenario || needed > unleased) continue;
         pool = std::max(pool, needed);
         is_awaited = is_awaited || charge > to_double(allocation.seats[want.seat].free);
     }
@@ -67,7 +68,7 @@ bool Leveller::split_stands(Instant now, const Allocation& allocation, double po
     if (pool <= 0 && allocation.free == 0 && allocation.unlearned.orders == 0) return true;
     const LastSplit& last = allocation.split;
     const double spare = std::max(0.0, pool + to_double(allocation.free));
-    return last.settled && last.roster == roster_ && now - allocation.flow_at < stale_after &&
+    return last.settled && last.roster == rosters_ && now - allocation.flow_at < stale_after &&
            pool >= last.pool_min && pool <= last.pool_max &&
            std::abs(spare - last.spare) <= stale_part * last.spare &&
            allocation.unlearned.orders <= 2 * stale_part * allocation.flow.orders_seen;
@@ -75,10 +76,10 @@ bool Leveller::split_stands(Instant now, const Allocation& allocation, double po
 
 // Returns the shares' free budget.
 double Leveller::fill_shares(AccountId id, const Allocation& allocation) {
-    shares_.assign(seats_.size() + expected_, {});
+    shares_.assign(roster_.seats.size() + roster_.expected, {});
     double all_free = 0;
-    for (std::size_t place = 0; place < seats_.size(); ++place) {
-        const SeatState& seated = allocation.seats[seats_[place]];
+    for (std::size_t place = 0; place < roster_.seats.size(); ++place) {
+        const SeatState& seated = allocation.seats[roster_.seats[place]];
         Share& share = shares_[place];
         share.spent = seated.used;
         share.weight = seated.orders;
@@ -86,9 +87,10 @@ double Leveller::fill_shares(AccountId id, const Allocation& allocation) {
         all_free += share.free = to_double(seated.free);
     }
     for (const Want& want : allocation.wants.all()) {
-        const auto found = std::lower_bound(seats_.begin(), seats_.end(), want.seat);
-        if (want.served && found != seats_.end() && *found == want.seat) {
-            Share& share = shares_[found - seats_.begin()];
+        const auto found = std::lower_bound(roster_.seats.begin(), roster_.seats.end(), want.seat);
+        if (want.served && !want.is_by_scenario && found != roster_.seats.end() &&
+            *found == want.seat) {
+            Share& share = shares_[found - roster_.seats.begin()];
             share.wanted = want.charge;
             share.is_idle = false;
             share.has_right = has_right(id, want.seat, Right::trade);
@@ -101,15 +103,17 @@ Leveller::Needs Leveller::set_marks(Allocation& allocation, double spare) const 
     Needs needs{.reserve = spare};
     for (const Share& share : shares_) needs.reserve -= share.target;
     needs.reserve = std::max(needs.reserve, 0.0);
-    for (std::size_t place = 0; place < seats_.size(); ++place) {
+    for (std::size_t place = 0; place < roster_.seats.size(); ++place) {
         const Share& share = shares_[place];
-        SeatState& seated = allocation.seats[seats_[place]];
+        SeatState& seated = allocation.seats[roster_.seats[place]];
         seated.low = static_cast<float>(share.low_mark());
+        seated.gap_max = Coarse::below(share.target);
         seated.free_max =
             allotments_.has_lender() ? static_cast<float>(free_max_targets * share.target) : -1;
         if (!is_low(share)) continue;
         needs.all += share.target - share.free;
-        const bool can_wait = share.wanted == 0 && (share.is_idle || loans_ == Loans::quick) &&
+        const bool can_wait = share.wanted == 0 &&
+                              (share.is_idle || roster_.loans == Loans::quick) &&
                               share.free >= share.low_mark() / 2;
         if (!can_wait) needs.urgent += share.low_mark() - share.free;
     }
@@ -119,19 +123,22 @@ Leveller::Needs Leveller::set_marks(Allocation& allocation, double spare) const 
 void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allocation,
                      double pool) {
     learn_flow(now, allocation);
-    if (seats_.empty()) return;
+    if (roster_.seats.empty()) return;
 
     // The last leader's split knew more than a blind one would.
     const bool inherited = allocation.flow.mean <= 0 && allocation.used_of(fit.claimed) > 1e-3;
-    if (inherited && pool >= 0 && (loans_ == Loans::quick || pool <= to_double(allocation.free)) &&
+    if (inherited && pool >= 0 &&
+        (roster_.loans == Loans::quick || pool <= to_double(allocation.free)) &&
         allocation.wants.all().empty()) {
         return;
     }
     double spare = std::max(pool + fill_shares(id, allocation), 0.0);
     // An account that holds a hair too much must not be left so by rounding.
     if (pool < 0) spare *= 1 - 100 * float_error;
-    policies_.split({spare, seconds_in(sessions_.round_trip()), allocation.flow, loans_}, shares_);
+    policies_.split({spare, seconds_in(sessions_.round_trip()), allocation.flow, roster_.loans},
+                    shares_);
     const Needs needs = set_marks(allocation, spare);
+    if (allocation.counting == Counting::whole) tell_gaps(id, allocation);
     const double dry = allocation.flow.mean > 0 ? dry_part * needs.reserve : 0;
     const double lacking = needs.urgent + dry - pool;
     if (lacking > 0) recall(id, allocation, needs, lacking, pool);
@@ -153,7 +160,7 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     const double step = stale_part / 4 * spare;
     allocation.split = {
         .settled = !is_held_back && allocation.wants.all().empty() && (fit.may_grant() || pool < 0),
-        .roster = roster_,
+        .roster = rosters_,
         .spare = std::max(0.0, pool + to_double(allocation.free)),
         .pool_min = pool < 0     ? pool
                     : pool < dry ? std::max(0.0, pool - step / 4)
@@ -161,6 +168,21 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
         .pool_max = pool < 0        ? pool
                     : needs.all > 0 ? pool + step
                                     : HUGE_VAL};
+}
+
+// Gaps are no free money, so no recall would bring them back.
+void Leveller::tell_gaps(AccountId id, Allocation& allocation) {
+    const Pool* pool = escrow_.pool(id);
+    const bool converts = allocation.counting == Counting::whole;
+    for (const Seat seat : roster_.seats) {
+        SeatState& seated = allocation.seats[seat];
+        if (allocation.wanted_money > 0) seated.gap_max = {};
+        const bool holds = seated.used > 0 || (pool != nullptr && pool->holder(seat) != nullptr);
+        const bool keeps_too_much =
+            converts && seated.gap_told.value() > 3 * seated.gap_max.value();
+        if (holds && (seated.converts != converts || keeps_too_much))
+            mark_changed(seat, id, allocation);
+    }
 }
 
 // It recalls at least `least`, and up to all that is needed, which keeps recalls rare. The largest
@@ -177,7 +199,7 @@ void Leveller::recall(AccountId id, Allocation& allocation, const Needs& needs, 
     }
     gaps_.clear();
     double coming = 0;
-    for (std::size_t place = 0; place < seats_.size(); ++place) {
+    for (std::size_t place = 0; place < roster_.seats.size(); ++place) {
         const Share& share = shares_[place];
         const double worthwhile =
             pressing
@@ -186,7 +208,7 @@ void Leveller::recall(AccountId id, Allocation& allocation, const Needs& needs, 
         // A grant rounds up and a recall down, so recalling that rounding would call for the next.
         const double rounding = pressing ? 0 : float_error * (share.free + 2);
         if (share.free - share.target <= std::max(worthwhile, rounding)) continue;
-        if (allocation.seats[seats_[place]].recalling) {
+        if (allocation.seats[roster_.seats[place]].recalling) {
             coming += share.free - keep_of(share);
         } else {
             gaps_.push_back({.amount = share.free - keep_of(share), .place = place});
@@ -198,10 +220,10 @@ void Leveller::recall(AccountId id, Allocation& allocation, const Needs& needs, 
     for (const Gap& gap : gaps_) {
         if (coming >= most || (coming >= least && gap.amount < large)) break;
         coming += gap.amount;
-        SeatState& seated = allocation.seats[seats_[gap.place]];
+        SeatState& seated = allocation.seats[roster_.seats[gap.place]];
         seated.keep = static_cast<float>(keep_of(shares_[gap.place]) * (1 - 10 * float_error));
         seated.recalling = true;
-        mark_changed(seats_[gap.place], id, allocation);
+        mark_changed(roster_.seats[gap.place], id, allocation);
     }
 }
 
@@ -211,7 +233,7 @@ Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, Money un
                       Money kept) {
     gaps_.clear();
     double needed = 0;
-    for (std::size_t place = 0; place < seats_.size(); ++place) {
+    for (std::size_t place = 0; place < roster_.seats.size(); ++place) {
         const Share& share = shares_[place];
         if (!is_low(share)) continue;
         needed += share.target - share.free;
@@ -230,13 +252,13 @@ Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, Money un
         unclaimed += allotments_.take_back(id, allocation, std::min(due, at_hand) - unclaimed);
         const Money amount = std::min({due, at_hand, unclaimed});
         if (amount <= Money{}) break;
-        office_.commit(records::Granted{id, seats_[place], amount});
+        office_.commit(records::Granted{id, roster_.seats[place], amount});
         pool -= amount;
         unclaimed -= amount;
         allocation.free += amount.micros;
-        allocation.seats[seats_[place]].free += amount;
+        allocation.seats[roster_.seats[place]].free += amount;
         share.free += to_double(amount);
-        mark_changed(seats_[place], id, allocation);
+        mark_changed(roster_.seats[place], id, allocation);
     }
     return pool;
 }

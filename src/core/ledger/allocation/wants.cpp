@@ -19,15 +19,15 @@ bool repeats(const Want& earlier, const Want& refusal) {
            std::abs(refusal.charge - earlier.charge) < 0.005 * refusal.charge;
 }
 
-// Its cost in money changes with each move of weight, and its losses don't.
-int repeats_after(const Want& earlier, const Want& refusal) {
-    const float worst = std::ranges::max(refusal.losses);
-    const bool is_same = earlier.seat == refusal.seat &&
-                         std::abs(worst - std::ranges::max(earlier.losses)) < 0.02 * worst;
-    return is_same ? std::min(earlier.repeats + 1, 2) : 0;
-}
-
 }  // namespace
+
+model::RoughLosses Want::by_scenario() const {
+    model::RoughCells by_cell{};
+    std::ranges::copy(losses, by_cell.begin());
+    model::RoughLosses all{};
+    model::add(all, by_cell, *cells);
+    return all;
+}
 
 void Wants::on_refusal(Instant now, const Want& refusal, bool waiting, const Flow& flow,
                        double spare, Duration hold) {
@@ -43,10 +43,7 @@ void Wants::on_refusal(Instant now, const Want& refusal, bool waiting, const Flo
         return;
     }
 
-    const int count =
-        std::max(repeats_after(*want, refusal), repeats_after(last_expired_, refusal));
     *want = refusal;
-    want->repeats = count;
     want->until = want->promised_until = now + hold;
     if (!fits && !waiting) return;
     for (Want& other : wants_) {
@@ -69,23 +66,20 @@ void Wants::on_refusal(Instant now, const Want& refusal, bool waiting, const Flo
 
 void Wants::on_spent(records::Seat seat, double amount) {
     std::erase_if(wants_, [&](const Want& want) {
-        if (want.seat != seat || amount <= 0.9 * want.charge) return false;
+        if (want.seat != seat || want.is_by_scenario || amount <= 0.9 * want.charge) return false;
         if (amount < 1.1 * want.charge) paid_until_ -= want.vain;
         return true;
     });
 }
 
-void Wants::on_opened(records::Seat seat, const Probes& before, const Probes& after) {
-    const double grown = std::ranges::max(after) - std::ranges::max(before);
-    const auto reset = [&](Want& want) {
-        if (grown > 0.5 * std::ranges::max(want.losses)) want.repeats = 0;
-    };
-    std::ranges::for_each(wants_, reset);
-    reset(last_expired_);
+void Wants::on_opened(records::Seat seat, const ByScenario& before, const ByScenario& after) {
     std::erase_if(wants_, [&](const Want& want) {
-        const std::size_t worst = std::ranges::max_element(want.losses) - want.losses.begin();
-        return want.seat == seat && want.weight_wanted > 0 &&
-               after[worst] - before[worst] > 0.9 * want.losses[worst];
+        if (want.seat != seat) return false;
+        const model::RoughLosses losses = want.by_scenario();
+        const auto unopened = [&](std::size_t s) { return losses[s] + before[s] - after[s]; };
+        if (model::most_of(unopened) > 0.1 * want.worst()) return false;
+        paid_until_ -= want.vain;
+        return true;
     });
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ledger/allocation/flow.h"
+#include "model/losses.h"
 #include "records/shard_records.h"
 
 namespace headroom::ledger {
@@ -17,18 +18,18 @@ namespace headroom::ledger {
 struct Want {
     records::Seat seat = 0;
     bool served = false;
-    double cost = 0;  // In money, with the slack that the gateway had.
-    Probes losses{};
-    double weight = -1;  // The part of the slack that it had.
-    double charge = 0;   // In money, once it has this part of the slack:
-    double weight_wanted = 0;
+    bool is_by_scenario = false;  // No money that the account has would let it pass.
+    double charge = 0;            // That money or, by scenario, its worst loss.
+    float slope = 0;
+    decltype(Shortage::losses) losses{};
+    const model::CellMap* cells = nullptr;
     Duration vain{};  // Of the allowance for vain gathering. It comes back if the retry does.
     Instant promised_until;
-    Instant until;    // It may stay longer than promised, while no other gateway is short.
-    int repeats = 0;  // Of the same order, while the account's others have hardly grown.
+    Instant until;  // It may stay longer than promised, while no other gateway is short.
 
-    // Somebody is after just this order, and trading slack for earmarks holds up no others.
-    [[nodiscard]] bool is_pressing() const { return (served && vain == Duration{}) || repeats > 1; }
+    [[nodiscard]] float worst() const { return losses[model::worst_cell]; }
+    [[nodiscard]] float loss_in(std::size_t scenario) const { return losses[(*cells)[scenario]]; }
+    [[nodiscard]] model::RoughLosses by_scenario() const;
 };
 
 class Wants {
@@ -38,8 +39,8 @@ public:
                     Duration hold);
     // The seat's use has grown by `amount`, which may be the retry.
     void on_spent(records::Seat seat, double amount);
-    // The same for an order that rests on slack, and so shows only in the probes.
-    void on_opened(records::Seat seat, const Probes& before, const Probes& after);
+    // The same by scenario.
+    void on_opened(records::Seat seat, const ByScenario& before, const ByScenario& after);
     void expire(Instant now);
 
     // At most one for each seat.

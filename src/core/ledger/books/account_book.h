@@ -80,8 +80,8 @@ struct AccountBook {
     WideMicros claimed = 0;     // That, and the stakes' claims.
     WideMicros in_transit = 0;  // These two are sums over the stakes.
     WideMicros counted_twice = 0;
-    std::vector<FillTotals> fills;  // By seat and exchange, ascending.
-    Slack slack_lent;
+    std::vector<FillTotals> fills;       // By seat and exchange, ascending.
+    Slack ceiling;                       // As in a CeilingSet.
     std::vector<ClosingStake> closings;  // By key, ascending.
     std::vector<Lot> resting;            // By seat, instrument and side, ascending.
 

@@ -122,8 +122,11 @@ void Books::apply(const records::FillsReported& record) {
     add_fills(record.account, record.seat, record.exchange, record.amount, {});
 }
 
-void Books::apply(const records::SlackLent& record) {
-    edit(record.account).slack_lent = record.slack;
+void Books::apply(const records::SlackLent& record) { edit(record.account).ceiling = record.slack; }
+
+void Books::apply(const records::CeilingSet& record) {
+    edit(record.account).ceiling = record.money;
+    ceilings_.take(record);
 }
 
 void Books::apply(const records::MarksNoted& record) {

@@ -10,10 +10,9 @@
 #include <set>
 
 #include "ledger/books/account_book.h"
+#include "ledger/books/ceilings.h"
 #include "ledger/books/command_log.h"
-#include "ledger/books/earmarks.h"
 #include "ledger/books/noted_figures.h"
-#include "ledger/books/noted_slopes.h"
 
 namespace headroom::ledger {
 
@@ -103,8 +102,8 @@ public:
     void apply(const records::FillsReported& record);
     void apply(const records::FillsRisen& record);
     void apply(const records::SlackLent& record);
-    void apply(const records::SlackEarmarked& record) { earmarks_.take(record); }
-    void apply(const records::SlopeNoted& record) { noted_slopes_.take(record); }
+    void apply(const records::SlackEarmarked& record) { ceilings_.take(record); }
+    void apply(const records::CeilingSet& record);
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
     void apply(const records::VenueNamed& /*record*/) {}
@@ -186,8 +185,7 @@ public:
     [[nodiscard]] const std::vector<Holder>& holders() const { return state_.holders; }
     [[nodiscard]] std::optional<Seat> seat_of(Incarnation incarnation) const;
     [[nodiscard]] bool was_reclaimed(Incarnation incarnation) const;
-    [[nodiscard]] const Earmarks& earmarks() const { return earmarks_; }
-    [[nodiscard]] const NotedSlopes& noted_slopes() const { return noted_slopes_; }
+    [[nodiscard]] const Ceilings& ceilings() const { return ceilings_; }
     [[nodiscard]] const NotedMarks& noted_marks() const { return noted_marks_; }
     [[nodiscard]] const NotedVolatilities& noted_volatilities() const {
         return noted_volatilities_;
@@ -289,8 +287,7 @@ private:
     // By retired instrument: its underlying's price when positions in it were settled.
     std::map<InstrumentId, Price> final_prices_;
     std::set<InstrumentId> just_split_;  // Stocks.
-    Earmarks earmarks_;
-    NotedSlopes noted_slopes_;
+    Ceilings ceilings_;
     NotedMarks noted_marks_;
     NotedVolatilities noted_volatilities_;
     NotedFigures noted_figures_;

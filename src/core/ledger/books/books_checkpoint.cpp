@@ -69,7 +69,7 @@ struct Doubts {
 
 // Version 3 ended before this.
 struct Since4 {
-    std::vector<records::SlopeNoted> slopes;
+    Ceilings::Stored ceilings;
     Cutoffs cutoffs;
     records::CoursesNoted courses;
 };
@@ -149,11 +149,11 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
     wire::put(out, Postscript{noted_figures_.beliefs, pairs_of(noted_figures_.followed),
                               pairs_of(noted_figures_.outlived), noted_figures_.doubted_closes,
                               unconfirmed_growth_});
-    wire::put(out, earmarks_.all());
+    wire::put(out, std::vector<records::SlackEarmarked>{});
     wire::put(out, Afterword{pairs_of(noted_figures_.at_close), pairs_of(noted_figures_.guesses)});
     wire::put(out, Doubts{pairs_of(noted_figures_.interims),
                           {noted_figures_.suspects.begin(), noted_figures_.suspects.end()}});
-    wire::put(out, Since4{noted_slopes_.all(), standing_.cutoffs, noted_figures_.all_courses()});
+    wire::put(out, Since4{ceilings_.stored(), standing_.cutoffs, noted_figures_.all_courses()});
     return true;
 }
 
@@ -176,8 +176,8 @@ bool Books::restore_current(Bytes bytes, bool is_v2) {
     if (!bytes.empty() && !wire::take(bytes, doubts)) return false;
     Since4 since_4;
     if ((!bytes.empty() && !wire::take(bytes, since_4)) || !bytes.empty()) return false;
-    for (const records::SlopeNoted& each : since_4.slopes) noted_slopes_.take(each);
-    for (const records::SlackEarmarked& each : earmarks) earmarks_.take(each);
+    ceilings_.take(since_4.ceilings);
+    for (const records::SlackEarmarked& each : earmarks) ceilings_.take(each);
     noted_figures_ = {last.beliefs,
                       {last.followed.begin(), last.followed.end()},
                       {last.outlived.begin(), last.outlived.end()},

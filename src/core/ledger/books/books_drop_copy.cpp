@@ -234,8 +234,7 @@ void Books::close_login(std::uint32_t exchange, Incarnation incarnation) {
         return;
     }
     for (AccountBook& book : state_.accounts) book.adopt(*seat, incarnation);
-    earmarks_.on_reclaimed(*seat);
-    noted_slopes_.on_reclaimed(*seat);
+    ceilings_.on_reclaimed(*seat);
     holder = {};
     seats_.erase(incarnation);
     auto& reclaimed = state_.reclaimed;

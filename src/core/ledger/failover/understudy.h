@@ -22,7 +22,7 @@ public:
         if constexpr (is_one_of<Record, Joined, Granted, Allotted, Reported, FillsReported,
                                 FillsRisen, SlackLent, SlackEarmarked, GivenUp, Sealed, MarksNoted,
                                 VolatilitiesNoted, BeliefsNoted, InterimsNoted, SuspicionNoted,
-                                GuessesNoted, StocksFollowed, SlopeNoted, VenueNamed>) {
+                                GuessesNoted, StocksFollowed, CeilingSet, VenueNamed>) {
             return true;
         } else if constexpr (is_one_of<Record, ClosingMoved>) {
             if (record.key.right >= Right::cover) forget(record.key.account);

@@ -23,6 +23,7 @@ public:
     Allotments& operator=(const Allotments&) = delete;
 
     [[nodiscard]] bool has_lender() const { return till_ != nullptr; }
+    [[nodiscard]] Till* till() const { return till_; }
     // Most gateways can expect a loan within an order's deadline.
     [[nodiscard]] bool are_quick(Instant now) const;
 

@@ -14,11 +14,18 @@ Lender::Lender(const Settings& settings, std::size_t founding_accounts, std::uin
 }
 
 bool Lender::serve(Courier& courier) {
-    const std::optional<LoanAsk> ask = courier.receive<LoanAsk>();
-    if (!ask) return false;
-    const auto till = tills_.find(ask->shard);
-    if (till == tills_.end()) return true;
-    if (const std::optional<LoanReply> reply = till->second.lend(*ask)) courier.answer(*reply);
+    const std::optional<Frame> frame = courier.receive_frame();
+    if (!frame) return false;
+    const auto answer = [&](const LoanAsk& ask, const ByScenario* lack) {
+        const auto till = tills_.find(ask.shard);
+        if (till == tills_.end()) return;
+        if (const auto reply = till->second.lend(ask, lack)) courier.answer(*reply);
+    };
+    if (frame->type == LoanAsk::type) {
+        if (const auto ask = wire::decode<LoanAsk>(frame->body)) answer(*ask, nullptr);
+    } else if (frame->type == ScenarioAsk::type) {
+        if (const auto ask = wire::decode<ScenarioAsk>(frame->body)) answer(ask->money, &ask->lack);
+    }
     return true;
 }
 

@@ -8,6 +8,12 @@ namespace {
 
 // If the leader is this far behind, the lender stops.
 constexpr std::size_t loans_unbooked_max = 1 << 15;
+constexpr std::size_t scenario_loans_unbooked_max = 1 << 11;
+// Money is cheaper to account for, and serves the next orders too. So it is lent while there is so
+// many times the need.
+constexpr int ample_needs = 4;
+// The leader's thread may have lost its core, and other accounts' orders are waiting.
+constexpr int lock_tries = 512;
 
 // Some is always left, since the next order may come to any gateway.
 Money amount_for(const LoanAsk& ask, Money cash) {
@@ -17,18 +23,32 @@ Money amount_for(const LoanAsk& ask, Money cash) {
     return ask.need + std::min(wished, beyond);
 }
 
+// The most that is missing in any scenario, and where.
+std::pair<float, std::uint16_t> scarcest(const ByScenario& lack, const model::RoughLosses& spare) {
+    const float most = model::most_of([&](std::size_t s) { return lack[s] - spare[s]; });
+    std::uint16_t scenario = 0;
+    while (most > 0 && scenario + 1U < scenarios_max && lack[scenario] - spare[scenario] < most)
+        ++scenario;
+    return {most, scenario};
+}
+
 }  // namespace
 
 Till::Till(std::uint32_t shards, std::size_t accounts_max)
     : shards_(shards),
       cash_(accounts_max / shards + 1),
       loans_(std::min(loans_unbooked_max, 256 * cash_.size())),
+      drawer_places_(cash_.size()),
+      scenario_loans_(std::min(scenario_loans_unbooked_max, 64 * cash_.size())),
       askers_(gateways_max) {}
 
 void Till::open(std::uint64_t epoch) {
     const std::lock_guard lock(term_mutex_);
     for (auto& cash : cash_) cash.store(0);
     loans_.reset();
+    for (auto& place : drawer_places_) place.store(nullptr);
+    drawers_.clear();
+    scenario_loans_.reset();
     epoch_.store(epoch);
 }
 
@@ -41,8 +61,58 @@ Money Till::take(AccountId account, Money most) {
     return {std::min(seen, most.micros)};
 }
 
+Drawer& Till::drawer_of(AccountId account) {
+    std::atomic<Drawer*>& place = drawer_places_[raw(account) / shards_];
+    if (place.load(std::memory_order_relaxed) == nullptr) place.store(&drawers_.emplace_back());
+    return *place.load(std::memory_order_relaxed);
+}
+
+Money Till::lend_money(const LoanAsk& ask) {
+    auto& cash = cash_of(ask.account);
+    std::int64_t seen = cash.load();
+    Money amount;
+    do {
+        amount = loans_.write_available() == 0 ? Money{} : amount_for(ask, Money{seen});
+    } while (amount != Money{} && !cash.compare_exchange_weak(seen, seen - amount.micros));
+    if (amount != Money{}) loans_.push({ask.incarnation, ask.account, amount});
+    return amount;
+}
+
+// Money makes up what the drawer lacks.
+void Till::lend_by_scenario(const LoanAsk& ask, const ByScenario& lack, Drawer& drawer,
+                            LoanReply& reply) {
+    std::unique_lock lock(drawer.mutex, std::defer_lock);
+    for (int tries = 0; tries < lock_tries && !lock.try_lock(); ++tries) continue;
+    if (!lock || scenario_loans_.write_available() == 0) {
+        reply.amount = lend_money(ask);
+        return;
+    }
+    const auto [most, scenario] = scarcest(lack, drawer.spare);
+    if (const float missing = std::max(most, lack.slope - drawer.slope); !(missing <= 0)) {
+        reply.scenario = scenario;
+        reply.spare = most > 0 ? drawer.spare[scenario] : -1;
+        LoanAsk rest = ask;
+        rest.need = rest.want = std::min(ask.need, money_above(missing * (1 + 1e-5) + lack.step));
+        reply.amount = lend_money(rest);
+        if (reply.amount == Money{} || reply.amount == ask.need) return;
+    }
+    ScenarioLoan loan{ask.incarnation, ask.number, ask.account, lack};
+    take_out(loan.amounts, reply.amount);
+    const ByScenario& lent = loan.amounts;
+    drawer.fill([&](std::size_t s) { return (drawer.spare[s] - lent[s]) * (1 - 0x1p-23F); },
+                float_below(drawer.slope - lent.slope));
+    ++drawer.loans;
+    scenario_loans_.push(loan);
+    reply.by_scenario = 1;
+    reply.spare = -model::most_of([&](std::size_t s) {
+        const float left = drawer.spare[s];
+        return lent[s] > 0 ? -left : -HUGE_VALF;
+    });
+    if (reply.spare == HUGE_VALF) reply.spare = 0;
+}
+
 // The leader can hear of a loan before the gateway does, and so before any report of its use.
-std::optional<LoanReply> Till::lend(const LoanAsk& ask) {
+std::optional<LoanReply> Till::lend(const LoanAsk& ask, const ByScenario* lack) {
     const std::lock_guard lock(term_mutex_);
     Asker& asker = askers_[gateway_of(ask.incarnation)];
     if (!is_open() || ask.epoch != epoch_.load() ||
@@ -51,20 +121,21 @@ std::optional<LoanReply> Till::lend(const LoanAsk& ask) {
     }
     asker = {ask.incarnation, ask.number};
     LoanReply reply{ask.shard, ask.account, ask.incarnation, ask.number};
-    if (ask.need < Money{} || ask.want <= Money{} || raw(ask.account) % shards_ != ask.shard ||
+    if (ask.need < Money{} || ask.want < Money{} || raw(ask.account) % shards_ != ask.shard ||
         raw(ask.account) / shards_ >= cash_.size()) {
         return reply;
     }
 
-    auto& cash = cash_of(ask.account);
-    std::int64_t seen = cash.load();
-    Money amount;
-    do {
-        amount = loans_.write_available() == 0 ? Money{} : amount_for(ask, Money{seen});
-    } while (amount != Money{} && !cash.compare_exchange_weak(seen, seen - amount.micros));
-    if (amount != Money{}) loans_.push({ask.incarnation, ask.account, amount});
-    reply.amount = amount;
-    reply.left = Money{seen} - amount;
+    const auto& cash = cash_of(ask.account);
+    Drawer* drawer = drawer_places_[raw(ask.account) / shards_].load();
+    const bool is_ample = ask.need != Money{} && cash.load() / ample_needs >= ask.need.micros;
+    reply.spare = lack != nullptr ? -1 : HUGE_VALF;
+    if (lack != nullptr && drawer != nullptr && !is_ample) {
+        lend_by_scenario(ask, *lack, *drawer, reply);
+    } else {
+        reply.amount = lend_money(ask);
+    }
+    reply.left = Money{cash.load()};
     return reply;
 }
 

@@ -1,4 +1,4 @@
-// The money that a shard's lender can lend, shared between its thread and the leader's.
+// What a shard's lender can lend, shared between its thread and the leader's.
 //
 // The leader puts in only what the journal already counts as gone, so a loan needs no sync. Either
 // side may take money out at any time, and whoever takes it owns it.
@@ -6,9 +6,11 @@
 
 #include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
+#include <deque>
 #include <mutex>
 #include <vector>
 
+#include "model/losses.h"
 #include "protocol/loan.h"
 
 namespace headroom::ledger {
@@ -17,6 +19,34 @@ struct Loan {
     Incarnation incarnation{};
     AccountId account{};
     Money amount;
+};
+
+struct ScenarioLoan {
+    Incarnation incarnation{};
+    std::uint64_t number = 0;  // Of its ask.
+    AccountId account{};
+    ByScenario amounts;
+};
+
+// What can be lent of one account by scenario.
+struct Drawer {
+    std::mutex mutex;  // Nobody holds it for more than a pass or two over the scenarios.
+    std::uint64_t loans = 0;
+    std::uint64_t loans_booked = 0;  // The leader's own.
+    float slope = 0;
+    model::RoughLosses spare{};
+
+    template <class Amount>
+    void fill(Amount amount, float slope_spare) {
+        slope = std::max(slope_spare, 0.0F);
+        model::for_scenarios(
+            [this, amount](std::size_t s) { spare[s] = std::max(amount(s), 0.0F); });
+    }
+    template <class Amount>
+    void keep_within(Amount most, float slope_max = HUGE_VALF) {
+        fill([this, most](std::size_t s) { return std::min(spare[s], most(s)); },
+             std::min(slope, slope_max));
+    }
 };
 
 class Till {
@@ -29,9 +59,16 @@ public:
     void put(AccountId account, Money amount);
     [[nodiscard]] Money take(AccountId account, Money most);
     [[nodiscard]] bool next_loan(Loan& loan) { return loans_.pop(loan); }
+    // It is made when it is first needed.
+    Drawer& drawer_of(AccountId account);
+    template <class Visit>
+    void take_scenario_loans(Visit visit) {
+        scenario_loans_.consume_all(visit);
+    }
 
     // For the lender. Empty if the ask is for another term, or is not its gateway's latest.
-    [[nodiscard]] std::optional<LoanReply> lend(const LoanAsk& ask);
+    [[nodiscard]] std::optional<LoanReply> lend(const LoanAsk& ask,
+                                                const ByScenario* lack = nullptr);
     [[nodiscard]] bool is_open() const { return epoch_.load(std::memory_order_relaxed) != 0; }
 
 private:
@@ -42,11 +79,18 @@ private:
 
     std::atomic<std::int64_t>& cash_of(AccountId account) { return cash_[raw(account) / shards_]; }
 
+    Money lend_money(const LoanAsk& ask);
+    void lend_by_scenario(const LoanAsk& ask, const ByScenario& lack, Drawer& drawer,
+                          LoanReply& reply);
+
     const std::uint32_t shards_;
     std::mutex term_mutex_;  // A loan belongs to one term. The leader takes it only between two.
     std::atomic<std::uint64_t> epoch_{0};
     std::vector<std::atomic<std::int64_t>> cash_;
     boost::lockfree::spsc_queue<Loan> loans_;
+    std::deque<Drawer> drawers_;
+    std::vector<std::atomic<Drawer*>> drawer_places_;
+    boost::lockfree::spsc_queue<ScenarioLoan> scenario_loans_;
     std::vector<Asker> askers_;  // By gateway.
 };
 

@@ -8,23 +8,29 @@ namespace headroom::ledger {
 
 using namespace tuning;
 
-double Limits::Case::left(SlackLoan::Capacity capacity) const {
-    return std::min(capacity.all - safety.room.drift(), to_double(money_max)) - claimed;
+double Limits::Case::left() const {
+    return std::min(safety.capacity.all - safety.room.drift(), to_double(money_max)) - claimed;
 }
 
-// An order that can't deepen the account's own deficit has room. A move that all scenarios share
-// changes nothing about that, but the drift can't tell which part is shared.
-double Limits::Case::left_where_lent(SlackLoan::Capacity capacity) const {
+// A move that all scenarios share changes nothing about the account's own deficit, but the drift
+// can't tell which part is shared.
+double Limits::Case::taken_in_stop() const {
     const Room& room = safety.room;
-    const double drift = own_deficit() > 0 ? std::max(room.drift(), room.doubt()) : room.drift();
-    return capacity.where_lent + own_deficit() - drift - claimed;
+    const double depth = safety.own_deficit();
+    return (depth > 0 ? std::max(room.drift(), room.doubt()) : room.drift()) + claimed - depth;
 }
 
-double Limits::Case::spare() const {
-    return safety.least - safety.room.drift() - allocation.used_of(claimed);
+double Limits::Case::left_where_stocked() const {
+    return safety.capacity.where_stocked - taken_in_stop();
 }
 
-void Limits::begin_round() { holdings_left_ = holdings_valued_per_call; }
+double Limits::Case::spare() const { return left() + claimed - allocation.used_of(claimed); }
+
+void Limits::begin_round(Instant now) {
+    holdings_left_ = holdings_valued_per_call;
+    knows_all_terms_ = knows_all_terms_ || sessions_.confirmed_version() != 0;
+    loans_are_quick_ = allotments_.are_quick(now);
+}
 
 void Limits::on_run(records::RunCompleted run, Safety& safety) {
     safety.pending_run = std::move(run);
@@ -67,8 +73,7 @@ void Limits::on_fills(Seat seat, const FillUsage& fills) const {
 
 bool Limits::is_waiting(const Safety& safety) {
     const bool is_unsure = !safety.fit.is_open && safety.terms.stop == Reason::none;
-    return safety.step == Step::frozen || is_unsure || safety.fit.awaits_pledge ||
-           safety.slope_wanted > 0 || (safety.loan && !safety.loan->is_confirmed());
+    return safety.step == Step::frozen || is_unsure || safety.fit.awaits_pledge;
 }
 
 double Limits::claimed_of(AccountId id, const AccountState& state) const {
@@ -109,11 +114,10 @@ bool Limits::is_worth_valuing(const Case& each) const {
     const Safety& safety = each.safety;
     const Room& room = safety.room;
     if ((room.doubt() == 0 && !room.has_new_fills()) || holdings_left_ <= 0) return false;
-    const double left = each.left(safety.capacities.now) + each.excused;
-    const bool would_stop =
-        safety.terms.stop == Reason::none
-            ? left < 0
-            : safety.terms.reduces != 0 && each.left_where_lent(safety.capacities.now) < 0;
+    const double left = each.left() + each.excused;
+    const bool would_stop = safety.terms.stop == Reason::none
+                                ? left < 0
+                                : safety.terms.reduces != 0 && each.left_where_stocked() < 0;
     // Gateways are waiting for the word on a look, and the account has a turn soon anyway.
     if (would_stop || each.is_for_look) return would_stop;
     const Duration age = each.now - safety.valued_at;
@@ -124,14 +128,20 @@ bool Limits::is_worth_valuing(const Case& each) const {
 
 void Limits::sum_up(Case& each) const {
     Safety& safety = each.safety;
-    if (!std::exchange(safety.needs_summing, false)) return;
     const model::Losses& room = safety.room.by_scenario();
-    safety.least = model::least(room);
-    safety.earmarked = office_.books.earmarks().largest(each.id);
-    const SlackLoan::Capacity plain{safety.least, HUGE_VAL};
-    safety.capacities = safety.loan ? safety.loan->capacities(room, each.book.slack_lent,
-                                                              safety.lagging, earmarked_in(each.id))
-                                    : SlackLoan::Capacities{plain, plain};
+    const bool is_new = std::exchange(safety.needs_summing, false);
+    if (is_new) {
+        safety.least = model::least(room);
+        safety.most = model::most_of([&](std::size_t s) { return room[s]; });
+        escrow_.on_new_room(each.id);
+    }
+    const Pool* pool = escrow_.pool(each.id);
+    if (pool == nullptr) {
+        safety.capacity = {safety.least};
+        return;
+    }
+    escrow_.tighten(each.id, room, each.taken_in_stop() + kindest_terms(safety).allowance);
+    if (escrow_.take_change(each.id) || is_new) safety.capacity = pool->capacity(room);
 }
 
 void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occasion) {
@@ -154,7 +164,6 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
         (occasion == Occasion::levelling && safety.room.has_new_guesses(marks_))) {
         value(each);
     }
-    follow_loan(each);
     sum_up(each);
     make_way(each, state.allocation);
     if ((safety.least < 0 && safety.room.has_new_fills()) || is_worth_valuing(each)) {
@@ -164,20 +173,20 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     }
     // The last leader's terms may have had any allowance that is not yet due for a cut.
     if (safety.stop_version == 0 && book.claimed != 0) {
-        safety.pledge = {
-            .allowance = std::max(0.0, each.left(safety.capacities.sure)) / allowance_spare_min,
-            .version = sessions_.next_version()};
+        safety.pledge = {.allowance = std::max(0.0, each.left()) / allowance_spare_min,
+                         .version = sessions_.next_version()};
     }
     settle_limit(each);
-    if (safety.step == Step::in_force && marks_.are_fresh(now)) lend(each);
     watch_deficit(each);
     set_stop(each);
+    set_ceiling(each);
+    offer(each);
     set_fit(each);
 }
 
 // What the lender has not lent is the first to go, and needs neither a stop nor a recall.
 void Limits::make_way(Case& each, Allocation& allocation) {
-    const double left = each.left(each.safety.capacities.sure);
+    const double left = each.left();
     if (left >= 0) return;
     const Money most = money_above(allotment_band * to_double(allocation.allotted) - left);
     each.claimed -= to_double(allotments_.take_back(each.id, allocation, most));
@@ -194,10 +203,9 @@ void Limits::settle_limit(Case& each) {
         safety.step = Step::in_force;
         return;
     }
-    const bool holds_nothing =
-        book.claimed == 0 && book.slack_lent.empty() && safety.earmarked == 0;
-    const bool fits =
-        holds_nothing || (!run && limit > book.limit) || each.left(safety.capacities.sure) >= 0;
+    const Pool* pool = escrow_.pool(each.id);
+    const bool holds_nothing = book.claimed == 0 && (pool == nullptr || pool->empty());
+    const bool fits = holds_nothing || (!run && limit > book.limit) || each.left() >= 0;
     const bool is_shut = safety.terms.stop != Reason::none && safety.terms.reduces == 0;
     if (!fits && !(is_shut && safety.stop_version != 0 &&
                    safety.stop_version <= sessions_.confirmed_version())) {
@@ -211,12 +219,13 @@ void Limits::settle_limit(Case& each) {
     } else {
         office_.commit(records::LimitChanged{.account = each.id, .limit = limit});
     }
+    escrow_.on_new_limit(each.id);
     safety.step = Step::in_force;
     safety.reckoned_at = each.now;
 }
 
-// A stop comes only once the claims are beyond the room on the kindest view, since a new loan and a
-// gateway's report of a fill are as quick as a stop would be. It ends only on the strictest.
+// A stop comes only once the claims are beyond the room on the kindest view, since a gateway's
+// report of a fill is as quick as a stop would be. It ends only on the strictest.
 Terms Limits::stop_of(const Case& each) const {
     const Safety& safety = each.safety;
     const Terms& before = safety.terms;
@@ -229,17 +238,16 @@ Terms Limits::stop_of(const Case& each) const {
         return {.stop = Reason::recalled};
     }
 
-    const auto& [now, sure] = safety.capacities;
     const bool was_open = before.stop == Reason::none;
     // Gateways guard an open account against the moves since the last look, but not for ever.
     const bool has_prices = marks_.are_fresh(each.now);
     if (!has_prices && (!was_open || blind_spots_.is_deaf())) return {.stop = Reason::price_move};
-    if (was_open ? each.left(now) + each.excused >= 0 : each.left(sure) >= 0) {
+    if (was_open ? each.left() + each.excused >= 0 : each.left() >= 0) {
         return {.stop = Reason::none};
     }
     const bool reduces = was_open || before.reduces != 0
-                             ? each.left_where_lent(now) + each.excused >= 0
-                             : each.left_where_lent(sure) >= 0;
+                             ? each.left_where_stocked() + each.excused >= 0
+                             : each.left_where_stocked() >= 0;
     // Only gateways know whether its open orders are in a name that has jumped.
     const bool moved = safety.room.largest_move() > 0 || safety.room.drift() > 0 ||
                        safety.room.has_doubts() || marks_.doubts.has_any(Grade::jump);
@@ -264,22 +272,75 @@ void Limits::set_stop(Case& each) {
     safety.terms_changed = has_new_stops = true;
 }
 
+void Limits::set_ceiling(const Case& each) const {
+    Safety& safety = each.safety;
+    const Allocation& allocation = each.allocation;
+    CeilingWish wish{
+        .level = std::max(safety.capacity.all, safety.room.drift()) - safety.own_deficit(),
+        .part = allocation.counting == Counting::slack ? slack_lent_part : 0,
+        .slope = allocation.wanted_slope};
+    if (allocation.counting == Counting::whole) {
+        wish.level = safety.room.drift() - safety.own_deficit();
+        wish.part = 1;
+        wish.slope += steep_orders * allocation.flow.large;
+    }
+    if (each.is_for_look || (wish.part == safety.ceiling_part && each.now < safety.ceiling_due &&
+                             allocation.wanted_slope == 0))
+        return;
+    safety.ceiling_part = wish.part;
+    safety.ceiling_due = each.now + ceiling_interval;
+    escrow_.set_ceiling(each.id, safety.room.by_scenario(), wish);
+}
+
+// The last of a nearly full account's room goes to the lender, for just the orders that need it.
+void Limits::offer(const Case& each) const {
+    Safety& safety = each.safety;
+    const Allocation& allocation = each.allocation;
+    Fit& fit = safety.fit;
+    fit.by_scenario = fit.with_lender = 0;
+    const Pool* pool = escrow_.pool(each.id);
+    if (pool == nullptr) return;
+
+    const Pledge pledge = kindest_terms(safety);
+    fit.bound = {};
+    if (safety.terms.lets_trade() && marks_.are_fresh(each.now) && knows_all_terms_) {
+        fit.bound = {each.taken_in_stop() + pledge.allowance,
+                     pledge.unlisted - to_double(each.book.claimed) - safety.listing.off};
+    }
+    double last = 0;
+    if (allocation.counting == Counting::whole && loans_are_quick_) {
+        double spare = each.spare();
+        for (const Want& want : allocation.wants.all())
+            spare -= want.served && !want.is_by_scenario ? 1.01 * want.charge : 0;
+        last = std::clamp(0.3 * spare, 0.0, last_orders * allocation.flow.mean);
+    }
+    const bool is_open = safety.terms.stop == Reason::none;
+    const double kept = is_open ? std::max(fit.bound.kept, safety.capacity.all - last)
+                                : fit.bound.kept + safety.slide_max;
+    const double kept_before = escrow_.kept(each.id);
+    const bool stands =
+        kept_before > fit.bound.kept && std::abs(kept - kept_before) <= allocation.flow.mean;
+    if (!each.is_for_look || !stands || escrow_.is_held_back(each.id))
+        escrow_.offer(each.id, safety.room.by_scenario(), {kept, fit.bound.slope});
+    if (escrow_.take_change(each.id)) safety.capacity = pool->capacity(safety.room.by_scenario());
+    fit.by_scenario = std::max(last, allocation.wanted_money);
+    fit.with_lender = std::max(safety.capacity.all - escrow_.kept(each.id), 0.0);
+}
+
 void Limits::set_fit(Case& each) const {
     Safety& safety = each.safety;
     Fit& fit = safety.fit;
-    const SlackLoan::Capacity sure = safety.capacities.sure;
     const bool is_stopped = safety.terms.stop != Reason::none;
     fit.claimed = each.claimed;
-    fit.capacity = each.left(sure) + each.claimed;
-    fit.is_open = !is_stopped && each.left(sure) >= 0;
+    fit.capacity = each.left() + each.claimed;
+    fit.is_open = !is_stopped && each.left() >= 0;
     fit.has_prices = marks_.are_fresh(each.now);
     const bool may_reduce =
-        is_stopped && safety.step == Step::in_force && each.left_where_lent(sure) >= 0;
+        is_stopped && safety.step == Step::in_force && each.left_where_stocked() >= 0;
     fit.is_sure = fit.has_prices && (fit.is_open || may_reduce);
 
-    // An old loan that is about to be confirmed away is no reason for a recall.
     const double used = each.allocation.used_of(each.claimed);
-    const double spare = std::max(0.0, each.left(safety.capacities.now) + each.claimed - used);
+    const double spare = std::max(0.0, each.spare() - fit.by_scenario);
     const double large = each.allocation.flow.large;
     const double ample =
         large > 0 ? ample_orders * large * office_.settings.topology.gateways : spare;
@@ -291,7 +352,7 @@ void Limits::set_fit(Case& each) const {
     if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
     fit.leasable = fit.ceiling;
     fit.pledged = pledged(each);
-    const double unpledged = std::max(fit.claimed, fit.capacity - fit.pledged);
+    const double unpledged = std::max(fit.claimed, fit.capacity - fit.with_lender - fit.pledged);
     fit.awaits_pledge =
         fit.is_open && fit.pledged > 0 && (fit.ceiling > unpledged || safety.wants_pledge);
     if (fit.pledged > 0) fit.ceiling = std::min(fit.ceiling, unpledged);

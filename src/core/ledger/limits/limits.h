@@ -1,8 +1,8 @@
-// Keeps each account's limit, slack and terms in step with its runs, fills, operators and prices.
+// Keeps each account's limit and terms in step with its runs, fills, operators and prices.
 //
 // In every scenario in which a gateway could approve an order, this must hold:
 //
-//   budgets and debts + fills on their way + slack that is lent or earmarked  <=  room
+//   budgets and debts + fills on their way + what is held by scenario  <=  room
 //
 // Nothing is granted, and no stop is lifted, unless it is sure to. A fill can't break it, since its
 // gateway gives up at least what it costs. Prices can, and the account is then stopped at once. A
@@ -19,15 +19,16 @@ namespace headroom::ledger {
 class Limits {
 public:
     Limits(Office& office, const Sessions& sessions, Marks& marks, const BlindSpots& blind_spots,
-           Allotments& allotments)
+           Allotments& allotments, Escrow& escrow)
         : office_(office),
           sessions_(sessions),
           marks_(marks),
           blind_spots_(blind_spots),
-          allotments_(allotments) {}
+          allotments_(allotments),
+          escrow_(escrow) {}
 
     // Valuations that nothing depends on stop once a round has done its share.
-    void begin_round();
+    void begin_round(Instant now);
 
     static void on_run(records::RunCompleted run, Safety& safety);
     // The account's cash, cap or adopted orders have changed in some way other than a fill.
@@ -37,9 +38,6 @@ public:
     void on_booked(Instant now, const DropEvent& event, Safety& safety);
     // Call it once the books have the fills as reported.
     void on_fills(Seat seat, const FillUsage& fills) const;
-    // Call it before the weight in the same `usage` is taken for returned. True if it has changed.
-    bool on_earmark(Seat seat, const Usage& usage, std::span<const AccountEarmark> reported,
-                    Safety& safety) const;
 
     enum class Occasion : std::uint8_t { change, look, levelling };
     void review(Instant now, AccountId id, AccountState& state, Occasion occasion);
@@ -56,8 +54,6 @@ public:
     };
     // Call it after a review and the grants that followed.
     Leeway set_allowance(Instant now, AccountId id, AccountState& state);
-    // Every gateway's, with the slopes that the books have noted. Call it after set_allowance().
-    [[nodiscard]] bool do_terms_allow_for_notes(AccountId id, const Safety& safety) const;
 
     // Call it between two reviews.
     void on_evidence(Instant now, AccountId id, AccountState& state,
@@ -74,7 +70,6 @@ public:
     // For those of them that got stricter: what must hold until the new terms arrive.
     std::vector<AccountTerms> early_bounds;
     bool has_new_stops = false;
-    bool has_new_slack = false;  // For the account that was reviewed last.
 
 private:
     // One account under review.
@@ -89,12 +84,11 @@ private:
         bool is_for_look = false;
         double excused = 0;  // The part of that which is about to be reported as counted twice.
 
-        [[nodiscard]] double own_deficit() const {
-            return std::clamp(-safety.least, 0.0, safety.room.depth_max());
-        }
-        // What is left beside these claims: in every scenario, and where slack is lent.
-        [[nodiscard]] double left(SlackLoan::Capacity capacity) const;
-        [[nodiscard]] double left_where_lent(SlackLoan::Capacity capacity) const;
+        // What counts in every scenario beside what is held there, for an order in a stop.
+        [[nodiscard]] double taken_in_stop() const;
+        // What is left beside these claims: in every scenario, and where a gateway has a stock.
+        [[nodiscard]] double left() const;
+        [[nodiscard]] double left_where_stocked() const;
         [[nodiscard]] double spare() const;
     };
 
@@ -107,29 +101,16 @@ private:
     void settle_limit(Case& each);
     void set_stop(Case& each);
     [[nodiscard]] Terms stop_of(const Case& each) const;
+    void set_ceiling(const Case& each) const;
+    void offer(const Case& each) const;
     void set_fit(Case& each) const;
 
     // In limits_allowance.cpp.
     void set_amounts(const Case& each, double left);
-    [[nodiscard]] double beside_claims(AccountId id, const Safety& safety) const;
+    [[nodiscard]] double beside_claims(AccountId id) const { return escrow_.slope_max(id); }
     [[nodiscard]] Pledge kindest_terms(const Safety& safety) const;
-    [[nodiscard]] double slope_unpledged(AccountId id, const Safety& safety) const;
     [[nodiscard]] double pledged(const Case& each) const;
     void tell(const Case& each);
-
-    // In limits_slack.cpp.
-    [[nodiscard]] model::Losses earmarked_in(AccountId id) const;
-    [[nodiscard]] model::Losses lendable(const Case& each) const;  // The room beside the earmarks.
-    void follow_loan(Case& each);
-    [[nodiscard]] std::optional<double> level_under_orders(const Case& each, double least,
-                                                           double extra) const;
-    void lend(Case& each);
-    [[nodiscard]] bool is_hidden(const Case& each, const Want& want, double slack) const;
-    bool bound_loan(const Case& each) const;
-    [[nodiscard]] bool needs_slack(const Case& each, double within_orders) const;
-    [[nodiscard]] bool is_worth_lending(const Case& each) const;
-    [[nodiscard]] double lagging_weight(const Case& each) const;
-    void book_loan(const Case& each);
 
     // In limits_deficit.cpp.
     void watch_deficit(Case& each);
@@ -144,6 +125,10 @@ private:
     Marks& marks_;
     const BlindSpots& blind_spots_;
     Allotments& allotments_;
+    Escrow& escrow_;
+    // The last leader's terms are not known here, and may be out until this one's are confirmed.
+    bool knows_all_terms_ = false;
+    bool loans_are_quick_ = false;
     Sheets sheets_{marks_};
     Inquests inquests_{office_, sessions_};
     std::ptrdiff_t holdings_left_ = PTRDIFF_MAX;  // A new leader values all that is in doubt.

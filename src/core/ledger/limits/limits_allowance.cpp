@@ -12,20 +12,6 @@ void Limits::tell(const Case& each) {
     Terms bound = safety.terms;
     if (bound.stop != Reason::none && bound.stop != Reason::price_move)
         bound.stop = Reason::recalled;
-    // The terms count on a smaller loan, which may be waiting for the journal or have been lost.
-    safety.has_new_loan = safety.has_new_loan && !safety.loan->is_confirmed();
-    if (safety.has_new_loan) {
-        const SlackLoan::Capacity sure = safety.capacities.sure;
-        const double left = each.left(sure);
-        const double left_where_lent = each.left_where_lent(sure);
-        Terms with_old_loan = bound;
-        with_old_loan.allowance = Coarse::below(left < 0 ? left_where_lent : left);
-        with_old_loan.stop = left < 0 ? Reason::price_move : Reason::none;
-        with_old_loan.reduces = left_where_lent >= 0;
-        bound = stricter_of(bound, with_old_loan);
-        safety.terms_changed = safety.terms_changed || bound != safety.terms;
-        safety.has_new_loan = left >= 0;
-    }
     if (!std::exchange(safety.terms_changed, false)) return;
     changed_terms.push_back({.account = each.id, .terms = safety.terms});
     const Terms before = std::exchange(safety.told, safety.terms);
@@ -44,12 +30,6 @@ void Limits::tell(const Case& each) {
     if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
 }
 
-// What gateways' open orders may stand on that is no money. Some may have an older loan.
-double Limits::beside_claims(AccountId id, const Safety& safety) const {
-    return office_.books.account(id).slack_lent.step * Slack::steps_max + safety.earmarked +
-           office_.books.noted_slopes().sum(id);
-}
-
 Pledge Limits::kindest_terms(const Safety& safety) const {
     Pledge pledge =
         safety.pledge.version > sessions_.confirmed_version() ? safety.pledge : Pledge{};
@@ -57,24 +37,13 @@ Pledge Limits::kindest_terms(const Safety& safety) const {
     return pledge;
 }
 
-// The last leader's terms are not known here, and may be out until this one's first are confirmed.
-double Limits::slope_unpledged(AccountId id, const Safety& safety) const {
-    if (sessions_.confirmed_version() == 0) return -HUGE_VAL;
-    return kindest_terms(safety).unlisted - to_double(office_.books.account(id).claimed) -
-           beside_claims(id, safety) - safety.listing.off;
-}
-
-bool Limits::do_terms_allow_for_notes(AccountId id, const Safety& safety) const {
-    return slope_unpledged(id, safety) >= 0;
-}
-
 // A gateway that hears no shard takes the allowance to be unleased, and all that it doesn't know of
 // to be within `unlisted`. So both stay true until every gateway has confirmed other terms.
 double Limits::pledged(const Case& each) const {
     const Safety& safety = each.safety;
     const Pledge pledge = kindest_terms(safety);
-    const double claims_max = pledge.unlisted - beside_claims(each.id, safety) - safety.listing.off;
-    return std::max(pledge.allowance, safety.fit.capacity - claims_max);
+    const double claims_max = pledge.unlisted - beside_claims(each.id) - safety.listing.off;
+    return std::max(pledge.allowance, safety.fit.capacity - safety.fit.with_lender - claims_max);
 }
 
 // Each change costs every gateway, so an amount is eased only after a rest or with a new stop.
@@ -84,8 +53,7 @@ void Limits::set_amounts(const Case& each, double left) {
     const double gross = safety.room.gross();
     const bool gives_all = std::exchange(safety.wants_pledge, false);
     const double unlisted = (gives_all ? left : 0) + std::max(each.claimed, safety.fit.leasable) +
-                            beside_claims(each.id, safety) + safety.listing.off +
-                            safety.slope_wanted;
+                            beside_claims(each.id) + safety.listing.off;
     if (safety.fit.is_open) left = std::min(left, left + each.claimed - safety.fit.leasable);
     if (gives_all) {
         left = 0;
@@ -126,24 +94,27 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     if (safety.stop_version == 0) return {};
     const Case each{now, id, book, safety, state.allocation, claimed_of(id, state)};
     const bool is_open = safety.terms.stop == Reason::none;
-    const double lent = safety.lent();
-    const double beside = beside_claims(id, safety);
-    const bool trades = is_open || (safety.terms.reduces != 0 && beside + safety.slope_wanted > 0);
-    // With nothing lent, what is left "where lent" has no bound.
-    const double unused = is_open              ? each.left(safety.capacities.now)
-                          : trades && lent > 0 ? each.left_where_lent(safety.capacities.now)
-                                               : 0;
+    const double beside = beside_claims(id);
+    const bool trades = is_open || (safety.terms.reduces != 0 && beside > 0);
+    // The lender may lend all that it has before the next review.
+    double unused = each.left() - std::max(safety.fit.with_lender, safety.fit.by_scenario);
+    if (!is_open) {
+        const double kept = std::min(safety.capacity.where_stocked, escrow_.kept(id));
+        const bool is_wanted = state.allocation.wanted_money > 0;
+        unused = trades && kept != HUGE_VAL && !is_wanted ? kept - each.taken_in_stop() : 0;
+    }
     const double left = std::max(0.0, unused - safety.room.let_pass());
     const BlindSpots::Unseen unseen = blind_spots_.of(id, state.allocation);
     const double gross = safety.room.gross() + safety.room.vega() + unseen.held;
-    const double open = state.allocation.used_of(each.claimed) + (is_open ? 0 : lent);
+    const double open = state.allocation.used_of(each.claimed) +
+                        (is_open ? safety.least - safety.capacity.all : beside);
     sheets_.follow(now, id, {office_.books.reference(), book}, safety.room,
                    sheet_off_part * (open + left), safety.listing);
     if (trades) set_amounts(each, left);
     tell(each);
     const double drift = safety.room.drift();
     Leeway leeway{stretch_between_looks_stopped, HUGE_VAL};
-    if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left(safety.capacities.sure));
+    if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left());
     safety.leeway_class = 0;
     leeway.is_stopped_unseen = !is_open && unseen.rise > 0;
     if (!trades) return leeway;
@@ -152,7 +123,7 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
                      (growth_between_looks * gross + 1e-9);
     leeway.drift_max = drift + unseen.rise + leeway_for_drift * unlooked;
     // A gain shrinks the account's own deficit, and with it what can't deepen that.
-    if (each.own_deficit() > 0) {
+    if (safety.own_deficit() > 0) {
         leeway.drift_min =
             std::max(leeway.drift_min, drift - safety.room.doubt() - leeway_for_drift * unlooked);
     }

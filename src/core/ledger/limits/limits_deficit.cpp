@@ -23,7 +23,7 @@ std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
         const double left = room[scenario] + doubt - open;
         // A tie goes to the scenario that gateways have been told of.
         // An order may use a deficit's depth, so that must not widen the tie.
-        const double short_by = std::max(0.0, -left - each.own_deficit());
+        const double short_by = std::max(0.0, -left - safety.own_deficit());
         const double edge = scenario == safety.terms.full_in ? 0.01 * short_by + 1e-6 : 0;
         if (left - edge >= least) return;
         least = left - edge;
@@ -76,14 +76,16 @@ void Limits::watch_deficit(Case& each) {
     if (std::max(safety.room.largest_move(), safety.room.take_move_of_fills()) > doubtful_move)
         safety.moved_at = now;
     const Room::ByRun& by_run = safety.room.by_run();
-    const double left = each.left(safety.capacities.sure);
+    const double left = each.left();
     const double used = each.allocation.used_of(each.claimed);
+    const Pool* pool = escrow_.pool(each.id);
+    const double held = pool != nullptr && left < 0 ? std::ranges::max(pool->held()) : 0;
     const bool is_current = !office_.books.is_outdated(each.id);
     const bool is_suspect = is_current && left + each.claimed - used < 0 &&
-                            used + safety.lent() > by_run.least && can_prove(each);
+                            used + held > by_run.least && can_prove(each);
     // The last leader may have been waiting out a print that its latest run has seen.
     if (safety.moved_at == Instant{})
-        safety.moved_at = is_suspect && used > 0 ? now : now - doubtful_deficit_wait;
+        safety.moved_at = is_suspect && used + held > 0 ? now : now - doubtful_deficit_wait;
     const bool was_in_deficit = safety.deficit_since != Instant{};
     if (!is_suspect) {
         if (safety.inquest_at != Instant{}) inquests_.drop(each.id);

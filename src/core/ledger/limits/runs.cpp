@@ -110,7 +110,7 @@ void Runs::give_up_on(Job& job, Progress progress) {
 RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
     const AccountBook& book = office_.books.account(id);
     const auto& [safety, allocation] = budgets_.state(id);
-    const double open = allocation.used_of(safety.fit.claimed);
+    const double open = allocation.used_of(safety.fit.claimed) + safety.least - safety.capacity.all;
     const double filled = to_double(book.limit) - safety.room.by_run().least_without_adopted;
     return {.flow = allocation.flow,
             .open = std::max(0.0, open),

@@ -1,10 +1,9 @@
 // What decides whether an account may trade, and how much may be granted.
 #pragma once
 
-#include <memory>
 #include <optional>
 
-#include "ledger/limits/slack_loan.h"
+#include "ledger/escrow/pool.h"
 #include "ledger/prices/sheets.h"
 
 namespace headroom::ledger {
@@ -18,9 +17,12 @@ enum class Step : std::uint8_t {
 // How what gateways hold compares with the room, as of the last review.
 struct Fit {
     double claimed = 0;   // All budgets and debts, and fills that are on their way.
-    double capacity = 0;  // What they may come to, beside any slack that may be out.
+    double capacity = 0;  // What they may come to, beside what is held by scenario.
     double ceiling = 0;   // How much of that is worth leasing.
     double cushion = 0;
+    double by_scenario = 0;  // So much of the capacity is meant to go out by scenario,
+    double with_lender = 0;  // and so much is in the lender's drawer.
+    Bound bound;
     double leasable = 0;  // The ceiling but for the pledge.
     // No grant may use this part of the capacity, as a gateway that is cut off may be leaning on
     // it.
@@ -48,26 +50,22 @@ struct Pledge {
 };
 
 struct Safety {
-    std::unique_ptr<SlackLoan> loan;  // Once any slack is lent.
     Terms terms;
     std::uint64_t stop_version = 0;  // The version that carries the present stop, or its end.
     Terms told;                      // The last that went to gateways.
     Pledge pledge;
-    double slope_wanted = 0;  // So much more would go out if every gateway's terms allowed for it.
     bool wants_pledge = false;  // An order needs what is pledged.
     bool terms_changed = false;
-    bool has_new_loan = false;
     bool has_new_debt = false;
     Step step = Step::in_force;
     std::optional<records::RunCompleted> pending_run;
     Fit fit;
 
     bool needs_valuing = true;  // The room may be too high.
-    bool needs_summing = true;  // The four below are out of date.
+    bool needs_summing = true;  // The three below are out of date.
     double least = 0;
-    SlackLoan::Capacities capacities;
-    double earmarked = 0;  // No less than gateways have in any scenario.
-    double lagging = 0;
+    double most = 0;
+    Capacity capacity;
     Instant valued_at;
     double valued_least = 0;  // Before the fills since.
 
@@ -81,12 +79,8 @@ struct Safety {
     int leeway_class = 0;
     std::uint64_t looked_at_version = 0;
     Instant terms_set_at;
-    double slack_kept = 0;
-    double slack_max = HUGE_VAL;  // In any scenario.
-    Instant earmarks_asked_at;    // For the sake of another bound.
-    Instant lent_at;
-    bool is_loan_ahead = false;  // It counts on the claims to fall. See Leaning.
-    Instant considered_at;       // For a larger loan.
+    Instant ceiling_due;
+    double ceiling_part = 0;
 
     Instant reckoned_at;  // When an operator, a fill with no token or a takeover last called for a
     Instant judged_at;    // ruling, and when the orders of the last whole one were asked for.
@@ -109,19 +103,8 @@ struct Safety {
         needs_summing = true;
     }
 
-    // The most slack that is lent or earmarked in any scenario.
-    [[nodiscard]] double lent() const {
-        return (loan ? loan->lent().step * Slack::steps_max : 0) + earmarked;
-    }
-    // With the open orders, in every probe.
-    [[nodiscard]] bool may_have_room(const Allocation& allocation, const Want& want,
-                                     const model::Model& model) const {
-        for (std::size_t probe = 0; probe < probe_count; ++probe) {
-            const double there = room.by_scenario()[model.probes[probe]] - std::min(least, 0.0);
-            if (allocation.open[probe] + want.losses[probe] > there) return false;
-        }
-        return true;
-    }
+    // An order that can't deepen it has room.
+    [[nodiscard]] double own_deficit() const { return std::clamp(-least, 0.0, room.depth_max()); }
     // In a ruling.
     [[nodiscard]] bool do_prices_count() const {
         return run_at != Instant{} || deficit_since != Instant{};

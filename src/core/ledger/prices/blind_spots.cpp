@@ -278,32 +278,18 @@ BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
     return {grew, true};
 }
 
-static double unknown_weight(const Allocation& allocation) {
-    double weight = 1;
-    for (Seat seat = 0; seat < allocation.scenario_seats.size(); ++seat) {
-        weight -= allocation.weight_of(seat).value_or(0);
-    }
-    return std::max(weight, 0.0);
-}
-
-void BlindSpots::prefetch(const AccountBook& book, const Allocation& allocation) const {
+void BlindSpots::prefetch(const AccountBook& book) const {
     if (gateways_.size() > tuning::blind_spots_apart_max) return;
-    for (const Spot& spot : gateways_) {
-        prefetch_item(book.stakes, spot.seat);
-        prefetch_item(allocation.seats, spot.seat);
-        prefetch_item(allocation.scenario_seats, spot.seat);
-    }
+    for (const Spot& spot : gateways_) prefetch_item(book.stakes, spot.seat);
 }
 
 BlindSpots::Unseen BlindSpots::of(AccountId id, const Allocation& allocation) const {
     if (gateways_.empty() && !exchanges_.since) return {};
     const AccountBook& book = office_.books.account(id);
-    const Earmarks& earmarks = office_.books.earmarks();
-    const NotedSlopes& slopes = office_.books.noted_slopes();
-    const double lent = book.slack_lent.step * Slack::steps_max;
+    const Pool* pool = escrow_.pool(id);
     // So many are a sign of overload, which a pass over them for each account would make worse.
     if (gateways_.size() > tuning::blind_spots_apart_max) {
-        const double all = to_double(book.claimed) + lent + earmarks.largest(id) + slopes.sum(id);
+        const double all = to_double(book.claimed) + (pool != nullptr ? pool->slope() : 0);
         return {all, all > 0 ? all * stretch_max_ : 0};
     }
     Unseen unseen;
@@ -311,18 +297,13 @@ BlindSpots::Unseen BlindSpots::of(AccountId id, const Allocation& allocation) co
         unseen.held += held;
         if (held > 0) unseen.rise += held * spot.stretch;
     };
-    const Spot* unheard = nullptr;
-    for (const Spot& spot : gateways_) {
-        const std::optional<double> weight = allocation.weight_of(spot.seat);
-        if (!weight && (unheard == nullptr || spot.stretch > unheard->stretch)) unheard = &spot;
-        add(spot, to_double(book.stake_of(spot.seat).claim()) + weight.value_or(0) * lent +
-                      earmarks.largest(id, spot.seat) + to_double(slopes.of(id, spot.seat)));
-    }
-    // Those that this leader has never heard from may hold all the weight that the others don't.
-    if (unheard != nullptr) add(*unheard, unknown_weight(allocation) * lent);
+    for (const Spot& spot : gateways_)
+        add(spot, to_double(book.stake_of(spot.seat).claim()) + escrow_.slope_of(id, spot.seat));
     // Any may have borrowed all that the last leader's lender had.
+    double inherited = to_double(book.allotted - allocation.allotted);
+    if (pool != nullptr && pool->unheard() != nullptr) inherited += pool->unheard()->held.slope;
     const auto furthest = std::ranges::max_element(gateways_, {}, &Spot::stretch);
-    if (furthest != gateways_.end()) add(*furthest, to_double(book.allotted - allocation.allotted));
+    if (furthest != gateways_.end()) add(*furthest, inherited);
     if (exchanges_.since) add(exchanges_, to_double(book.in_transit));
     return unseen;
 }

@@ -1,9 +1,10 @@
 // Allows for open orders and fills that the leader can't see.
 //
 // A gateway re-marks its own orders and reports a debt at once. One that hasn't done so within
-// `price_grace` of a move may hold anything. So all its budget, slack and noted slope are taken to
-// be in the worst faller since its last report, and also in the worst riser. Fills on their way
-// from an exchange that is silent or behind don't net, and are taken to be in the worst mover.
+// `price_grace` of a move may hold anything. So all its budget and the slope that it holds are
+// taken to be in the worst faller since its last report, and also in the worst riser. Fills on
+// their way from an exchange that is silent or behind don't net, and are taken to be in the worst
+// mover.
 //
 // Either may stay silent for longer than its leader lives, so the books keep the prices and
 // volatilities that the rise is counted from.
@@ -15,15 +16,19 @@
 #include <memory>
 
 #include "ledger/allocation/allocation.h"
-#include "ledger/leases/sessions.h"
+#include "ledger/escrow/escrow.h"
 #include "ledger/prices/volatility_notes.h"
 
 namespace headroom::ledger {
 
 class BlindSpots {
 public:
-    BlindSpots(Office& office, const Sessions& sessions, const Marks& marks)
-        : office_(office), sessions_(sessions), marks_(marks), volatility_notes_(office, marks) {}
+    BlindSpots(Office& office, const Sessions& sessions, const Marks& marks, const Escrow& escrow)
+        : office_(office),
+          sessions_(sessions),
+          marks_(marks),
+          escrow_(escrow),
+          volatility_notes_(office, marks) {}
 
     struct Change {
         bool has_grown = false;
@@ -46,7 +51,7 @@ public:
         double rise = 0;
     };
     [[nodiscard]] Unseen of(AccountId id, const Allocation& allocation) const;
-    void prefetch(const AccountBook& book, const Allocation& allocation) const;
+    void prefetch(const AccountBook& book) const;
 
     [[nodiscard]] double stretch_max() const { return stretch_max_; }
 
@@ -83,6 +88,7 @@ private:
     Office& office_;
     const Sessions& sessions_;
     const Marks& marks_;
+    const Escrow& escrow_;
     VolatilityNotes volatility_notes_;
     Range inherited_;  // While some gateway has yet to report at prices that this leader has seen.
     // Between them, these two cover the last word of anything else that is found blind now.

@@ -1,10 +1,9 @@
 #include "scenario.h"
-#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
 
-class KnownIssuesCaps : public Scenario {
+class Caps : public Scenario {
 protected:
     void cap(AccountId account, double amount) {
         command({.kind = CommandKind::cap_limit,
@@ -15,14 +14,12 @@ protected:
 };
 
 // The holding needs 12,000 and the offer 3,000, in a scenario that is no probe.
-TEST_F(KnownIssuesCaps, AnAccountThatACapLeavesJustFullIsNotRecalledForEver) {
+TEST_F(Caps, AnAccountThatACapLeavesJustFullIsNotRecalledForEver) {
     start();
     ASSERT_TRUE(insist(1, sale(investor, 400, delta), 300ms));
     cap(investor, 15'000);
     EXPECT_EQ(reason(1, sale(investor, 10), 1s), Reason::none);
-    const Reason answer = reason(1, order(investor, 10), 5s);
-    support::known_issue("recalled-for-ever", name_of(answer),
-                         {.right = "no_headroom", .wrong = "recalled"});
+    EXPECT_EQ(reason(1, order(investor, 10), 5s), Reason::no_headroom);
 }
 
 }  // namespace
