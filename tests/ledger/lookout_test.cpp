@@ -44,8 +44,9 @@ protected:
             if (each >= stocks) {
                 contract.underlying = InstrumentId{each - stocks};
                 contract.kind = InstrumentKind::call;
-                contract.strike = contract.expiry_days = 100;
-                contract.volatility = 0.3;
+                contract.strike = 100;
+                contract.expiry_days = 1000;
+                contract.volatility = 1;
             }
             EXPECT_TRUE(firm.add(Instrument{fmt::format("I{}", each), "all", contract}));
         }
@@ -67,7 +68,8 @@ protected:
     static double leeway_of(std::uint32_t place) { return 1 + place; }
     void review(std::uint32_t place) {
         rooms[place].value({books.reference(), books.account(AccountId{place})}, valuer.marks);
-        lookout.on_reviewed(place, rooms[place].gauge(), {.drift_max = leeway_of(place)});
+        lookout.on_reviewed(place, rooms[place].gauge(),
+                            {.drift_max = leeway_of(place), .unseen = 1});
     }
     void tick(double part_max) {
         const InstrumentId id{static_cast<std::uint32_t>(dice()) % (2 * stocks)};
@@ -90,18 +92,20 @@ TEST_F(Sleepers, AreFoundAtTheVeryLookAtWhichTheirLeewayIsGone) {
     constexpr std::size_t looks = 40'000;
     for (std::size_t look = 0; look < looks; ++look) {
         tick(look % 1000 == 0 ? 0.1 : 0.0005);
+        const double blindness = look % 5000 == 4999 ? 40 : 0;
         std::vector<std::uint32_t> beyond;
         for (std::uint32_t place = 0; place < accounts; ++place) {
-            if (rooms[place].gauge().read(valuer.marks).loss > float_above(leeway_of(place)))
+            if (rooms[place].gauge().read(valuer.marks).loss + blindness >
+                float_above(leeway_of(place)))
                 beyond.push_back(place);
         }
-        ASSERT_TRUE(std::ranges::equal(lookout.look(valuer.marks, 0), beyond)) << look;
+        ASSERT_TRUE(std::ranges::equal(lookout.look(valuer.marks, blindness), beyond)) << look;
         for (const std::uint32_t place : beyond) review(place);
         found += beyond.size();
         awake += lookout.awake();
     }
     EXPECT_GT(found, 50U);
-    EXPECT_LT(awake, looks * accounts / 2);
+    EXPECT_LT(awake, looks * accounts * 3 / 4);
 }
 
 }  // namespace

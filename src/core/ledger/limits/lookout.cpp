@@ -4,6 +4,7 @@ namespace headroom::ledger {
 namespace {
 
 constexpr std::size_t gauges_ahead = 4;
+constexpr double blind_reach_kept = 0.998;  // At each look.
 // These two are in looks. An account that is awake is tried this often,
 constexpr std::uint64_t sleep_interval = 32;
 constexpr std::uint64_t holders_memory = 32'768;  // and what it has sold wakes it for this long.
@@ -79,10 +80,14 @@ void Lookout::forget_holders() {
 }
 
 // A gain no longer counts once its span is wide.
-void Lookout::wake_holders(Marks& marks) {
+void Lookout::wake_holders(Marks& marks, double blind_stretch) {
     if (++looks_ % holders_memory == 0) forget_holders();
     const Bands::Left left = marks.price_bands.take_left() | marks.volatility_bands.take_left();
-    if (std::exchange(doubts_version_, marks.doubts.version()) != marks.doubts.version()) {
+    const bool is_blinder = blind_stretch > blind_reach_;
+    blind_reach_ = is_blinder ? 2 * blind_stretch
+                              : std::max(blind_stretch, blind_reach_ * blind_reach_kept - 1e-9);
+    if (std::exchange(doubts_version_, marks.doubts.version()) != marks.doubts.version() ||
+        is_blinder) {
         woken_.set();
     } else {
         woken_.reset();
@@ -97,7 +102,8 @@ void Lookout::wake_holders(Marks& marks) {
 bool Lookout::falls_asleep(std::size_t place, const Marks& marks) {
     if (!woken_[place] && (place + looks_) % sleep_interval != 0) return false;
     const auto& [gauge, drift_max, drift_min, unseen, fills_left] = watches_[place];
-    if (unseen > 0 || drift_min != -HUGE_VALF || !(gauge.worst(marks) <= drift_max)) return false;
+    const double hidden = unseen > 0 ? unseen * blind_reach_ : 0;
+    if (drift_min != -HUGE_VALF || !(gauge.worst(marks) + hidden <= drift_max)) return false;
     awake_.reset(place);
     if (listed_.test_set(place)) return true;
     const auto options = gauge.options ? gauge.options->blocks() : gauge.held.first(0);
@@ -111,7 +117,7 @@ bool Lookout::falls_asleep(std::size_t place, const Marks& marks) {
 
 std::span<const std::uint32_t> Lookout::look(Marks& marks, double blind_stretch) {
     const bool has_moved = std::exchange(marks_version_, marks.version()) != marks.version();
-    if (has_moved) wake_holders(marks);
+    if (has_moved) wake_holders(marks, blind_stretch);
     const Places& read = has_moved ? awake_ |= due_ : due_;
     places_.clear();
     for (auto place = read.find_first(); place != Places::npos; place = read.find_next(place))

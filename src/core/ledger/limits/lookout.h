@@ -49,7 +49,7 @@ private:
         bool is_stopped = false;
     };
 
-    void wake_holders(Marks& marks);
+    void wake_holders(Marks& marks, double blind_stretch);
     void forget_holders();
     bool falls_asleep(std::size_t place, const Marks& marks);
 
@@ -58,6 +58,7 @@ private:
     Places woken_;                                 // By a band, for this look.
     Places listed_;                                // Among the holders of all that they hold.
     std::vector<Places> holders_{Bands::buckets};  // And former ones.
+    double blind_reach_ = 0;                       // The stretch of blind spots has a band too.
     std::uint64_t looks_ = 0;
     std::uint64_t marks_version_ = 0;
     std::uint64_t doubts_version_ = 0;

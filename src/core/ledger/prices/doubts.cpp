@@ -139,13 +139,15 @@ void Doubts::age_figure(Instant now, Duration wait, std::uint32_t index, bool is
         return now - since >= wait;
     };
     const bool was_wide = figure.grade >= Grade::wide;
-    if (figure.grade != Grade::none) {
+    const bool may_change = !is_trusted || figure.since == unstamped || now - figure.since >= wait;
+    if (may_change && figure.grade != Grade::none) {
         std::vector<LeftStay>& past = past_.at(index);
         std::ptrdiff_t over = 0;
         for (LeftStay& each : past) over += has_lasted(each.left_at) ? 1 : 0;
         past.erase(past.begin(), past.begin() + over);
+        figure.since = past.empty() ? unstamped : past.front().left_at;
         if (over > 0) on_stays_changed(index);
-    } else if (has_lasted(figure.since)) {
+    } else if (may_change && has_lasted(figure.since)) {
         // So that a slow drift is never a step.
         figure.stay.first = figure.stay.last;
         figure.left = FigureSpan::at(figure.stay.last);

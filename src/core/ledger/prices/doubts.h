@@ -130,7 +130,7 @@ private:
         float left_from = 0;  // As in Doubt.
         float noted = 0;      // What a successor, and gateways, have for `stay.last`.
         float told = 0;
-        Instant since = unstamped;
+        Instant since = unstamped;  // In doubt: since it left its first stay.
         Grade grade = Grade::none;
         bool spans_restart = false;  // These two are as in records::Course.
         bool is_restated = false;
