@@ -145,6 +145,16 @@ Swing swing_of(std::span<const Part> parts, bool with_equity) {
 
 }  // namespace
 
+QuoteDoubt QuoteDoubt::of(InstrumentId id, const Quote& now, const Doubts& doubts, Grade least) {
+    const auto doubt_of = [&](InstrumentId of, double present) {
+        const auto figure = static_cast<float>(present);
+        const Doubt doubt = doubts.of(of, figure);
+        return doubt.grade >= least ? doubt : Doubt{Grade::none, FigureSpan::at(figure)};
+    };
+    return {doubt_of(now.contract.underlying, to_double(now.price)),
+            now.contract.is_option() ? doubt_of(id, now.contract.volatility) : Doubt{}};
+}
+
 Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks) {
     const Quote now = Quote::of(id, reference.contract(id), marks.ticks());
     return QuoteDoubt::of(id, now, marks.doubts, Grade::sudden).grade();

@@ -34,15 +34,7 @@ struct QuoteDoubt {
 
     // One below the `least` grade is taken to be where it is.
     [[nodiscard]] static QuoteDoubt of(InstrumentId id, const Quote& now, const Doubts& doubts,
-                                       Grade least) {
-        const auto doubt_of = [&](InstrumentId of, double present) {
-            const auto figure = static_cast<float>(present);
-            const Doubt doubt = doubts.of(of, figure);
-            return doubt.grade >= least ? doubt : Doubt{Grade::none, FigureSpan::at(figure)};
-        };
-        return {doubt_of(now.contract.underlying, to_double(now.price)),
-                now.contract.is_option() ? doubt_of(id, now.contract.volatility) : Doubt{}};
-    }
+                                       Grade least);
     [[nodiscard]] Grade grade() const { return std::max(price.grade, volatility.grade); }
 };
 
