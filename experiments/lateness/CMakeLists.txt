@@ -1,0 +1,2 @@
+add_executable(experiment_lateness main.cpp)
+target_link_libraries(experiment_lateness PRIVATE hr_bench)
