@@ -25,6 +25,11 @@
 namespace headroom::runtime {
 namespace {
 
+// A node that has just had input looks for more by its timer, so many times, before it asks to be
+// woken: that would cost a sender 4 us. More frequent looks would cost the node more than that.
+constexpr int vain_looks_max = 3;
+constexpr Duration look_interval_min = 100us;
+
 std::uint64_t secure_random() {
     std::uint64_t number = 0;
     randombytes_buf(&number, sizeof number);
@@ -93,11 +98,17 @@ public:
 
     void run(Node& node, Duration gather, Instant deadline) override {
         ask_for_prompt_turns();
+        int looks_left = 0;
         while (!stopping_.load(std::memory_order_acquire) && now() < deadline) {
-            turn(node, deadline);
+            turn(node, looks_left > 0 ? Instant{} : deadline);
             if (gather == Duration{}) continue;
+            const bool looks_again = has_news_ && gather >= look_interval_min;
+            looks_left = looks_again ? vain_looks_max : std::max(0, looks_left - 1);
             const Instant node_now = faults_.node_time(now());
-            const Instant gathered = node.is_standing_by() ? tick_at_ : ticked_at_ + gather;
+            const Instant gathered =
+                node.is_standing_by()
+                    ? tick_at_
+                    : (looks_left > 0 && !has_news_ ? node_now : ticked_at_) + gather;
             std::this_thread::sleep_for(std::min({gathered, tick_at_, faults_.node_time(flush())}) -
                                         node_now);
         }
