@@ -116,6 +116,18 @@ TEST_F(Nearby, UsesTheSocketIfTheAcceptorCannotTakeThePipe) {
     EXPECT_EQ(pipes_mapped(), 0);
 }
 
+TEST_F(Nearby, APipeThatHasLongBeenSilentServesBothWaysAgain) {
+    link();
+    left->network.flush(now() + 1s);
+    right.network.flush(now() + 1s);
+    left->send(right_id, 3 * SharedPipe::capacity);
+    EXPECT_TRUE(support::eventually([&] {
+        left->turn();
+        right.turn();
+        return right.frames == 2;
+    }));
+}
+
 // Some frames are larger than the pipe, so that their writer must be woken too.
 TEST_F(Nearby, NeitherSideSleepsThroughWork) {
     link();

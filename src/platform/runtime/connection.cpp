@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t read_bytes_min = 4 << 10;
 constexpr std::size_t read_bytes_max = 512 << 10;
 
+// Longer than the pause between any heartbeats, so that those wake nobody.
+constexpr Duration doze_after = 250ms;
+
 constexpr std::uint8_t use_socket = 'S';
 constexpr std::uint8_t use_pipe = 'P';
 
@@ -64,6 +67,7 @@ void Connection::flush() {
         return;
     if (pipe_) {
         if (pipe_->write(output_)) wake_peer();
+        if (!output_.empty()) stir();
         return;
     }
     const ssize_t sent = stream_.send(output_.bytes());
@@ -94,11 +98,23 @@ void Connection::serve_pipe() {
 
 void Connection::read_pipe(std::size_t bytes_max) {
     if (pipe_->read(input_, bytes_max)) wake_peer();
-    deliver(now());
+    heard_at_ = now();
+    deliver(heard_at_);
 }
 
 void Connection::set_sleeping(bool sleeping) {
     if (pipe_) pipe_->ask_to_be_woken(sleeping, sleeping && !output_.empty());
+}
+
+bool Connection::try_to_doze(Instant now) {
+    if (now - heard_at_ < doze_after || !output_.empty()) return false;
+    set_sleeping(true);
+    is_dozing_ = !pipe_has_work();
+    return is_dozing_;
+}
+
+void Connection::stir() {
+    if (std::exchange(is_dozing_, false)) owner_.on_stir(*this);
 }
 
 // If this fails, the peer has been woken already or is gone, and then the poller says so.
@@ -133,7 +149,7 @@ void Connection::read() {
     if (memory) offered_ = SharedPipe::open(memory, SharedPipe::End::second);
     const bool has_read = got_bytes(count);
     // Beside a pipe, the bytes have done their job by waking us.
-    if (pipe_) return;
+    if (pipe_) return stir();
     const Instant received = now();
     if (has_read && !stream_.is_encrypted()) input_.commit(count);
     if (state_ == State::greeting && (has_read || stream_.is_encrypted())) greet();

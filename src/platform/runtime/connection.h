@@ -32,6 +32,8 @@ public:
     public:
         virtual ~Owner() = default;
         virtual void on_state(Connection& connection) = 0;
+        // Its pipe was dozing, and must be served in every turn again.
+        virtual void on_stir(Connection& connection) = 0;
         // How much the connection may read in this turn, at most.
         [[nodiscard]] virtual std::size_t ration(const Connection& connection) const = 0;
         virtual void on_frame(Connection& connection, Instant received, const FrameHeader& header,
@@ -55,6 +57,8 @@ public:
     }
     void serve_pipe();
     void set_sleeping(bool sleeping);
+    // True if the pipe has long been silent, and now leaves it to the poller to tell of more.
+    [[nodiscard]] bool try_to_doze(Instant now);
     // Give a `problem` only if an operator should hear of it.
     void close(std::string problem = {});
 
@@ -82,6 +86,7 @@ private:
     void answer_offer();
     void take_answer();
     void wake_peer();
+    void stir();
     void deliver(Instant received);
 
     Owner& owner_;
@@ -91,6 +96,8 @@ private:
     std::optional<NodeId> peer_;
     State state_;
     Instant created_;
+    Instant heard_at_ = created_;  // Through the pipe.
+    bool is_dozing_ = false;
     bool awaits_room_;
     bool is_tool_;
     std::size_t read_bytes_;

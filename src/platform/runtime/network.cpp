@@ -108,18 +108,18 @@ std::size_t Network::ration(const Connection& connection) const {
 void Network::poll(Duration timeout) {
     turn_bytes_ = 0;
     const auto pipes_idle = [&] {
-        return std::ranges::none_of(with_pipes_, &Connection::pipe_has_work);
+        return std::ranges::none_of(with_pipes_, &Connection::pipe_has_work, &Piped::connection);
     };
     const auto set_sleeping = [&](bool sleeping) {
-        for (Connection* connection : with_pipes_) connection->set_sleeping(sleeping);
+        for (const Piped& each : with_pipes_) each.connection->set_sleeping(sleeping);
     };
     const auto prepare = [&] {
         for (int stage = 0; stage < Connection::serve_stages; ++stage) {
-            for (Connection* connection : with_pipes_) connection->prepare_to_serve(stage);
+            for (const Piped& each : with_pipes_) each.connection->prepare_to_serve(stage);
         }
     };
     prepare();
-    for (const auto& [key, peer] : peers_) prefetch_whole(*peer);
+    for (const Piped& each : with_pipes_) prefetch_whole(*each.peer);
     if (timeout > Duration{} && pipes_idle()) {
         set_sleeping(true);
         poller_.poll(pipes_idle() ? timeout : Duration{});
@@ -129,7 +129,7 @@ void Network::poll(Duration timeout) {
         may_pause();
         poller_.poll({});
     }
-    for (Connection* connection : with_pipes_) connection->serve_pipe();
+    for (const Piped& each : with_pipes_) each.connection->serve_pipe();
 }
 
 Instant Network::flush(Instant now) {
@@ -226,13 +226,17 @@ void Network::on_state(Connection& connection) {
     for (Connection* slower : in_state(known.connections, State::dialling)) slower->close();
 }
 
+void Network::on_stir(Connection& connection) {
+    with_pipes_.push_back({&connection, &peer(*connection.peer())});
+}
+
 void Network::on_open(Peer& peer, Connection& connection) {
     if (std::count(peer.connections.begin(), peer.connections.end(), &connection) == 0) {
         peer.connections.push_back(&connection);
     }
     peer.sought_since.reset();
     peer.refusal.clear();
-    if (connection.has_pipe()) with_pipes_.push_back(&connection);
+    if (connection.has_pipe()) on_stir(connection);
     const bool restarted = peer.process != connection.peer_process();
     if (restarted) {
         peer.process = connection.peer_process();
@@ -302,7 +306,9 @@ void Network::sweep(Instant now) {
         if (age > handshake_timeout) connection.close("its handshake timed out");
         if (!connection.peer() && ++strangers > strangers_max) connection.close("too many wait");
     }
-    std::erase_if(with_pipes_, [](const Connection* each) { return !each->has_pipe(); });
+    std::erase_if(with_pipes_, [now](const Piped& each) {
+        return !each.connection->has_pipe() || each.connection->try_to_doze(now);
+    });
     std::erase_if(connections_, [](const auto& each) { return each->state() == State::closed; });
 
     for (const auto& entry : peers_) {

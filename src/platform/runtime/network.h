@@ -63,8 +63,14 @@ private:
         bool sent_since_heard = false;
     };
 
+    struct Piped {
+        Connection* connection = nullptr;
+        const Peer* peer = nullptr;
+    };
+
     void on_ready(std::uint32_t events) override;
     void on_state(Connection& connection) override;
+    void on_stir(Connection& connection) override;
     [[nodiscard]] std::size_t ration(const Connection& connection) const override;
     void on_frame(Connection& connection, Instant received, const FrameHeader& header,
                   Frame frame) override;
@@ -91,7 +97,7 @@ private:
     std::vector<Descriptor> listeners_;
     boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Peer>> peers_;
     std::vector<std::unique_ptr<Connection>> connections_;
-    std::vector<Connection*> with_pipes_;  // As with the above, only sweep() removes any.
+    std::vector<Piped> with_pipes_;  // Unless they doze. As above, only sweep() removes any.
     std::vector<Peer*> with_output_;
     std::vector<NodeId> hangups_;
     std::size_t turn_bytes_ = 0;  // Delivered since poll() began.
