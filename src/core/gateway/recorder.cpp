@@ -55,12 +55,12 @@ void Recorder::note_prices() {
 }
 
 // The prices that an earlier incarnation saw are gone.
-std::optional<Price> Recorder::price_for(const RingRecord& answer) const {
+Price Recorder::price_for(const RingRecord& answer) const {
     const std::uint32_t index = index_of(answer.instrument);
     if (answer.entry > Entry::held_approval || answer.incarnation != incarnation_ ||
         answer.reason == Reason::unknown_instrument ||
         index >= board_.instrument_count.load(std::memory_order_relaxed)) {
-        return std::nullopt;
+        return market_price;
     }
     return board_.moves.exact[board_.instruments[index].slot.load(std::memory_order_relaxed)];
 }
@@ -106,7 +106,6 @@ void Recorder::keep_labels(std::uint64_t serial, const RingRecord& record) {
 
 std::string Recorder::take_labels(const RingRecord& answer) {
     venue_labels_.clear();
-    if (!has_labels_) return {};
     const Connection connection{answer.incarnation, answer.connection};
     const Client& client = clients_[connection.number & (clients_.size() - 1)];
     const auto own = awaiting_.extract({connection, answer.sequence});
@@ -116,35 +115,38 @@ std::string Recorder::take_labels(const RingRecord& answer) {
 }
 
 void Recorder::add_answer(std::uint64_t serial, const RingRecord& record) {
-    entry_.add({.kind = record.approves() ? records::Kind::approval : records::Kind::denial,
-                .reason = record.reason,
-                .side = record.side,
-                .is_market = record.is_market,
-                .short_sale = record.short_sale,
-                .token = {record.incarnation, serial, record.unit_charge},
-                .connection = record.connection,
-                .sequence = record.sequence,
-                .account = full_id(record.account, record.generation),
-                .instrument = record.instrument,
-                .quantity = record.quantity,
-                .price = record.price,
-                .replaces = record.related,
-                .charge = record.charge,
-                .wall_us = (nanos(record.decided) + wall_offset_ns_) / 1000,
-                .handling = record.has_handling ? ring_.handling_at(serial - 1) : Handling{},
-                .market = serial <= noted_serial_ ? noted_prices_[(serial - 1) % prices_noted_max]
-                                                  : price_for(record),
-                .labels = take_labels(record)});
+    answer_.kind = record.approves() ? records::Kind::approval : records::Kind::denial;
+    answer_.reason = record.reason;
+    answer_.side = record.side;
+    answer_.is_market = record.is_market;
+    answer_.short_sale = record.short_sale;
+    answer_.token = {record.incarnation, serial, record.unit_charge};
+    answer_.connection = record.connection;
+    answer_.sequence = record.sequence;
+    answer_.account = full_id(record.account, record.generation);
+    answer_.instrument = record.instrument;
+    answer_.quantity = record.quantity;
+    answer_.price = record.price;
+    answer_.replaces = record.related;
+    answer_.charge = record.charge;
+    answer_.wall_us = (nanos(record.decided) + wall_offset_ns_) / 1000;
+    answer_.handling = record.has_handling ? ring_.handling_at(serial - 1) : Handling{};
+    const Price market = serial <= noted_serial_ ? noted_prices_[(serial - 1) % prices_noted_max]
+                                                 : price_for(record);
+    answer_.market.emplace(market);
+    if (market == market_price) answer_.market.reset();
+    if (has_labels_) answer_.labels = take_labels(record);
+    entry_.add(answer_);
 }
 
 void Recorder::add(const Report& report) {
-    entry_.add({.kind = records::Kind::report,
-                .report = report.kind,
-                .token = report.token,
-                .quantity = report.quantity,
-                .price = report.price,
-                .cause = report.cause(),
-                .asker = report.asker});
+    report_.report = report.kind;
+    report_.token = report.token;
+    report_.quantity = report.quantity;
+    report_.price = report.price;
+    report_.cause = report.cause();
+    report_.asker = report.asker;
+    entry_.add(report_);
     // The exchanges' windows together hold more reports than an entry can.
     if (entry_.size() > journal::entry_bytes_max / 8) flush(flushed_at_, added_serial_);
 }

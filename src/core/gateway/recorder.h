@@ -54,7 +54,8 @@ private:
     void add_answer(std::uint64_t serial, const RingRecord& record);
     void keep_labels(std::uint64_t serial, const RingRecord& record);
     std::string take_labels(const RingRecord& answer);
-    [[nodiscard]] std::optional<Price> price_for(const RingRecord& answer) const;
+    // It is market_price if there is none.
+    [[nodiscard]] Price price_for(const RingRecord& answer) const;
     void note_progress(Instant now);
     [[nodiscard]] bool owes_first_entry() const;
     void attest_predecessor(Instant now);
@@ -69,6 +70,9 @@ private:
     Instant flushed_at_;
     Instant attest_at_;
     records::EntryWriter entry_;
+    // These two are filled in again and again. To clear a new one costs as much as to encode it.
+    records::Record answer_;
+    records::Record report_{.kind = records::Kind::report};
     std::deque<Unsaved> unsaved_;
     std::set<std::uint64_t> held_;  // Approvals that are neither released nor withdrawn yet.
     const Duration gather_max_;
@@ -76,7 +80,7 @@ private:
     std::int64_t wall_offset_ns_ = 0;
     std::uint64_t added_serial_;
     std::uint64_t noted_serial_;
-    std::vector<std::optional<Price>> noted_prices_{prices_noted_max};  // By position.
+    std::vector<Price> noted_prices_ = std::vector<Price>(prices_noted_max);  // By position.
     std::vector<Client> clients_;  // By connection, in the places that the check gives them.
     std::map<OrderId, std::string> awaiting_;  // Labels whose answers are still to come.
     std::string venue_labels_;
