@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/huge_pages.h"
+#include "base/prefetch.h"
 #include "protocol/figure_span.h"
 
 namespace headroom::gateway {
@@ -20,6 +21,12 @@ public:
     [[nodiscard]] FigureSpan of(std::uint32_t shard, std::uint32_t index) const {
         const Cell& cell = cells_[place_of(shard, index)];
         return {cell.lasted.load(relaxed), cell.low.load(relaxed), cell.high.load(relaxed)};
+    }
+
+    void prefetch(std::uint32_t index) const {
+        if (place_of(0, index) >= cells_.size()) return;
+        const Cell* first = &cells_[place_of(0, index)];
+        prefetch_between(first, first + shards_);
     }
 
     // The rest is for the agent.

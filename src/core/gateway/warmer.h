@@ -26,24 +26,33 @@ public:
             std::min<std::size_t>(index_of(order.instrument), board_.moves.slots_max - 1);
         prefetch_to_read(board_.moves.copy(0) + slot);
         prefetch_to_read(board_.moves.guesses.data() + slot);
+        board_.spans.prefetch(index_of(order.instrument));
     }
     void on_order(const Order& order) {
         expect(order);
         recent_[orders_++ % recent_.size()] = {order.account, order.instrument};
     }
 
-    // A few instructions, for each poll. The agent writes prices all the time, so they take turns.
+    // For each poll. Each turn of the agent takes the lines of all prices and of what guards them,
+    // and the first check after it would wait for those one by one.
     void step() {
         fetch(recent_[steps_++ % recent_.size()]);
-        for (int lines = 0; lines < price_lines_per_step; ++lines) {
-            next_slot_ += cache_line_bytes / sizeof(float);
-            if (next_slot_ >= board_.moves.slots.load(std::memory_order_relaxed)) next_slot_ = 0;
-            prefetch_to_read(board_.moves.copy(0) + next_slot_);
+        const MoveTable& moves = board_.moves;
+        const std::uint32_t turn = moves.turn.load(std::memory_order_relaxed);
+        if (std::exchange(turn_seen_, turn) != turn) {
+            cold_slots_ = moves.slots.load(std::memory_order_relaxed);
         }
+        if (cold_slots_ == 0) return;
+        prefetch_to_read(&board_.prices_until);
+        prefetch_between(moves.shards.data(), moves.shards.data() + board_.topology.shards);
+        const float* end = moves.copy(0) + cold_slots_;
+        cold_slots_ -= std::min(cold_slots_, slots_per_step);
+        prefetch_between(moves.copy(0) + cold_slots_, end);
     }
 
 private:
-    static constexpr int price_lines_per_step = 2;
+    // As many lines as can be on their way at once.
+    static constexpr std::uint32_t slots_per_step = 32 * cache_line_bytes / sizeof(float);
 
     struct Lines {
         AccountId account{};
@@ -62,7 +71,8 @@ private:
     const Board& board_;
     std::uint32_t orders_ = 0;
     std::uint32_t steps_ = 0;
-    std::uint32_t next_slot_ = 0;
+    std::uint32_t turn_seen_ = 0;
+    std::uint32_t cold_slots_ = 0;
     std::array<Lines, 1024> recent_{};
 };
 
