@@ -52,6 +52,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [FIX sessions on the keepers](fix-sessions-on-the-keepers.md)
 - [A compiled extension for Python](python-extension.md)
 - [An adapter to a real venue](venue-adapter.md)
+- [An adapter's books on the keepers](adapter-on-the-keepers.md)
 - [A report is booked or held](venue-reports.md)
 - [Proving a drop copy complete](proving-the-drop-copy.md)
 - [Trades that come after a load, a split or an account's replacement](late-trades.md)

@@ -133,13 +133,15 @@ enum class Level : std::uint8_t { info, warning, alert };
 class Link {
 public:
     virtual ~Link() = default;
-    // The request is on disk, with the bookmark as of the last poll(). Send it now or never, and
+    // The request is saved, with the bookmark as of the last poll(). Send it now or never, and
     // don't repeat it: the adapter asks about whatever goes unanswered. Requests must reach the
     // venue in order.
     virtual void send(const Request& request) = 0;
     // Called when a watched descriptor is readable, and at least every 10 ms. It must not block.
     virtual void poll() = 0;
 };
+
+class QuickLink;
 
 // Whether it also has the trades in the instruments of the cluster's other adapters.
 enum class DropCopy : std::uint8_t {
@@ -156,7 +158,8 @@ struct Options {
     DropCopy drop_copy = DropCopy::unstated;
 };
 
-// Any call throws std::runtime_error, with the cause, if the books can't be read or kept.
+// Any call throws std::runtime_error, with the cause, if the books can't be read or kept, or if a
+// standby has taken them. The first that needs them waits until no other process has them.
 class Adapter {
 public:
     explicit Adapter(const Options& options);
@@ -165,6 +168,7 @@ public:
     Adapter& operator=(const Adapter&) = delete;
 
     void run(Link& link);
+    void run(QuickLink& link);  // For Headroom's own links.
     void stop();
     // Until the descriptor is closed.
     void watch(int descriptor);
@@ -185,8 +189,11 @@ public:
     // never ahead of the events that were reported before them.
     [[nodiscard]] std::string bookmark() const;
     void set_bookmark(std::string bookmark);
-    // Returns once all that has been reported or set would survive a power cut.
+    // Returns once all that has been reported or set would survive the loss of this machine.
     void save();
+    // The same without waiting. Ask is_saved() with what it returns.
+    [[nodiscard]] std::uint64_t begin_save();
+    [[nodiscard]] bool is_saved(std::uint64_t begun) const;
 
     void log(Level level, std::string_view text);
 

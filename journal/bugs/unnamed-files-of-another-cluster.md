@@ -18,7 +18,11 @@ founded takes no unnamed keeper's folder or checkpoint at all.
 to compare. It is no longer used. The books are replayed, once, and the file stays until that has succeeded. Where packs have been moved away
 the ledger alerts, and an operator can vouch for the file by renaming it (`Unnamed.AnUpgradedClusterIgnoresAStrangersOldCheckpoint`).
 
-**Still open:** the old folders of exchanges, FIX gateways and keepers that hold no shard have nothing to compare, and can't be rebuilt.
+**Exchanges and FIX gateways,** later: they were thought to have nothing to compare. But an exchange's logins and a session's orders name incarnations, which have 46
+random bits. One may lack a journal, but not all. Such a folder's first start waits for the keepers' list (`Adapters` in `tests/upgrade`). Fill numbers would not do, as
+two clusters may have as many. Nor would the leaders' epochs in an exchange's books, which were tried: they are only counts.
+
+**Can't be told apart:** a folder that names no incarnation, and so has no order, and a keeper's that holds no shard.
 
 **Cost:** A key in `founding.toml`. An archiver with old packs starts only once the keepers answer. A keeper's old
 folder that is moved to a new machine before its first start needs its `cluster-id` written by hand.

@@ -1,4 +1,4 @@
-// An adapter's books, which are saved and restored after every step.
+// An adapter's books, which are taken over from their rows after every step.
 #pragma once
 
 #include "broker/broker.h"
@@ -27,10 +27,41 @@ protected:
 
     void step(Duration time = 5ms) {
         run_for(time);
-        const Buffer books = exchange_->save(now_);
-        exchange_ = make_broker(*this, settings_, self, reference_, *this);
-        ASSERT_TRUE(exchange_->restore(now_, books));
+        take_over();
         tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
+    }
+    std::unique_ptr<Broker> restored(Instant now, const Buffer& books) {
+        auto broker = make_broker(*this, settings_, self, reference_, *this);
+        EXPECT_TRUE(broker->restore(now, books));
+        return broker;
+    }
+    // The rows must have all of the books, but for the positions that ledgers keep telling. Going
+    // back in time drops those.
+    void expect_same_books(const Buffer& left, const Buffer& right) {
+        const Buffer one = restored({}, left)->save({}), other = restored({}, right)->save({});
+        EXPECT_TRUE(one == other) << one.size() << " and " << other.size() << " bytes differ at "
+                                  << std::ranges::mismatch(one, other).in1 - one.begin();
+    }
+    void write_rows() {
+        if (exchange_.get() != rows_owner_) {
+            rows_ = {};
+            rows_owner_ = (exchange_ = restored(now_, exchange_->save(now_))).get();
+        }
+        Changes changes;
+        dynamic_cast<Broker&>(*exchange_).write_changes(now_, changes);
+        ASSERT_TRUE(rows_.apply(changes.bytes()));
+    }
+    void take_over() {
+        write_rows();
+        const Buffer books = exchange_->save(now_);
+        auto successor = make_broker(*this, settings_, self, reference_, *this);
+        ASSERT_TRUE(successor->take_over(now_, rows_));
+        rows_owner_ = (exchange_ = std::move(successor)).get();
+        const Buffer taken = exchange_->save(now_);
+        if (taken == books) return;
+        expect_same_books(books, taken);
+        exchange_ = restored(now_, books);
+        rows_owner_ = nullptr;
     }
     void ask(const OrderRequest& one) { request({one}), step(); }
     void place(const OrderRequest& one, const Handling& handling) {
@@ -76,6 +107,8 @@ protected:
     }
     void on_books_lost(std::uint32_t /*shard*/) override { ++losses_; }
 
+    Rows rows_;
+    const venue::Exchange* rows_owner_ = nullptr;
     Reference listed_;
     std::string books_;
     Lines requests_;

@@ -270,8 +270,8 @@ TEST_F(DropCopyGaps, ANightOfRefusalsThatKeepsItsNumbersIsNoLoss) {
 }
 
 TEST(Bookmark, ThoseOfEarlierReleasesOpen) {
-    const Place orders{5, 6, 700};
-    const Place drop_copy{8, 9, 800};
+    const std::pair orders{std::pair{5, 6}, std::int64_t{700}};
+    const std::pair drop_copy{std::pair{8, 9}, std::int64_t{800}};
     const auto parse = [](const Buffer& bytes) {
         return Bookmark::parse({bytes.begin(), bytes.end()}).value();
     };
@@ -285,7 +285,7 @@ TEST(Bookmark, ThoseOfEarlierReleasesOpen) {
     const Bookmark read = Bookmark::parse(parse(bytes).text()).value();
     EXPECT_EQ(read.orders.unused_from, 6);
     EXPECT_EQ(read.drop_copy.next_incoming, 8);
-    EXPECT_EQ(read.gaps.awaited, (std::vector{7, 8}));
+    EXPECT_EQ(read.gaps.awaited, (std::vector<fix::Sequence>{7, 8}));
     EXPECT_EQ(read.gaps.seen.size(), 1);
     EXPECT_EQ(read.gaps.skipped, 3);
     EXPECT_EQ(read.gaps.complete_ms, 900'000);

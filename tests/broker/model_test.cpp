@@ -1,6 +1,7 @@
 // Plays an adapter's books against ModelVenue, whose two sessions lag behind each other, repeat
 // themselves and are reset, through restarts and loads. Whenever all has arrived, each trade must
 // be booked once or held, and the client's reports must add up to the venue's truth.
+#include "broker/kept_broker.h"
 #include "broker/matrices_fixture.h"
 #include "broker/model_venue.h"
 
@@ -9,7 +10,16 @@ namespace {
 
 class Game : public BrokerTest {
 public:
-    explicit Game(std::uint64_t seed) : dice_(seed), venue_(dice_) {}
+    Game(std::uint64_t seed, bool sends_ahead) : dice_(seed), venue_(dice_) {
+        step();
+        if (!sends_ahead) return;
+        auto made = std::make_unique<KeptBroker>(static_cast<Host&>(*this), settings_, reference_,
+                                                 static_cast<Outlet&>(*this));
+        kept_ = made.get();
+        exchange_ = std::move(made);
+        tell(self, StateChanged{State::up});
+        pass(1ms);
+    }
 
     void TestBody() override {
         for (int day = 0; day < 2 && !HasFailure(); ++day) {
@@ -49,6 +59,7 @@ private:
     Quantity lots_up_to(Quantity most) { return 1 + static_cast<Quantity>(draw(most)); }
 
     void play() {
+        if (kept_ != nullptr) kept_->saves_at_once = draw(6) == 0;
         const std::size_t choice = draw(100);
         if (choice < 20) {
             trade_as_client();
@@ -62,12 +73,32 @@ private:
             repeat_some();
         } else if (choice < 97) {
             reset_session();
+        } else if (kept_ != nullptr) {
+            lose_adapter();
         } else {
             story_ += "restart\n";
             step(0ms);
             tell(self, Restarted{});
         }
         pass(2ms);
+    }
+
+    // The venue resends what follows the saved bookmark, before or after the gateway repeats.
+    void lose_adapter() {
+        story_ += "takeover\n";
+        for (std::size_t count = draw(on_their_way_.size() + 1); count > 0; --count) pass_request();
+        on_their_way_.clear();
+        kept_->take_over(now_, draw(kept_->unsaved() + 1));
+        for (; heard_.size() > kept_->broker().bookmark().size(); heard_.pop_back()) {
+            const auto& [message, is_copy] = heard_.back();
+            (is_copy ? venue_.copy : venue_.session).push_front(message);
+            if (is_copy) copied_.pop_back();
+        }
+        if (draw(4) != 0) kept_->let_gateway_repeat(now_);
+        while (!venue_.session.empty() || !venue_.copy.empty()) deliver(draw(2) == 0);
+        tell(self, StateChanged{State::up});
+        pass(1ms);
+        kept_->let_gateway_repeat(now_);
     }
 
     void trade_as_client() {
@@ -133,6 +164,8 @@ private:
         if (queue.empty()) return;
         hear(queue.front(), is_copy);
         if (is_copy) copied_.push_back(queue.front());
+        heard_.emplace_back(queue.front(), is_copy);
+        tell(self, Bookmarked{std::string(heard_.size(), ' ')});
         queue.pop_front();
     }
 
@@ -154,11 +187,13 @@ private:
         venue_.lose_session();
         tell(self, StateChanged{State::down});
         tell(self, LossSuspected{});
+        if (kept_ != nullptr) kept_->on_tick(now_), kept_->save_all();  // As before any Logon.
         tell(self, StateChanged{State::up});
     }
 
     void pass(Duration time) {
         run_for(time);
+        if (kept_ == nullptr) write_rows();
         tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
         request({});
         for (const std::string& line : new_reports()) story_ += "    told " + line + "\n";
@@ -183,6 +218,7 @@ private:
     // Long enough for each question to be asked four times.
     void settle() {
         story_ += "settle\n";
+        if (kept_ != nullptr) kept_->saves_at_once = true;
         for (int round = 0; round < 20; ++round) {
             while (on_their_way_.size() + venue_.session.size() + venue_.copy.size() != 0) {
                 pass_request();
@@ -201,6 +237,8 @@ private:
                 std::ranges::find(venue_.orders, first, &ModelVenue::Order::first_serial);
             const ModelVenue::Order truth =
                 found != venue_.orders.end() ? *found : ModelVenue::Order{};
+            EXPECT_LE(std::ranges::count(venue_.orders, first, &ModelVenue::Order::first_serial),
+                      1);
             EXPECT_EQ(told.standing, truth.filled);
             EXPECT_FALSE(told.is_amending);
             EXPECT_EQ(told.is_open(), truth.open > 0);
@@ -220,6 +258,7 @@ private:
         settle();
         tell(self, ReferenceHeard{.day_closed = true});
         tell({Role::tool, 1}, RestQuery{1});
+        pass(0ms);
         ASSERT_EQ(wire::decode<RestAnswer>(tool_got_).value().cause, "");
         for (int count = 0; count < 4; ++count) trade_as_venue();
         venue_.trade_outside(1);
@@ -243,6 +282,7 @@ private:
 
     Lines dismiss_held() {
         tell({Role::tool, 1}, VenueCommand{++last_serial_, VenueAction::list});
+        pass(0ms);
         Lines held = wire::decode<VenueAnswer>(tool_got_).value().held;
         tell({Role::tool, 1}, VenueCommand{++last_serial_, VenueAction::dismiss_account, "A"});
         pass(5ms);
@@ -268,6 +308,8 @@ private:
 
     std::mt19937_64 dice_;
     ModelVenue venue_;
+    KeptBroker* kept_ = nullptr;
+    std::vector<std::pair<fix::Incoming, bool>> heard_;
     std::deque<adapter::Request> on_their_way_;
     std::vector<fix::Incoming> copied_;
     std::map<std::uint64_t, Told> told_;               // By the first serial,
@@ -279,9 +321,9 @@ private:
     std::string story_;
 };
 
-bool needs_an_operator(std::uint64_t seed) {
+bool needs_an_operator(std::uint64_t seed, bool sends_ahead = false) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    Game game(seed);
+    Game game(seed, sends_ahead);
     game.TestBody();
     return game.needs_operator;
 }
@@ -298,6 +340,15 @@ TEST(ModelVenue, OnlyTheVenueSettlesAnAmendThatCrossesABust) {
     for (const std::uint64_t seed :
          {1'312, 1'586, 4'511, 5'613, 24'513, 87'752, 99'518, 114'532, 141'531, 161'464, 197'954})
         EXPECT_FALSE(needs_an_operator(seed));
+}
+
+TEST(ModelVenue, TheSameHoldsThroughTakeoversOfAnAdapterThatSendsAhead) {
+    constexpr int games = 500;
+    int stopped = 0;
+    for (int seed = 0; seed < games && !HasFailure(); ++seed) {
+        stopped += needs_an_operator(seed, /*sends_ahead=*/true);
+    }
+    EXPECT_LE(stopped, games / 100);
 }
 
 // A fill that lagged had the total of a later amend, by itself or with the lots of a later bust.

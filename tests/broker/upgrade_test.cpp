@@ -77,17 +77,14 @@ TEST_F(BrokerTest, BooksOfVersion5OpenWithTheirHeldReportsAndNoNewEvent) {
     reference_ = {};
     must(reference_.add({"ACME", "tech", {.scan_range = 0.12, .opening_price = price_near(100)}}));
     must(reference_.add(Account{"A", "d"}));
-    Broker* latest = nullptr;
-    const auto books = must(adapter::DurableExchange::open(
-        *this, now_, settings_, folder / "books", [&](Host& host, const Settings& then) {
-            auto made = make_broker(host, then, self, reference_, *this);
-            latest = made.get();
-            return made;
+    const auto books = must(adapter::DurableExchange::read(
+        *this, settings_, folder / "books", [&](Host& host, const Settings& then) {
+            return make_broker(host, then, self, reference_, *this);
         }));
+    exchange_ = restored(now_, books.saved);
+    take_over();
     // Six fills, a stop, a notice of each order, and four for the close of the first login.
-    EXPECT_EQ(latest->drop_copy_end(0), 13);
-    exchange_ = make_broker(*this, settings_, self, reference_, *this);
-    must(exchange_->restore(now_, latest->save(now_)));
+    EXPECT_EQ(exchange_->drop_copy_end(0), 13);
     EXPECT_EQ(control().open_orders, 2);
     tell({Role::tool, 1}, VenueCommand{1});
     EXPECT_THAT(wire::decode<VenueAnswer>(tool_got_).value().held,
@@ -116,15 +113,12 @@ protected:
         must(reference_.add(
             {"ACME", "tech", {.scan_range = 0.12, .opening_price = price_near(100)}}));
         must(reference_.add(Account{"A", "d"}));
-        Broker* latest = nullptr;
-        const auto books = must(adapter::DurableExchange::open(
-            *this, now_, settings_, folder / "books", [&](Host& host, const Settings& then) {
-                auto made = make_broker(host, then, self, reference_, *this);
-                latest = made.get();
-                return made;
+        const auto books = must(adapter::DurableExchange::read(
+            *this, settings_, folder / "books", [&](Host& host, const Settings& then) {
+                return make_broker(host, then, self, reference_, *this);
             }));
-        exchange_ = make_broker(*this, settings_, self, reference_, *this);
-        must(exchange_->restore(now_, latest->save(now_)));
+        exchange_ = restored(now_, books.saved);
+        take_over();
         link(Restarted{});
         new_requests();
     }

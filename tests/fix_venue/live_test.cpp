@@ -157,19 +157,20 @@ TEST_F(VenueTest, AKillSwitchCancelsWhileTheDropCopyIsDown) {
     EXPECT_EQ(booked(), "A001,EMBR,1;A003,DATA,5;");
 }
 
-TEST_F(VenueTest, ItRefusesToRunOnBooksThatAreOutOfDate) {
+TEST_F(VenueTest, AnOldOrEmptyDiskLosesNothing) {
     must(live.nodes->snapshot("exchange:0"));
     expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
-    expect_agreement();
+    const Token resting = placed(buy(10));
     must(live.nodes->rollback("exchange:0"));
-    for (int attempt = 0; attempt < 2; ++attempt) {
-        must(live.nodes->start("exchange:0"));
-        Result<> children;
-        wait([&] { return !(children = live.nodes->check_children()); });
-        EXPECT_THAT(support::error_of(children), HasSubstr("is new or out of date"));
-        must(live.nodes->kill("exchange:0"));
-    }
-    EXPECT_EQ(exit_code_of("kill firm --cancel --why lost"), 3);
+    venue("fill 3");
+    must(live.nodes->start("exchange:0"));
+    expect_story(resting, "fill3");
+    must(live.nodes->wipe("exchange:0"));
+    venue("fill 1");
+    must(live.nodes->start("exchange:0"));
+    expect_agreement();
+    EXPECT_EQ(exit_code_of("kill firm --cancel --why test"), 0);
+    expect_story(resting, "fill3 fill1 cancelled");
 }
 
 TEST_F(VenueTest, ItIsNotAtRestWhileItDoesNotHearShardZero) {

@@ -1,4 +1,5 @@
 // The steps of "Lost books" in docs/venues.md.
+#include "adapter/journal_thread.h"
 #include "fix_venue/rig.h"
 
 namespace headroom::fix_venue {
@@ -19,6 +20,18 @@ struct LostBooks : VenueTest {
         if (!fs::exists(live.folder / "backup" / node)) return;
         fs::remove_all(file().disk_folder(node));
         fs::rename(live.folder / "backup" / node, file().disk_folder(node));
+    }
+    // As at an upgrade that finds the adapter's folder empty.
+    void lose_books() {
+        must(live.nodes->wipe("exchange:0"));
+        adapter::JournalThread journal(
+            must(config::loop_options(file(), {}).and_then(runtime::Loop::open)), file().settings,
+            {});
+        ASSERT_TRUE(wait([&] { return journal.state() == adapter::JournalThread::State::held; }));
+        broker::Changes changes;
+        journal.rows().erase_all(changes);
+        journal.append(changes.take());
+        ASSERT_TRUE(wait([&] { return journal.saved() == 1; }));
     }
     void start_all() {
         must(live.nodes->start_all());
@@ -46,7 +59,7 @@ TEST_F(LostBooks, TheirOrdersAreCancelledAndARestoreTradesAgain) {
     EXPECT_FALSE(command("cancel-orders"));
     EXPECT_EQ(venue("open"), "3");
 
-    must(live.nodes->wipe("exchange:0"));
+    lose_books();
     const fs::path said = live.folder / "said";
     headroom("kill account A001 --cancel --why lost", said);
     EXPECT_THAT(must(config::read_file(said)), testing::HasSubstr("orders may still be live"));
@@ -70,6 +83,20 @@ TEST_F(LostBooks, TheirOrdersAreCancelledAndARestoreTradesAgain) {
     expect_story(placed(buy(4, fill_after(0, 4))), "fill4");
     expect_agreement();
     EXPECT_EQ(booked(), "A001,EMBR,9;");
+}
+
+TEST_F(LostBooks, AreNotBegunAgain) {
+    expect_story(placed(buy(2, fill_after(0, 2))), "fill2");
+    expect_agreement();
+    lose_books();
+    for (int attempt = 0; attempt < 2; ++attempt) {
+        must(live.nodes->start("exchange:0"));
+        Result<> children;
+        wait([&] { return !(children = live.nodes->check_children()); });
+        EXPECT_THAT(support::error_of(children), testing::HasSubstr("are new or out of date"));
+        must(live.nodes->kill("exchange:0"));
+    }
+    EXPECT_EQ(exit_code_of("kill firm --cancel --why lost"), 3);
 }
 
 TEST_F(LostBooks, ThatTurnUpAgainBookNothingTwice) {

@@ -70,8 +70,9 @@ protected:
     static constexpr InstrumentId embr{4};
 
     explicit VenueTest(const std::string& command = {},
-                       const Reference& reference = cluster::sample_reference(6))
-        : live(cluster_file(command, reference), reference) {
+                       const Reference& reference = cluster::sample_reference(6),
+                       bool has_standby = false)
+        : live(cluster_file(command, reference, has_standby), reference) {
         EXPECT_TRUE(client.wait_until_connected(30s));
     }
 
@@ -80,12 +81,14 @@ protected:
         std::cerr << log();
     }
 
-    config::ClusterFile cluster_file(const std::string& command, const Reference& reference) {
+    config::ClusterFile cluster_file(const std::string& command, const Reference& reference,
+                                     bool has_standby) {
         venue.wait_until_ready();
         config::ClusterFile file;
         file.settings.topology.exchanges = reference.contract(embr).exchange_number != 0 ? 2 : 1;
         file.placements["exchange:0"].command = command;
         if (command.empty()) file.placements["exchange:0"].venue_file = venue.file();
+        if (has_standby) file.placements["standby:0"];
         return file;
     }
 

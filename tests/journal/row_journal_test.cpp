@@ -50,10 +50,13 @@ protected:
         for (const auto& [key, row] : process.journal->rows().table(1)) found[key] = row.bytes;
         return found == truth;
     }
-    JournalInfo info() {
-        auto& lister = site.run_tool([&](Host& host) { return make_lister(host, site.settings); });
-        EXPECT_TRUE(world.run_until([&] { return lister.done(); }, 1s));
-        return lister.sessions().at(0);
+    Index dropped() {
+        const Ballot& ballot = site.run_tool([&](Host& host) {
+            return std::make_unique<Ballot>(host, site.settings.topology, journal_of_adapter(0),
+                                            20ms);
+        });
+        world.run_for(50ms);
+        return ballot.votes()[0].state.dropped;
     }
 
     Site site{1, {.gateways = 0, .ledgers = 0, .shards = 0}, {1 << 20, 4 << 20}};
@@ -82,6 +85,15 @@ TEST_F(RowJournals, AStandbyFencesAPausedHolderAndHasAllThatWasSaved) {
     EXPECT_EQ(first.journal->state(), State::lost);
 }
 
+// A gateway would take it for a removed client's, and drop it.
+TEST_F(RowJournals, ItIsNotListedAsASession) {
+    const Process first = start(false);
+    ASSERT_TRUE(becomes(first, State::held, 5s) && saves(first, 1, 10));
+    auto& lister = site.run_tool([&](Host& host) { return make_lister(host, site.settings); });
+    ASSERT_TRUE(world.run_until([&] { return lister.done(); }, 1s));
+    EXPECT_EQ(lister.sessions().size() + lister.journals().size(), 0);
+}
+
 TEST_F(RowJournals, AHolderThatIsCutOffFromTheKeepersGivesUp) {
     const Process first = start(false);
     ASSERT_TRUE(becomes(first, State::held, 5s));
@@ -101,7 +113,7 @@ TEST_F(RowJournals, OldEntriesAreDroppedAndAStandbyThatMissedThemKeepsNoErasedRo
         ASSERT_TRUE(saves(first, dice() % 50, 5000));
         world.run_for(1s);
     }
-    EXPECT_GT(info().dropped, 100);
+    EXPECT_GT(dropped(), 100);
     world.kill(first.node);
     world.resume(standby.node);
     ASSERT_TRUE(becomes(standby, State::held, 2s));

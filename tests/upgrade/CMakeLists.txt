@@ -5,3 +5,6 @@ foreach(release IN ITEMS 4b40c14 A579be9 Bcb2ba6)
                                   $<TARGET_FILE:headroom> Release${release})
     headroom_live(${name})
 endforeach()
+add_test(NAME upgrade_of_adapters COMMAND Python3::Interpreter -B
+         ${CMAKE_CURRENT_SOURCE_DIR}/upgrade_test.py $<TARGET_FILE:headroom> Adapters)
+headroom_live(upgrade_of_adapters)

@@ -9,6 +9,7 @@ It asserts what the books mean, and nothing about how budgets are sized or share
 import json
 import re
 import shutil
+import socket
 import sys
 import tarfile
 import tempfile
@@ -32,6 +33,20 @@ def holdings(account):
     return {each["symbol"]: each["quantity"] for each in account["positions"]}
 
 
+def unpack(test, stored):
+    folder = Path(tempfile.mkdtemp(prefix="headroom-upgrade-"))
+    test.addCleanup(shutil.rmtree, folder)
+    with tarfile.open(Path(__file__).with_name(stored)) as packed:
+        packed.extractall(folder)
+    # With its ports forgotten, it picks free ones.
+    pins = folder / "data/founding.toml"
+    pins.write_text(re.sub(r"base_port = \d+\n", "", pins.read_text()))
+    cluster = Cluster(PROGRAM, folder)
+    cluster.allow_stalls()
+    test.addCleanup(cluster.attempt, "down")
+    return cluster
+
+
 class Release4b40c14(unittest.TestCase):
     maxDiff = None
     stored = "4b40c14.tar.xz"
@@ -41,17 +56,9 @@ class Release4b40c14(unittest.TestCase):
     shown_otherwise = ("UNSAVED", "RESTING1", "RESTING2")  # Their exposure, before the crash.
 
     def setUp(self):
-        self.folder = Path(tempfile.mkdtemp(prefix="headroom-upgrade-"))
-        self.addCleanup(shutil.rmtree, self.folder)
-        with tarfile.open(Path(__file__).with_name(self.stored)) as packed:
-            packed.extractall(self.folder)
+        self.cluster = unpack(self, self.stored)
+        self.folder = self.cluster.folder
         self.facts = json.loads((self.folder / "facts.json").read_text())
-        # With its ports forgotten, it picks free ones.
-        pins = self.folder / "data/founding.toml"
-        pins.write_text(re.sub(r"base_port = \d+\n", "", pins.read_text()))
-        self.cluster = Cluster(PROGRAM, self.folder)
-        self.cluster.allow_stalls()
-        self.addCleanup(self.cluster.attempt, "down")
 
     def test_from_checkpoints_and_the_entries_after_them(self):
         self.assertEqual(len({path.name for path in self.checkpoints()}), 2)
@@ -245,6 +252,38 @@ class ReleaseBcb2ba6(Release4b40c14):
     use = {**ReleaseA579be9.use, "WIDE0": 29 * ACME, "WIDE1": 37 * ACME}
     # It showed a live gateway's reserve as exposure.
     shown_otherwise = (*Release4b40c14.shown_otherwise, "FIX1", "FIX2")
+
+
+class Adapters(unittest.TestCase):
+    def test_books_move_to_the_keepers_though_their_folder_comes_late(self):
+        cluster = unpack(self, "bcb2ba6-adapter.tar.xz")
+        folder, aside = cluster.folder / "data/exchange-0", cluster.folder / "aside"
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        venue = cluster.folder / "venue.toml"
+        venue.write_text(re.sub(r':\d+"', f':{silent.getsockname()[1]}"', venue.read_text()))
+        folder.rename(aside)
+        cluster.start("--except exchange")
+        self.assertIn("new or out of date", cluster.attempt("node exchange:0").stdout)
+        shutil.rmtree(folder)
+        aside.rename(folder)
+        for _ in range(2):
+            cluster.start("--only exchange")
+            listed = wait_for("the adapter", lambda: re.findall(
+                r'(?<= )\d+ of "\w+"(?: with \d+ booked)?', cluster.attempt("venue list").stdout))
+            self.assertEqual(listed, ['1 of "NEW1"', '2 of "NEW2"', '14 of "S1" with 8 booked',
+                                      '10 of "S2" with 4 booked'])
+            cluster.run("down --only exchange")
+            self.assertIn(b"on the keepers", (folder / "books").read_bytes())
+            shutil.rmtree(folder)
+
+    def test_another_clusters_folders_are_refused_though_they_name_none(self):
+        cluster, other = unpack(self, "bcb2ba6.tar.xz"), unpack(self, "a579be9.tar.xz")
+        cluster.start("--only keeper")
+        for node in ("exchange-0", "gateway-0"):
+            shutil.rmtree(cluster.folder / "data" / node)
+            shutil.copytree(other.folder / "data" / node, cluster.folder / "data" / node)
+            said = cluster.attempt(f"up --only {node.replace('-', ':')}").stdout
+            self.assertRegex(said, f"{node}.* of another cluster")
 
 
 if __name__ == "__main__":

@@ -1,28 +1,39 @@
-// adapter::Adapter: a broker on a real clock, disk and event loop.
-//
-// Nothing leaves, for the cluster or for the venue, before the inputs that caused it are synced. So
-// all that one turn of the loop brings shares one sync, and no crash takes back a word.
+// adapter::Adapter: a broker on a real clock and event loop, between its link and its cluster.
 #include "headroom/adapter.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 
-#include "adapter/durable_exchange.h"
+#include "adapter/kept_books.h"
+#include "adapter/quick_link.h"
 #include "base/or_throw.h"
 #include "base/system_failure.h"
-#include "broker/broker.h"
-#include "config/files.h"
 #include "config/founding.h"
-#include "config/refusals.h"
 #include "directory/member.h"
 #include "protocol/operator.h"
 #include "runtime/clock.h"
+#include "runtime/log.h"
+#include "runtime/own_core.h"
+#include "runtime/ping.h"
 #include "runtime/stop_signals.h"
 
 namespace headroom::adapter {
 namespace {
 
-constexpr Duration poll_interval_max = 10ms;
+constexpr Duration poll_interval = 1ms;
 constexpr Duration reference_interval = 100ms;
+// Changes that nothing waits for are written this late.
+constexpr Duration unwritten_age_max = 1s;
+// While these are on their way the next one grows, so busy keepers get fewer and larger ones.
+constexpr std::size_t unsaved_batches_max = 8;
+constexpr Duration last_save_patience = 2s;
+// Peers keep a connection to a frozen predecessor until this process has called them.
+constexpr Duration greets_for = 3s;
+
+struct Deaf final : Node {
+    void on_message(Instant /*now*/, NodeId /*from*/, Frame /*frame*/) override {}
+    Instant on_tick(Instant /*now*/) override { return Instant::max(); }
+};
 
 config::ClusterFile load_for(const Options& options) {
     config::ClusterFile file = or_throw(config::load(options.cluster_file));
@@ -47,51 +58,36 @@ std::uint32_t siblings_of(const config::ClusterFile& file, NodeId self) {
 
 }  // namespace
 
-class Adapter::Parts final : public Node, private broker::Outlet {
+class Adapter::Parts final : public Node {
 public:
     Parts(const Options& options, config::ClusterFile file)
         : signals_(options.stops_on_signals ? runtime::catch_stop_signals() : Descriptor{}),
           file_(std::move(file)),
           self_{Role::exchange, options.index},
-          path_(file_.disk_folder(self_) / "books"),
-          founding_(or_throw(config::founding_reference(file_))),
-          member_(or_throw(directory::Member::join(file_, self_))) {
+          drop_copy_(options.drop_copy) {
         if (!watched_) throw std::runtime_error("no event loop: " + last_error());
-        or_throw(config::claim_folder(path_.parent_path(), or_throw(config::cluster_id(file_))));
-        if (or_throw(config::is_present(refusal_path()))) {
-            throw std::runtime_error(or_throw(config::read_file(refusal_path())));
-        }
-        const auto make = [this](Host& host, const Settings& settings) {
-            auto made = broker::make_broker(host, settings, self_, founding_, *this);
-            broker_ = made.get();
-            return made;
-        };
-        auto opened = DurableExchange::open(loop(), runtime::now(), file_.settings, path_, make);
-        // The note only serves `kill --cancel`, so no error of its own counts.
-        const config::Path note = config::unopened_file(file_, self_);
-        if (!opened)
-            std::ignore = config::replace_file(note, opened.error(), config::Readers::owner);
-        books_ = or_throw(std::move(opened));
-        std::error_code ignored;
-        std::filesystem::remove(note, ignored);
-        requests_.clear();  // The replay's. They may have been sent, so they are only asked about.
-        tell(broker::StateChanged{State::down});
-        tell(broker::Restarted{});
-        tell(broker::Siblings{siblings_of(file_, self_), options.drop_copy});
-        if (signals_) loop().watch(signals_.get(), [this] { loop().stop(); });
-        loop().watch(watched_.get(), [] {});
-        loop().log(Severity::info, "listening on " + file_.address(self_).text());
+        // Of two, only the one that has the books may answer as the exchange.
+        if (!file_.standby_address(self_.index)) join();
     }
 
-    runtime::Loop& loop() { return member_->loop(); }
-    [[nodiscard]] const broker::Broker& broker() const { return *broker_; }
+    // False if it was stopped first.
+    bool has_books() { return is_open_ || take_books(); }
+    broker::Broker& broker() { return books_.broker(); }
+    broker::Outgate& gate() { return books_.gate(); }
+    void log(Severity severity, std::string_view text) { log_.write(severity, text); }
 
-    void run(Link& link) {
+    void run(Link& link, QuickLink* quick) {
+        if (!has_books()) return;
         link_ = &link;
-        loop().run(*this, file_.settings.centre_gather());
-        or_throw(books_->checkpoint(runtime::now()));
-        loop().log(Severity::info, "stopped");
+        quick_ = quick;
+        if (quick != nullptr && quick->sends_ahead()) gate().allow_ahead();
+        loop().run(*this, quick != nullptr ? Duration{} : file_.settings.centre_gather());
+        set_state(State::down);
+        save();
+        log(Severity::info, "stopped");
     }
+
+    void stop() { is_stopping_ = true; }
 
     void watch(int descriptor) {
         epoll_event event{.events = EPOLLIN};
@@ -106,24 +102,42 @@ public:
 
     template <class Message>
     void tell(const Message& message) {
-        has_news_ = true;
-        books_->on_message(runtime::now(), self_, {Message::type, wire::encode(message)});
+        if (has_books()) give(runtime::now(), self_, {Message::type, wire::encode(message)});
     }
 
-    void save() { books_->sync(); }
+    void report(const Event& event, Price stop_price) {
+        if (!has_books()) return;
+        gate().ask_for_batch();
+        broker().on_report(runtime::now(), event, stop_price);
+    }
+
+    void save() {
+        if (!has_books()) return;
+        const std::uint64_t batch = gate().ask_for_batch();
+        write(runtime::now());
+        for (books_.poll(); gate().saved() < batch; books_.poll()) {
+            if (is_stopping())
+                give_up_at_ = std::min(give_up_at_, runtime::now() + last_save_patience);
+            if (runtime::now() > give_up_at_) {
+                throw std::runtime_error("stopped before the keepers had saved its last changes");
+            }
+            wait_for_journal();
+        }
+    }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         const auto on_ping = [&](ExchangePing ping) {
-            if (state_ == State::up) loop().send(from, ExchangePong{ping, now});
+            if (state_ == State::up && !gate().is_stalled(now))
+                loop().send(from, ExchangePong{ping, now});
         };
         const auto on_view = [&](const ShardView& view) {
-            const Reference& known = broker_->reference();
+            const Reference& known = broker().reference();
             const auto is_known = [&] {
                 return view.extent == known.extent() && view.edition.number <= known.edition();
             };
             if (view.query == reference_query()) {
                 // A leader that has been deposed may be behind.
-                if (view.edition.number >= known.edition() && view.cutoffs != broker_->cutoffs())
+                if (view.edition.number >= known.edition() && view.cutoffs != broker().cutoffs())
                     tell(broker::CutoffsStated{view.cutoffs});
                 if (!is_known()) tell(broker::Learned{view.additions, view.edition, view.restated});
             }
@@ -131,41 +145,109 @@ public:
             reference_heard_at_ = now;
             hear_of_reference({.is_current = true, .day_closed = view.day_closed != 0});
         };
-        if (!loop().dispatch<ExchangePing>(frame, on_ping) &&
+        if (frame.type != runtime::Pong::type && !loop().dispatch<ExchangePing>(frame, on_ping) &&
             !loop().dispatch<ShardView>(frame, on_view)) {
-            books_->on_message(now, from, frame);
+            give(now, from, frame);
         }
     }
 
     Instant on_tick(Instant now) override {
-        link_->poll();
+        if (is_stopping_) loop().stop();
+        books_.poll();
+        depart();
+        const bool is_due = is_readable_ || quick_ == nullptr || now - polled_at_ >= poll_interval;
+        if (is_due && !broker().awaits_gateways(now)) {
+            is_readable_ = false;
+            polled_at_ = now;
+            link_->poll();
+        }
         if (now - reference_heard_at_ > broker::reference_silence_max) {
             hear_of_reference(
-                {.is_current = false, .day_closed = broker_->reference_heard().day_closed});
+                {.is_current = false, .day_closed = broker().reference_heard().day_closed});
         }
-        const Instant next = books_->on_tick(runtime::now());
-        if (!requests_.empty()) save();
-        has_news_ = false;
-        for (const auto& [request, expires] : std::exchange(requests_, {})) pass(request, expires);
-        if (now >= reference_due_) {
-            reference_due_ = now + reference_interval;
-            for (const NodeId ledger : file_.replicas(0)) loop().send(ledger, reference_query());
-        }
-        return has_news_ || !requests_.empty() ? now : std::min(next, now + poll_interval_max);
+        if (now >= reference_due_) ask_around(now);
+        if (now >= step_due()) step(runtime::now());
+        depart();
+        return quick_ != nullptr && own_core_.is_had(now) ? now : step_due();
     }
 
 private:
-    void hear_of_reference(broker::ReferenceHeard heard) {
-        if (heard != broker_->reference_heard()) tell(heard);
+    runtime::Loop& loop() { return member_->loop(); }
+
+    void join() {
+        member_ = or_throw(is_standby_ ? directory::Member::stand_in(file_, self_)
+                                       : directory::Member::join(file_, self_));
+        if (signals_) loop().watch(signals_.get(), [this] { stop(); });
+        loop().watch(watched_.get(), [this] { is_readable_ = true; });
+        loop().watch(books_.journal().descriptor(), [this] { books_.journal().take_news(); });
+        const auto address = is_standby_ ? file_.standby_address(self_.index) : std::nullopt;
+        log(Severity::info, "listening on " + address.value_or(file_.address(self_)).text());
     }
 
-    [[nodiscard]] ShardQuery reference_query() const {
-        const Reference& known = broker_->reference();
-        return {
-            .brief = 1, .with_additions = 1, .known = known.extent(), .edition = known.edition()};
+    bool is_stopping() {
+        pollfd signal{signals_.get(), POLLIN, 0};
+        return is_stopping_ || (signals_ && poll(&signal, 1, 0) > 0);
     }
 
-    // The sync may have taken long, or the process may have been paused.
+    void wait_for_journal() {
+        pollfd news{books_.journal().descriptor(), POLLIN, 0};
+        poll(&news, 1, 10);
+        books_.journal().take_news();
+    }
+
+    bool take_books() {
+        if (!member_ && !is_stopping()) log(Severity::info, "standing by for the books");
+        for (Deaf deaf; !books_.is_held();) {
+            if (is_stopping()) return false;
+            member_ ? void(loop().turn(deaf, runtime::now() + 10ms)) : wait_for_journal();
+        }
+        if (is_stopping()) return false;
+        if (!member_) join(), greets_until_ = runtime::now() + greets_for;
+        books_.open(loop());
+        is_open_ = true;
+        tell(broker::Restarted{});
+        tell(broker::StateChanged{State::down});
+        tell(broker::Siblings{siblings_of(file_, self_), drop_copy_});
+        save();
+        books_.on_first_save();
+        log(Severity::info, "has the books of " + node_name(self_));
+        return true;
+    }
+
+    void give(Instant now, NodeId from, Frame frame) {
+        gate().on_message(from, frame);
+        broker().on_message(now, from, frame);
+    }
+
+    // News is gathered for a tick, as a batch costs more than an order.
+    Instant step_due() {
+        const bool writes = gate().has_news() && gate().unsaved_batches() < unsaved_batches_max;
+        return writes ? std::min(tick_due_, written_at_ + file_.settings.tick) : tick_due_;
+    }
+
+    void step(Instant now) {
+        tick_due_ = broker().on_tick(now);
+        // Such a link is promised that its bookmark is saved too, so it is not polled meanwhile.
+        if (quick_ == nullptr && gate().has_waiting()) return save();
+        const bool is_wanted = gate().has_news() || now - written_at_ > unwritten_age_max;
+        if (is_wanted && gate().unsaved_batches() < unsaved_batches_max) write(now);
+    }
+
+    void write(Instant now) {
+        books_.write(now);
+        written_at_ = now;
+    }
+
+    void depart() {
+        while (!gate().departures().empty()) {
+            leaving_.swap(gate().departures());
+            for (const auto& [request, expires] : leaving_) pass(request, expires);
+            if (quick_ != nullptr) quick_->flush();
+            leaving_.clear();
+        }
+    }
+
+    // The save may have taken long, or the process may have been paused.
     void pass(const Request& request, std::uint32_t expires) {
         if (request.ask > Ask::amend) {
             if (state_ != State::down) link_->send(request);
@@ -173,68 +255,88 @@ private:
                    !has_expired(expires, runtime::now(), file_.settings.lease_term)) {
             link_->send(request);
         } else {
-            tell(broker::Reported{{.news = News::rejected, .id = request.id}});
+            report({.news = News::rejected, .id = request.id}, no_stop);
         }
     }
 
-    void send(Request request, std::uint32_t expires) override {
-        requests_.emplace_back(std::move(request), expires);
+    void ask_around(Instant now) {
+        reference_due_ = now + reference_interval;
+        for (const NodeId ledger : file_.replicas(0)) loop().send(ledger, reference_query());
+        if (now >= greets_until_) return;
+        for (const Role role : {Role::gateway, Role::ledger, Role::console}) {
+            for (const NodeId peer : file_.nodes(role)) loop().send(peer, runtime::Ping{});
+        }
     }
-    // The venue's resends may by now have made the books look whole, so the refusal is kept.
-    void on_books_lost(std::uint32_t shard) override {
-        const std::string cause = fmt::format(
-            "{} is new or out of date: shard {} has heard of orders or fills that it lacks; put "
-            "the "
-            "node's latest disk back, or end its orders with `headroom venue cancel-orders` and "
-            "see \"Lost books\" in docs/venues.md",
-            path_.string(), shard);
-        or_throw(config::replace_file(refusal_path(), cause, config::Readers::owner));
-        throw std::runtime_error(cause);
+
+    void hear_of_reference(broker::ReferenceHeard heard) {
+        if (heard != broker().reference_heard()) tell(heard);
     }
-    [[nodiscard]] config::Path refusal_path() const { return config::refusal_file(file_, self_); }
+
+    ShardQuery reference_query() {
+        const Reference& known = broker().reference();
+        return {
+            .brief = 1, .with_additions = 1, .known = known.extent(), .edition = known.edition()};
+    }
 
     Descriptor signals_;
     Descriptor watched_{epoll_create1(EPOLL_CLOEXEC)};
     config::ClusterFile file_;
     NodeId self_;
-    config::Path path_;
-    Reference founding_;
+    DropCopy drop_copy_;
+    bool is_standby_ =
+        std::getenv(standby_variable) != nullptr && file_.standby_address(self_.index);
+    runtime::Log log_{node_name({is_standby_ ? Role::standby : Role::exchange, self_.index})};
     std::unique_ptr<directory::Member> member_;
-    std::unique_ptr<DurableExchange> books_;
-    broker::Broker* broker_ = nullptr;  // Each checkpoint makes a new one.
+    KeptBooks books_{file_, self_, is_standby_};
+    bool is_open_ = false;
+    std::atomic<bool> is_stopping_ = false;
     Link* link_ = nullptr;
+    QuickLink* quick_ = nullptr;  // The same, if it is one.
     State state_ = State::down;
-    std::vector<std::pair<Request, std::uint32_t>> requests_;
-    bool has_news_ = false;
+    std::vector<broker::Outgate::Departure> leaving_;
+    runtime::OwnCore own_core_;
+    bool is_readable_ = false;
+    Instant polled_at_;
+    Instant tick_due_;
+    Instant written_at_;
     Instant reference_heard_at_;
     Instant reference_due_;
+    Instant greets_until_;
+    Instant give_up_at_ = Instant::max();
 };
 
 Adapter::Adapter(const Options& options)
     : parts_(std::make_unique<Parts>(options, load_for(options))) {}
 Adapter::~Adapter() = default;
 
-void Adapter::run(Link& link) { parts_->run(link); }
-void Adapter::stop() { parts_->loop().stop(); }
+void Adapter::run(Link& link) { parts_->run(link, nullptr); }
+void Adapter::run(QuickLink& link) { parts_->run(link, &link); }
+void Adapter::stop() { parts_->stop(); }
 void Adapter::watch(int descriptor) { parts_->watch(descriptor); }
 void Adapter::set_state(State state) { parts_->set_state(state); }
-void Adapter::report(const Event& event) { parts_->tell(broker::Reported{event}); }
-void Adapter::report(const Event& event, Price stop_price) {
-    stop_price == no_stop ? report(event) : parts_->tell(broker::ReportedStop{event, stop_price});
-}
+void Adapter::report(const Event& event) { parts_->report(event, no_stop); }
+void Adapter::report(const Event& event, Price stop_price) { parts_->report(event, stop_price); }
 void Adapter::suspect_loss() { parts_->tell(broker::LossSuspected{}); }
 void Adapter::note_logout() { parts_->tell(broker::LoggedOut{}); }
 
-std::string Adapter::bookmark() const { return parts_->broker().bookmark(); }
+std::string Adapter::bookmark() const {
+    return parts_->has_books() ? parts_->broker().bookmark() : "";
+}
 void Adapter::set_bookmark(std::string bookmark) {
-    if (bookmark == parts_->broker().bookmark()) return;
+    if (!parts_->has_books() || bookmark == parts_->broker().bookmark()) return;
     parts_->tell(broker::Bookmarked{std::move(bookmark)});
 }
 void Adapter::save() { parts_->save(); }
+std::uint64_t Adapter::begin_save() {
+    return parts_->has_books() ? parts_->gate().ask_for_batch() : UINT64_MAX;
+}
+bool Adapter::is_saved(std::uint64_t begun) const {
+    return parts_->has_books() && begun <= parts_->gate().saved();
+}
 
 void Adapter::log(Level level, std::string_view text) {
     static_assert(raw(Level::alert) == raw(Severity::alert));
-    parts_->loop().log(static_cast<Severity>(level), text);
+    parts_->log(static_cast<Severity>(level), text);
 }
 
 }  // namespace headroom::adapter

@@ -4,8 +4,8 @@
 
 #include "adapter/books_file.h"
 #include "base/or_throw.h"
-#include "broker/broker.h"
-#include "protocol/editions.h"
+#include "broker/outgate.h"
+#include "config/files.h"
 
 namespace headroom::adapter {
 namespace {
@@ -48,23 +48,6 @@ Settings overlay(Settings settings, Bytes stored) {
     return settings;
 }
 
-// Losing these to a power cut costs nothing, unless they cause news: they are repeated.
-bool is_routine(NodeId from, Frame frame) {
-    static const std::size_t heartbeat_bytes = wire::encode(OrderBatch{}).size();
-    return from.role == Role::prices || frame.type == ExchangePing::type ||
-           frame.type == EditionMade::type || frame.type == DropConfirm::type ||
-           frame.type == broker::Bookmarked::type ||
-           (frame.type == OrderBatch::type && frame.body.size() == heartbeat_bytes);
-}
-
-// Time alone may cause these.
-bool is_news(Frame frame) {
-    static const std::size_t no_drops_bytes = wire::encode(DropBatch{}).size();
-    static const std::size_t no_reports_bytes = wire::encode(ReportBatch{}).size();
-    return (frame.type == DropBatch::type && frame.body.size() > no_drops_bytes) ||
-           (frame.type == ReportBatch::type && frame.body.size() > no_reports_bytes);
-}
-
 class LoggedExchange final : public DurableExchange, private Host {
 public:
     LoggedExchange(Host& host, const Settings& settings, std::filesystem::path path,
@@ -72,17 +55,26 @@ public:
         : host_(host), settings_(settings), path_(std::move(path)), factory_(std::move(factory)) {}
 
     Result<> recover(Instant now) {
+        const auto is_present = config::is_present(path_);
+        if (!is_present) return tl::unexpected(is_present.error());
+        if (!*is_present) return begin(now, factory_(*this, settings_)->save(now));
+        return read().and_then([&](Replayed books) { return begin(now, std::move(books.saved)); });
+    }
+
+    Result<Replayed> read() {
         const auto contents = BooksFile::read(path_);
         if (!contents) return tl::unexpected(contents.error());
-        if (!*contents) return begin(now, factory_(*this, settings_)->save(now));
+        if (!*contents) return failure("{} is gone", path_.string());
         const Checkpoint& start = (*contents)->checkpoint;
-        if (auto loaded = load(start); !loaded) return loaded;
-        return begin(now, exchange_->save(replay(start.taken, (*contents)->inputs)));
+        return load(start).map([&] {
+            return Replayed{exchange_->save(replay(start.taken, (*contents)->inputs)),
+                            exchange_->logins()};
+        });
     }
 
     Result<> checkpoint(Instant now) override { return begin(now, exchange_->save(now)); }
 
-    void sync() override {
+    void sync() {
         write_inputs();
         if (std::exchange(is_synced_, true)) return;
         or_throw(file_.sync());
@@ -92,7 +84,7 @@ public:
         wire::put(unwritten_, InputHeader{now, from, static_cast<std::uint32_t>(frame.body.size()),
                                           frame.type});
         wire::put_bytes(unwritten_, frame.body.data(), frame.body.size());
-        must_sync_ = must_sync_ || !is_routine(from, frame);
+        must_sync_ = must_sync_ || !broker::is_routine(from, frame);
         exchange_->on_message(now, from, frame);
         host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
             if (confirm.saved <= exchange_->drop_copy_end(confirm.shard)) return;
@@ -173,7 +165,7 @@ private:
 
     void send_frame(NodeId to, Frame frame) override {
         if (replaying_) return;
-        must_sync_ = must_sync_ || is_news(frame);
+        must_sync_ = must_sync_ || broker::is_news(frame);
         frames_.push_back({to, frame.type, {frame.body.begin(), frame.body.end()}});
     }
     void reject_frame() override {
@@ -212,6 +204,12 @@ Result<std::unique_ptr<DurableExchange>> DurableExchange::open(Host& host, Insta
     if (auto recovered = exchange->recover(now); !recovered)
         return tl::unexpected(recovered.error());
     return exchange;
+}
+
+Result<DurableExchange::Replayed> DurableExchange::read(Host& host, const Settings& settings,
+                                                        const std::filesystem::path& path,
+                                                        Factory factory) {
+    return LoggedExchange(host, settings, path, std::move(factory)).read();
 }
 
 }  // namespace headroom::adapter

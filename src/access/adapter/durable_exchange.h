@@ -1,4 +1,5 @@
-// Lets an exchange node outlive its process, and its machine's power.
+// Lets a simulated exchange outlive its process, and its machine's power. Earlier releases kept
+// an adapter's books in such a file too.
 //
 // It stands for the outside world, and ledgers rely on its numbered fills: one that came back with
 // less would reuse numbers, and its new fills would be dropped as repeats. It is deterministic, so
@@ -25,8 +26,13 @@ public:
                                                          const Settings& settings,
                                                          const std::filesystem::path& path,
                                                          Factory factory);
-    // For whatever its owner sends by other ways.
-    virtual void sync() = 0;
+    struct Replayed {
+        Buffer saved;  // For Exchange::restore().
+        std::set<Incarnation> logins;
+    };
+    // Changes nothing. The file must exist.
+    static Result<Replayed> read(Host& host, const Settings& settings,
+                                 const std::filesystem::path& path, Factory factory);
     // Replaces the inputs with a synced checkpoint.
     virtual Result<> checkpoint(Instant now) = 0;
 };

@@ -10,6 +10,15 @@ constexpr std::int32_t marker = -1;
 
 // The form of release bcb2ba6, which also allowed for what a venue might have sent.
 struct Released {
+    struct Place {
+        std::int32_t next_incoming = 0;
+        std::int32_t unused_from = 0;
+        std::int64_t logon_s = 0;
+
+        [[nodiscard]] fix_venue::Place widened() const {
+            return {next_incoming, unused_from, logon_s};
+        }
+    };
     struct Notes {
         std::vector<std::int32_t> awaited;
         std::vector<std::int32_t> calls;
@@ -33,9 +42,13 @@ Bookmark from(Released old) {
     notes.awaited.insert(notes.awaited.end(), notes.calls.begin(), notes.calls.end());
     const std::int64_t since_ms =
         notes.heard_ms != 0 ? notes.heard_ms : old.drop_copy.logon_s * 1000;
-    return {old.orders,
-            old.drop_copy,
-            {notes.awaited, notes.seen, notes.skipped, since_ms, notes.went_back}};
+    return {old.orders.widened(),
+            old.drop_copy.widened(),
+            {{notes.awaited.begin(), notes.awaited.end()},
+             {notes.seen.begin(), notes.seen.end()},
+             notes.skipped,
+             since_ms,
+             notes.went_back}};
 }
 
 }  // namespace
@@ -47,7 +60,7 @@ std::optional<Bookmark> Bookmark::parse(const std::string& text) {
         marked && marked->first == marker) {
         return marked->second;
     }
-    if (const auto two = wire::decode<std::pair<Place, Place>>(bytes)) {
+    if (const auto two = wire::decode<std::pair<Released::Place, Released::Place>>(bytes)) {
         return from({two->first, two->second});
     }
     const auto released = wire::decode<Released>(bytes);

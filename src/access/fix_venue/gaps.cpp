@@ -16,22 +16,22 @@ constexpr std::size_t awaited_for_calls_max = 256;
 
 }  // namespace
 
-void Gaps::on_call(int sequence) {
+void Gaps::on_call(fix::Sequence sequence) {
     call_ = sequence;
     if (notes_.awaited.size() < awaited_for_calls_max) await(sequence);
 }
 
-void Gaps::on_message(const fix::Incoming& message, int next) {
+void Gaps::on_message(const fix::Incoming& message, fix::Sequence next) {
     const std::string& type = message.field(tag::msg_type);
-    const int sequence = fix::number_in(message, tag::msg_seq_num);
-    if (const int call = std::exchange(call_, 0); call != 0) {
+    const fix::Sequence sequence = fix::sequence_in(message, tag::msg_seq_num);
+    if (const fix::Sequence call = std::exchange(call_, 0); call != 0) {
         on_answered(call);
         // Each refused call uses up some of them, until one fits.
         if (type == "A" && sequence < next) notes_.went_back = true;
     }
     if (type == "2") {
-        const int unread = fix::number_in(message, tag::begin_seq_no);
-        std::erase_if(notes_.awaited, [&](int each) { return each >= unread; });
+        const fix::Sequence unread = fix::sequence_in(message, tag::begin_seq_no);
+        std::erase_if(notes_.awaited, [&](fix::Sequence each) { return each >= unread; });
     }
     std::erase_if(notes_.seen, [&](const auto& run) { return run.second < next; });
     early_.erase(early_.begin(), early_.lower_bound(next));
@@ -53,14 +53,14 @@ void Gaps::on_heard_in_step(const fix::Incoming& message, std::int64_t wall_ms) 
     }
 }
 
-std::vector<fix::Incoming> Gaps::on_skipped(int first, int end) {
+std::vector<fix::Incoming> Gaps::on_skipped(fix::Sequence first, fix::Sequence end) {
     std::vector<fix::Incoming> rescued;
     for (auto each = early_.lower_bound(first); each != early_.end() && each->first < end;) {
         rescued.push_back(std::move(early_.extract(each++).mapped()));
     }
     std::int64_t count = end - first - std::ssize(rescued);
     for (const auto& [from, to] : notes_.seen) {
-        count -= std::max(0, std::min(to, end - 1) - std::max(from, first) + 1);
+        count -= std::max<fix::Sequence>(0, std::min(to, end - 1) - std::max(from, first) + 1);
     }
     notes_.skipped += std::max<std::int64_t>(count, 0);
     return rescued;
@@ -77,8 +77,9 @@ void Gaps::on_hang_up() {
     early_.clear();
 }
 
-std::optional<Gap> Gaps::judge(int sequence, std::int64_t wall_ms) {
-    const auto answers = std::erase_if(notes_.awaited, [&](int each) { return each <= sequence; });
+std::optional<Gap> Gaps::judge(fix::Sequence sequence, std::int64_t wall_ms) {
+    const auto answers =
+        std::erase_if(notes_.awaited, [&](fix::Sequence each) { return each <= sequence; });
     const std::int64_t skipped = std::exchange(notes_.skipped, 0);
     const std::int64_t count = skipped - static_cast<std::int64_t>(answers);
     if (std::exchange(notes_.went_back, false)) {

@@ -23,9 +23,9 @@ struct Gap {
 
 // What outlives the process. It is in step with the session's Place.
 struct GapNotes {
-    std::vector<std::int32_t> awaited;  // Our numbers, whose answers have not been seen.
+    std::vector<fix::Sequence> awaited;  // Our numbers, whose answers have not been seen.
     // The first and last of each run of session messages that came ahead of a gap.
-    std::vector<std::pair<std::int32_t, std::int32_t>> seen;
+    std::vector<std::pair<fix::Sequence, fix::Sequence>> seen;
     std::int64_t skipped = 0;      // Since it was last in step, other than those.
     std::int64_t complete_ms = 0;  // Any Gap that is yet to be found begins here.
     bool went_back = false;        // The venue's numbers have, with no reset.
@@ -36,28 +36,28 @@ public:
     explicit Gaps(GapNotes notes) : notes_(std::move(notes)) {}
 
     // For a Logon of ours that keeps the numbers.
-    void on_call(int sequence);
+    void on_call(fix::Sequence sequence);
     // For a TestRequest of ours.
-    void await(int sequence) { notes_.awaited.push_back(sequence); }
-    void on_answered(int sequence) { std::erase(notes_.awaited, sequence); }
+    void await(fix::Sequence sequence) { notes_.awaited.push_back(sequence); }
+    void on_answered(fix::Sequence sequence) { std::erase(notes_.awaited, sequence); }
     // Before the engine has it, while that expects `next`.
-    void on_message(const fix::Incoming& message, int next);
+    void on_message(const fix::Incoming& message, fix::Sequence next);
     // All before it has been read, and judged.
     void on_heard_in_step(const fix::Incoming& message, std::int64_t wall_ms);
     // Gives the application messages among them that had come early.
-    std::vector<fix::Incoming> on_skipped(int first, int end);
+    std::vector<fix::Incoming> on_skipped(fix::Sequence first, fix::Sequence end);
     // The numbers start again, and nothing shows what the venue had kept under the old ones.
     Gap on_reset(std::int64_t wall_ms);
     void on_hang_up();
     // Once our TestRequest `sequence` is answered, and all before that answer has been read.
-    std::optional<Gap> judge(int sequence, std::int64_t wall_ms);
+    std::optional<Gap> judge(fix::Sequence sequence, std::int64_t wall_ms);
 
     [[nodiscard]] const GapNotes& notes() const { return notes_; }
 
 private:
     GapNotes notes_;
-    std::map<int, fix::Incoming> early_;
-    int call_ = 0;  // While it is unanswered.
+    std::map<fix::Sequence, fix::Incoming> early_;
+    fix::Sequence call_ = 0;  // While it is unanswered.
 };
 
 }  // namespace headroom::fix_venue

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/system_failure.h"
+#include "runtime/clock.h"
 
 namespace headroom::fix_venue {
 
@@ -15,6 +16,8 @@ namespace headroom::fix_venue {
 // process is paused or dead. It counts from its first retransmission.
 constexpr unsigned delivery_patience_ms = 400;
 constexpr unsigned other_patience_ms = 10'000;
+// Each change between the two is a system call, so a flow of orders keeps the first.
+constexpr Duration pause_in_orders_min = 10ms;
 
 // The future of std::async would wait for a slow name server when the call is given up.
 Line::Line(const SessionSettings& settings, std::function<void(int)> watch)
@@ -60,10 +63,12 @@ Result<> Line::read(runtime::ByteQueue& input) {
 
 Result<> Line::write(runtime::ByteQueue& output, bool has_order) {
     if (has_order) {
+        order_sent_at_ = runtime::now();
         if (!std::exchange(sent_after_order_, 0)) {
             if (auto set = set_patience(delivery_patience_ms); !set) return set;
         }
-    } else if (sent_after_order_ && undelivered() <= *sent_after_order_) {
+    } else if (sent_after_order_ && runtime::now() - order_sent_at_ > pause_in_orders_min &&
+               undelivered() <= *sent_after_order_) {
         sent_after_order_.reset();
         if (auto set = set_patience(other_patience_ms); !set) return set;
     }

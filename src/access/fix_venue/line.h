@@ -40,6 +40,7 @@ private:
     Descriptor socket_;
     runtime::Stream stream_;
     std::optional<std::int64_t> sent_after_order_;  // Bytes, while one may be undelivered.
+    Instant order_sent_at_;
     bool is_connected_ = false;
     bool has_ended_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "adapter/quick_link.h"
 #include "fix_codec/tags.h"
 #include "fix_venue/bookmark.h"
 #include "fix_venue/reports.h"
@@ -24,10 +25,15 @@ std::string text_of(const fix::Incoming& message) {
     return text;
 }
 
-class FixLink final : public adapter::Link, private Session::Listener, private GapInquiry::Owner {
+class FixLink final : public adapter::QuickLink,
+                      private Session::Listener,
+                      private GapInquiry::Owner {
 public:
     FixLink(adapter::Adapter& adapter, const VenueFile& file, Bookmark places)
         : adapter_(adapter),
+          // A reset loses the reports of an order, and then only the venue's list can show it.
+          sends_ahead_(file.sends_ahead && file.asks_for_open_orders &&
+                       !file.orders.reset_on_logon),
           price_step_(file.price_step),
           currency_(file.currency),
           whole_symbols_(file.whole_symbols),
@@ -40,15 +46,24 @@ public:
     }
 
     void send(const adapter::Request& request) override {
-        adapter::Request named = request;
-        if (request.security.kind == adapter::SecurityKind::future &&
-            std::ranges::count(whole_symbols_, request.security.symbol) != 0) {
+        const adapter::Security& security = request.security;
+        if (security.kind == adapter::SecurityKind::future && !security.expiry.empty() &&
+            std::ranges::count(whole_symbols_, security.symbol) != 0) {
+            adapter::Request named = request;
             named.security.expiry.clear();
+            return send(named);
         }
-        orders_.send(message_for(named, price_step_, wall_us()),
-                     request.ask <= adapter::Ask::amend);
+        const char type = put_request(body_.clear(), request, price_step_, stamp_.of(wall_us()));
+        orders_.add({0, type, request.id, request.replaces}, {&type, 1}, body_.text(),
+                    request.ask <= adapter::Ask::amend);
+    }
+
+    void flush() override {
+        orders_.flush();
         tell_state();
     }
+
+    [[nodiscard]] bool sends_ahead() const override { return sends_ahead_; }
 
     void poll() override {
         orders_.poll();
@@ -100,6 +115,9 @@ private:
         adapter_.save();
     }
 
+    std::uint64_t begin_saving() override { return mark_places(), adapter_.begin_save(); }
+    bool is_saved(std::uint64_t begun) override { return adapter_.is_saved(begun); }
+
     void on_gap(Gap gap) override { inquiry_.on_gap(runtime::now(), std::move(gap)); }
     void report(const adapter::Event& event) override { adapter_.report(event); }
     void ask(const fix::Outgoing& question) override {
@@ -143,12 +161,15 @@ private:
     }
 
     adapter::Adapter& adapter_;
+    bool sends_ahead_;
     Price price_step_;
     std::string currency_;
     std::vector<std::string> whole_symbols_;
     Session orders_;
     Session drop_copy_;
     GapInquiry inquiry_;
+    fix::Body body_;
+    fix::Stamp stamp_;
     Instant quiet_until_;
     bool is_logged_out_ = false;
 };

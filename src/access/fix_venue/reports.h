@@ -8,7 +8,7 @@ namespace headroom::fix_venue {
 
 // A request that a Reject or a BusinessMessageReject names by its number.
 struct Sent {
-    int sequence = 0;
+    fix::Sequence sequence = 0;
     char type = 0;
     std::string id;
     std::string replaces;

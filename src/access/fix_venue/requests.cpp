@@ -22,26 +22,39 @@ constexpr int mass_status_req_id = 584;
 constexpr int mass_status_req_type = 585;
 }  // namespace tag
 
+constexpr std::array types{'D', 'G', 'F', 'H'};
+
+// Takes fields as a fix::Body does.
+struct FieldList {
+    FieldList& add(int tag, std::string_view value) {
+        return fields.push_back({tag, std::string(value)}), *this;
+    }
+    FieldList& add(int tag, char letter) { return add(tag, std::string{letter}); }
+    FieldList& add(int tag, std::integral auto number) { return add(tag, std::to_string(number)); }
+    FieldList& add(int tag, Price price) { return add(tag, decimal_of(price)); }
+
+    Fields fields;
+};
+
 // SecurityID always has the firm's own symbol, for a venue that shares it.
-Fields fields_of(const adapter::Security& security) {
-    if (security.kind == SecurityKind::stock) return {{tag::symbol, security.symbol}};
+void add_security(auto& out, const adapter::Security& security) {
+    if (security.kind == SecurityKind::stock) return void(out.add(tag::symbol, security.symbol));
     const bool is_future = security.kind == SecurityKind::future;
     std::string date = security.expiry;
     std::string month = is_future ? date : security.month;
     std::erase(date, '-');
     std::erase(month, '-');
-    Fields fields{{tag::symbol, date.empty() ? security.symbol : security.underlying},
-                  {tag::security_id, security.symbol},
-                  {tag::security_id_source, "8"},
-                  {tag::security_type, is_future ? "FUT" : "OPT"},
-                  {tag::maturity_month_year, month}};
-    if (is_future) return fields;
+    out.add(tag::symbol, date.empty() ? security.symbol : security.underlying)
+        .add(tag::security_id, security.symbol)
+        .add(tag::security_id_source, '8')
+        .add(tag::security_type, is_future ? "FUT" : "OPT")
+        .add(tag::maturity_month_year, month);
+    if (is_future) return;
     const bool is_call = security.kind == SecurityKind::call;
-    fields.insert(fields.end(), {{tag::cfi_code, is_call ? "OCXXXX" : "OPXXXX"},
-                                 {tag::put_or_call, is_call ? "1" : "0"},
-                                 {tag::strike_price, decimal_of(security.strike.micros)},
-                                 {tag::maturity_date, date}});
-    return fields;
+    out.add(tag::cfi_code, is_call ? "OCXXXX" : "OPXXXX")
+        .add(tag::put_or_call, is_call ? '1' : '0')
+        .add(tag::strike_price, security.strike)
+        .add(tag::maturity_date, date);
 }
 
 const char* side_of(const Request& request) {
@@ -77,45 +90,59 @@ Fields senders_of(const Request& request) {
 }
 
 // A market order goes as a limit order at its collar, since that is all that it was charged for.
-Fields terms_of(const Request& request, Price price_step) {
+void add_terms(auto& out, const Request& request, Price price_step) {
     const Handling& handling = request.handling;
     const Labels& labels = request.labels;
-    const auto unless_zero = [](auto number) { return number == 0 ? "" : std::to_string(number); };
-    return {{tag::handl_inst, "1"},
-            {tag::ord_type, handling.is_stop() ? "4" : "2"},
-            {tag::price, decimal_of(limit_of(request, price_step))},
-            {tag::stop_px, handling.is_stop() ? decimal_of(handling.stop_price) : ""},
-            {tag::time_in_force, {fix::times_in_force.at(raw(handling.time_in_force))}},
-            {tag::expire_date, labels.expire_time.empty() ? fix::expire_date_of(handling) : ""},
-            {tag::expire_time, labels.expire_time},
-            {tag::position_effect, request.closes ? "C" : labels.position_effect},
-            {tag::locate_reqd, labels.locate_required},
-            {tag::ex_destination, labels.destination},
-            {tag::exec_inst, handling.post_only ? "6" : ""},
-            {tag::max_floor, unless_zero(handling.display_quantity)},
-            {tag::venue_data, unless_zero(request.venue_data)}};
+    out.add(tag::handl_inst, '1')
+        .add(tag::ord_type, handling.is_stop() ? '4' : '2')
+        .add(tag::price, limit_of(request, price_step))
+        .add(tag::time_in_force, fix::times_in_force.at(raw(handling.time_in_force)))
+        .add(tag::expire_time, labels.expire_time)
+        .add(tag::position_effect, request.closes ? "C" : labels.position_effect)
+        .add(tag::locate_reqd, labels.locate_required)
+        .add(tag::ex_destination, labels.destination);
+    if (labels.expire_time.empty()) out.add(tag::expire_date, fix::expire_date_of(handling));
+    if (handling.is_stop()) out.add(tag::stop_px, handling.stop_price);
+    if (handling.post_only) out.add(tag::exec_inst, '6');
+    if (handling.display_quantity != 0) out.add(tag::max_floor, handling.display_quantity);
+    if (request.venue_data != 0) out.add(tag::venue_data, request.venue_data);
+}
+
+// All but its senders.
+void add_request(auto& out, const Request& request, Price price_step, std::string_view time) {
+    out.add(tag::cl_ord_id, request.id)
+        .add(tag::account, request.account)
+        .add(tag::side, side_of(request));
+    add_security(out, request.security);
+    // With an OrderID, a venue might answer for an amend that it never got.
+    if (request.ask == Ask::status) return;
+    out.add(tag::orig_cl_ord_id, request.replaces)
+        .add(tag::order_id, request.venue_id)
+        .add(tag::order_qty, request.quantity)
+        .add(tag::transact_time, time);
+    if (request.ask != Ask::cancel) add_terms(out, request, price_step);
+}
+
+fix::Outgoing message_at(const Request& request, Price price_step, std::string_view time) {
+    FieldList list{senders_of(request)};
+    add_request(list, request, price_step, time);
+    return {types.at(raw(request.ask)), std::move(list.fields)};
 }
 
 }  // namespace
 
+char put_request(fix::Body& body, const Request& request, Price price_step, std::string_view time) {
+    const Labels& labels = request.labels;
+    if (labels.fields.empty() && labels.trader_role.empty()) {
+        add_request(body.add(tag::sender_sub_id, labels.trader), request, price_step, time);
+    } else {
+        body.add_fields(message_at(request, price_step, time));  // That puts them in FIX's order.
+    }
+    return types.at(raw(request.ask));
+}
+
 fix::Outgoing message_for(const Request& request, Price price_step, std::int64_t wall_us) {
-    constexpr std::array types{'D', 'G', 'F', 'H'};
-    fix::Outgoing message{types.at(raw(request.ask)), fields_of(request.security)};
-    const auto add = [&](const Fields& more) {
-        message.fields.insert(message.fields.end(), more.begin(), more.end());
-    };
-    add({{tag::cl_ord_id, request.id},
-         {tag::account, request.account},
-         {tag::side, side_of(request)}});
-    add(senders_of(request));
-    // With an OrderID, a venue might answer for an amend that it never got.
-    if (request.ask == Ask::status) return message;
-    add({{tag::orig_cl_ord_id, request.replaces},
-         {tag::order_id, request.venue_id},
-         {tag::order_qty, std::to_string(request.quantity)},
-         {tag::transact_time, fix::timestamp_of(wall_us)}});
-    if (request.ask != Ask::cancel) add(terms_of(request, price_step));
-    return message;
+    return message_at(request, price_step, fix::timestamp_of(wall_us));
 }
 
 fix::Outgoing mass_status_request(std::int64_t id) {

@@ -22,16 +22,18 @@ constexpr Duration gap_patience = 2s;
 constexpr Duration gap_patience_before_reset = 10s;
 constexpr Duration queue_patience = 250ms;  // For what a venue sends behind its Logon.
 constexpr Duration write_patience = 100ms;
-// An outgoing number must be on disk before it is used. Setting many aside saves a sync for each,
-// and costs one gap fill after a crash.
-constexpr int numbers_set_aside = 256;
+// An outgoing number must be saved before it is used. Setting many aside spares a wait for each,
+// and costs one gap fill after a crash. A busy session takes enough to outlast a slow save.
+constexpr fix::Sequence set_aside_min = 256;
+constexpr fix::Sequence set_aside_max = 65'536;
+constexpr Duration set_aside_for = 100ms;
 
 // A TestReqID is a round and the request's own number.
-std::optional<int> test_answered_by(const fix::Incoming& message) {
+std::optional<fix::Sequence> test_answered_by(const fix::Incoming& message) {
     const std::string_view id = message.field(tag::test_req_id);
     const std::size_t dash = id.find('-');
     if (message.field(tag::msg_type) != "0" || dash == std::string_view::npos) return std::nullopt;
-    return parse_number<int>(id.substr(dash + 1));
+    return parse_number<fix::Sequence>(id.substr(dash + 1));
 }
 
 bool is_sequence_reset(const fix::Incoming* message) {
@@ -65,10 +67,22 @@ void Session::poll() {
     if (order_unsent_since_ < now - write_patience) on_disconnect("it has stopped reading");
     if (is_in_step_ && is_reset_due() && engine_.is_logged_on()) leave_for_reset();
     if (broken_) hang_up(now);
-    // Ahead of need, so that it shares the next order's sync.
-    if (place_.unused_from - numbers_.next_outgoing < numbers_set_aside / 2) {
-        place_.unused_from = numbers_.next_outgoing + numbers_set_aside;
+    if (saving_unused_from_ && listener_.is_saved(saving_unused_from_->begun)) {
+        saved_unused_from_ = saving_unused_from_->number;
+        saving_unused_from_.reset();
     }
+    if (is_logged_on_ && !saving_unused_from_ &&
+        place_.unused_from - numbers_.next_outgoing < set_aside_ / 2) {
+        set_numbers_aside(now);
+        saving_unused_from_ = {place_.unused_from, listener_.begin_saving()};
+    }
+}
+
+void Session::set_numbers_aside(Instant now) {
+    const bool is_busy = is_in_step_ && now - std::exchange(set_aside_at_, now) < set_aside_for;
+    set_aside_ =
+        std::clamp(is_busy ? 2 * set_aside_ : set_aside_ / 2, set_aside_min, set_aside_max);
+    place_.unused_from = std::max(saved_unused_from_, numbers_.next_outgoing + set_aside_);
 }
 
 bool Session::is_reset_due() const {
@@ -101,7 +115,7 @@ void Session::dial(Instant now) {
     const bool resets =
         (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && wants_reset());
     if (resets) {
-        before_reset_ = {int(numbers_.next_incoming), int(numbers_.next_outgoing), place_.logon_s};
+        before_reset_ = {numbers_.next_incoming, numbers_.next_outgoing, place_.logon_s};
         place_ = {.logon_s = place_.logon_s};
         saved_unused_from_ = 0;
         sent_.clear();
@@ -116,7 +130,7 @@ void Session::read(Instant now) {
     const auto status = line_->read(input_);
     std::string_view rest(reinterpret_cast<const char*>(input_.bytes().data()), input_.size());
     while (!broken_) {
-        const int first = numbers_.next_incoming;
+        const fix::Sequence first = numbers_.next_incoming;
         bool skips = is_sequence_reset(engine_.next_early());
         if (!engine_.catch_up()) {
             const fix::Framer::Cut cut = framer_.take(rest);
@@ -143,7 +157,7 @@ void Session::receive(Instant now, const fix::Incoming& message) {
     is_slow_ = false;
     heard_at_ = now;
     const std::string& type = message.field(tag::msg_type);
-    const bool is_next = fix::number_in(message, tag::msg_seq_num) == numbers_.next_incoming;
+    const bool is_next = fix::sequence_in(message, tag::msg_seq_num) == numbers_.next_incoming;
     if (settings_.is_drop_copy) note_answer(message);
     if (!is_logged_on_) {
         note_answer_to_logon(message);
@@ -157,7 +171,7 @@ void Session::receive(Instant now, const fix::Incoming& message) {
         begin_round();
     }
     if (type != "4")
-        highest_seen_ = std::max(highest_seen_, fix::number_in(message, tag::msg_seq_num));
+        highest_seen_ = std::max(highest_seen_, fix::sequence_in(message, tag::msg_seq_num));
     if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
     if (is_in_step_ && type == "5") was_logged_out_ = is_next;
     if (leaves_for_reset_ && type == "5" && is_next) may_reset_ = true;
@@ -177,10 +191,10 @@ void Session::receive_behind_low_logon(const fix::Incoming& message) {
 void Session::note_answer_to_logon(const fix::Incoming& message) {
     const bool is_logon = message.field(tag::msg_type) == "A";
     const bool is_reset = before_reset_ || message.field(tag::reset_seq_num_flag) == "Y";
-    const bool is_behind = fix::number_in(message, tag::msg_seq_num) < numbers_.next_incoming;
+    const bool is_behind = fix::sequence_in(message, tag::msg_seq_num) < numbers_.next_incoming;
     if (!is_logon || (is_behind && !is_reset)) {
         // The venue has begun a day or a week by itself. Other low numbers may be a standby's.
-        if (is_logon && (was_logged_out_ || fix::number_in(message, tag::msg_seq_num) == 1)) {
+        if (is_logon && (was_logged_out_ || fix::sequence_in(message, tag::msg_seq_num) == 1)) {
             follows_venues_reset_ = true;
         }
         may_reset_ = !before_reset_ && wants_reset();
@@ -207,7 +221,7 @@ void Session::note_reset(bool is_seamless) {
     }
 }
 
-void Session::note_skipped(int first, int end) {
+void Session::note_skipped(fix::Sequence first, fix::Sequence end) {
     suspects_loss_ = true;
     if (!settings_.is_drop_copy) return;
     for (const fix::Incoming& early : gaps_.on_skipped(first, end)) on_application(early);
@@ -216,7 +230,7 @@ void Session::note_skipped(int first, int end) {
 
 // A message that is garbled each time it is sent holds up all that follow, until a reset.
 void Session::watch_gap(Instant now) {
-    const int awaited = has_gap() ? numbers_.next_incoming : 0;
+    const fix::Sequence awaited = has_gap() ? numbers_.next_incoming : 0;
     if (std::exchange(stuck_at_, awaited) != awaited) {
         stuck_since_ = now;
         has_told_of_gap_ = false;
@@ -244,12 +258,19 @@ void Session::test(Instant now) {
     if (!engine_.is_logged_on()) return;
     is_slow_ = unanswered_since_ < now - answer_patience;
     const bool probes = settings_.is_drop_copy && now - heard_at_ > probe_after;
-    if ((is_prompt() && !probes) || now < test_at_) return;
-    const int sequence = numbers_.next_outgoing;
+    if (!saving_test_ && ((is_prompt() && !probes) || now < test_at_)) return;
+    const fix::Sequence sequence = numbers_.next_outgoing;
     if (settings_.is_drop_copy) {
         // After a crash, its answer would be a gap that nothing explains.
-        gaps_.await(sequence);
-        listener_.save_places();
+        if (!saving_test_) {
+            gaps_.await(sequence);
+            saving_test_ = {sequence, listener_.begin_saving()};
+        }
+        if (!listener_.is_saved(saving_test_->begun)) {
+            is_slow_ = is_slow_ || now - heard_at_ > probe_after + answer_patience;
+            return;
+        }
+        saving_test_.reset();
         now = runtime::now();
     }
     test_at_ = now + answer_patience;
@@ -289,35 +310,47 @@ bool Session::on_application(const fix::Incoming& message) {
 
 void Session::send(const fix::Outgoing& message, bool is_order) {
     if (!is_in_step_) return;
-    saved_unused_from_ = place_.unused_from;
-    const Instant now = runtime::now();
-    unanswered_since_ = std::min(unanswered_since_, now);
-    if (is_order) order_unsent_since_ = std::min(order_unsent_since_, now);
-    Sent sent{int(numbers_.next_outgoing), message.type};
+    Sent sent{.type = message.type};
     for (const fix::Field& field : message.fields) {
         if (field.tag == tag::cl_ord_id) sent.id = field.value;
         if (field.tag == tag::orig_cl_ord_id) sent.replaces = field.value;
     }
-    sent_.push_back(std::move(sent));
-    engine_.send(message);
+    add(std::move(sent), message.whole_type(), fix::Body().add_fields(message).text(), is_order);
     flush();
+}
+
+void Session::add(Sent sent, std::string_view type, std::string_view fields, bool is_order) {
+    if (!is_in_step_) return;
+    if (unanswered_since_ == Instant::max()) unanswered_since_ = runtime::now();
+    if (is_order && order_unsent_since_ == Instant::max()) order_unsent_since_ = runtime::now();
+    sent.sequence = numbers_.next_outgoing;
+    sent_.push_back(std::move(sent));
+    engine_.send(type, fields);
 }
 
 const Sent& Session::refused_by(const fix::Incoming& message) const {
     static const Sent none;
-    const int sequence = fix::number_in(message, tag::ref_seq_num);
+    const fix::Sequence sequence = fix::sequence_in(message, tag::ref_seq_num);
     const auto found = std::ranges::lower_bound(sent_, sequence, {}, &Sent::sequence);
     return found != sent_.end() && found->sequence == sequence ? *found : none;
 }
 
 void Session::write(const std::string& text) {
     output_.append({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
-    if (numbers_.next_outgoing <= saved_unused_from_) return;
-    saved_unused_from_ = place_.unused_from = numbers_.next_outgoing + numbers_set_aside;
+    if (saving_test_) {
+        gaps_.on_answered(saving_test_->number);  // This has taken its number.
+        saving_test_.reset();
+    } else if (numbers_.next_outgoing <= saved_unused_from_) {
+        return;
+    }
+    set_numbers_aside(runtime::now());
     listener_.save_places();
+    saved_unused_from_ = place_.unused_from;
+    saving_unused_from_.reset();
 }
 
 void Session::flush() {
+    if (!line_) return;
     if (order_unsent_since_ < runtime::now() - write_patience) {
         return on_disconnect("an order could not be sent in time");
     }
@@ -355,6 +388,8 @@ void Session::hang_up(Instant now) {
         numbers_.next_outgoing = place_.unused_from;
         saved_unused_from_ = 0;
     }
+    if (saving_test_) gaps_.on_answered(saving_test_->number);
+    saving_test_ = saving_unused_from_ = std::nullopt;
     line_.reset();
     gaps_.on_hang_up();
     highest_seen_ = stuck_at_ = 0;

@@ -21,9 +21,9 @@ namespace headroom::fix_venue {
 
 // What outlives the process.
 struct Place {
-    std::int32_t next_incoming = 1;
-    std::int32_t unused_from = 1;  // No outgoing number from here on has been sent.
-    std::int64_t logon_s = 0;      // The last one, since 1970.
+    fix::Sequence next_incoming = 1;
+    fix::Sequence unused_from = 1;  // No outgoing number from here on has been sent.
+    std::int64_t logon_s = 0;       // The last one, since 1970.
 };
 
 class Session final : private fix::Engine::Owner {
@@ -33,8 +33,11 @@ public:
         virtual ~Listener() = default;
         // Every application message, and every Reject.
         virtual void on_message(const Session& from, const fix::Incoming& message) = 0;
-        // Its place() and gap_notes() must be on disk before this returns.
+        // Its place() and gap_notes() must be saved before this returns.
         virtual void save_places() = 0;
+        // The same, if it can be done without waiting. is_saved() is given the result.
+        virtual std::uint64_t begin_saving() { return save_places(), 0; }
+        virtual bool is_saved(std::uint64_t /*begun*/) { return true; }
         // Only of a drop copy.
         virtual void on_gap(Gap gap) = 0;
         virtual void watch(int descriptor) = 0;
@@ -45,9 +48,11 @@ public:
     Session(SessionSettings settings, Place place, Listener& listener, GapNotes notes = {});
 
     void poll();
-    // The place() as of the last poll() must be on disk. An order that can't be written at once is
-    // worth less than the connection.
+    // An order that can't be written at once is worth less than the connection.
     void send(const fix::Outgoing& message, bool is_order);
+    // The same in two steps, so that many share one write. `sent` needs no sequence number.
+    void add(Sent sent, std::string_view type, std::string_view fields, bool is_order);
+    void flush();
     // It is first in step once the venue has also read this.
     void begin_with(fix::Outgoing question) { first_question_ = std::move(question); }
     // A venue that is shut may hang up on a Logon as one does that wants a reset. So that counts as
@@ -74,6 +79,11 @@ public:
     bool take_suspicion() { return std::exchange(suspects_loss_, false); }
 
 private:
+    struct Saving {
+        fix::Sequence number = 0;
+        std::uint64_t begun = 0;
+    };
+
     void dial(Instant now);
     void read(Instant now);
     void receive(Instant now, const fix::Incoming& message);
@@ -81,12 +91,12 @@ private:
     void note_answer_to_logon(const fix::Incoming& message);
     void note_answer(const fix::Incoming& message);
     void note_reset(bool is_seamless);
-    void note_skipped(int first, int end);
+    void note_skipped(fix::Sequence first, fix::Sequence end);
     void watch_gap(Instant now);
     void begin_round();
     void leave_for_reset();
     void test(Instant now);
-    void flush();
+    void set_numbers_aside(Instant now);
     void hang_up(Instant now);
     [[nodiscard]] bool is_reset_due() const;
     [[nodiscard]] bool has_gap() const { return highest_seen_ > numbers_.next_incoming; }
@@ -104,7 +114,12 @@ private:
     Listener& listener_;
     Place place_;
     std::optional<Place> before_reset_;  // While a Logon that asks for one is unanswered.
-    int saved_unused_from_ = 0;
+    fix::Sequence saved_unused_from_ = 0;
+    std::optional<Saving> saving_unused_from_;
+    std::optional<Saving>
+        saving_test_;              // A TestRequest that is noted as awaited, and not yet sent.
+    fix::Sequence set_aside_ = 0;  // The last time,
+    Instant set_aside_at_;         // which was then.
     fix::Numbering numbers_;
     fix::Engine engine_;
     Gaps gaps_;  // Only a drop copy's count: the venue can be asked about our own orders.
@@ -119,9 +134,9 @@ private:
     std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
     // The venue's Logon from a day that it has begun by itself. It is refused a little later.
     std::optional<fix::Incoming> low_logon_;
-    int highest_seen_ = 0;
-    int stuck_at_ = 0;     // The number that a gap has waited for,
-    Instant stuck_since_;  // and since when.
+    fix::Sequence highest_seen_ = 0;
+    fix::Sequence stuck_at_ = 0;  // The number that a gap has waited for,
+    Instant stuck_since_;         // and since when.
     bool has_told_of_gap_ = false;
     bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
     bool follows_venues_reset_ = false;  // It has begun its numbers again by itself.

@@ -33,6 +33,7 @@ struct VenueFile {
     std::string currency;  // As the venue spells that of the books. Empty if the file doesn't say.
     bool asks_for_open_orders = true;
     bool asks_for_trades = true;
+    bool sends_ahead = true;  // See adapter::QuickLink.
     adapter::DropCopy sharing = adapter::DropCopy::unstated;
     std::vector<std::string> whole_symbols;  // Futures whose names only look like a root and month.
 };

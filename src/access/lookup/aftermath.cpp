@@ -1,5 +1,7 @@
 #include "lookup/aftermath.h"
 
+#include "protocol/requests_end.h"
+
 namespace headroom::lookup {
 
 records::Record approval_of(const DropEvent& unsaved) {
@@ -125,6 +127,14 @@ void Aftermath::list_trades(Reply& reply) const {
     reply.trades = found->second.trades;
     if (whole_ || found->second.filled == 0) return;
     reply.filled_before = found->second.filled_before.value_or(INT64_MAX);
+}
+
+const DropEvent* Aftermath::nameless(const Token& token) const {
+    return unsaved({{token.incarnation, unknown_connection}, token.serial});
+}
+
+bool Aftermath::has_nameless() const {
+    return unsaved_.lower_bound({{incarnation_, unknown_connection}, 0}) != unsaved_.end();
 }
 
 bool Aftermath::is_released(std::uint64_t serial) const {

@@ -43,6 +43,9 @@ public:
     [[nodiscard]] const std::vector<Incarnation>& successors() const { return successors_; }
     // An order that reached an exchange although its approval was not saved.
     [[nodiscard]] const DropEvent* unsaved(const OrderId& id) const;
+    // The same, if only its venue remembered it. Nothing then has its id.
+    [[nodiscard]] const DropEvent* nameless(const Token& token) const;
+    [[nodiscard]] bool has_nameless() const;
     // Those of them that amend this serial.
     [[nodiscard]] std::vector<records::Record> unsaved_amends_of(std::uint64_t serial) const;
     // Something has filled under the serial, or rested when its login was closed.

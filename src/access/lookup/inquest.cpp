@@ -43,6 +43,9 @@ Reply Inquest::ask(const Question& question) {
     }
     const DropEvent* listed = shard.aftermath.unsaved(question.id);
     std::optional<records::Record> record = search.record;
+    if (listed == nullptr)
+        listed = shard.aftermath.nameless(record ? record->token : question.token);
+    if (!record && listed == nullptr && !has_token && shard.aftermath.has_nameless()) return {};
     if (!record && listed != nullptr) record = approval_of(*listed);
     // An exchange knows only the account's place.
     if (record && record->account !=

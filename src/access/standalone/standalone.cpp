@@ -19,6 +19,7 @@
 #include "runtime/stop_signals.h"
 #include "standalone/cluster_backend.h"
 #include "standalone/cores.h"
+#include "standalone/old_folder.h"
 
 namespace headroom::standalone {
 namespace {
@@ -99,10 +100,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const
     const auto agent_cpu = keep_first_cpu(own_cpus(file, node_name({Role::gateway, index})));
     const auto clients = frontend::load_clients(file.clients_path());
     if (!clients) return tl::unexpected(clients.error());
-    const config::Path folder = file.disk_folder(NodeId{Role::gateway, index});
-    auto claimed = config::cluster_id(file).and_then(
-        [&](config::ClusterId cluster) { return config::claim_folder(folder, cluster); });
-    if (!claimed) return claimed;
+    if (auto claimed = claim_gateways_folder(file, index); !claimed) return claimed;
     std::vector<runtime::TlsKey> keys;
     for (const auto& each : *clients) keys.push_back(client::tls_key(each.name, each.secret));
     auto tls = config::serving_tls(file, file.binary_address(index), keys);

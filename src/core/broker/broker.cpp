@@ -1,21 +1,25 @@
 #include "broker/broker.h"
 
+#include "broker/adoption.h"
+#include "broker/scribe.h"
 #include "broker/v1.h"
 #include "broker/v5.h"
 
 namespace headroom::broker {
 namespace {
 
-std::optional<Saved> decode_saved(std::uint32_t version, Bytes bytes, SavedSince3& added,
-                                  SavedSince4& later, SavedSince5& latest, SavedSince6& sixth) {
-    if (version == 1) return v1::decode_saved(bytes);
-    Saved saved;
+std::optional<AllSaved> decode_saved(std::uint32_t version, Bytes bytes) {
+    if (version == 1) {
+        auto saved = v1::decode_saved(bytes);
+        return saved ? std::optional(AllSaved{std::move(*saved)}) : std::nullopt;
+    }
+    AllSaved all;
     const auto take = [&](std::uint32_t since, auto& part) {
         return version < since || (version <= 5 ? v5::read(bytes, part) : wire::take(bytes, part));
     };
-    const bool is_whole = take(2, saved) && take(3, added) && take(4, later) && take(5, latest) &&
-                          take(6, sixth) && bytes.empty();
-    return is_whole ? std::optional(std::move(saved)) : std::nullopt;
+    const bool is_whole = take(2, all.first) && take(3, all.third) && take(4, all.fourth) &&
+                          take(5, all.fifth) && take(6, all.sixth) && bytes.empty();
+    return is_whole ? std::optional(std::move(all)) : std::nullopt;
 }
 
 class VenueBroker final : public Broker {
@@ -71,13 +75,18 @@ public:
             if (command.id != last_answer_.id) last_answer_ = carry_out(now, command);
             host_.send(from, last_answer_);
         });
+        host_.dispatch<RequestsEnd>(frame,
+                                    [&](const auto& end) { orders_.handover().on_answer(end); });
         Counter::on_message(now, from, frame);
+        unpark(now);
     }
 
     Instant on_tick(Instant now) override {
         circumstances_.closed_in_step =
             circumstances_.heard.day_closed && (circumstances_.closed_in_step || orders_.is_up());
         if (orders_.is_up()) circumstances_.is_logged_out = false, v5_night_ = {};
+        orders_.handover().on_tick(now);
+        unpark(now);
         orders_.on_tick(now);
         book_early_fills(now);
         book_overtaking_fills(now);
@@ -90,21 +99,21 @@ public:
 
     [[nodiscard]] Buffer save(Instant now) const override {
         Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
-        wire::put(bytes, Saved{Counter::save(now),
-                               orders_.keep(),
-                               trades_to_save(),
-                               held_.save(),
-                               stops_.save(),
-                               {reference_.since(founded_with_), reference_.revised_since(0),
-                                reference_.restated_since(0)},
-                               bookmark_,
-                               circumstances_,
-                               {unchecked_ends_.begin(), unchecked_ends_.end()}});
+        wire::put(bytes, broker::Saved{Counter::save(now),
+                                       orders_.keep(/*with_tickets=*/true),
+                                       trades_to_save(),
+                                       held_.save(),
+                                       stops_.save(),
+                                       all_learned(),
+                                       bookmark_,
+                                       circumstances_,
+                                       {unchecked_ends_.begin(), unchecked_ends_.end()}});
         wire::put(bytes, SavedSince3{orders_.uncounted(), bookings_.trades().forgotten().save()});
         wire::put(bytes, SavedSince4{orders_.unasked()});
         wire::put(bytes, SavedSince5{{}, orders_.habits(), early_fills_, unclaimed_.save()});
         wire::put(bytes, SavedSince6{orders_.order_ids(), late_trades_to_save(), overtaking_fills_,
-                                     names_to_save(), bookings_.undoing_order().save()});
+                                     names_to_save(), bookings_.undoing_order().save(),
+                                     orders_.handover().save(/*with_letters=*/true)});
         return bytes;
     }
 
@@ -119,25 +128,59 @@ public:
             return failure("the adapter's books have version {}, but this program reads {}",
                            format.second, saved_version);
         }
-        follows_v1_ = format.second == 1;
-        follows_v2_ = format.second <= 2;
-        follows_v4_ = format.second <= 4;
-        follows_v5_ = format.second <= 5;
-        SavedSince3 added;
-        SavedSince4 later;
-        SavedSince5 latest;
-        SavedSince6 sixth;
-        auto saved = decode_saved(format.second, bytes, added, later, latest, sixth);
-        if (saved) {
-            if (auto restored = Counter::restore(now, saved->counter); !restored) return restored;
-            stops_.restore(saved->stopped);
+        auto all = decode_saved(format.second, bytes);
+        if (!all) return failure("the adapter's books are damaged");
+        return restore(now, format.second, std::move(*all));
+    }
+
+    Result<> take_over(Instant now, const Rows& rows) override {
+        return table::read(now, rows).and_then([&](table::Books books) -> Result<> {
+            if (!std::ranges::all_of(books.learned,
+                                     [&](const auto& news) { return learn(news); })) {
+                return failure("the adapter's books don't fit the reference files");
+            }
+            books.saved.first.reference = {reference_.since(reference_.extent())};
+            bookings_.trades().begin_at(books.first_trade);
+            return restore(now, saved_version, std::move(books.saved)).map([&] {
+                for (const auto& list : books.lists) orders_.resume_list(list);
+                scribe_.resume(now, rows, books.clock);
+            });
+        });
+    }
+
+    void write_changes(Instant now, Changes& changes) override { scribe_.write(now, changes); }
+
+    [[nodiscard]] bool awaits_gateways(Instant now) const override {
+        return orders_.handover().awaits_gateways(now);
+    }
+
+private:
+    venue::Orders& orders() override { return orders_; }
+    [[nodiscard]] const venue::Orders& orders() const override { return orders_; }
+
+    [[nodiscard]] std::string doubt() const override {
+        if (!circumstances_.heard.is_current) {
+            return "doesn't hear shard 0, and would miss a change of its instruments";
         }
-        if (!saved || !learn(saved->reference) ||
-            !orders_.take_back(now, std::move(saved->orders), added.uncounted, format.second)) {
+        const std::string held = held_.doubt();
+        return held.empty() ? orders_.doubt() : held;
+    }
+
+    Result<> restore(Instant now, std::uint32_t version, AllSaved&& all) {
+        follows_v1_ = version == 1;
+        follows_v2_ = version <= 2;
+        follows_v4_ = version <= 4;
+        follows_v5_ = version <= 5;
+        auto& [saved, added, later, latest, sixth] = all;
+        if (auto restored = Counter::restore(now, saved.counter); !restored) return restored;
+        stops_.restore(saved.stopped);
+        orders_.handover().restore(std::move(sixth.handover));
+        if (!learn(saved.reference) ||
+            !orders_.take_back(now, std::move(saved.orders), added.uncounted, version)) {
             return failure("the adapter's books are damaged");
         }
-        unchecked_ends_ = {saved->unchecked_ends.begin(), saved->unchecked_ends.end()};
-        circumstances_ = saved->circumstances;
+        unchecked_ends_ = {saved.unchecked_ends.begin(), saved.unchecked_ends.end()};
+        circumstances_ = saved.circumstances;
         orders_.restore_unasked(later.unasked);
         orders_.restore_habits(latest.habits);
         v5_night_ = later.night;
@@ -154,27 +197,60 @@ public:
         }
         early_fills_ = std::move(latest.early_fills);
         unclaimed_.restore(latest.unclaimed_fills);
-        for (const Trade& trade : saved->trades) bookings_.trades().add(trade);
+        for (const Trade& trade : saved.trades) bookings_.trades().add(trade);
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
         if (follows_v2_) bookings_.follow_v2();
         if (follows_v4_) bookings_.follow_v4(), held_.follow_v4();
         if (follows_v5_) bookings_.follow_v5(), held_.follow_v5();
-        held_.restore(std::move(saved->held));
+        held_.restore(std::move(saved.held));
         if (follows_v1_) bookings_.follow_v1(), held_.follow_v1();
-        bookmark_ = std::move(saved->bookmark);
+        bookmark_ = std::move(saved.bookmark);
         return {};
     }
 
-private:
-    venue::Orders& orders() override { return orders_; }
-    [[nodiscard]] const venue::Orders& orders() const override { return orders_; }
+    [[nodiscard]] Learned all_learned() const {
+        return {reference_.since(founded_with_), reference_.revised_since(0),
+                reference_.restated_since(0)};
+    }
 
-    [[nodiscard]] std::string doubt() const override {
-        if (!circumstances_.heard.is_current) {
-            return "doesn't hear shard 0, and would miss a change of its instruments";
+    [[nodiscard]] table::Rest rest() const {
+        return {orders_.keep(/*with_tickets=*/false),
+                orders_.unasked(),
+                orders_.uncounted(),
+                orders_.unfinished_lists(),
+                orders_.handover().save(/*with_letters=*/false),
+                held_.last_number(),
+                stops_.save(),
+                circumstances_,
+                {unchecked_ends_.begin(), unchecked_ends_.end()},
+                early_fills_,
+                overtaking_fills_,
+                late_.save_the_rest()};
+    }
+
+    Ticket* ticket_of(const Handover::Parked& parked) {
+        return orders_.tickets().find(orders_.handover().letters_of(parked.login), parked.serial);
+    }
+
+    void unpark(Instant now) {
+        if (orders_.handover().parked().empty()) return;
+        const auto has_ticket = [&](const auto& parked) { return ticket_of(parked) != nullptr; };
+        for (const auto& [login, serial, said] : orders_.handover().take_parked(has_ticket)) {
+            on_report(now, said.event, said.stop_price);
         }
-        const std::string held = held_.doubt();
-        return held.empty() ? orders_.doubt() : held;
+    }
+
+    // Its gateway will repeat nothing more.
+    void before_closing(Instant now, venue::Login& login) override {
+        const auto adopted =
+            orders_told_in(orders_.handover().parked(), login.place, reference_, securities_);
+        for (const OrderRequest& order : adopted) orders_.on_request(now, login, order, {});
+        unpark(now);
+        for (const OrderRequest& order : adopted) {
+            if (Ticket* ticket = ticket_of({login.place, order.serial}))
+                orders_.give_up_adopted(now, *ticket);
+        }
+        if (!adopted.empty()) stops_.tell_ledgers();
     }
 
     // An end from an earlier start stays: the venue's resends may since have filled the lack.
@@ -296,7 +372,17 @@ private:
     }
 
     void on(Instant now, const Reported& reported, Price stop_price = no_stop) {
-        const adapter::Event& event = reported.event;
+        on_report(now, reported.event, stop_price);
+    }
+
+    void on_report(Instant now, const adapter::Event& event, Price stop_price) override {
+        if (orders_.handover().has_doubts() &&
+            orders_.attribution().find(event).ticket == nullptr &&
+            orders_.handover().park(event, stop_price)) {
+            // Meanwhile it is an orphan, as no kill switch could reach it.
+            if (!adapter::is_trade(event.news)) orders_.on_event(now, event, stop_price);
+            return;
+        }
         if (event.news == adapter::News::found) return held_.on_found(event);
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
             return on_trade(now, event);
@@ -318,8 +404,8 @@ private:
         if (ticket->is_amending() && !lacks_fills) return;
         const std::uint64_t number = ticket->number;
         const bool names_amend = ticket->is_amending() && version == ticket->amend.version;
-        const auto names =
-            follows_v5_ ? std::vector{state.venue_id} : orders_.venue_ids_of(*ticket);
+        const auto names = follows_v5_ ? std::vector{OrderIds::print_of(state.venue_id)}
+                                       : orders_.venue_ids_of(*ticket);
         for (Arrival& fill : unclaimed_.take(number, names, reference_.date())) {
             if (follows_v5_) orders_.set_venue_id(number, state.venue_id);
             if (orders_.attribution().find(fill.event).ticket == nullptr) continue;
@@ -422,6 +508,7 @@ private:
                                   : std::set<InstrumentId>{};
         const Date former_date = reference_.date();
         if (!learn(news)) return host_.reject_frame();
+        scribe_.on_learned(news);
         const bool is_new_day = reference_.date() != former_date;
         if (follows_v5_) {
             replay_v5(repriced, is_new_day);
@@ -479,6 +566,9 @@ private:
     bool follows_v5_ = false;
     // Of the drop copies whose shards have not confirmed since a start, as they were then.
     std::map<std::uint32_t, std::uint64_t> unchecked_ends_;
+    Scribe scribe_{settings_.topology,
+                   {logins_, clearing_, orders_, bookings_, held_, late_, unclaimed_, bookmark_,
+                    [this] { return rest(); }, [this] { return all_learned(); }}};
 };
 
 }  // namespace

@@ -1,9 +1,10 @@
 // An exchange node whose orders go on to a real venue.
 //
-// It is deterministic, and all that it learns comes as a message, from the cluster or from its
-// link. So its owner can keep it through a crash by storing those messages.
+// Its owner keeps it through a crash by saving its changes, as rows (see tables.h). Earlier
+// releases stored the messages that it got, which is why it can still replay those.
 #pragma once
 
+#include "broker/rows.h"
 #include "headroom/adapter.h"
 #include "protocol/cutoffs.h"
 #include "venue/counter.h"
@@ -13,7 +14,10 @@ namespace headroom::broker {
 // After this, an adapter no longer counts as hearing shard 0.
 inline constexpr Duration reference_silence_max = 500ms;
 
-// These come from the node itself. They are stored, so one that changes needs a new type: see v5.h.
+// No order goes ahead of its save with more of the gateways' requests unsaved than this.
+inline constexpr std::uint64_t unsaved_requests_max = 16'384;
+
+// These come from the node itself. Old files have them, so one that changes needs a new type.
 struct Reported {
     static constexpr MessageType type = 486;
     adapter::Event event;
@@ -74,6 +78,10 @@ class Outlet {
 public:
     virtual ~Outlet() = default;
     virtual void send(adapter::Request request, std::uint32_t expires) = 0;
+    // Whether orders and cancels may leave before they are saved.
+    [[nodiscard]] virtual bool sends_ahead() const { return false; }
+    // No later order may leave before all that has changed so far is saved.
+    virtual void hold_back() {}
     // The ledgers have booked more than these books ever sent them. They must not be used.
     virtual void on_books_lost(std::uint32_t shard) = 0;
 };
@@ -81,6 +89,15 @@ public:
 class Broker : public venue::Counter {
 public:
     using Counter::Counter;
+    // In place of restore().
+    virtual Result<> take_over(Instant now, const Rows& rows) = 0;
+    // Since the last call, or since take_over(). With neither, all of the books.
+    virtual void write_changes(Instant now, Changes& changes) = 0;
+    // As a ReportedStop, with no copy.
+    virtual void on_report(Instant now, const adapter::Event& event, Price stop_price) = 0;
+    // For a moment after a restart, gateways are repeating requests that the venue may have. Its
+    // reports are best left unread until then.
+    [[nodiscard]] virtual bool awaits_gateways(Instant now) const = 0;
     [[nodiscard]] virtual const Reference& reference() const = 0;
     [[nodiscard]] virtual const std::string& bookmark() const = 0;
     [[nodiscard]] virtual ReferenceHeard reference_heard() const = 0;

@@ -34,6 +34,11 @@ void ForgottenTrades::add(const Trade& trade) {
         days_.push_back({trade.business_date, trade.day});
     }
     latest_.emplace(std::ranges::find_if(days_, is_its_day) - days_.begin(), print_of(trade));
+    new_.push_back({trade.business_date, trade.day, print_of(trade)});
+}
+
+bool ForgottenTrades::has(Date business_date) const {
+    return std::ranges::count(days_, business_date, &Day::business_date) != 0;
 }
 
 bool ForgottenTrades::has(const Trade& trade) const {
@@ -51,6 +56,28 @@ bool ForgottenTrades::has(const Trade& trade) const {
 std::vector<ForgottenTrades::Day> ForgottenTrades::save() const {
     std::vector<Day> days = days_;
     sort_latest_into(days);
+    return days;
+}
+
+void ForgottenTrades::restore(std::vector<Day> saved) {
+    days_ = std::move(saved);
+    for (const auto& [business_date, venue_day, prints] : days_) {
+        for (const std::uint64_t print : prints) new_.push_back({business_date, venue_day, print});
+    }
+}
+
+std::vector<ForgottenTrades::Day> ForgottenTrades::days_of(std::vector<Print> prints) {
+    std::ranges::sort(prints, {}, [](const Print& each) {
+        return std::tie(each.business_date, each.venue_day, each.print);
+    });
+    std::vector<Day> days;
+    for (const auto& [business_date, venue_day, print] : prints) {
+        if (days.empty() || days.back().business_date != business_date ||
+            days.back().venue_day != venue_day) {
+            days.push_back({business_date, venue_day});
+        }
+        days.back().prints.push_back(print);
+    }
     return days;
 }
 

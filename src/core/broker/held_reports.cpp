@@ -118,7 +118,9 @@ void HeldReports::count_as_found(const Event& fill) {
         return event.news == adapter::News::missed && event.quantity > 0 &&
                fill.time_s <= event.time_s && (fill.time_s != 0 || event.time_s == 0);
     });
-    if (gap == held_.end() || --gap->second.arrival.event.quantity > 0) return;
+    if (gap == held_.end()) return;
+    touched_.note(gap->first);
+    if (--gap->second.arrival.event.quantity > 0) return;
     host_.log(
         Severity::info,
         fmt::format("report {} is settled, as the trades that were missed have come", gap->first));
@@ -172,7 +174,7 @@ void HeldReports::retry(Instant now, Place place) {
     Held& held = place->second;
     const Result<> booked = bookings_.book(now, held.arrival);
     if (!booked) {
-        held.cause = booked.error();
+        if (std::exchange(held.cause, booked.error()) != booked.error()) touched_.note(held.number);
         return stop(held, bookings_.accounts_of(held.arrival.event));
     }
     drop_overruled(held.arrival.event, held.number);
@@ -194,6 +196,7 @@ void HeldReports::add(Held held) {
     }
     stop(held, std::exchange(held.stopped, {}));
     const std::uint64_t number = held.number;
+    touched_.note(number);
     held_.emplace(number, std::move(held));
 }
 
@@ -203,6 +206,7 @@ void HeldReports::remove(Place place) {
     }
     for (const AccountId account : place->second.stopped) stops_.count(account, -1);
     due_.erase(place->first);
+    touched_.note(place->first);
     held_.erase(place);
     untried_ = std::min(untried_, held_.size());
 }
@@ -213,6 +217,7 @@ void HeldReports::stop(Held& held, const std::vector<AccountId>& accounts) {
     for (const AccountId account : accounts) {
         if (before.contains(account)) continue;
         held.stopped.push_back(account);
+        touched_.note(held.number);
         stops_.count(account, 1);
     }
 }

@@ -38,6 +38,9 @@ public:
     std::size_t dismiss(Instant now, const VenueCommand& command);
     void list(VenueAnswer& answer) const;
 
+    [[nodiscard]] const std::map<std::uint64_t, Held>& all() const { return held_; }
+    [[nodiscard]] std::uint64_t last_number() const { return last_number_; }
+    Touched& touched() { return touched_; }
     [[nodiscard]] Saved save() const;
     void restore(Saved saved);
     // See v1.h.
@@ -65,6 +68,7 @@ private:
     std::uint64_t last_number_ = 0;
     std::map<std::uint64_t, Held> held_;
     std::set<std::pair<std::uint64_t, std::uint64_t>> by_key_;  // Keys and numbers.
+    Touched touched_;
     std::set<std::uint64_t> due_;
     std::size_t untried_ = 0;       // So many are yet to be tried in turn,
     std::uint64_t last_tried_ = 0;  // beginning after this one.

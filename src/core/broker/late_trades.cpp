@@ -68,6 +68,7 @@ std::vector<Event> LateTrades::on_stated(const Cutoffs& cutoffs) {
 
 void LateTrades::on_booked(Instant now, Event trade) {
     unconfirmed_.push_back({now, std::move(trade)});
+    ++unconfirmed_end_;
 }
 
 void LateTrades::on_answered() {
@@ -93,6 +94,7 @@ void LateTrades::restore(Saved saved) {
     stated_ = std::move(saved.stated);
     inherited_ = std::move(saved.inherited);
     unconfirmed_.assign(saved.unconfirmed.begin(), saved.unconfirmed.end());
+    unconfirmed_end_ = unconfirmed_.size();
     has_answered_ = saved.has_answered;
 }
 

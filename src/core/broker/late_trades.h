@@ -41,6 +41,10 @@ public:
     void on_answered();
     void on_tick(Instant now, ReferenceHeard heard);
 
+    [[nodiscard]] const std::deque<Booked>& unconfirmed() const { return unconfirmed_; }
+    // It grows by one with each.
+    [[nodiscard]] std::uint64_t unconfirmed_end() const { return unconfirmed_end_; }
+    [[nodiscard]] Saved save_the_rest() const { return {stated_, inherited_, {}, has_answered_}; }
     [[nodiscard]] Saved save() const;
     void restore(Saved saved);
 
@@ -50,6 +54,7 @@ private:
     Cutoffs stated_;
     Cutoffs inherited_;
     std::deque<Booked> unconfirmed_;
+    std::uint64_t unconfirmed_end_ = 0;
     bool has_answered_ = false;  // On this night.
 };
 

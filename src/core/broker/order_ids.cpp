@@ -1,48 +1,71 @@
 #include "broker/order_ids.h"
 
+#include "broker/trades.h"
+
 namespace headroom::broker {
 
-bool OrderIds::add(std::uint64_t ticket, const std::string& name) {
+OrderIds::Print OrderIds::print_of(std::string_view name) { return Trades::key_of(name); }
+
+bool OrderIds::add(std::uint64_t ticket, Print name) {
     const std::uint64_t former = std::exchange(tickets_[name], ticket);
     if (former == ticket) return false;
-    if (former != 0) std::erase(names_.at(former), name);
+    if (former != 0) {
+        auto& names = names_[former];
+        names.erase(std::ranges::find(names, name));
+        touched_.note(former);
+    }
     names_[ticket].push_back(name);
+    touched_.note(ticket);
     return true;
 }
 
-std::uint64_t OrderIds::find(const std::string& name) const {
-    const auto found = tickets_.find(name);
-    return found == tickets_.end() ? 0 : found->second;
+std::uint64_t OrderIds::find(std::string_view name) const {
+    const std::uint64_t* found = tickets_.find(print_of(name));
+    return found == nullptr ? 0 : *found;
 }
 
-std::vector<std::string> OrderIds::names_of(std::uint64_t ticket) const {
-    const auto found = names_.find(ticket);
-    return found == names_.end() ? std::vector<std::string>{} : found->second;
+std::span<const OrderIds::Print> OrderIds::names_of(std::uint64_t ticket) const {
+    const auto* found = names_.find(ticket);
+    return found == nullptr ? std::span<const Print>{} : std::span(found->data(), found->size());
 }
 
 void OrderIds::forget(std::uint64_t ticket) {
-    const auto names = names_.extract(ticket);
-    if (!names) return;
-    for (const std::string& name : names.mapped()) tickets_.erase(name);
+    for (const Print name : names_of(ticket)) {
+        tickets_.erase(name);
+        touched_.note(ticket);
+    }
+    names_.erase(ticket);
+}
+
+void OrderIds::forget_all() {
+    for (const auto& [name, ticket] : tickets_.sorted()) touched_.note(ticket);
+    tickets_ = {};
+    names_ = {};
+    ended_.clear();
+}
+
+void OrderIds::on_ended(Instant now, std::uint64_t ticket) {
+    ended_.push_back({now, ticket});
+    ++ended_end_;
 }
 
 void OrderIds::forget_ended(Instant now, std::size_t kept_max) {
-    while (!ended_.empty() &&
-           (ended_.size() > kept_max || now - ended_.front().first > day_length)) {
-        forget(ended_.front().second);
+    while (!ended_.empty() && (ended_.size() > kept_max || now - ended_.front().at > day_length)) {
+        forget(ended_.front().ticket);
         ended_.pop_front();
     }
 }
 
 OrderIds::Saved OrderIds::save() const {
-    return {{names_.begin(), names_.end()}, {ended_.begin(), ended_.end()}};
+    Saved saved{.ended = {ended_.begin(), ended_.end()}};
+    for (const auto& [name, ticket] : tickets_.sorted()) saved.names.emplace_back(ticket, name);
+    std::ranges::sort(saved.names);
+    return saved;
 }
 
 void OrderIds::restore(Instant now, const Saved& saved) {
-    *this = {};
-    for (const auto& [ticket, names] : saved.names) {
-        for (const std::string& name : names) add(ticket, name);
-    }
+    forget_all();
+    for (const auto& [ticket, name] : saved.names) add(ticket, name);
     for (const auto& [at, ticket] : saved.ended) on_ended(std::min(at, now), ticket);
 }
 

@@ -1,15 +1,16 @@
 // Finds an order by any name that the venue has given it. Some give a new one with each amend, and
 // a drop copy may lag behind that or behind the order's end. They give names again on other days,
-// so all but an open order's latest are forgotten with the day.
+// so all but an open order's latest are forgotten with the day. Only fingerprints are kept.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <deque>
-#include <map>
-#include <string>
-#include <vector>
+#include <span>
+#include <string_view>
 
+#include "base/split_map.h"
 #include "base/units.h"
+#include "broker/touched.h"
 
 namespace headroom::broker {
 
@@ -18,27 +19,45 @@ public:
     // For a firm that closes no days, an ended order's names last this long.
     static constexpr Duration day_length = std::chrono::hours(12);
 
+    using Print = std::uint64_t;
+    struct Ended {
+        Instant at;
+        std::uint64_t ticket = 0;
+    };
     struct Saved {
-        std::vector<std::pair<std::uint64_t, std::vector<std::string>>> names;
-        std::vector<std::pair<Instant, std::uint64_t>> ended;
+        std::vector<std::pair<std::uint64_t, Print>> names;  // By ticket.
+        std::vector<Ended> ended;
     };
 
+    // It notes the tickets whose names change.
+    explicit OrderIds(Touched& touched) : touched_(touched) {}
+
+    static Print print_of(std::string_view name);
     // Any other ticket loses the name. False if this one had it.
-    bool add(std::uint64_t ticket, const std::string& name);
+    bool add(std::uint64_t ticket, std::string_view name) { return add(ticket, print_of(name)); }
     // Zero if no ticket has it.
-    [[nodiscard]] std::uint64_t find(const std::string& name) const;
-    [[nodiscard]] std::vector<std::string> names_of(std::uint64_t ticket) const;
+    [[nodiscard]] std::uint64_t find(std::string_view name) const;
+    // Until the next change.
+    [[nodiscard]] std::span<const Print> names_of(std::uint64_t ticket) const;
     void forget(std::uint64_t ticket);
-    void on_ended(Instant now, std::uint64_t ticket) { ended_.emplace_back(now, ticket); }
+    void forget_all();
+    void on_ended(Instant now, std::uint64_t ticket);
     void forget_ended(Instant now, std::size_t kept_max);
 
+    [[nodiscard]] const std::deque<Ended>& ended() const { return ended_; }
+    // It grows by one with each.
+    [[nodiscard]] std::uint64_t ended_end() const { return ended_end_; }
     [[nodiscard]] Saved save() const;
     void restore(Instant now, const Saved& saved);
 
 private:
-    boost::unordered_flat_map<std::string, std::uint64_t> tickets_;
-    std::map<std::uint64_t, std::vector<std::string>> names_;
-    std::deque<std::pair<Instant, std::uint64_t>> ended_;
+    bool add(std::uint64_t ticket, Print name);
+
+    Touched& touched_;
+    SplitMap<std::uint64_t> tickets_;
+    SplitMap<boost::container::small_vector<Print, 1>> names_;
+    std::deque<Ended> ended_;
+    std::uint64_t ended_end_ = 0;
 };
 
 }  // namespace headroom::broker

@@ -16,6 +16,7 @@ using venue::OpenOrder;
 
 constexpr Duration amend_patience = 8s;   // The wait after the third question.
 constexpr Duration answer_patience = 1s;  // And before the first.
+constexpr std::uint64_t versions_skipped = 10;
 
 bool is_named_by_v1(const Ticket& ticket) {
     return !RequestName::is_signed(Tickets::id_of(ticket, 0));
@@ -45,26 +46,61 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
       circumstances_(around.circumstances),
       attribution_(tickets_, reference_, securities_, circumstances_, settings.topology,
                    around.index),
-      orphans_(host_, reference_, stops_, outlet_) {}
+      orphans_(host_, reference_, stops_, outlet_),
+      handover_(host_, logins, outlet_) {}
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
                             const Handling& /*handling*/) const {
-    const Extent known = reference_.extent();
     return state_ == State::up && !circumstances_.heard.may_miss_a_split() &&
-           !closing_.contains(login.place) && !stops_.refuses(request.account) &&
-           raw(request.account) < known.accounts && attribution_.is_for_holder(request) &&
-           reference_.is_listed(request.instrument);
+           !closing_.contains(login.place) && !stops_.refuses(request.account) && is_known(request);
+}
+
+bool PlacedOrders::may_have_started(const Login& login, const OrderRequest& request) const {
+    return (handover_.may_have_gone(login) || request.connection == unknown_connection) &&
+           request.quantity > 0 && is_known(request);
+}
+
+bool PlacedOrders::is_known(const OrderRequest& request) const {
+    return raw(request.account) < reference_.extent().accounts &&
+           attribution_.is_for_holder(request) && reference_.is_listed(request.instrument);
 }
 
 void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling) {
-    const Ticket& ticket = tickets_.add(
-        {.login = book_[slot].login, .terms = {request, handling}, .labels = std::string(labels_)},
-        host_.random(), follows_v1_);
+    const Login& login = logins_[book_[slot].login];
+    const bool may_have_gone = may_have_started(login, request);
+    if (request.connection == unknown_connection)
+        book_[slot].cause = raw(CancelCause::gateway_lost);
+    const std::string& letters = handover_.give_letters(login);
+    const Ticket& ticket = tickets_.add({.login = login.place,
+                                         .terms = {request, handling},
+                                         .books = letters,
+                                         .labels = std::string(labels_),
+                                         .first_serial = letters.empty() ? 0 : request.serial,
+                                         .starts = handover_.starts() - (may_have_gone ? 1 : 0)},
+                                        host_.random(), follows_v1_);
+    if (slot >= numbers_.size()) numbers_.resize(slot + 1);
     numbers_[slot] = ticket.number;
+    record_names(ticket, ticket.terms, {});
+    if (may_have_gone) {
+        if (orphans_.end(Tickets::id_of(ticket, 0))) tickets_.at(ticket.number).wants_cancel = true;
+        return tickets_.make_due(ticket);
+    }
     tickets_.await(now, ticket);
     send(Ask::order, ticket, ticket.terms, 0);
-    record_names(ticket, ticket.terms, {});
+}
+
+// A predecessor may have given the next few to cancels that it never saved.
+std::uint64_t PlacedOrders::next_version(Ticket& ticket) {
+    const std::uint32_t starts = handover_.starts();
+    return ticket.last_version +=
+           1 + versions_skipped * (starts - std::exchange(ticket.starts, starts));
+}
+
+void PlacedOrders::give_up_adopted(Instant now, Ticket& ticket) {
+    if (!ticket.is_open()) return;
+    give_up(now, ticket, "was sent just before its adapter and its gateway were lost");
+    review(now, ticket);
 }
 
 void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
@@ -75,7 +111,7 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
         uncounted_.contains(ticket.number)) {
         return answer(now, logins_[ticket.login], request, EventKind::amend_rejected);
     }
-    ticket.amend = {request, handling, ++ticket.last_version};
+    ticket.amend = {request, handling, next_version(ticket)};
     ticket.left_out_of_amend = ticket.undone;
     if (!labels_.empty()) ticket.labels = after_amend(ticket.labels, labels_);
     ++amends_[ticket.login];
@@ -106,7 +142,7 @@ void PlacedOrders::answer_mass_cancel(Login& asker, const Token& token,
 }
 
 venue::Orders::Pending PlacedOrders::pending_for(Slot slot) {
-    if (!numbers_.contains(slot)) return {};  // It has yet to start.
+    if (slot >= numbers_.size() || numbers_[slot] == 0) return {};  // It has yet to start.
     const Ticket& ticket = ticket_in(slot);
     Pending pending{.is_unanswered = ticket.stage == Stage::sent,
                     .outlasts_its_cancel = ticket.is_amending() || kept_.contains(ticket.number)};
@@ -170,7 +206,7 @@ void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
     const bool take_turns = tickets_.wait_of(ticket) > 2 * answer_patience;
     const std::size_t first = take_turns ? ticket.last_version / names.size() : 0;
     for (std::size_t count = 0; count < names.size(); ++count) {
-        send(Ask::cancel, ticket, names[(first + count) % names.size()], ++ticket.last_version);
+        send(Ask::cancel, ticket, names[(first + count) % names.size()], next_version(ticket));
     }
 }
 
@@ -221,6 +257,7 @@ void PlacedOrders::tell_ledger(const DropEvent& event) {
 
 // The list of a login's orders must hold their last terms, or the ledger would free too much.
 bool PlacedOrders::may_close(const Login& login) {
+    if (handover_.awaits_venue(login)) return false;
     if (!amends_.contains(login.place)) return closing_.erase(login.place), true;
     closing_.insert(login.place);
     return false;
@@ -255,20 +292,22 @@ void PlacedOrders::stop_waiting_for_amend(const Ticket& ticket) {
 }
 
 void PlacedOrders::set_state(State state) {
+    handover_.set_state(state);
     if (std::exchange(state_, state) != State::down) return;
-    for (const auto& [number, ticket] : tickets_.all()) {
+    for (const Ticket& ticket : tickets_.all()) {
         if (ticket.is_in_doubt()) tickets_.make_due(ticket);
     }
 }
 
 void PlacedOrders::ask_about_all(Instant now) {
-    for (const auto& [number, ticket] : tickets_.all()) {
+    for (const Ticket& ticket : tickets_.all()) {
         if (ticket.is_open() && !ticket.is_in_doubt()) tickets_.await(now, ticket);
     }
 }
 
 void PlacedOrders::on_restart(Instant now) {
     tickets_.rename_books();
+    handover_.on_restart(now);
     ask_about_all(now);
 }
 
@@ -311,8 +350,9 @@ void PlacedOrders::on_tick(Instant now) {
 }
 
 void PlacedOrders::on_load() {
-    for (auto& [number, ticket] : tickets_.all()) {
-        if (ticket.is_open() && ticket.terms.handling.outlives_the_day()) want_proof(ticket);
+    for (const Ticket& ticket : tickets_.all()) {
+        if (ticket.is_open() && ticket.terms.handling.outlives_the_day())
+            want_proof(tickets_.at(ticket.number));
     }
 }
 
@@ -370,8 +410,9 @@ void PlacedOrders::note_venue_id(Tickets::Named order, const std::string& venue_
     record_names(*ticket, is_amends ? ticket->amend : ticket->terms, venue_id);
 }
 
-std::vector<std::string> PlacedOrders::venue_ids_of(const Ticket& ticket) const {
-    return tickets_.venue_ids().names_of(ticket.number);
+std::vector<OrderIds::Print> PlacedOrders::venue_ids_of(const Ticket& ticket) const {
+    const auto names = tickets_.venue_ids().names_of(ticket.number);
+    return {names.begin(), names.end()};
 }
 
 bool PlacedOrders::overtakes_an_answer(const adapter::Event& fill) {
@@ -719,7 +760,7 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     for (const Asker& asker : askers) {
         if (mass_cancels_.contains(asker.token)) count_for_mass_cancel(asker, left > 0);
     }
-    numbers_.erase(slot);
+    numbers_[slot] = 0;
     remove(slot);
     ticket.stage = stage;
     ticket.last_contract = hash_contract(reference_, ticket.terms.request.instrument);
@@ -755,7 +796,8 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
     OpenOrder* order = ticket.is_open() ? &book_[slot_of(ticket)] : nullptr;
     const std::int32_t within = std::min(fill.quantity, order ? order->open_quantity() : 0);
     // Under a closed login's token, a fill would free the charge of that much of its open orders.
-    const std::int32_t covered = login.session ? fill.quantity : within;
+    const bool is_adopted = terms.connection == unknown_connection;
+    const std::int32_t covered = is_adopted ? 0 : login.session ? fill.quantity : within;
     for (const bool is_covered : {true, false}) {
         DropEvent part{.token = fill.token,
                        .price = fill.price,
@@ -767,6 +809,7 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
                        .short_sale = terms.short_sale};
         part.set_filled_before(ticket.filled + (is_covered ? 0 : covered));
         if (!is_covered) part.mark_surplus();
+        if (is_adopted) part.token.unit_charge = Money{-1};  // The ledger works one out.
         if (part.quantity > 0) clearing_.on_fill(now, part);
     }
     ticket.filled += fill.quantity;
@@ -864,9 +907,10 @@ void PlacedOrders::on_put_back(Instant now, std::uint64_t number, const adapter:
 }
 
 void PlacedOrders::supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {
-    for (auto& [number, ticket] : tickets_.all()) {
-        if (!ticket.is_open() && is_loaded(ticket.terms.request.instrument)) {
-            ticket.last_contract = superseded_contract;
+    for (const Ticket& ticket : tickets_.all()) {
+        if (!ticket.is_open() && ticket.last_contract != superseded_contract &&
+            is_loaded(ticket.terms.request.instrument)) {
+            tickets_.at(ticket.number).last_contract = superseded_contract;
         }
     }
 }
@@ -884,9 +928,9 @@ bool PlacedOrders::lacks_fills(const adapter::Event& event) {
 std::vector<std::uint64_t> PlacedOrders::uncounted() const {
     if (!follows_v2_) return {uncounted_.begin(), uncounted_.end()};
     std::vector<std::uint64_t> numbers;
-    for (const auto& [number, ticket] : tickets_.all()) {
+    for (const Ticket& ticket : tickets_.all()) {
         const bool is_v1 = follows_v1_ || is_named_by_v1(ticket);
-        if (ticket.is_open() && ticket.filled > 0 && is_v1) numbers.push_back(number);
+        if (ticket.is_open() && ticket.filled > 0 && is_v1) numbers.push_back(ticket.number);
     }
     return numbers;
 }
@@ -919,7 +963,7 @@ bool PlacedOrders::end(Instant now, std::string_view id) {
 
 void PlacedOrders::list(std::vector<std::string>& lines) {
     orphans_.list(lines);
-    for (const auto& [number, ticket] : tickets_.all()) {
+    for (const Ticket& ticket : tickets_.all()) {
         if (lines.size() >= VenueAnswer::lines_max) return;
         if (!tickets_.is_awaited(ticket) ||
             !(ticket.is_open() || ticket.stops || ticket.is_amending()))
@@ -948,8 +992,17 @@ venue::Slot PlacedOrders::slot_of(const Ticket& ticket) {
     return logins_[ticket.login].find(ticket.terms.request.serial);
 }
 
-PlacedOrders::Kept PlacedOrders::keep() const {
-    return {tickets_.save(),
+PlacedOrders::Notes PlacedOrders::notes_on(const Ticket& ticket) const {
+    const auto unshown = unshown_.find(ticket.number);
+    const auto alias = aliases_.find(ticket.number);
+    const bool has_alias = alias != aliases_.end();
+    return {unshown != unshown_.end() ? unshown->second : 0,
+            has_alias ? static_cast<std::uint32_t>(alias->second) : 0, has_alias,
+            tickets_.is_awaited(ticket)};
+}
+
+PlacedOrders::Kept PlacedOrders::keep(bool with_tickets) const {
+    return {tickets_.save(with_tickets),
             {closing_.begin(), closing_.end()},
             state_,
             orphans_.save(),
@@ -967,7 +1020,7 @@ void PlacedOrders::restore_unasked(const Unasked& unasked) {
 
 PlacedOrders::Habits PlacedOrders::habits() const {
     const auto is_remembered = [&](const auto& each) {
-        return tickets_.all().contains(each.first);
+        return tickets_.find(each.first) != nullptr;
     };
     Habits habits;
     std::ranges::copy_if(unshown_, std::back_inserter(habits.unshown), is_remembered);
@@ -992,20 +1045,22 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
     follows_v4_ = version <= 4;
     follows_v5_ = version <= 5;
     orphans_.restore(std::move(kept.orphans));
-    for (auto& [number, ticket] : tickets_.all()) {
+    std::uint64_t open = 0;
+    for (const Ticket& ticket : tickets_.all()) {
         if (ticket.login >= logins_.size()) return false;
         if (ticket.is_open()) {
             const Slot slot = slot_of(ticket);
             if (slot == venue::no_slot) return false;
-            numbers_[slot] = number;
-            if (follows_v1_) ticket.filled = book_[slot].filled;
+            if (slot >= numbers_.size()) numbers_.resize(slot + 1);
+            open += std::exchange(numbers_[slot], ticket.number) == 0 ? 1 : 0;
+            if (follows_v1_) tickets_.at(ticket.number).filled = book_[slot].filled;
         }
         if (ticket.stops) stops_.count(ticket.terms.request.account, 1);
         if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
-        if (ticket.proof == Proof::unasked) unproved_.insert(number);
+        if (ticket.proof == Proof::unasked) unproved_.insert(ticket.number);
     }
-    return numbers_.size() == open_orders();
+    return open == open_orders();
 }
 
 }  // namespace headroom::broker

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "broker/attribution.h"
+#include "broker/handover.h"
 #include "broker/orphans.h"
 #include "broker/security_index.h"
 #include "broker/tickets.h"
@@ -38,6 +39,13 @@ public:
         std::vector<std::pair<std::uint64_t, Quantity>> unshown;
         std::vector<std::pair<std::uint64_t, std::uint64_t>> aliases;
     };
+    // The same for one ticket.
+    struct Notes {
+        Quantity unshown = 0;
+        std::uint32_t alias = 0;
+        std::uint16_t has_alias = 0;
+        std::uint16_t is_awaited = 0;
+    };
     struct Surroundings {
         Host& host;
         std::uint32_t index;  // Of this exchange node.
@@ -59,6 +67,9 @@ public:
     // For any news but a trade.
     void on_event(Instant now, const adapter::Event& said, Price stop_price);
 
+    Tickets& tickets() { return tickets_; }
+    Handover& handover() { return handover_; }
+    [[nodiscard]] const Handover& handover() const { return handover_; }
     Attribution& attribution() { return attribution_; }
     [[nodiscard]] std::uint64_t last_ticket() const { return tickets_.last_number(); }
     Ticket* ticket(std::uint64_t number) { return tickets_.find(number); }
@@ -68,7 +79,7 @@ public:
     // Whether such a fill may be of an order or amend whose answer would give its OrderID.
     bool may_be_unanswered(const adapter::Event& fill);
     void set_venue_id(std::uint64_t number, const std::string& venue_id);
-    [[nodiscard]] std::vector<std::string> venue_ids_of(const Ticket& ticket) const;
+    [[nodiscard]] std::vector<OrderIds::Print> venue_ids_of(const Ticket& ticket) const;
     // It counts those of orders that have fills.
     [[nodiscard]] std::uint64_t venue_ids_learned() const { return venue_ids_learned_; }
     // See OvertakingFill.
@@ -96,6 +107,8 @@ public:
     // For such an order, whatever the venue's count lacks was undone.
     void take_first_count(Ticket& ticket, Quantity filled);
 
+    // For an order that only its venue remembered, once it has been given that one's reports.
+    void give_up_adopted(Instant now, Ticket& ticket);
     // On an operator's word. False unless the order waits for the venue.
     bool end(Instant now, std::string_view id);
     void forget(const std::set<AccountId>& accounts) { tickets_.forget_ended(accounts); }
@@ -105,13 +118,17 @@ public:
     void list(std::vector<std::string>& lines);
 
     bool may_close(const venue::Login& login) override;
-    [[nodiscard]] std::uint64_t loose_ends() const override { return strays_ + orphans_.size(); }
+    [[nodiscard]] std::uint64_t loose_ends() const override {
+        return strays_ + orphans_.size() + handover_.parked().size();
+    }
     [[nodiscard]] std::uint64_t cancels_waiting() const override;
     [[nodiscard]] std::uint64_t day_orders() const override;
     // See Counter::doubt().
     [[nodiscard]] std::string doubt() const;
 
-    [[nodiscard]] Kept keep() const;
+    [[nodiscard]] Notes notes_on(const Ticket& ticket) const;
+    Whole order_of(const Ticket& open) { return whole(slot_of(open)); }
+    [[nodiscard]] Kept keep(bool with_tickets) const;
     [[nodiscard]] Unasked unasked() const;
     void restore_unasked(const Unasked& unasked);
     [[nodiscard]] Habits habits() const;
@@ -129,6 +146,9 @@ private:
 
     [[nodiscard]] bool can_take(const venue::Login& login, const OrderRequest& request,
                                 const Handling& handling) const override;
+    [[nodiscard]] bool may_have_started(const venue::Login& login,
+                                        const OrderRequest& request) const override;
+    [[nodiscard]] bool is_known(const OrderRequest& request) const;
     void start(Instant now, Slot slot, const OrderRequest& request,
                const Handling& handling) override;
     void amend(Instant now, Slot slot, const OrderRequest& request, const Handling& handling,
@@ -170,6 +190,7 @@ private:
     void send_cancel(Instant now, Ticket& ticket);
     void cancel_by_each_name(Ticket& ticket);
     void send(adapter::Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version);
+    std::uint64_t next_version(Ticket& ticket);
     void want_proof(Ticket& ticket);
     void ask_for_proofs();
     void note_venue_id(Tickets::Named order, const std::string& venue_id);
@@ -177,7 +198,7 @@ private:
     void record_names(const Ticket& ticket, const Terms& terms, const std::string& venue_id);
     void tell_ledger(const DropEvent& event);
     void alert(const Ticket& ticket, std::string_view what);
-    Ticket& ticket_in(Slot slot) { return tickets_.at(numbers_.at(slot)); }
+    Ticket& ticket_in(Slot slot) { return tickets_.at(numbers_[slot]); }
     Slot slot_of(const Ticket& ticket);
 
     Host& host_;
@@ -189,7 +210,8 @@ private:
     Tickets tickets_;
     Attribution attribution_;
     Orphans orphans_;
-    boost::unordered_flat_map<Slot, std::uint64_t> numbers_;
+    Handover handover_;
+    std::deque<std::uint64_t> numbers_;              // By slot, or zero.
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
     std::map<Token, MassCancelWait> mass_cancels_;

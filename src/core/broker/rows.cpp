@@ -77,11 +77,7 @@ bool Rows::continue_round(Changes& changes) {
                 next_ = {id, row->first};
                 return false;
             }
-            const Buffer& bytes = row->second.bytes;
-            if (row->second.round == round_) continue;
-            changes.put_with(id, row->first, [&](Buffer& out) {
-                wire::put_bytes(out, bytes.data(), bytes.size());
-            });
+            if (row->second.round != round_) changes.put_bytes(id, row->first, row->second.bytes);
         }
     }
     return true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "base/wire.h"
 
@@ -15,6 +16,10 @@ public:
     template <class... Parts>
     void put(TableId table, std::uint64_t key, const Parts&... parts) {
         put_with(table, key, [&](Buffer& row) { (wire::put(row, parts), ...); });
+    }
+    void put_bytes(TableId table, std::uint64_t key, Bytes bytes) {
+        put_with(table, key,
+                 [&](Buffer& row) { wire::put_bytes(row, bytes.data(), bytes.size()); });
     }
     // `write` appends the row to its argument.
     template <class Write>
@@ -31,7 +36,11 @@ public:
     }
 
     [[nodiscard]] Bytes bytes() const { return bytes_; }
-    void clear() { bytes_.clear(); }
+    Buffer take() {
+        Buffer taken = std::exchange(bytes_, {});
+        bytes_.reserve(std::min<std::size_t>(2 * taken.size(), 1 << 20));
+        return taken;
+    }
 
 private:
     friend class Rows;

@@ -1,6 +1,6 @@
-// An adapter's books, as they are stored. A change of any type in them, adapter::Event included,
-// needs a new version. So does a change of what a stored input does: those that follow an older
-// checkpoint are replayed by the rules of their time, until the next one. See v1.h.
+// All of an adapter's books at one moment. Up to version 5 a file began with them, and the inputs
+// that follow there are replayed by the rules of their time: see v1.h. Now they are put together
+// from the rows of tables.h, so a change of any type in them needs a new version.
 #pragma once
 
 #include "broker/held_reports.h"
@@ -49,6 +49,15 @@ struct SavedSince6 {
     std::vector<OvertakingFill> overtaking_fills;
     std::vector<std::vector<NamedEvent>> names;  // By shard.
     UndoingOrder::Saved undoing_order;
+    Handover::Saved handover;
+};
+
+struct AllSaved {
+    Saved first;
+    SavedSince3 third;
+    SavedSince4 fourth;
+    SavedSince5 fifth;
+    SavedSince6 sixth;
 };
 
 }  // namespace headroom::broker

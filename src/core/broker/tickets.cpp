@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/invariant.h"
 #include "base/parse.h"
 #include "broker/trades.h"
 
@@ -47,8 +48,7 @@ bool RequestName::is_signed(std::string_view id) {
 // Version 1 kept one BOOKS for good, which the oldest ticket has for as long as any does.
 bool Tickets::is_an_adapters(std::string_view id) const {
     const auto name = RequestName::parse(id);
-    return RequestName::is_signed(id) ||
-           (name && !tickets_.empty() && tickets_.begin()->second.books == name->books);
+    return RequestName::is_signed(id) || (name && name->books == oldest_books_);
 }
 
 std::string RequestName::text() const {
@@ -61,23 +61,80 @@ Ticket& Tickets::add(Ticket ticket, std::uint64_t random, bool is_v1) {
         books_ = is_v1 ? lengthened({}, books_letters, random) : RequestName::draw_books(random);
     }
     ticket.number = ++last_number_;
-    ticket.books = books_;
-    return tickets_.emplace_hint(tickets_.end(), last_number_, std::move(ticket))->second;
+    if (ticket.books.empty()) ticket.books = books_;
+    return put(std::move(ticket));
+}
+
+Ticket& Tickets::put(Ticket ticket) {
+    if (free_places_.empty()) {
+        free_places_.push_back(places_.size());
+        places_.emplace_back();
+    }
+    const SerialMap::Place place = free_places_.back();
+    free_places_.pop_back();
+    by_number_.add(ticket.number, place);
+    if (ticket.first_serial != 0) {
+        auto& serials = by_name_[Trades::key_of(ticket.books)];
+        if (!serials) serials = std::make_unique<Serials>();
+        serials->places.add(ticket.first_serial, place);
+        ++serials->count;
+    }
+    touched_.note(ticket.number);
+    return places_[place] = std::move(ticket);
+}
+
+void Tickets::erase(std::uint64_t number) {
+    const Ticket& ticket = places_[free_places_.emplace_back(by_number_.find(number))];
+    by_number_.erase(number);
+    touched_.note(number);
+    ids_.forget(number);
+    if (ticket.first_serial == 0) return;
+    const auto serials = by_name_.find(Trades::key_of(ticket.books));
+    serials->second->places.erase(ticket.first_serial);
+    if (--serials->second->count == 0) by_name_.erase(serials);
 }
 
 std::string Tickets::id_of(const Ticket& ticket, std::uint64_t version) {
-    return RequestName{ticket.books, ticket.number, version}.text();
+    return RequestName{ticket.books, ticket.first_serial != 0 ? ticket.first_serial : ticket.number,
+                       version}
+        .text();
 }
 
-Ticket* Tickets::find(std::uint64_t number) {
-    const auto found = tickets_.find(number);
-    return found == tickets_.end() ? nullptr : &found->second;
+Ticket* Tickets::touch(SerialMap::Place place) {
+    if (place == SerialMap::none) return nullptr;
+    touched_.note(places_[place].number);
+    return &places_[place];
+}
+
+const Ticket* Tickets::find(std::uint64_t number) const {
+    const SerialMap::Place place = by_number_.find(number);
+    return place == SerialMap::none ? nullptr : &places_[place];
+}
+
+Ticket& Tickets::at(std::uint64_t number) {
+    Ticket* ticket = find(number);
+    INVARIANT(ticket != nullptr);
+    return *ticket;
+}
+
+std::vector<std::reference_wrapper<const Ticket>> Tickets::all() const {
+    std::vector<std::reference_wrapper<const Ticket>> tickets;
+    by_number_.for_each(
+        [&](auto, SerialMap::Place place) { tickets.emplace_back(places_[place]); });
+    return tickets;
+}
+
+Ticket* Tickets::find(std::string_view books, std::uint64_t first_serial) {
+    const auto serials = by_name_.find(Trades::key_of(books));
+    return serials == by_name_.end() ? nullptr : touch(serials->second->places.find(first_serial));
 }
 
 Tickets::Named Tickets::find(std::string_view id) {
     const auto name = RequestName::parse(id);
-    Ticket* ticket = name ? find(name->number) : nullptr;
-    if (ticket == nullptr || ticket->books != name->books) return {};
+    if (!name) return {};
+    if (Ticket* ticket = find(name->books, name->number)) return {ticket, name->version};
+    Ticket* ticket = find(name->number);
+    if (ticket == nullptr || ticket->first_serial != 0 || ticket->books != name->books) return {};
     return {ticket, name->version};
 }
 
@@ -100,14 +157,15 @@ void Tickets::add_late_venue_id(Instant now, const Ticket& ticket, const std::st
 }
 
 void Tickets::on_new_day() {
-    ids_ = {};
-    for (const auto& [number, ticket] : tickets_) add_venue_id(ticket, ticket.venue_id);
+    ids_.forget_all();
+    for (const Ticket& ticket : all()) add_venue_id(ticket, ticket.venue_id);
 }
 
 void Tickets::on_ended(Instant now, const Ticket& ticket) {
     settle(ticket);
     follows_v5_ ? ids_.forget(ticket.number) : ids_.on_ended(now, ticket.number);
     ended_.push_back(ticket.number);
+    ++ended_end_;
     if (ended_.size() <= ended_max) return;
     const Ticket* oldest = find(ended_.front());
     ended_.pop_front();
@@ -118,18 +176,20 @@ void Tickets::on_ended(Instant now, const Ticket& ticket) {
         filled_.pop_front();
     }
     if (oldest == nullptr || oldest == &ticket || is_awaited(*oldest) || oldest->stops) return;
-    tickets_.erase(std::uint64_t{oldest->number});
+    erase(oldest->number);
 }
 
 void Tickets::forget_ended(const std::set<AccountId>& accounts) {
-    std::erase_if(tickets_, [&](const auto& each) {
-        const Ticket& ticket = each.second;
-        return accounts.contains(ticket.terms.request.account) && !ticket.is_open() &&
-               ticket.stage != Stage::stray && !is_awaited(ticket) && !ticket.stops;
-    });
+    for (const Ticket& ticket : all()) {
+        if (accounts.contains(ticket.terms.request.account) && !ticket.is_open() &&
+            ticket.stage != Stage::stray && !is_awaited(ticket) && !ticket.stops) {
+            erase(ticket.number);
+        }
+    }
 }
 
 void Tickets::set(std::uint64_t number, Wait wait) {
+    touched_.note(number);
     due_.erase({std::exchange(waits_[number], wait).until, number});
     due_.emplace(wait.until, number);
 }
@@ -142,6 +202,7 @@ void Tickets::make_due(const Ticket& ticket) { set(ticket.number, {Instant{}, wa
 
 void Tickets::settle(const Ticket& ticket) {
     if (const auto wait = waits_.extract(ticket.number)) {
+        touched_.note(ticket.number);
         due_.erase({wait.mapped().until, ticket.number});
     }
 }
@@ -154,9 +215,10 @@ Ticket* Tickets::take_due(Instant now) {
     return &at(number);
 }
 
-Tickets::Saved Tickets::save() const {
+Tickets::Saved Tickets::save(bool with_tickets) const {
+    if (!with_tickets) return {books_};
     Saved saved{books_, last_number_, {}, {ended_.begin(), ended_.end()}};
-    for (const auto& [number, ticket] : tickets_) saved.tickets.push_back(ticket);
+    for (const Ticket& ticket : all()) saved.tickets.push_back(ticket);
     for (const auto& [number, wait] : waits_) saved.awaited.push_back(number);
     return saved;
 }
@@ -168,6 +230,8 @@ void Tickets::restore(Instant now, Saved saved, std::uint32_t version) {
     books_ = std::move(saved.books);
     last_number_ = saved.last_number;
     ended_.assign(saved.ended.begin(), saved.ended.end());
+    ended_end_ = ended_.size();
+    if (!saved.tickets.empty()) oldest_books_ = saved.tickets.front().books;
     std::ranges::sort(saved.ended);
     for (Ticket& ticket : saved.tickets) {
         const std::uint64_t number = ticket.number;
@@ -175,7 +239,7 @@ void Tickets::restore(Instant now, Saved saved, std::uint32_t version) {
             filled_.push_back(number);
         }
         add_venue_id(ticket, ticket.venue_id);
-        tickets_.emplace_hint(tickets_.end(), number, std::move(ticket));
+        put(std::move(ticket));
     }
 }
 

@@ -3,12 +3,14 @@
 // The first request about an order is named BOOKS-NUMBER, and later ones BOOKS-NUMBER-VERSION.
 // BOOKS is drawn anew at each start, as books that are new or from a backup repeat their numbers.
 // Its last two letters follow from the first four, which tells it from a name such as MANUAL-17.
+// If orders go ahead of their save, each login has its own BOOKS, and NUMBER is the token's serial.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <set>
 
+#include "base/serial_map.h"
 #include "broker/order_ids.h"
 #include "protocol/exchange.h"
 
@@ -71,6 +73,8 @@ struct Ticket {
     // The undone lots that the OrderQty of each left out.
     Quantity left_out_of_terms = 0;
     Quantity left_out_of_amend = 0;
+    std::uint64_t first_serial = 0;  // If its name has that in place of its number.
+    std::uint32_t starts = 0;        // Handover::starts() when it was last given a version.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
@@ -117,16 +121,20 @@ public:
         std::uint64_t version = 0;
     };
 
+    // It is given this start's BOOKS, unless it has others.
     Ticket& add(Ticket ticket, std::uint64_t random, bool is_v1);
     // Whether an adapter gave this name, though perhaps after these books were backed up.
     [[nodiscard]] bool is_an_adapters(std::string_view id) const;
     void rename_books() { books_.clear(); }
     [[nodiscard]] std::uint64_t last_number() const { return last_number_; }
-    Ticket* find(std::uint64_t number);
-    Ticket& at(std::uint64_t number) { return tickets_.at(number); }
-    std::map<std::uint64_t, Ticket>& all() { return tickets_; }
-    [[nodiscard]] const std::map<std::uint64_t, Ticket>& all() const { return tickets_; }
+    // A ticket that is given out to be changed counts as changed. It never moves.
+    Ticket* find(std::uint64_t number) { return touch(by_number_.find(number)); }
+    [[nodiscard]] const Ticket* find(std::uint64_t number) const;
+    Ticket& at(std::uint64_t number);
+    // By ascending number.
+    [[nodiscard]] std::vector<std::reference_wrapper<const Ticket>> all() const;
     static std::string id_of(const Ticket& ticket, std::uint64_t version);
+    Ticket* find(std::string_view books, std::uint64_t first_serial);
     // The version may be one that only the books which a backup has replaced gave out.
     Named find(std::string_view id);
     // The first is for the name by which requests go. Both are false if it had the name already.
@@ -159,11 +167,15 @@ public:
 
     template <class Test>
     [[nodiscard]] std::size_t count_awaited(Test&& test) const {
-        return std::ranges::count_if(
-            waits_, [&](const auto& each) { return test(tickets_.at(each.first)); });
+        return std::ranges::count_if(waits_,
+                                     [&](const auto& each) { return test(*find(each.first)); });
     }
 
-    [[nodiscard]] Saved save() const;
+    Touched& touched() { return touched_; }
+    [[nodiscard]] const std::deque<std::uint64_t>& ended() const { return ended_; }
+    // It grows by one with each.
+    [[nodiscard]] std::uint64_t ended_end() const { return ended_end_; }
+    [[nodiscard]] Saved save(bool with_tickets) const;
     void restore(Instant now, Saved saved, std::uint32_t version);
 
 private:
@@ -171,13 +183,27 @@ private:
         Instant until;
         Duration length{};
     };
+    struct Serials {
+        SerialMap places{4};
+        std::size_t count = 0;
+    };
+
+    Ticket& put(Ticket ticket);
+    Ticket* touch(SerialMap::Place place);
+    void erase(std::uint64_t number);
     void set(std::uint64_t number, Wait wait);
 
     std::string books_;
     std::uint64_t last_number_ = 0;
-    std::map<std::uint64_t, Ticket> tickets_;
-    OrderIds ids_;
+    std::string oldest_books_;  // When they were restored.
+    std::deque<Ticket> places_;
+    std::vector<SerialMap::Place> free_places_;
+    SerialMap by_number_;
+    boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Serials>> by_name_;  // By BOOKS.
+    Touched touched_;
+    OrderIds ids_{touched_};
     std::deque<std::uint64_t> ended_;
+    std::uint64_t ended_end_ = 0;
     std::deque<std::uint64_t> filled_;  // They have left `ended_`.
     bool follows_v2_ = false;
     bool follows_v5_ = false;  // An order then had only its latest name, and only until its end.

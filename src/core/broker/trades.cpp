@@ -14,8 +14,8 @@ std::vector<Trades::Number> Trades::named(std::uint64_t key, std::uint64_t secon
                                           std::size_t count_max) const {
     std::vector<Number> numbers;
     for (const std::size_t which : {0, 1}) {
-        const auto found = latest_[which].find(which == 0 ? key : second_key);
-        for (Number number = found == latest_[which].end() ? 0 : found->second;
+        const Number* found = latest_[which].find(which == 0 ? key : second_key);
+        for (Number number = found == nullptr ? 0 : *found;
              number >= first_ && numbers.size() < count_max;
              number = entries_[number - first_].namesakes[which]) {
             numbers.push_back(number);
@@ -37,11 +37,13 @@ void Trades::add(const Trade& trade) {
         if (trade.keys[which] == 0) continue;
         entry.namesakes[which] = std::exchange(latest_[which][trade.keys[which]], next());
     }
+    touched_.note(next());
     entries_.push_back(entry);
     if (entries_.size() <= remembered) return;
     for (const std::size_t which : {0, 1}) {
-        const auto found = latest_[which].find(entries_.front().trade.keys[which]);
-        if (found != latest_[which].end() && found->second == first_) latest_[which].erase(found);
+        const std::uint64_t key = entries_.front().trade.keys[which];
+        const Number* found = latest_[which].find(key);
+        if (found != nullptr && *found == first_) latest_[which].erase(key);
     }
     forgotten_.add(entries_.front().trade);
     entries_.pop_front();
@@ -56,16 +58,18 @@ void Trades::give_second_key(Number number, std::uint64_t key) {
 }
 
 void Trades::supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {
-    for (Entry& entry : entries_) {
-        if (is_loaded(entry.trade.instrument)) entry.trade.contract = superseded_contract;
+    for (Number number = first_; number < next(); ++number) {
+        const Trade& trade = entries_[number - first_].trade;
+        if (trade.contract == superseded_contract || !is_loaded(trade.instrument)) continue;
+        (*this)[number].contract = superseded_contract;
     }
 }
 
 void Trades::dismiss_all_of(const std::set<AccountId>& accounts) {
-    for (Entry& entry : entries_) {
-        if (!accounts.contains(entry.trade.account)) continue;
-        entry.trade.is_dismissed = 1;
-        entry.trade.quantity = 0;
+    for (Number number = first_; number < next(); ++number) {
+        if (!accounts.contains(entries_[number - first_].trade.account)) continue;
+        (*this)[number].is_dismissed = 1;
+        (*this)[number].quantity = 0;
     }
 }
 

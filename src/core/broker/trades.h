@@ -3,7 +3,6 @@
 #pragma once
 
 #include <array>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
 #include <set>
@@ -11,8 +10,10 @@
 #include <vector>
 
 #include "base/date.h"
+#include "base/split_map.h"
 #include "base/units.h"
 #include "broker/forgotten_trades.h"
+#include "broker/touched.h"
 
 namespace headroom::broker {
 
@@ -52,11 +53,19 @@ static_assert(sizeof(Trade) == 72);
 class Trades {
 public:
     static constexpr std::size_t remembered = 500'000;
-    // Counted from 1 since the books were opened.
+    // Counted from 1.
     using Number = std::uint64_t;
 
     static std::uint64_t key_of(std::string_view name, std::uint64_t seed = 0);
-    Trade& operator[](Number number) { return entries_[number - first_].trade; }
+    Trade& operator[](Number number) {
+        touched_.note(number);
+        return entries_[number - first_].trade;
+    }
+    const Trade& operator[](Number number) const { return entries_[number - first_].trade; }
+    Touched& touched() { return touched_; }
+    [[nodiscard]] Number first() const { return first_; }
+    // Before the first is added.
+    void begin_at(Number first) { first_ = first; }
     // Newest first.
     [[nodiscard]] std::vector<Number> named(std::uint64_t key, std::uint64_t second_key = 0,
                                             std::size_t count_max = SIZE_MAX) const;
@@ -84,8 +93,9 @@ private:
 
     std::deque<Entry> entries_;
     Number first_ = 1;
-    std::array<boost::unordered_flat_map<std::uint64_t, Number>, 2> latest_;
+    std::array<SplitMap<Number>, 2> latest_;
     ForgottenTrades forgotten_;
+    Touched touched_;
 };
 
 }  // namespace headroom::broker

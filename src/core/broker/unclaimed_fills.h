@@ -4,7 +4,7 @@
 // the order.
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "broker/bookings.h"
 
@@ -32,30 +32,44 @@ public:
     static constexpr std::size_t fills_max = 4096;
 
     void add(EarlyFill fill) {
-        fills_.push_back(std::move(fill));
-        if (fills_.size() > fills_max) fills_.pop_front();
+        const std::uint64_t key = fills_.empty() ? 0 : fills_.rbegin()->first + 1;
+        fills_.emplace(key, std::move(fill));
+        touched_.note(key);
+        if (fills_.size() > fills_max) touched_.note(fills_.extract(fills_.begin()).key());
     }
     // Oldest first. Venues use an OrderID again, but not within a day or for an earlier order.
-    std::vector<Arrival> take(std::uint64_t ticket, std::span<const std::string> venue_ids,
+    std::vector<Arrival> take(std::uint64_t ticket, std::span<const OrderIds::Print> venue_ids,
                               Date date) {
         const auto is_wanted = [&](const EarlyFill& fill) {
             return ticket <= fill.last_ticket &&
-                   std::ranges::count(venue_ids, fill.arrival.event.venue_id) != 0 &&
+                   std::ranges::count(venue_ids, OrderIds::print_of(fill.arrival.event.venue_id)) !=
+                       0 &&
                    fill.arrival.business_date == date;
         };
         std::vector<Arrival> taken;
-        for (const EarlyFill& fill : fills_) {
-            if (is_wanted(fill)) taken.push_back(fill.arrival);
-        }
-        std::erase_if(fills_, is_wanted);
+        std::erase_if(fills_, [&](const auto& each) {
+            if (!is_wanted(each.second)) return false;
+            taken.push_back(each.second.arrival);
+            touched_.note(each.first);
+            return true;
+        });
         return taken;
     }
 
-    [[nodiscard]] std::vector<EarlyFill> save() const { return {fills_.begin(), fills_.end()}; }
-    void restore(const std::vector<EarlyFill>& saved) { fills_.assign(saved.begin(), saved.end()); }
+    [[nodiscard]] std::vector<EarlyFill> save() const {
+        std::vector<EarlyFill> saved;
+        for (const auto& [key, fill] : fills_) saved.push_back(fill);
+        return saved;
+    }
+    void restore(const std::vector<EarlyFill>& saved) {
+        for (const EarlyFill& fill : saved) add(fill);
+    }
+    [[nodiscard]] const std::map<std::uint64_t, EarlyFill>& all() const { return fills_; }
+    Touched& touched() { return touched_; }
 
 private:
-    std::deque<EarlyFill> fills_;
+    std::map<std::uint64_t, EarlyFill> fills_;  // A restore gives them other keys.
+    Touched touched_;
 };
 
 }  // namespace headroom::broker

@@ -19,6 +19,7 @@ bool UndoingOrder::may_be_older(const Trade& fill, const Trade& undoing) {
     Standing& standing = found->second;
     if (standing.time_s != 0 && undoing.time_s > standing.time_s) return false;
     if (!has(standing.unplaced, undoing)) standing.unplaced.push_back(undoing);
+    touched_.note(found->first);
     return true;
 }
 
@@ -27,13 +28,20 @@ void UndoingOrder::on_booked(const Trade& fill, const Trade& undoing, bool is_fr
     standing.key = undoing.keys[0];
     standing.time_s = undoing.time_s;
     if (is_from_copy || has(standing.unplaced, undoing)) by_fill_.erase(fill.keys[0]);
-    if (by_fill_.size() > fills_max) by_fill_.erase(by_fill_.begin());
+    touched_.note(fill.keys[0]);
+    if (by_fill_.size() > fills_max) touched_.note(by_fill_.extract(by_fill_.begin()).key());
 }
 
 std::vector<Trade> UndoingOrder::on_copied(const Trade& fill, const Trade& undoing) {
     const auto found = by_fill_.find(fill.keys[0]);
     if (found == by_fill_.end() || found->second.key != undoing.keys[0]) return {};
+    touched_.note(found->first);
     return std::move(by_fill_.extract(found).mapped().unplaced);
+}
+
+void UndoingOrder::restore(const Saved& saved) {
+    by_fill_ = {saved.begin(), saved.end()};
+    for (const auto& [key, standing] : saved) touched_.note(key);
 }
 
 }  // namespace headroom::broker

@@ -28,10 +28,13 @@ public:
     std::vector<Trade> on_copied(const Trade& fill, const Trade& undoing);
 
     [[nodiscard]] Saved save() const { return {by_fill_.begin(), by_fill_.end()}; }
-    void restore(const Saved& saved) { by_fill_ = {saved.begin(), saved.end()}; }
+    void restore(const Saved& saved);
+    [[nodiscard]] const std::map<std::uint64_t, Standing>& all() const { return by_fill_; }
+    Touched& touched() { return touched_; }
 
 private:
     std::map<std::uint64_t, Standing> by_fill_;  // By the fill's first key.
+    Touched touched_;
 };
 
 }  // namespace headroom::broker

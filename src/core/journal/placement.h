@@ -24,6 +24,9 @@ constexpr JournalId journal_of_session(std::uint32_t home, std::uint64_t name_ha
 constexpr JournalId journal_of_adapter(std::uint32_t exchange) {
     return journal_of_session(exchange, 0);
 }
+constexpr bool is_adapters(JournalId journal) {
+    return journal == journal_of_adapter(gateway_of(incarnation_of(journal)));
+}
 constexpr bool is_session(JournalId journal) { return keepers_of(incarnation_of(journal)) == 1; }
 // Only such a journal is sealed by a takeover. In the others, the one that took over writes on.
 constexpr bool has_one_writer(JournalId journal) {

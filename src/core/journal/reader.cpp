@@ -50,7 +50,7 @@ private:
         for (const auto& listing : listings_) {
             if (!listing) continue;
             for (const ListedJournal& row : listing->journals) {
-                if (is_session(row.journal) != of_sessions) continue;
+                if (is_session(row.journal) != of_sessions || is_adapters(row.journal)) continue;
                 JournalInfo& info = merged[row.journal];
                 info = {row.journal,
                         std::max(info.last, row.last),

@@ -124,11 +124,14 @@ void DropCopies::alert_unbooked(const DropEvent& fill) const {
 // token.
 void DropCopies::prepare(DropEvent& event) {
     const Books& books = office_.books;
-    if (event.token.unit_charge < Money{}) event.token = {};
+    const bool lacks_charge = event.token.unit_charge < Money{};
+    if (lacks_charge && !event.is_surplus()) event.token = {};
+    if (lacks_charge) event.token.unit_charge = {};
     if (books.is_past_settling(event.instrument) || books.is_just_split(event.instrument)) {
         event.leave_to_operator();
     }
     if (!books.can_book(event)) return alert_unbooked(event);
+    if (lacks_charge) event.token.unit_charge = unit_charge_of(event);
     const Incarnation incarnation = event.token.incarnation;
     if (event.is_surplus() || books.seat_of(incarnation) || books.was_reclaimed(incarnation))
         return;

@@ -18,6 +18,6 @@ struct RequestsEnd {
 };
 
 // In place of the connection of an order that only its venue remembers. No client has it.
-inline constexpr std::uint32_t unknown_connection = UINT16_MAX;
+inline constexpr std::uint32_t unknown_connection = UINT32_MAX;
 
 }  // namespace headroom

@@ -9,15 +9,7 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-// Five lists come first: the amends since version 2, the handlings since 3, the ages since 4, the
-// former serials since 5, and the known positions since 6.
 constexpr std::uint32_t saved_version = 6;
-
-struct SavedExchange {
-    std::vector<Logins::Saved> logins;
-    Clearing::Saved clearing;
-    Orders::Saved market;
-};
 
 class NoObserver final : public ExchangeObserver {
 public:
@@ -97,17 +89,23 @@ bool Counter::has_backlog() const {
     return drop_backlog() > 0 || logins_.unconfirmed_reports() > 0;
 }
 
-Buffer Counter::save(Instant now) const {
+Buffer Counter::encode(const Saved& saved) {
     Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
-    wire::put(bytes, logins_.save_amends());
-    SavedExchange saved{logins_.save(), clearing_.save(), orders().save(now)};
-    orders().finish_lists_in(saved.clearing);
-    wire::put(bytes, orders().save_handlings(saved.market));
-    wire::put(bytes, orders().save_ages(now));
-    wire::put(bytes, orders().save_former());
-    wire::put(bytes, orders().save_positions(now));
     wire::put(bytes, saved);
     return bytes;
+}
+
+Buffer Counter::save(Instant now) const {
+    Saved saved{.amends = logins_.save_amends(),
+                .ages = orders().save_ages(now),
+                .former = orders().save_former(),
+                .positions = orders().save_positions(now),
+                .logins = logins_.save(),
+                .clearing = clearing_.save(),
+                .market = orders().save(now)};
+    saved.handlings = orders().save_handlings(saved.market);
+    orders().finish_lists_in(saved.clearing);
+    return encode(saved);
 }
 
 std::size_t Counter::saved_bytes_min() const {
@@ -116,6 +114,12 @@ std::size_t Counter::saved_bytes_min() const {
 
 std::uint64_t Counter::drop_copy_end(std::uint32_t shard) {
     return shard < settings_.topology.shards ? clearing_.drop_copy(shard).end() : 0;
+}
+
+std::set<Incarnation> Counter::logins() {
+    std::set<Incarnation> all;
+    for (std::uint32_t place = 0; place < logins_.size(); ++place) all.insert(logins_[place].id);
+    return all;
 }
 
 Result<> Counter::restore(Instant now, Bytes bytes) {
@@ -127,30 +131,27 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
         return failure("the exchange's saved state has version {}, but this program reads {}",
                        format.second, saved_version);
     }
-    std::vector<RecentOrders::Amends> amends;
-    std::vector<Handled> handlings;
-    std::vector<Duration> ages;
-    std::vector<FormerSerials::Saved> former;
-    std::vector<KnownPositions::Saved> positions;
-    const bool whole = (format.second < 2 || wire::take(bytes, amends)) &&
-                       (format.second < 3 || wire::take(bytes, handlings)) &&
-                       (format.second < 4 || wire::take(bytes, ages)) &&
-                       (format.second < 5 || wire::take(bytes, former)) &&
-                       (format.second < 6 || wire::take(bytes, positions));
-    const auto saved = wire::decode<SavedExchange>(bytes);
-    if (!whole || !saved) return failure("the exchange's saved state is damaged");
-    if (saved->clearing.drop_copies.size() != settings_.topology.shards) {
+    Saved saved;
+    const auto take = [&](std::uint32_t since, auto& part) {
+        return format.second < since || wire::take(bytes, part);
+    };
+    const bool whole = take(2, saved.amends) && take(3, saved.handlings) && take(4, saved.ages) &&
+                       take(5, saved.former) && take(6, saved.positions) && take(1, saved.logins) &&
+                       take(1, saved.clearing) && take(1, saved.market) && bytes.empty();
+    if (!whole) return failure("the exchange's saved state is damaged");
+    if (saved.clearing.drop_copies.size() != settings_.topology.shards) {
         return failure("the exchange's saved state has {} shards, but the cluster has {}",
-                       saved->clearing.drop_copies.size(), settings_.topology.shards);
+                       saved.clearing.drop_copies.size(), settings_.topology.shards);
     }
-    amends.resize(saved->logins.size());
-    for (std::size_t place = 0; place < amends.size(); ++place) {
-        logins_.restore(now, saved->logins[place], amends[place]);
+    saved.amends.resize(saved.logins.size());
+    for (std::size_t place = 0; place < saved.amends.size(); ++place) {
+        logins_.restore(now, saved.logins[place], saved.amends[place]);
     }
-    clearing_.restore(saved->clearing);
+    clearing_.restore(saved.clearing);
     if (format.second <= 3) orders().sum_all_orders_alike();
-    orders().restore_positions(now, positions);
-    if (orders().restore(now, saved->market, handlings, ages) && orders().restore_former(former)) {
+    orders().restore_positions(now, saved.positions);
+    if (orders().restore(now, saved.market, saved.handlings, saved.ages) &&
+        orders().restore_former(saved.former)) {
         return {};
     }
     return failure("the exchange's saved state has orders of unknown accounts or logins");
@@ -198,6 +199,7 @@ void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {
     if (login.session) orders().cancel_on_disconnect(now, login);
     if (!orders().may_close(login)) return;
     if (login.session) {
+        before_closing(now, login);
         observer_.on_event(now,
                            {.token = {.incarnation = login.id}, .kind = EventKind::login_closed});
         say_closed(login.session->peer, login);

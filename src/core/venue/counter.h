@@ -10,6 +10,20 @@ namespace headroom::venue {
 
 class Counter : public Exchange {
 public:
+    // The five lists came with versions 2 to 6, in this order.
+    struct Saved {
+        std::vector<RecentOrders::Amends> amends;
+        std::vector<Handled> handlings;
+        std::vector<Duration> ages;
+        std::vector<FormerSerials::Saved> former;
+        std::vector<KnownPositions::Saved> positions;
+        std::vector<Logins::Saved> logins;
+        Clearing::Saved clearing;
+        Orders::Saved market;
+    };
+    // For restore().
+    static Buffer encode(const Saved& saved);
+
     // `observer` may be null.
     Counter(Host& host, const Settings& settings, ExchangeObserver* observer);
 
@@ -17,6 +31,7 @@ public:
     [[nodiscard]] Buffer save(Instant now) const override;
     [[nodiscard]] std::size_t saved_bytes_min() const override;
     [[nodiscard]] std::uint64_t drop_copy_end(std::uint32_t shard) override;
+    [[nodiscard]] std::set<Incarnation> logins() override;
     Result<> restore(Instant now, Bytes bytes) override;
 
 protected:
@@ -25,6 +40,8 @@ protected:
 
     // Why a trade may have been made that is not booked, in words that follow the node's name.
     [[nodiscard]] virtual std::string doubt() const { return {}; }
+
+    virtual void before_closing(Instant /*now*/, Login& /*login*/) {}
 
     void flush(Instant now);
     // Whatever is unconfirmed may be waiting for its turn, or to be sent again.

@@ -36,6 +36,8 @@ public:
     // Sends at most one batch.
     void flush(Instant now, Host& host);
 
+    [[nodiscard]] const StreamSender<DropEvent>& stream() const { return stream_; }
+    [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
     [[nodiscard]] std::uint64_t fills() const { return fills_; }
     // Each fill with a higher id, once. Empty if some are no longer kept, or this id is unknown.
     [[nodiscard]] std::optional<std::vector<DropEvent>> fills_after(std::uint64_t id) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/result.h"
 #include "protocol/node.h"
@@ -21,6 +22,8 @@ public:
     [[nodiscard]] virtual std::size_t saved_bytes_min() const = 0;
     // How many events the shard's drop copy has ever had. Zero if there is no such shard.
     [[nodiscard]] virtual std::uint64_t drop_copy_end(std::uint32_t shard) = 0;
+    // All that it has ever had.
+    [[nodiscard]] virtual std::set<Incarnation> logins() = 0;
     // Call it before the first message.
     [[nodiscard]] virtual Result<> restore(Instant now, Bytes saved) = 0;
 };

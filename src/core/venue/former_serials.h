@@ -42,6 +42,11 @@ public:
         return found != slots_.end() ? found->second : no_slot;
     }
 
+    [[nodiscard]] std::vector<std::uint64_t> of(Slot slot) const {
+        const auto found = by_slot_.find(slot);
+        return found != by_slot_.end() ? found->second : std::vector<std::uint64_t>{};
+    }
+
     // In an order that doesn't depend on the slots.
     [[nodiscard]] std::vector<Saved> save(const Book& book) const {
         std::vector<Saved> saved;

@@ -46,7 +46,8 @@ void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
 void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
                       const Handling& handling) {
     ++orders_received_;
-    if (!is_acceptable(now, login, request, handling))
+    const bool is_new = !may_have_started(login, request);
+    if (is_new && !is_acceptable(now, login, request, handling))
         return answer(now, login, request, EventKind::rejected);
     answer(now, login, request, EventKind::accepted);
     const Slot slot = add(now, {.serial = request.serial,
@@ -68,7 +69,7 @@ void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
             handling.is_stop() || handling.time_in_force == TimeInForce::at_the_close;
         handlings_.add(slot, book_[slot], {handling, request.venue_data, waits});
     }
-    if (book_[slot].reduce_only != 0 && ends_unstarted(now, slot)) return;
+    if (is_new && book_[slot].reduce_only != 0 && ends_unstarted(now, slot)) return;
     look_again_at(slot);
     start(now, slot, request, handling);
 }
@@ -420,6 +421,32 @@ void Orders::finish_lists_in(Clearing::Saved& saved) const {
         std::vector<DropEvent>& events = saved.drop_copies[listing.shard].events;
         list_part(listing, listing.slots.size(), [&](const auto& each) { events.push_back(each); });
     }
+}
+
+std::vector<Orders::UnfinishedList> Orders::unfinished_lists() const {
+    std::vector<UnfinishedList> lists;
+    for (const Listing& listing : listings_) {
+        const auto rest = std::span(listing.slots).subspan(listing.listed);
+        const auto next = std::ranges::find_if(rest, [&](Slot slot) {
+            return book_[slot].login == listing.login && book_[slot].open_quantity() > 0;
+        });
+        lists.push_back(
+            {listing.login, listing.shard, next != rest.end() ? book_[*next].serial : UINT64_MAX});
+    }
+    return lists;
+}
+
+void Orders::resume_list(const UnfinishedList& list) {
+    Listing listing = take_listing(logins_[list.login], list.shard);
+    std::erase_if(listing.slots, [&](Slot slot) { return book_[slot].serial < list.next_serial; });
+    listings_.push_back(std::move(listing));
+}
+
+Orders::Whole Orders::whole(Slot slot) const {
+    Whole whole{book_[slot], book_.arrived(slot)};
+    if (whole.order.is_handled != 0) whole.handled = {handlings_.at(slot)};
+    if (whole.order.alias != whole.order.serial) whole.former_serials = former_.of(slot);
+    return whole;
 }
 
 std::vector<Slot> Orders::slots_of(const Login& login) const {

@@ -22,6 +22,19 @@ public:
         std::vector<OpenOrder> orders;  // With `due` counted from the moment of saving.
     };
 
+    // All that is kept of one.
+    struct Whole {
+        OpenOrder order;
+        Instant arrived;
+        std::vector<Handled> handled;  // One at most.
+        std::vector<std::uint64_t> former_serials;
+    };
+    struct UnfinishedList {
+        std::uint32_t login = 0;
+        std::uint32_t shard = 0;
+        std::uint64_t next_serial = 0;
+    };
+
     Orders(const Settings& settings, std::size_t accounts, Logins& logins, Clearing& clearing,
            ExchangeObserver& observer);
     virtual ~Orders() = default;
@@ -53,11 +66,14 @@ public:
     void continue_lists();
     [[nodiscard]] std::uint64_t unlisted() const;
     void finish_lists_in(Clearing::Saved& saved) const;
+    [[nodiscard]] std::vector<UnfinishedList> unfinished_lists() const;
+    void resume_list(const UnfinishedList& list);
 
     [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
     [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }
     // See RestAnswer.
     [[nodiscard]] virtual std::uint64_t day_orders() const;
+    [[nodiscard]] Whole whole(Slot slot) const;
     [[nodiscard]] Saved save(Instant now) const;
     // For those of `saved` that have one, in the same order.
     [[nodiscard]] std::vector<Handled> save_handlings(const Saved& saved) const;
@@ -94,6 +110,11 @@ protected:
 
     [[nodiscard]] virtual bool can_take(const Login& login, const OrderRequest& request,
                                         const Handling& handling) const = 0;
+    // If so, it is taken whatever has changed since.
+    [[nodiscard]] virtual bool may_have_started(const Login& /*login*/,
+                                                const OrderRequest& /*request*/) const {
+        return false;
+    }
     // The order is in the book.
     virtual void start(Instant now, Slot slot, const OrderRequest& request,
                        const Handling& handling) = 0;

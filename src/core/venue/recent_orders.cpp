@@ -6,11 +6,14 @@ void RecentOrders::add(Instant now, Duration keep, const OrderRequest& request) 
     if (chunks_.empty() || chunks_.back().entries.size() >= chunk_entries) {
         while (!chunks_.empty() && now - chunks_.front().last_at > keep) {
             forgotten_serial_ = chunks_.front().entries.back().serial;
+            size_ -= chunks_.front().entries.size();
             chunks_.pop_front();
         }
         chunks_.emplace_back().entries.reserve(chunk_entries);
     }
     chunks_.back().last_at = now;
+    ++size_;
+    ++end_;
     // In place: a copy of fields that were just written waits for every earlier store that missed.
     Entry& entry = chunks_.back().entries.emplace_back();
     entry.serial = request.serial;
@@ -59,6 +62,7 @@ RecentOrders::Amends RecentOrders::save_amends() const {
 
 void RecentOrders::restore(Instant now, const Saved& saved, const Amends& amends) {
     forgotten_serial_ = saved.forgotten_serial;
+    end_ = size_ = saved.entries.size();
     if (!saved.entries.empty()) chunks_.push_back({now, saved.entries, amends});
 }
 

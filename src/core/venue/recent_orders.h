@@ -37,20 +37,34 @@ public:
 
     void add(Instant now, Duration keep, const OrderRequest& request);
 
-    // Calls visit(DropEvent) for each one with a serial above `saved_serial`, oldest first.
+    // Calls visit(entry, replaces) for the last so many, oldest first.
     template <class Visitor>
-    void visit_unsaved(Incarnation login, std::uint64_t saved_serial, Visitor&& visit) const {
-        for (const Chunk& chunk : chunks_) {
-            auto amend = chunk.amends.begin();
-            for (const Entry& entry : chunk.entries) {
-                DropEvent event = unsaved_event(login, entry);
-                if (amend != chunk.amends.end() && amend->first == entry.serial) {
-                    event.replaces = (amend++)->second;
-                }
-                if (entry.serial > saved_serial) visit(event);
+    void visit_last(std::size_t count, Visitor&& visit) const {
+        auto chunk = chunks_.end();
+        std::size_t left = 0;
+        while (left < count) left += (--chunk)->entries.size();
+        for (; chunk != chunks_.end(); ++chunk) {
+            auto amend = chunk->amends.begin();
+            for (const Entry& entry : chunk->entries) {
+                const bool is_amend = amend != chunk->amends.end() && amend->first == entry.serial;
+                const std::uint64_t replaces = is_amend ? (amend++)->second : 0;
+                if (left-- <= count) visit(entry, replaces);
             }
         }
     }
+    // Calls visit(DropEvent) for each one with a serial above `saved_serial`, oldest first.
+    template <class Visitor>
+    void visit_unsaved(Incarnation login, std::uint64_t saved_serial, Visitor&& visit) const {
+        visit_last(size_, [&](const Entry& entry, std::uint64_t replaces) {
+            if (entry.serial <= saved_serial) return;
+            DropEvent event = unsaved_event(login, entry);
+            event.replaces = replaces;
+            visit(event);
+        });
+    }
+    [[nodiscard]] std::size_t size() const { return size_; }
+    // It grows by one with each.
+    [[nodiscard]] std::uint64_t end() const { return end_; }
     // The highest serial that it no longer has.
     [[nodiscard]] std::uint64_t forgotten_serial() const { return forgotten_serial_; }
 
@@ -70,6 +84,8 @@ private:
 
     std::deque<Chunk> chunks_;
     std::uint64_t forgotten_serial_ = 0;
+    std::size_t size_ = 0;
+    std::uint64_t end_ = 0;
 };
 
 }  // namespace headroom::venue

@@ -158,6 +158,7 @@ public:
         const auto parts = runtime::split_numbered(node);
         if (!parts) return failure("\"{}\" is not a node's name, such as keeper:0", node);
         const auto role = parse_role(parts->name);
+        if (role == Role::standby && file_.standby_address(parts->number)) return std::string(node);
         const std::uint32_t count = parts->name == "etcd" ? file_.etcd_members
                                     : role                ? file_.count(*role)
                                                           : 0;

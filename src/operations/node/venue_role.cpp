@@ -4,7 +4,8 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "adapter/durable_exchange.h"
+#include "adapter/old_books.h"
+#include "adapter/quick_link.h"
 #include "base/system_failure.h"
 #include "config/founding.h"
 #include "fix_venue/link.h"
@@ -14,12 +15,16 @@
 namespace headroom::node {
 
 bool is_adapter(const config::ClusterFile& file, NodeId node) {
+    if (node.role == Role::standby) return true;
     const auto found = file.placements.find(node_name(node));
     return found != file.placements.end() && found->second.is_adapter();
 }
 
 Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descriptor& lock) {
-    const config::Placement& placement = file.placements.at(node_name(self));
+    const config::Placement& placement =
+        file.placements.at(node_name({Role::exchange, self.index}));
+    self.role == Role::standby ? setenv(adapter::standby_variable, "1", 1)
+                               : unsetenv(adapter::standby_variable);
     const config::Path folder = file.path.parent_path();
     if (placement.venue_file.empty()) {
         const std::string script = "exec " + placement.command + " \"$1\" \"$2\"";
@@ -39,25 +44,30 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
         const bool is_lower = boost::to_lower_copy(listings->currency) == listings->currency;
         venue->currency = is_lower ? boost::to_upper_copy(listings->currency) : listings->currency;
     }
-    adapter::Adapter adapter(
-        {.cluster_file = file.path, .index = self.index, .drop_copy = venue->sharing});
-    fix_venue::run_link(adapter, *venue);
-    return {};
+    for (;;) {
+        adapter::Adapter adapter(
+            {.cluster_file = file.path, .index = self.index, .drop_copy = venue->sharing});
+        try {
+            fix_venue::run_link(adapter, *venue);
+            return {};
+        } catch (const adapter::Replaced& replaced) {
+            if (!file.standby_address(self.index)) throw;
+            adapter.log(adapter::Level::alert, replaced.what());
+        }
+    }
 }
 
 Result<> run_simulated_exchange(const config::ClusterFile& file, runtime::Loop& loop,
                                 const Settings& settings) {
     const auto reference = config::founding_reference(file);
     if (!reference) return tl::unexpected(reference.error());
-    const config::Path folder = file.disk_folder(loop.self());
     const auto make = [&](Host& host, const Settings& in_force) {
         return venue::make_exchange(host, in_force, *reference);
     };
-    return config::cluster_id(file)
-        .and_then([&](config::ClusterId cluster) { return config::claim_folder(folder, cluster); })
+    return adapter::claim_books(file, loop.self(), make)
         .and_then([&] {
-            return adapter::DurableExchange::open(loop, runtime::now(), settings, folder / "books",
-                                                  make);
+            return adapter::DurableExchange::open(loop, runtime::now(), settings,
+                                                  adapter::books_path(file, loop.self()), make);
         })
         .and_then([&](const auto& exchange) {
             loop.run(*exchange, settings.centre_gather());

@@ -46,6 +46,8 @@ ClusterId parse_cluster(std::string_view text) {
     return end - text.data() == cluster_digits ? cluster : 0;
 }
 
+Result<bool> is_claimed(const Path& folder) { return is_present(stamp_path(folder)); }
+
 Result<> claim_folder(const Path& folder, ClusterId cluster) {
     return read_stamp(folder).and_then([&](ClusterId stamped) -> Result<> {
         if (stamped == 0) {

@@ -16,6 +16,7 @@ std::string cluster_text(ClusterId cluster);
 // Zero unless the text begins with what cluster_text() gives.
 ClusterId parse_cluster(std::string_view text);
 
+Result<bool> is_claimed(const Path& folder);
 // Writes the id into a node's folder, which it makes if need be. Fails if another's is there.
 Result<> claim_folder(const Path& folder, ClusterId cluster);
 // The same, but a folder that has segments and no id gets none: its keeper must compare them first.

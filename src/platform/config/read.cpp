@@ -125,9 +125,9 @@ private:
         if (!expect_table("nodes", nodes)) return;
         for (const auto& entry : *nodes.as_table()) {
             const std::string name(entry.first.str());
-            read_table("nodes." + name, entry.second, [&](auto visit) {
-                visit_placement(role_of(name), file_.placements[name], visit);
-            });
+            Placement& placement = file_.placements[name];  // Even an empty table makes a standby.
+            read_table("nodes." + name, entry.second,
+                       [&](auto visit) { visit_placement(role_of(name), placement, visit); });
         }
     }
 

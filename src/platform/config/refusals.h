@@ -5,7 +5,7 @@
 
 namespace headroom::config {
 
-// The books are new or out of date. It stays, and no later start gets past it.
+// An earlier release found its file of books new or out of date. That file is never migrated.
 inline Path refusal_file(const ClusterFile& file, NodeId adapter) {
     return file.disk_folder(adapter) / "refused";
 }

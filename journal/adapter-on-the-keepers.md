@@ -1,0 +1,45 @@
+# An adapter's books on the keepers
+
+## The problem
+
+The books [had one copy](bugs/adapter-books-had-one-copy.md), and each order waited for a sync of it. At 33,000 orders/s an order took 8.4 ms to reach the venue,
+389 ms at the 99th percentile, and 7% expired during checkpoints. The file held inputs, so each change of the broker's rules left the old rule behind for replays.
+
+## What to store
+
+| Option | Outcome |
+| --- | --- |
+| The inputs, on the keepers, with a second broker that replays them for checkpoints | Little new code, but twice the broker's work, and every old rule stays for good. Not built. |
+| A record for each kind of decision | About sixty kinds, each with its own code to apply it. Not built. |
+| Whole rows of whatever has changed: a ticket, a trade, a stretch of a stream | Chosen. The reader knows tables, and no rules. |
+
+Any ticket or trade that is handed out to be changed counts as changed, so no rule has to remember to save. Small state is encoded for each batch and compared with the last.
+Every step of the broker's tests goes through the rows, and fails unless they give the same books byte for byte. That found that a migration left the net fills out.
+
+There is no checkpoint. The journal's thread has its own copy of the rows, puts the old ones again in slices of 64 KiB, and drops what came before. A standby keeps the same copy by reading along.
+The journal is taken over by the `Tenure` that FIX sessions use.
+
+## Sending before saving
+
+The plan on paper was to send under a name that comes from the token, and to reconcile afterwards. `spec/adapters.pml` has one order and one takeover in 1,338 states. The plan needs seven more rules, and fails without any one:
+
+| Without it | Rule |
+| --- | --- |
+| The successor doesn't know that it should doubt. | The books say that orders may be ahead of them before any is. |
+| The order is sent twice. | A repeated order is asked about, and never sent. |
+| An order that trades is told as rejected, as it has expired by then. | It is taken whatever has changed. |
+| The old adapter, fenced but still logged on, sends an order that its successor then takes for new. | The gateway is asked where its requests end only once the successor has the venue. |
+| A fill comes before its order, and is booked as an outside trade. | Reports under the login's letters are parked. |
+| A dead gateway's budget is freed while its order rests. | Its login closes only after the venue has resent all, |
+| The same. | and parked orders join its list. |
+
+One loss stays. If both machines go within one save, the venue has the only record, and a ClOrdID has no room for the client's id or the charge: many venues allow 20 characters.
+The order is cancelled, the ledger works out its fills' charge, and a look-up needs its token. `send_before_saving = false` trades that for the wait.
+
+Amends wait for their save. The venue may refuse one and take the next, both unsaved, and a successor that is given both would refuse the second.
+
+## What was got wrong on the way
+
+- A standby took the books from an adapter that had just begun them. Its keepers' votes were 20 ms old, and still spoke of an empty journal.
+- The journal's id looks like a FIX session's, and a gateway took it for a removed client's. The list of sessions now leaves it out.
+- Making each later order in an instrument wait for its own save, behind an amend, would never end on a busy one. It waits for the amend's.

@@ -1,0 +1,28 @@
+// A link that never makes the adapter wait for a save.
+#pragma once
+
+#include <stdexcept>
+
+#include "headroom/adapter.h"
+
+namespace headroom::adapter {
+
+// Its bookmark need not be saved when it is given a request, so it asks is_saved() itself.
+class QuickLink : public Link {
+public:
+    // Orders and cancels may then be sent before they are saved. The venue must take one session at
+    // a time, and tell the next of every order that it has had. See broker/handover.h.
+    [[nodiscard]] virtual bool sends_ahead() const = 0;
+    // After each run of send().
+    virtual void flush() = 0;
+};
+
+// Another process has taken the books, or may have.
+struct Replaced : std::runtime_error {
+    using std::runtime_error::runtime_error;
+};
+
+// If it is set in the environment, the process is its exchange's standby.
+inline constexpr const char* standby_variable = "HEADROOM_STANDBY";
+
+}  // namespace headroom::adapter

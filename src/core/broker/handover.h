@@ -1,0 +1,86 @@
+// What an adapter's predecessor may have sent to the venue ahead of the books.
+//
+// A gateway repeats each request until it is saved, and an order's name follows from its token. So
+// a successor takes a repeated order as sent, and asks the venue. Until the gateway has repeated
+// them, the venue's reports of such orders are parked. If the gateway has died too, only those
+// reports tell of them. spec/adapters.pml has the rules.
+#pragma once
+
+#include "broker/broker.h"
+#include "protocol/requests_end.h"
+
+namespace headroom::broker {
+
+class Handover {
+public:
+    struct Parked {
+        std::uint32_t login = 0;
+        std::uint64_t serial = 0;
+        ReportedStop report;
+    };
+    struct Saved {
+        std::vector<std::string> letters;  // By login.
+        std::vector<std::uint32_t> doubted;
+        std::vector<Parked> parked;
+        std::uint32_t starts = 0;
+        bool is_ahead = false;
+    };
+
+    Handover(Host& host, venue::Logins& logins, Outlet& outlet)
+        : host_(host), logins_(logins), outlet_(outlet) {}
+
+    // Of the names of the login's orders. Empty unless they may go ahead.
+    const std::string& give_letters(const venue::Login& login);
+    [[nodiscard]] std::string letters_of(std::uint32_t login) const {
+        return login < letters_.size() ? letters_[login] : "";
+    }
+    // Each of these starts may have followed cancels that went ahead.
+    [[nodiscard]] std::uint32_t starts() const { return starts_; }
+
+    void on_restart(Instant now);
+    void set_state(adapter::State state);
+    void on_answer(const RequestsEnd& answer);
+    void on_tick(Instant now);
+
+    // See Broker::awaits_gateways().
+    [[nodiscard]] bool awaits_gateways(Instant now) const;
+    [[nodiscard]] bool has_doubts() const { return !doubts_.empty(); }
+    // Of the login's next request.
+    [[nodiscard]] bool may_have_gone(const venue::Login& login) const;
+    // The venue may yet tell of orders of this login that the books lack.
+    [[nodiscard]] bool awaits_venue(const venue::Login& login) const {
+        return !has_been_up_ && doubts_.contains(login.place);
+    }
+    // For a report that names no known order. False if it is of no such login.
+    bool park(const adapter::Event& event, Price stop_price);
+    [[nodiscard]] const std::vector<Parked>& parked() const { return parked_; }
+    // Those whose logins are no longer in doubt, and those that pass the test.
+    std::vector<Parked> take_parked(const std::function<bool(const Parked&)>& is_wanted);
+
+    [[nodiscard]] Saved save(bool with_letters) const;
+    void restore(Saved saved);
+
+private:
+    struct Doubt {
+        std::uint64_t end = 0;  // No request from here on has gone ahead.
+        std::uint64_t query = 0;
+        Instant ask_at;
+        bool is_last_query = false;  // It was made once the venue had only this adapter.
+        std::optional<std::uint64_t> answer;
+    };
+
+    Doubt doubt_of(std::uint32_t login);
+
+    Host& host_;
+    venue::Logins& logins_;
+    Outlet& outlet_;
+    std::vector<std::string> letters_;
+    std::map<std::uint32_t, Doubt> doubts_;
+    std::vector<Parked> parked_;
+    std::uint32_t starts_ = 0;
+    Instant restarted_at_;
+    bool is_ahead_ = false;  // Orders may be.
+    bool has_been_up_ = false;
+};
+
+}  // namespace headroom::broker

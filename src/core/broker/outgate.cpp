@@ -1,0 +1,95 @@
+#include "broker/outgate.h"
+
+#include "protocol/editions.h"
+#include "protocol/requests_end.h"
+
+namespace headroom::broker {
+namespace {
+
+struct HeldFrame {
+    NodeId to;
+    std::uint32_t type = 0;
+    std::uint32_t size = 0;
+};
+
+}  // namespace
+
+bool is_routine(NodeId from, Frame frame) {
+    static const std::size_t heartbeat_bytes = wire::encode(OrderBatch{}).size();
+    return from.role == Role::prices || frame.type == ExchangePing::type ||
+           frame.type == EditionMade::type || frame.type == DropConfirm::type ||
+           frame.type == Bookmarked::type ||
+           (frame.type == OrderBatch::type && frame.body.size() == heartbeat_bytes);
+}
+
+bool is_news(Frame frame) {
+    static const std::size_t no_drops_bytes = wire::encode(DropBatch{}).size();
+    static const std::size_t no_reports_bytes = wire::encode(ReportBatch{}).size();
+    return (frame.type == DropBatch::type && frame.body.size() > no_drops_bytes) ||
+           (frame.type == ReportBatch::type && frame.body.size() > no_reports_bytes);
+}
+
+void Outgate::on_message(NodeId from, Frame frame) {
+    has_news_ = has_news_ || !is_routine(from, frame);
+    if (frame.type != OrderBatch::type && frame.type != LabelledBatch::type) return;
+    const std::size_t requests = frame.body.size() / sizeof(OrderRequest);
+    next_.requests += requests;
+    unsaved_requests_ += requests;
+}
+
+void Outgate::send(adapter::Request request, std::uint32_t expires) {
+    const std::uint64_t own = ask_for_batch();
+    std::uint64_t batch = !sends_ahead_ || request.ask == adapter::Ask::amend ? own : 0;
+    if (request.ask == adapter::Ask::order) {
+        batch = std::max(batch, unsaved_requests_ > unsaved_requests_max ? own : orders_wait_for_);
+    }
+    const std::string& symbol = request.security.symbol;
+    if (const auto queue = queues_.empty() ? queues_.end() : queues_.find(symbol);
+        queue != queues_.end()) {
+        batch = std::max(batch, queue->second);
+    }
+    if (lacks_) return;
+    if (batch <= saved()) return departures_.push_back({std::move(request), expires});
+    queues_[symbol] = batch;
+    waiting_[batch].push_back({std::move(request), expires});
+}
+
+void Outgate::send_frame(NodeId to, Frame frame) {
+    if (lacks_) return;
+    has_news_ = has_news_ || is_news(frame);
+    // A query tells nothing, and orders are doubted until it is answered.
+    if ((!has_news_ && unsaved_.empty()) || frame.type == RequestsQuery::type) {
+        return host_.send_frame(to, frame);
+    }
+    Buffer& frames = (has_news_ ? next_ : unsaved_.back()).frames;
+    wire::put(frames, HeldFrame{to, frame.type, static_cast<std::uint32_t>(frame.body.size())});
+    wire::put_bytes(frames, frame.body.data(), frame.body.size());
+}
+
+void Outgate::on_written(Instant now) {
+    next_.written = now;
+    unsaved_.push_back(std::exchange(next_, {}));
+    has_news_ = false;
+    ++written_;
+}
+
+void Outgate::on_saved(std::uint64_t batch) {
+    if (batch <= saved() || lacks_) return;
+    for (; saved() < batch; unsaved_.pop_front()) {
+        unsaved_requests_ -= unsaved_.front().requests;
+        Bytes rest = unsaved_.front().frames;
+        for (HeldFrame frame; wire::take(rest, frame); rest = rest.subspan(frame.size)) {
+            host_.send_frame(frame.to,
+                             {static_cast<MessageType>(frame.type), rest.first(frame.size)});
+        }
+    }
+    while (!waiting_.empty() && waiting_.begin()->first <= batch) {
+        for (auto first = waiting_.extract(waiting_.begin()); Departure & each : first.mapped()) {
+            const auto queue = queues_.find(each.request.security.symbol);
+            if (queue != queues_.end() && queue->second <= batch) queues_.erase(queue);
+            departures_.push_back(std::move(each));
+        }
+    }
+}
+
+}  // namespace headroom::broker

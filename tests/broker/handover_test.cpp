@@ -1,0 +1,154 @@
+// Orders that go to the venue ahead of their save, and what a successor makes of them. The rules
+// are those of spec/adapters.pml.
+#include "broker/broker_fixture.h"
+#include "broker/kept_broker.h"
+
+namespace headroom::broker {
+namespace {
+
+class Ahead : public BrokerTest {
+protected:
+    // Its first order has given the login its letters, and nothing is saved from then on.
+    Ahead() {
+        auto made = std::make_unique<KeptBroker>(static_cast<Host&>(*this), settings_, reference_,
+                                                 static_cast<Outlet&>(*this));
+        kept_ = made.get();
+        exchange_ = std::move(made);
+        set_up();
+        request({order(1, 10)});
+        says({.news = News::accepted, .id = "1", .open = 10});
+        EXPECT_EQ(new_requests(), Lines{"order 1"});
+        kept_->saves_at_once = false;
+    }
+
+    void pass() { tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()}), run_for(5ms); }
+    void set_up() { tell(self, StateChanged{State::up}), pass(); }
+    void says(Event event) {
+        pass();
+        event.venue_id = "V" + event.id;
+        event.id = books_ + event.id;
+        event.price = price_near(100);
+        event.account = "A";
+        event.security = {"S"};
+        event.is_verbatim = true;
+        tell(self, Reported{event}), pass();
+    }
+    void lose_adapter() {
+        pass();
+        kept_->take_over(now_);
+        kept_->saves_at_once = true;
+        new_requests();
+    }
+    void venue_tells_of_order_7() {
+        says({.news = News::accepted, .id = "7", .open = 10});
+        says({.id = "7", .quantity = 4, .trade = "V7/T", .open = 6, .filled = 4});
+    }
+
+    KeptBroker* kept_ = nullptr;
+};
+
+TEST_F(Ahead, OrdersAndCancelsLeaveAtOnceButNoneOvertakesAnAmendInItsInstrument) {
+    OrderRequest other = order(9, 1);
+    other.instrument = InstrumentId{1};
+    request({order(5, 10), cancel(5), amend(7, 1, 20), order(8, 1), other}), pass();
+    EXPECT_EQ(new_requests(), (Lines{"order 5", "cancel 5-1 5", "order 9"}));
+    EXPECT_EQ(report_batches_.back().requests_wanted, 1);
+    kept_->save_all();
+    EXPECT_EQ(new_requests(), (Lines{"amend 1-1 1", "order 8"}));
+    EXPECT_EQ(report_batches_.back().requests_wanted, 6);
+}
+
+TEST_F(Ahead, AFillIsToldOnlyOnceItIsSaved) {
+    says({.id = "1", .quantity = 4, .trade = "V1/T", .open = 6, .filled = 4});
+    EXPECT_EQ(new_reports(), Lines{});
+    EXPECT_EQ(new_drops(), Lines{});
+    kept_->save_all();
+    EXPECT_EQ(new_reports(), Lines{"fill 1 x4"});
+    EXPECT_EQ(new_drops(), Lines{"fill 1 x4"});
+}
+
+TEST_F(Ahead, NoOrderGoesAheadThatASuccessorWouldNotDoubt) {
+    tell(self, StateChanged{State::cancels_only}), pass();
+    kept_->save_all();
+    set_up();
+    request({order(2, 1)}), pass();
+    EXPECT_EQ(new_requests(), Lines{});
+    kept_->save_all();
+    EXPECT_EQ(new_requests(), Lines{"order 2"});
+    request(std::vector(unsaved_requests_max, cancel(99)));
+    request({order(3, 1)});
+    EXPECT_EQ(new_requests(), Lines{});
+}
+
+TEST_F(Ahead, ASuccessorAsksAboutRepeatedOrdersAndSendsOnlyLaterOnes) {
+    request({order(7, 10), order(8, 10)});
+    lose_adapter();
+    EXPECT_TRUE(kept_->broker().awaits_gateways(now_));
+    kept_->let_gateway_repeat(now_);
+    EXPECT_FALSE(kept_->broker().awaits_gateways(now_));
+    venue_tells_of_order_7();
+    set_up();
+    request({order(9, 10), cancel(1)}), pass();
+    EXPECT_EQ(new_requests(), (Lines{"status 8", "order 9", "cancel 1-11 1"}));
+    says({.news = News::rejected, .id = "8"});
+    EXPECT_EQ(new_reports(), (Lines{"fill 7 x4", "rejected 8 x10"}));
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Ahead, ReportsWaitForASlowGatewayThroughAnotherLoss) {
+    request({order(7, 10)});
+    lose_adapter();
+    venue_tells_of_order_7();
+    set_up();
+    EXPECT_EQ(new_requests(), Lines{"cancel 7-1 7"});
+    EXPECT_EQ(new_drops(), Lines{"doubted 0 x0"});
+    lose_adapter();
+    kept_->let_gateway_repeat(now_), pass();
+    EXPECT_EQ(new_reports(), Lines{"fill 7 x4"});
+    EXPECT_EQ(reports_.back().token, (Token{venue::login, 7, Money{10}}));
+    EXPECT_EQ(new_drops(), (Lines{"fill 7 x4", "cleared 0 x0"}));
+}
+
+TEST_F(Ahead, AnOrderThatOnlyTheVenueRemembersIsListedBookedAndCancelled) {
+    request({order(7, 10)});
+    lose_adapter();
+    const CloseLogin close{0, venue::login, 1};
+    tell(venue::ledger, close), pass();
+    EXPECT_EQ(new_drops(), Lines{});
+    venue_tells_of_order_7();
+    set_up();
+    tell(venue::ledger, close), pass();
+    EXPECT_EQ(new_drops(), (Lines{"doubted 0 x0", "fill 7 x4", "unsaved 7 x10", "resting 1 x10",
+                                  "resting 7 x6", "login_closed 0 x0"}));
+    EXPECT_TRUE(std::ranges::find(drops_[0], DropKind::fill, &DropEvent::kind)->is_surplus());
+    EXPECT_EQ(new_requests().back(), "cancel 7-11 7");
+    says({.news = News::ended, .id = "7", .quantity = 4});
+    EXPECT_EQ(new_drops(), (Lines{"released 7 x6", "cleared 0 x0"}));
+}
+
+TEST_F(Ahead, NothingIsAtRestWhileAFillIsParked) {
+    request({order(7, 4)});
+    lose_adapter();
+    tell(self, ReferenceHeard{});
+    says({.id = "7", .quantity = 4, .trade = "V7/T", .filled = 4});
+    says({.news = News::ended, .id = "1"});
+    set_up();
+    tell({Role::tool, 1}, RestQuery{1}), pass();
+    EXPECT_NE(wire::decode<RestAnswer>(tool_got_).value().unsettled, 0);
+}
+
+TEST_F(BrokerTest, AListThatATakeoverInterruptsHasEachOrderOnce) {
+    constexpr std::uint64_t count = 6000;
+    std::vector<OrderRequest> orders;
+    for (std::uint64_t serial = 1; serial <= count; ++serial) orders.push_back(order(serial, 1));
+    request(orders), step(), step();
+    tell(venue::ledger, SumLogin{{0, venue::login, count}});
+    step(0ms);
+    EXPECT_NE(drops_[0].back().kind, DropKind::login_closed);
+    step(), step();
+    EXPECT_EQ(std::ranges::count(drops_[0], DropKind::resting, &DropEvent::kind), count);
+    EXPECT_EQ(drops_[0].back().kind, DropKind::login_closed);
+}
+
+}  // namespace
+}  // namespace headroom::broker
