@@ -1,2 +1,2 @@
 add_executable(experiment_price_traffic main.cpp)
-target_link_libraries(experiment_price_traffic PRIVATE hr_venue hr_world)
+target_link_libraries(experiment_price_traffic PRIVATE hr_gateway hr_venue hr_world)

@@ -1,5 +1,7 @@
 #include "prices/board.h"
 
+#include "base/prefetch.h"
+
 namespace headroom::prices {
 
 Board::Board(std::vector<Price> opening)
@@ -13,7 +15,7 @@ inline void Board::note(std::uint32_t index, bool has_changed) {
     std::uint64_t& changed = flags_[index / 64].changed;
     const std::uint64_t added = std::uint64_t{has_changed} << index % 64 & ~changed;
     changed |= added;
-    changed_[changed_count_] = index;
+    changed_[changed_count_] = InstrumentId{index};
     changed_count_ += added != 0;
 }
 
@@ -36,18 +38,35 @@ bool Board::admits_reused(InstrumentId id) {
     return generation_of(id) == generations_[index];
 }
 
+void Board::apply(const Tick& tick) {
+    if (!admits(tick.underlying)) return;
+    const std::uint32_t index = index_of(tick.underlying);
+    flags_[index / 64].ticked |= bit_of(index);
+    const bool has_moved = std::exchange(prices_[index], tick.price) != tick.price;
+    note(index, has_moved);
+    if (tick.remark == 0 && (flags_[index / 64].remarked & bit_of(index)) == 0) return;
+    set_remark(index, {tick.remark});
+    if (has_moved) set_guess(index, 0);
+}
+
 void Board::apply(const ChangesView& changes) {
-    changes.for_each([&](const Tick& tick) {
-        if (!admits(tick.underlying)) return;
-        const std::uint32_t index = index_of(tick.underlying);
-        flags_[index / 64].ticked |= bit_of(index);
-        const bool has_moved = std::exchange(prices_[index], tick.price) != tick.price;
-        note(index, has_moved);
-        if (tick.remark != 0 || (flags_[index / 64].remarked & bit_of(index)) != 0) [[unlikely]] {
-            set_remark(index, {tick.remark});
-            if (has_moved) set_guess(index, 0);
-        }
+    const std::span<Price> prices = prices_;
+    const std::span<Flags> all_flags = flags_;
+    changes.for_each_short([=](ShortTick tick) {
+        const std::size_t index =
+            std::min<std::size_t>(index_of(tick.whole().underlying), prices.size());
+        prefetch_to_read(prices.data() + index);
     });
+    changes.for_each_short([=, this](ShortTick each) {
+        const Tick tick = each.whole();
+        const std::uint32_t index = index_of(tick.underlying);
+        if (index >= prices.size()) return;
+        Flags& flags = all_flags[index / 64];
+        if (((~flags.ticked | flags.reused | flags.remarked) & bit_of(index)) != 0) [[unlikely]]
+            return apply(tick);
+        note(index, std::exchange(prices[index], tick.price) != tick.price);
+    });
+    changes.for_each_other([this](const Tick& tick) { apply(tick); });
     changes.for_each_guess([&](const Guess& guess) {
         if (admits(guess.underlying)) set_guess(index_of(guess.underlying), guess.move);
     });
@@ -81,10 +100,12 @@ void Board::set_opening(InstrumentId underlying, Price price) {
 }
 
 void Board::take_changed(std::vector<InstrumentId>& changed) {
-    changed.resize(std::exchange(changed_count_, 0));
-    for (std::size_t place = 0; place < changed.size(); ++place) {
-        flags_[changed_[place] / 64].changed = 0;
-        changed[place] = id_at(changed_[place]);
+    changed.assign(changed_.begin(), changed_.begin() + std::exchange(changed_count_, 0));
+    for (InstrumentId& id : changed) {
+        Flags& flags = flags_[raw(id) / 64];
+        flags.changed = 0;
+        if (flags.reused != 0) [[unlikely]]
+            id = id_at(raw(id));
     }
 }
 

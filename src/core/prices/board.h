@@ -55,6 +55,7 @@ private:
     [[nodiscard]] bool is_reused(std::uint32_t index) const {
         return (flags_[index / 64].reused & bit_of(index)) != 0;
     }
+    [[gnu::noinline]] void apply(const Tick& tick);
     bool admits(InstrumentId id);
     bool admits_reused(InstrumentId id);
     void note(std::uint32_t index, bool has_changed);
@@ -68,7 +69,8 @@ private:
     boost::unordered_flat_map<std::uint32_t, Remark> remarks_;  // These two are by index.
     boost::unordered_flat_map<std::uint32_t, float> guesses_;
     std::vector<Guess> new_guesses_;
-    std::vector<std::uint32_t> changed_;  // With room for every index and one more.
+    std::vector<InstrumentId>
+        changed_;  // Without generations. It has room for every index and one more.
     std::uint32_t changed_count_ = 0;
 };
 

@@ -17,18 +17,14 @@ public:
         return is_whole ? std::optional(view) : std::nullopt;
     }
 
-    template <class Visitor>
-    void for_each(Visitor&& visit) const {
-        Bytes rest = short_ticks_;
-        for (ShortTick tick; wire::take(rest, tick);) visit(tick.whole());
-        rest = other_ticks_;
-        for (Tick tick; wire::take(rest, tick);) visit(tick);
+    void for_each(auto&& visit) const {
+        for_each_short([&](ShortTick tick) { visit(tick.whole()); });
+        for_each_other(visit);
     }
-    template <class Visitor>
-    void for_each_guess(Visitor&& visit) const {
-        Bytes rest = guesses_;
-        for (Guess guess; wire::take(rest, guess);) visit(guess);
-    }
+    // The same in two parts.
+    void for_each_short(auto&& visit) const { visit_all<ShortTick>(short_ticks_, visit); }
+    void for_each_other(auto&& visit) const { visit_all<Tick>(other_ticks_, visit); }
+    void for_each_guess(auto&& visit) const { visit_all<Guess>(guesses_, visit); }
     // It stays as it is if they have none.
     void read(Digest& digest) const {
         Bytes rest = digest_;
@@ -36,6 +32,14 @@ public:
     }
 
 private:
+    template <class Item>
+    static void visit_all(Bytes list, auto& visit) {
+        for (std::size_t at = 0; at < list.size(); at += sizeof(Item)) {
+            Item item;
+            std::memcpy(&item, &list[at], sizeof item);
+            visit(item);
+        }
+    }
     static bool take_list(Bytes& in, std::size_t element_bytes, Bytes& list) {
         std::uint32_t count = 0;
         if (!wire::take(in, count) || count > in.size() / element_bytes) return false;

@@ -63,6 +63,7 @@ bool Follower::on_message(Instant now, NodeId from, Frame frame) {
     Link& link = *found;
     if (is_echo) {
         if (receipt.follower != id_ || stretch.proof.complete_at > receipt.at) return true;
+        ping_at_ = {};
         on_receipt(now, link, receipt, stretch.publisher);
     }
     const Instant proven = link.proven;
@@ -159,15 +160,17 @@ Instant Follower::ping_due(const Link& link) const {
 Instant Follower::on_tick(Instant now) {
     ticked_at_ = now;
     choose_stream();
+    const auto is_in_hand = [](const Link& link) { return link.pinged_at != Instant{}; };
+    if (now < ping_at_ && std::ranges::all_of(links_in_use(), is_in_hand)) return ping_at_;
     for (Link& link : links_in_use()) {
         if (now < ping_due(link)) continue;
         const bool streams = &link == &links_[streaming_];
         host_.send(link.node, Ping{id_, now, place_, pace_of(link), streams, link.in_step});
         pinged_at_ = link.pinged_at = now;
     }
-    Instant next = Instant::max();
-    for (const Link& link : links_in_use()) next = std::min(next, ping_due(link));
-    return next;
+    ping_at_ = Instant::max();
+    for (const Link& link : links_in_use()) ping_at_ = std::min(ping_at_, ping_due(link));
+    return ping_at_;
 }
 
 }  // namespace headroom::prices

@@ -83,6 +83,7 @@ private:
     Duration age_reached_{};
     Instant ticked_at_;
     Instant pinged_at_;  // On any link.
+    Instant ping_at_;    // None is due before this, unless an echo comes or a link loses step.
 };
 
 }  // namespace headroom::prices

@@ -1,69 +1,76 @@
-// The latest item for each name, and where in the feed each came. Finding those that came after
-// some place costs little for the names that had none.
+// The latest item for each name, and where in the feed each came. Finding those that came after a
+// recent place costs nothing for the names that had none.
 #pragma once
 
-#include <array>
-#include <span>
-#include <vector>
+#include "base/huge_pages.h"
+#include "base/prefetch.h"
 
 namespace headroom::prices {
 
 template <class Item>
 class Latest {
 public:
+    // A subscriber that is further behind costs a pass over all names.
+    static constexpr std::size_t recent_max = 1 << 15;
+
     // A sequence is above zero, and none is less than an earlier one.
     void put(std::uint32_t index, const Item& item, std::uint64_t sequence) {
-        if (index >= items_.size()) grow(index);
-        items_[index] = item;
-        came_at_[0][index] = came_at_[1][index / fan] = came_at_[2][index / fan / fan] = sequence;
+        if (index >= entries_.size()) entries_.resize(index + 1);
+        Entry& entry = entries_[index];
+        Put& put = recent_[++puts_ % recent_max];
+        prefetch_to_read(&recent_[(puts_ + puts_ahead) % recent_max]);
+        recent_after_ = std::max(recent_after_, put.came_at);
+        entry.item = item;
+        entry.came_at = put.came_at = sequence;
+        entry.number = puts_;
+        put.index = index;
     }
     [[nodiscard]] const Item* find(std::uint32_t index) const {
-        return index < items_.size() && came_at_[0][index] != 0 ? &items_[index] : nullptr;
+        return index < entries_.size() && entries_[index].came_at != 0 ? &entries_[index].item
+                                                                       : nullptr;
+    }
+    void prefetch(std::uint32_t index) const {
+        if (index < entries_.size()) prefetch_to_read(&entries_[index]);
     }
     // All that it has counts as there from the first place.
     void restart() {
-        for (auto& level : came_at_) {
-            for (std::uint64_t& each : level) each = std::min<std::uint64_t>(each, 1);
-        }
+        for (Entry& entry : entries_) entry.came_at = std::min<std::uint64_t>(entry.came_at, 1);
+        std::ranges::fill(recent_, Put{});
+        recent_after_ = 1;
     }
 
-    // In the order of their indexes.
+    // In no order.
     void for_each_since(std::uint64_t sequence, auto&& visit) const {
-        for (std::uint32_t top = 0; top < came_at_[2].size(); ++top) {
-            if (came_at_[2][top] <= sequence) continue;
-            for_later(came_at_[1], top, sequence, [&](std::uint32_t block) {
-                for_later(came_at_[0], block, sequence,
-                          [&](std::uint32_t index) { visit(items_[index]); });
-            });
+        if (sequence < recent_after_) {
+            for (const Entry& entry : entries_) {
+                if (entry.came_at > sequence) visit(entry.item);
+            }
+            return;
+        }
+        for (std::uint32_t number = puts_; puts_ - number < recent_max; --number) {
+            const Put& put = recent_[number % recent_max];
+            if (put.came_at <= sequence) return;
+            if (entries_[put.index].number == number) visit(entries_[put.index].item);
         }
     }
 
 private:
-    static constexpr std::uint32_t fan = 64;
+    static constexpr std::uint32_t puts_ahead = 32;
 
-    void grow(std::uint32_t index) {
-        came_at_[2].resize(index / fan / fan + 1);
-        came_at_[1].resize(came_at_[2].size() * fan);
-        came_at_[0].resize(std::size_t{index / fan + 1} * fan);
-        items_.resize(came_at_[0].size());
-    }
+    struct alignas(32) Entry {
+        Item item;
+        std::uint64_t came_at = 0;  // Zero before the first.
+        std::uint32_t number = 0;
+    };
+    struct Put {
+        std::uint64_t came_at = 0;
+        std::uint32_t index = 0;
+    };
 
-    // Which have changed can't be predicted, so they are found without a branch.
-    static void for_later(const std::vector<std::uint64_t>& level, std::uint32_t group,
-                          std::uint64_t sequence, auto&& visit) {
-        std::array<std::uint32_t, fan> found{};
-        std::uint32_t count = 0;
-        for (std::uint32_t each = group * fan; each < (group + 1) * fan; ++each) {
-            found[count] = each;
-            count += level[each] > sequence;
-        }
-        for (const std::uint32_t each : std::span(found).first(count)) visit(each);
-    }
-
-    std::vector<Item> items_;
-    // A sequence for each name, or zero. Each further level has the latest of every `fan` in the
-    // last.
-    std::array<std::vector<std::uint64_t>, 3> came_at_;
+    Table<Entry> entries_;
+    std::vector<Put> recent_{recent_max};  // By number.
+    std::uint64_t recent_after_ = 1;       // It has all that came later.
+    std::uint32_t puts_ = 0;
 };
 
 }  // namespace headroom::prices

@@ -109,7 +109,6 @@ struct Stretch {
     Proof proof;  // On the publisher's clock.
 };
 
-// Each list is in the order of subscribers' tables, which lets their processors fetch ahead.
 struct Changes {
     std::vector<ShortTick> short_ticks;
     std::vector<Tick> other_ticks;

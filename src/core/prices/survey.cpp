@@ -1,5 +1,7 @@
 #include "prices/survey.h"
 
+#include "base/prefetch.h"
+
 namespace headroom::prices {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr double sliding_strides_per_s = 0.25;
 constexpr Duration sliding_memory = 1s;
 constexpr Duration window_min = 3ms;
 constexpr Duration window_max = 20ms;
+// The cache misses of so many ticks overlap.
+constexpr std::size_t ticks_ahead = 32;
 
 }  // namespace
 
@@ -93,10 +97,28 @@ void Survey::note(const Tick& tick) {
     if (quiet_.on_price(name.slot)) tape_.put(Guess{name.id, 0});
 }
 
+void Survey::prefetch(std::span<const Tick> ticks) const {
+    for (const Tick& tick : ticks) {
+        prefetch_item(names_, index_of(tick.underlying));
+        tape_.prefetch(index_of(tick.underlying));
+    }
+    for (const Tick& tick : ticks) {
+        if (index_of(tick.underlying) >= names_.size()) continue;
+        const Name& name = names_[index_of(tick.underlying)];
+        if (name.trail.range != nullptr) prefetch_whole(*name.trail.range);
+        prefetch_item(measures_, name.slot);
+    }
+}
+
 void Survey::append(Instant now, std::span<const Tick> ticks) {
     const std::uint64_t before = changed_at_;
-    for (const Tick& tick : ticks) {
-        if (tape_.append(tick)) note(tick);
+    while (!ticks.empty()) {
+        const std::span<const Tick> some = ticks.first(std::min(ticks.size(), ticks_ahead));
+        prefetch(some);
+        for (const Tick& tick : some) {
+            if (tape_.append(tick)) note(tick);
+        }
+        ticks = ticks.subspan(some.size());
     }
     if (changed_at_ != before) meter_.mark(now, changed_at_);
     on_tick(now);

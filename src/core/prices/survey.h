@@ -2,6 +2,7 @@
 // names.
 #pragma once
 
+#include "base/huge_pages.h"
 #include "model/quiet_names.h"
 #include "prices/scales.h"
 #include "prices/swing_meter.h"
@@ -23,7 +24,7 @@ public:
 private:
     static constexpr std::uint32_t no_slot = UINT32_MAX;
 
-    struct Name {
+    struct alignas(32) Name {
         SwingMeter::Trail trail;
         InstrumentId id{UINT32_MAX};
         std::uint32_t slot = no_slot;  // Of an underlying.
@@ -36,6 +37,7 @@ private:
     // These two are true if the swings so far may be too small by the new contract.
     bool learn(const Scales::Underlying& underlying);
     bool restate(InstrumentId id, float stated, bool is_option);
+    void prefetch(std::span<const Tick> ticks) const;
     void note(const Tick& tick);
     void sum_up();
 
@@ -43,7 +45,7 @@ private:
     SwingMeter meter_;
     model::QuietNames quiet_;
     Digest digest_;
-    std::vector<Name> names_;        // By index.
+    Table<Name> names_;              // By index.
     std::vector<Measure> measures_;  // These three are by slot.
     std::vector<InstrumentId> ids_;
     std::vector<float> prices_;

@@ -12,6 +12,7 @@ constexpr double age_min_s = 0.002;
 constexpr float rounding = 1.00001F;
 
 float larger(float a, float b) { return a > b ? a : b; }
+float smaller(float a, float b) { return a < b ? a : b; }
 
 // The least size of any price in a range that is not all above zero.
 float least_size(float high) { return larger(-high, 0); }
@@ -23,48 +24,53 @@ void SwingMeter::forget(std::uint64_t sequence) {
     mark({}, sequence);
 }
 
-inline SwingMeter::Range& SwingMeter::widen(std::uint64_t sequence, Trail& trail, float figure) {
-    if (trail.range == Trail{}.range) [[unlikely]] {
-        trail.range = static_cast<std::uint32_t>(ranges_.size());
-        ranges_.emplace_back();
-    }
-    Range& range = ranges_[trail.range];
+// Calls measure(lane, low, high) with the name's range since each mark.
+inline void SwingMeter::widen(std::uint64_t sequence, Trail& trail, float figure, auto measure) {
+    if (trail.range == nullptr) [[unlikely]]
+        trail.range = ranges_.make<Range>();
+    Range* range = trail.range;
     const float before = std::exchange(trail.figure, figure);
     const std::int64_t changed_at =
         std::exchange(trail.changed_at, static_cast<std::int64_t>(sequence));
-    model::vectorised([&, before, changed_at, figure] {
-        for (std::size_t lane = 0; lane < lanes; ++lane) {
-            const bool is_new = sequences_[lane] >= changed_at;
-            const float kept_high = range.high[lane];
-            const float kept_low = range.low[lane];
-            range.high[lane] = larger(is_new ? before : kept_high, figure);
-            range.low[lane] = -larger(-(is_new ? before : kept_low), -figure);
-        }
+    model::vectorised([&] {
+        [this, range, before, changed_at, figure, measure] {
+#ifndef __clang__
+#pragma GCC ivdep
+#endif
+            for (std::size_t lane = 0; lane < lanes; ++lane) {
+                const bool is_new = sequences_[lane] >= changed_at;
+                const float kept_high = range->high[lane];
+                const float kept_low = range->low[lane];
+                const float high = range->high[lane] = larger(is_new ? before : kept_high, figure);
+                const float low = range->low[lane] = smaller(is_new ? before : kept_low, figure);
+                measure(lane, low, high);
+            }
+        }();
     });
-    return range;
 }
 
+// A step down ends no larger rise than the price before it did.
 void SwingMeter::on_price(std::uint64_t sequence, Trail& trail, float price,
                           model::StretchScale scale, float per_stride) {
-    const Range range = widen(sequence, trail, price);
-    model::vectorised([this, &range, price, scale, per_stride] {
-        for (std::size_t lane = 0; lane < lanes; ++lane) {
-            const float high = range.high[lane];
-            const float low = range.low[lane];
+    if (price < trail.figure) {
+        widen(sequence, trail, price, [=, this](std::size_t lane, float /*low*/, float high) {
             falls_[lane] =
                 larger(falls_[lane], scale.of(price > 0 ? high : least_size(high), high - price));
+            strides_[lane] = larger(strides_[lane], (high - price) * per_stride);
+        });
+    } else {
+        widen(sequence, trail, price, [=, this](std::size_t lane, float low, float /*high*/) {
             rises_[lane] =
                 larger(rises_[lane], scale.of(low > 0 ? low : least_size(price), price - low));
-            strides_[lane] = larger(strides_[lane], (high - low) * per_stride);
-        }
-    });
+            strides_[lane] = larger(strides_[lane], (price - low) * per_stride);
+        });
+    }
 }
 
 void SwingMeter::on_volatility(std::uint64_t sequence, Trail& trail, float volatility) {
-    const Range& range = widen(sequence, trail, volatility);
-    for (std::size_t lane = 0; lane < lanes; ++lane)
-        growths_[lane] =
-            larger(growths_[lane], (range.high[lane] - range.low[lane]) / range.low[lane]);
+    widen(sequence, trail, volatility, [this](std::size_t lane, float low, float high) {
+        growths_[lane] = larger(growths_[lane], (high - low) / low);
+    });
 }
 
 Swing SwingMeter::swing_in(std::size_t lane) const {

@@ -5,21 +5,28 @@
 // So a name that does not tick costs nothing.
 #pragma once
 
-#include <deque>
 #include <vector>
 
+#include "base/arena.h"
 #include "model/stretch.h"
 #include "prices/digest.h"
 
 namespace headroom::prices {
 
 class SwingMeter {
+    static constexpr std::size_t lanes = Swings::marks_max;
+    using Lanes = std::array<float, lanes>;
+    struct alignas(64) Range {
+        Lanes high;
+        Lanes low;
+    };
+
 public:
     // The caller keeps one for each name.
     struct Trail {
-        float figure = 0;
-        std::uint32_t range = UINT32_MAX;
+        Range* range = nullptr;
         std::int64_t changed_at = 0;
+        float figure = 0;
     };
 
     SwingMeter() { forget(0); }
@@ -35,23 +42,16 @@ public:
     void fill(Swings& swings) const;
 
 private:
-    static constexpr std::size_t lanes = Swings::marks_max;
-    using Lanes = std::array<float, lanes>;
-
-    struct alignas(64) Range {
-        Lanes high;
-        Lanes low;
-    };
     struct Mark {
         std::size_t lane = 0;
         Instant at;
     };
 
-    Range& widen(std::uint64_t sequence, Trail& trail, float figure);
+    void widen(std::uint64_t sequence, Trail& trail, float figure, auto measure);
     [[nodiscard]] Swing swing_in(std::size_t lane) const;
     [[nodiscard]] std::size_t least_missed(Instant now) const;
 
-    std::deque<Range> ranges_;
+    Arena ranges_{0};
     std::vector<Mark> marks_;  // The oldest first.
     std::array<std::int64_t, lanes> sequences_{};
     Lanes falls_{};

@@ -39,6 +39,7 @@ void Tape::copy(FeedPlace until, const ChangesView& changes) {
         ticks_.restart();
         guesses_ = {};
     }
+    changes.for_each([&](const Tick& tick) { prefetch(index_of(tick.underlying)); });
     changes.for_each([&](const Tick& tick) { put(tick); });
     changes.for_each_guess([&](const Guess& guess) { put(guess); });
     changes.read(digest_);

@@ -32,6 +32,7 @@ public:
                                                          : std::nullopt;
     }
     [[nodiscard]] FeedPlace place() const { return place_; }
+    void prefetch(std::uint32_t index) const { ticks_.prefetch(index); }
 
 private:
     bool put(const Tick& tick);
