@@ -21,8 +21,7 @@ Moments::Moments(MoveTable& table, const model::Underlyings& underlyings,
 
 void Moments::on_volatility(InstrumentId option, const model::Specification& specification,
                             float from, float to) {
-    volatilities_.specify(index_of(option), specification);
-    volatilities_.note(index_of(option), from, to);
+    leverage_ = std::max(leverage_, model::leverage_of(specification, std::max(from, to)));
     if (const double change = model::volatility_change(from, to); change <= calm_step_max) {
         calm_in_batch_ = std::max(calm_in_batch_, change);
     } else {
@@ -34,9 +33,7 @@ void Moments::on_moved(FeedPlace place, bool is_gap) {
     has_gapped_ = has_gapped_ || is_gap;
     has_moved_ = true;
     is_copied_ = false;
-    volatilities_.end_batch();
     present_.place = place;
-    present_.volatility_changes = volatilities_.path();
     present_.calm_changes += std::exchange(calm_in_batch_, 0);
 }
 
@@ -87,7 +84,7 @@ void Moments::on_word(std::uint32_t shard, const Vouched& word) {
 // Bids and offers share what a gateway holds, so a fall and a rise add up.
 Stretch Moments::order_stretch(prices::Swing swing) const {
     const auto [less, more] = std::minmax(swing.fall, swing.rise);
-    return Stretch(less + model::order_stretch(more, swing.volatility, volatilities_.leverage()));
+    return Stretch(less + model::order_stretch(more, swing.volatility, leverage_));
 }
 
 // Gives the place up to which moves count, if any do.
@@ -122,7 +119,7 @@ void Moments::follow_holdings(std::size_t index, std::uint32_t edition) {
     const MoveTable::Origins origins = copies_.origins(index);
     const PriceCopies::Moment& before = copies_.moment(origins.before);
     const prices::Swing swing = digest_.swings.since(anchor, edition);
-    const double change = volatilities_.change_since(before.volatility_changes);
+    const double change = std::min<double>(swing.volatility, model::volatility_change_max);
     shard.look = {origins, Stretch(std::max(swing.fall, swing.rise)),
                   Stretch(model::volatility_stretch(change))};
     shard.calm = {before.large_steps, float_above(model::volatility_stretch(present_.calm_changes -

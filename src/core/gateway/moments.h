@@ -74,7 +74,7 @@ private:
     AgingPlaces recent_;
     boost::circular_buffer<Milestone> milestones_{tuning::milestones_max};
     boost::circular_buffer<prices::Swings> swings_{tuning::milestones_max};  // One for each.
-    model::VolatilitySwings volatilities_;
+    double leverage_ = 0;  // The most of any option whose volatility has changed.
     double calm_in_batch_ = 0;
     bool has_moved_ = false;
     bool has_gapped_ = false;

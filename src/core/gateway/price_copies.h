@@ -18,7 +18,6 @@ public:
     // What went with a copy's prices.
     struct Moment {
         FeedPlace place;
-        double volatility_changes = 0;
         double calm_changes = 0;  // The sum of each batch's largest change that was no large step.
         std::uint32_t large_steps = 0;
     };

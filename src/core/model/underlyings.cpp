@@ -1,5 +1,7 @@
 #include "model/underlyings.h"
 
+#include "base/invariant.h"
+
 namespace headroom::model {
 
 void Underlyings::revise(const Reference& reference) {
@@ -21,8 +23,11 @@ void Underlyings::revise(const Reference& reference) {
 // One that takes another's place takes its slot too.
 void Underlyings::add_underlying(InstrumentId id, const Contract& contract, Price price) {
     if (!is_underlying(id)) {
-        is_underlying_[index_of(id)] = true;
+        Group& group = groups_[index_of(id) / 64];
         slots_[index_of(id)] = static_cast<Slot>(prices_.size());
+        if (group.underlyings == 0) group.first = slot_of(id);
+        group.underlyings |= 1ULL << index_of(id) % 64;
+        INVARIANT(own_slot(id) == slot_of(id));
         cells_.emplace_back();
         sectors_.emplace_back();
         for (auto* each : {&prices_, &floors_, &stalenesses_, &far_factors_}) each->push_back(0);
@@ -43,7 +48,7 @@ std::vector<InstrumentId> Underlyings::extend(const Reference& reference,
         return index_of(id) < known.instruments && !reference.is_listed(id);
     });
     slots_.resize(extent_.instruments);
-    is_underlying_.resize(extent_.instruments);
+    groups_.resize(extent_.instruments / 64 + 1);
     for (const InstrumentId id : added) {
         const Contract& contract = reference.contract(id);
         if (!contract.is_option()) add_underlying(id, contract, prices[index_of(id)]);
@@ -58,7 +63,7 @@ std::vector<InstrumentId> Underlyings::extend(const Reference& reference,
 
 void Underlyings::move(std::span<const Price> prices, std::span<const InstrumentId> changed) {
     for (const InstrumentId id : changed) {
-        if (is_underlying(id)) move(slot_of(id), prices[index_of(id)]);
+        if (is_underlying(id)) move(own_slot(id), prices[index_of(id)]);
     }
 }
 

@@ -21,6 +21,8 @@ inline Contract at_tick(Contract contract, Price tick) {
 }
 // Changes that follow each other add up to no less than the whole.
 inline double volatility_change(double from, double to) { return std::abs(std::log(to / from)); }
+// No two volatilities are further apart, which keeps a stretch finite.
+inline constexpr double volatility_change_max = 17;
 // A change by the scenarios' own shock stretches by one.
 inline double volatility_stretch(double change) { return std::expm1(change) / volatility_shock; }
 
@@ -49,7 +51,13 @@ public:
     [[nodiscard]] const Snapshot& snapshot() const { return prices_; }
 
     [[nodiscard]] bool is_underlying(InstrumentId id) const {
-        return index_of(id) < slots_.size() && is_underlying_[index_of(id)];
+        return index_of(id) < slots_.size() &&
+               (groups_[index_of(id) / 64].underlyings >> index_of(id) % 64 & 1) != 0;
+    }
+    // For an underlying. It reads a sixteenth of the memory that slot_of() does.
+    [[nodiscard]] Slot own_slot(InstrumentId id) const {
+        const Group& group = groups_[index_of(id) / 64];
+        return group.first + std::popcount(group.underlyings & ((1ULL << index_of(id) % 64) - 1));
     }
     // For any instrument.
     [[nodiscard]] Slot slot_of(InstrumentId id) const { return slots_[index_of(id)]; }
@@ -74,13 +82,19 @@ public:
     }
 
 private:
+    // Of 64 indexes. Slots are given in the order of those.
+    struct Group {
+        std::uint64_t underlyings = 0;
+        Slot first = 0;
+    };
+
     void add_underlying(InstrumentId id, const Contract& contract, Price price);
     [[nodiscard]] float stretch_of(std::size_t slot, float earlier, float distance) const;
 
     const Model& model_;
     Extent extent_;
     std::vector<Slot> slots_;  // These two are by index, and the rest by slot.
-    std::vector<bool> is_underlying_;
+    std::vector<Group> groups_;
     std::deque<CellMap> cells_;
     std::vector<std::uint32_t> sectors_;
     Snapshot prices_;

@@ -5,8 +5,6 @@ namespace {
 
 constexpr double shortest_window = 0.25;
 constexpr double window_growth = 16;
-// No two volatilities are further apart, which keeps a stretch finite.
-constexpr double change_max = 17;
 
 }  // namespace
 
@@ -14,7 +12,7 @@ constexpr double change_max = 17;
 // at the money is worth up to 1/n^(1/r^2) of it once the volatility is r times as high.
 double order_stretch(double by_prices, double change, double leverage) {
     if (change <= 0) return by_prices;
-    change = std::min(change, change_max);
+    change = std::min(change, volatility_change_max);
     const double far = change - std::expm1(-2 * change) * std::log(std::max(leverage, 1.0));
     return (1 + by_prices) * (1 + std::max(volatility_stretch(change), std::expm1(far))) - 1;
 }
