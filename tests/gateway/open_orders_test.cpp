@@ -150,6 +150,55 @@ TEST_F(Books, TheRisesOfAMillionOrdersAddUp) {
     }
 }
 
+// Its ledger pays each debt to the cent, and so it never has anything free.
+TEST_F(Books, AnAccountWithNothingFreeRunsIntoFewDebtsAndIsExactOnceRecalled) {
+    approve(desk.order(100));
+    Total total = granted();
+    const auto recall = [&] {
+        purses.on_budget({.account = Desk::account, .keep = 0, .granted = total});
+    };
+    const Purse& purse = purses[Desk::account];
+    recall();
+    used();
+    int debts = 0;
+    double needed = 0;
+    for (int step = 1; step <= 600; ++step) {
+        const double price = 96 + 0.01 * std::abs(step - 400);
+        orders.claims().on_prices(desk.move_to(price));
+        used();
+        needed = 100 * (100 - 0.9 * price);
+        ASSERT_GE(to_double(purse.used), needed) << step;
+        ASSERT_LE(to_double(purse.used), needed + 125) << step;
+        ASSERT_LE(to_double(purse.stand_alone()) - purse.tally->overheld(), 1.01 * needed) << step;
+        if (purse.free() >= Money{}) continue;
+        ++debts;
+        purses.on_budget({.account = Desk::account, .granted = total += Money{} - purse.free()});
+    }
+    EXPECT_LT(debts, 25);
+    recall();
+    used();
+    EXPECT_NEAR(to_double(purse.used), needed, 0.1);
+}
+
+TEST_F(Books, OnlyTheVolatilityOfAnOptionWithOrdersCallsForAMarking) {
+    const InstrumentId call = desk.list_call();
+    const auto calls_for_marking = [&](double volatility) {
+        const PriceGuard::Moved moved = desk.guard.on_prices(
+            std::array{price_near(100), price_near(volatility)}, std::array{call}, {});
+        orders.claims().on_prices(moved);
+        return moved.has_volatilities;
+    };
+    EXPECT_FALSE(calls_for_marking(0.31));
+    Order bid = desk.order(1, 3);
+    bid.instrument = call;
+    const Token token = approve(bid);
+    EXPECT_TRUE(calls_for_marking(0.32));
+    EXPECT_TRUE(calls_for_marking(0.33));
+    report(token, ReportKind::cancelled);
+    calls_for_marking(0.34);
+    EXPECT_FALSE(calls_for_marking(0.35));
+}
+
 // Whatever the interleaving, what was spent and what was handed back never exceed the grant.
 TEST(Recall, NeverHandsBackMoneyThatACheckSpends) {
     Desk desk(AnswerWhen::recorded, 1 << 18);

@@ -10,6 +10,7 @@ constexpr std::size_t bytes_ahead = 1024;
 // An account's rows have doubled on their way, and are seldom all in use.
 constexpr std::size_t rows_per_order = 2;
 constexpr std::size_t rows_moved_ahead = 2;
+constexpr std::size_t rows_between_pauses = 128;
 constexpr std::size_t doubted_per_turn = 8;  // So many are looked at, on average.
 // More than a sum of rises can be off by, as a part of it.
 constexpr double rounding = 1e-5;
@@ -23,6 +24,16 @@ Money hold_for(const OpenOrder& order, const InstrumentLine& line, Money needed,
     if (line.is_option() && order.side == Side::buy)
         needed = std::min(needed, money_above(to_double(order.price) * line.multiplier()));
     return std::max(least, needed);
+}
+
+// What one lot would add if its price went some times as far again as since its last mark.
+Money pad_for(const OpenOrder& order, const model::Rise& rise, float marked_at, double stride,
+              Money needed) {
+    const auto band = static_cast<float>(std::min(tuning::pad_moves * std::abs(rise.at - marked_at),
+                                                  tuning::pad_strides_max * stride));
+    const double most = std::max(rise.to(rise.at - band), rise.to(rise.at + band));
+    return money_above(
+        std::min(most / std::max(order.lots, 1), tuning::pad_part_max * to_double(needed)));
 }
 
 // Lots that are negative take away what as many added.
@@ -43,7 +54,7 @@ void add_to(Tally& tally, const OpenOrder& order, const InstrumentLine& line,
     tally.add(losses, cells);
 }
 
-// The sum of Rise::to(), four rows at a time. It is the agent's hottest loop on a wild day.
+// The sum of what the rows lack, four rows at a time. It is the agent's hottest loop on a wild day.
 double risen(std::span<const Claims::Row> rows, const float* prices) {
     using Four = float __attribute__((vector_size(16)));
     using Wide = double __attribute__((vector_size(32)));
@@ -51,7 +62,8 @@ double risen(std::span<const Claims::Row> rows, const float* prices) {
         Wide sums{};
         for (; rows.size() >= 4; rows = rows.subspan(4)) {
             prefetch_to_read(reinterpret_cast<const char*>(rows.data()) + bytes_ahead);
-            prefetch_to_read(reinterpret_cast<const char*>(rows.data()) + bytes_ahead + 48);
+            prefetch_to_read(reinterpret_cast<const char*>(rows.data()) + bytes_ahead +
+                             2 * sizeof(Claims::Row));
             const auto rise = [&](int row) { return std::bit_cast<Four>(rows[row].rise); };
             const Four low_01 = __builtin_shufflevector(rise(0), rise(1), 0, 4, 1, 5);
             const Four low_23 = __builtin_shufflevector(rise(2), rise(3), 0, 4, 1, 5);
@@ -65,10 +77,12 @@ double risen(std::span<const Claims::Row> rows, const float* prices) {
                              prices[rows[3].slot]};
             const auto larger = [](Four a, Four b) { return a > b ? a : b; };
             const Four moved = larger(price - at, at - price);
-            sums += __builtin_convertvector(larger(mild * moved, steep * (edge - price)), Wide);
+            const Four credit{rows[0].credit, rows[1].credit, rows[2].credit, rows[3].credit};
+            const Four lack = larger(mild * moved, steep * (edge - price)) - credit;
+            sums += __builtin_convertvector(larger(lack, Four{}), Wide);
         }
         double sum = sums[0] + sums[1] + sums[2] + sums[3];
-        for (const Claims::Row& row : rows) sum += row.rise.to(prices[row.slot]);
+        for (const Claims::Row& row : rows) sum += std::max(row.lack_at(prices), 0.0F);
         return sum;
     });
 }
@@ -81,7 +95,6 @@ Claims::Claims(Slab<OpenOrder>& orders, Purses& purses, const PriceGuard& prices
       purses_(purses),
       prices_(prices),
       rows_(orders_expected * rows_per_order * sizeof(Row)),
-      by_class_(StretchClasses::stretches.size(), AccountSet(purses.size())),
       has_options_(purses.size()),
       remarks_left_(tuning::remarks_saved_max) {
     books_.reserve(purses.size());
@@ -105,23 +118,31 @@ double Claims::gross_of(const Row& row) const {
     return row.rise.steepest() * prices_.classes().stride(row.slot);
 }
 
+// The most that a padded order's need may fall before it is marked again.
+double Claims::drift_of(const OpenOrder& order, Money needed) const {
+    return std::min(tuning::padded_drift_max * gross_of(rows(order.account)[order.row]),
+                    to_double(needed) * order.lots);
+}
+
 void Claims::account_for(const OpenOrder& order, int times) {
     Book& book = books_[raw(order.account)];
     const Row& row = book.rows[order.row];
     purses_.touch(order.account).charges += WideMicros{order.held.micros} * order.lots * times;
-    book.raised += times * to_double(order.held - order.unit_charge) * order.lots;
+    book.raised +=
+        static_cast<float>(times * to_double(order.held - order.unit_charge) * order.lots);
     // What rounding leaves of a large order must not be less than nothing.
     book.gross += (times + 1e-12) * gross_of(row);
 }
 
 // Marks the order at present prices, and adds it to its account. Its row must be there.
-void Claims::put_on(Place place, Money least) {
+void Claims::put_on(Place place, Money least, bool pads) {
     OpenOrder& order = orders_[place];
     const InstrumentLine& line = prices_.instrument(order.instrument);
     const model::Specification specification = line.specification();
     const Purse& purse = purses_[order.account];
-    order.mark = prices_.mark(order.instrument);
+    const float marked_at = std::exchange(order.mark, prices_.mark(order.instrument)).underlying;
     order.slot = line.slot.load(std::memory_order_relaxed);
+    if (specification.is_option()) publish(line.is_marked, true);
     model::RiskArray risks;
     const model::LotQuote quote =
         purse.counts() || specification.is_option()
@@ -129,15 +150,22 @@ void Claims::put_on(Place place, Money least) {
             : model::linear_quote(specification, order.mark.underlying, order.side);
     const double multiplier = line.multiplier();
     const Money needed = model::unit_charge(quote, multiplier, order.side, order.price);
-    order.held = hold_for(order, line, needed, least);
-    books_[raw(order.account)].rows[order.row] = {
-        model::rise_of(specification, order.mark.underlying, order.side, order.price,
-                       multiplier * order.lots),
-        order.slot, place};
+    const model::Rise rise = model::rise_of(specification, order.mark.underlying, order.side,
+                                            order.price, multiplier * order.lots);
+    const Money pad =
+        pads ? pad_for(order, rise, marked_at, prices_.classes().stride(order.slot), needed)
+             : Money{};
+    order.held = hold_for(order, line, std::min(needed + pad, money_max), least);
+    const double credit = to_double(std::max(order.held - needed, Money{})) * order.lots;
+    Book& book = books_[raw(order.account)];
+    book.rows[order.row] = {rise, static_cast<float>(credit * (1 - rounding)), order.slot, place,
+                            pads};
+    book.padded_class = 0;
     account_for(order, 1);
     if (!unproved_.empty()) unproved_.erase(place);  // Its tally has begun anew.
     if (!purse.counts()) return;
     add_to(*purse.tally, order, line, risks, prices_.cells(order.instrument), needed, order.lots);
+    if (pads) purse.tally->add_overheld(drift_of(order, needed));
     if (const MarkSpan span = prices_.span_of(order.account, order.instrument, order.mark);
         span.is_jump()) [[unlikely]] {
         const model::RoughCells losses = model::losses_of(risks, multiplier, needed, 1);
@@ -154,7 +182,7 @@ void Claims::take_off(Place place) {
     if (Book& book = books_[raw(order.account)]; book.swept > 0) {
         const Row& row = book.rows[order.row];
         const double since_sweep = StretchClasses::stretches[book.stretch_class] * gross_of(row);
-        const double risen = row.rise.to(prices_.underlyings().snapshot()[row.slot]);
+        const double risen = row.lack_at(prices_.underlyings().snapshot().data());
         book.swept = std::max(0.0, book.swept - std::max(0.0, risen - since_sweep));
     }
     const Purse& purse = purses_[order.account];
@@ -169,6 +197,8 @@ void Claims::take_off(Place place) {
         model::quote_of(line.specification(), order.mark, order.side, risks);
     const Money needed = model::unit_charge(quote, line.multiplier(), order.side, order.price);
     add_to(*purse.tally, order, line, risks, prices_.cells(order.instrument), needed, -order.lots);
+    if (rows(order.account)[order.row].is_padded)
+        purse.tally->add_overheld(-drift_of(order, needed));
 }
 
 void Claims::open(Place place, const Claim& claim) {
@@ -181,7 +211,7 @@ void Claims::open(Place place, const Claim& claim) {
     book.rows.emplace_back();
     put_on(place, claim.unit_charge);
     if (book.rows.back().rise.steep == 0) has_options_.add(order.account);
-    if (order.row == 0) by_class_[book.stretch_class].add(order.account);
+    if (order.row == 0) set_class(order.account, book.stretch_class);
 }
 
 void Claims::change(Place place, const Claim& claim) {
@@ -209,22 +239,22 @@ void Claims::close(Place place) {
     book.rows.pop_back();
     if (!book.rows.empty()) return;
     INVARIANT(purses_[order.account].charges == 0);
-    by_class_[book.stretch_class].remove(order.account);
     has_options_.remove(order.account);
     book.swept = book.gross = book.raised = 0;
+    book.markings = 0;
 }
 
 void Claims::set_class(AccountId account, std::size_t stretch_class) {
     Book& book = books_[raw(account)];
-    by_class_[book.stretch_class].remove(account);
     book.stretch_class = static_cast<std::uint8_t>(stretch_class);
-    by_class_[stretch_class].add(account);
+    if ((book.listed_in >> stretch_class & 1) == 0) by_class_[stretch_class].push_back(account);
+    book.listed_in |= 1U << stretch_class;
 }
 
-// An account that is short of budget just now can spare none.
+// An account that is short of budget just now, on any gateway, can spare none.
 double Claims::reserve_max(AccountId account) const {
     const Purse& purse = purses_[account];
-    if (purse.is_scarce()) return 0;
+    if (purse.is_scarce() || purse.watched) return 0;
     const double unused = to_double(purse.free()) + purse.uplift - books_[raw(account)].swept;
     return (purse.counts() ? tuning::reserved_part_if_counted : tuning::reserved_part) *
            std::max(0.0, unused);
@@ -232,8 +262,24 @@ double Claims::reserve_max(AccountId account) const {
 
 void Claims::set_uplift(AccountId account) {
     const Book& book = books_[raw(account)];
-    purses_.set_uplift(account, book.swept,
-                       StretchClasses::stretches[book.stretch_class] * book.gross);
+    purses_.set_uplift(account, book.swept, book.reserve_in(book.stretch_class));
+}
+
+// Finds the class that they bear. True if some order may need much less than it holds.
+bool Claims::weigh_pads(Book& book) const {
+    book.padded_class = 0;
+    if (book.rows.size() > tuning::remark_few_orders) return true;
+    const float* prices = prices_.underlyings().snapshot().data();
+    double borne = tuning::pad_strides_max;
+    bool has_drifted = false;
+    for (const Row& row : book.rows) {
+        const double stride = prices_.classes().stride(row.slot);
+        borne = std::min(borne, -row.lack_at(prices) / (row.rise.steepest() * stride));
+        has_drifted |= std::abs(prices[row.slot] - row.rise.at) >
+                       (row.is_padded ? tuning::padded_drift_max * stride : 0);
+    }
+    book.padded_class = StretchClasses::within(borne);
+    return has_drifted;
 }
 
 // Only a move puts an account in a laxer class, so prices that stand still reserve nothing.
@@ -242,21 +288,37 @@ void Claims::sweep(AccountId account, bool for_move) {
     const float* prices = prices_.underlyings().snapshot().data();
     book.swept = risen(book.rows, prices) * (1 + rounding);
 
-    const double reserve_max = this->reserve_max(account);
-    std::size_t stretch_class =
-        for_move ? StretchClasses::stretches.size() - 1 : book.stretch_class;
-    while (StretchClasses::stretches[stretch_class] * book.gross > reserve_max) --stretch_class;
-    if (!book.rows.empty()) set_class(account, stretch_class);
-    set_uplift(account);
+    const bool has_drifted = !book.is_padded() || weigh_pads(book);
 
     const Purse& purse = purses_[account];
-    const double loose = book.swept + book.raised;
+    const double most = reserve_max(account);
+    // A new uplift costs a settling, and often a report. So the old one stays if it is about right.
+    const double left = (purse.uplift - book.swept) * (1 - rounding);
+    const bool keeps = for_move && left >= tuning::reserve_kept_min * std::min(most, book.gross) &&
+                       left <= tuning::reserve_kept_max * most;
+    std::size_t stretch_class = for_move ? StretchClasses::stretches.size() - 1
+                                         : std::max(book.stretch_class, book.padded_class);
+    while (book.reserve_in(stretch_class) > (keeps ? left : most)) --stretch_class;
+    if (!book.rows.empty()) set_class(account, stretch_class);
+    purses_.set_uplift(account, book.swept, keeps ? left : book.reserve_in(stretch_class));
+
+    const double loose = book.swept + (has_drifted ? book.raised : 0);
     if (purse.counts() && book.remarked_at_move != moves_ && loose > 0 &&
-        (purse.is_scarce() || loose > tuning::remark_part * to_double(purse.free())) &&
-        !std::exchange(book.is_queued, true)) {
-        const bool is_quick = book.rows.size() <= tuning::remark_few_orders;
-        is_quick ? to_remark_.push_front(account) : to_remark_.push_back(account);
+        (purse.is_scarce() || loose > tuning::remark_part * to_double(purse.free()))) {
+        queue(account);
     }
+}
+
+void Claims::queue(AccountId account) {
+    if (std::exchange(books_[raw(account)].is_queued, true)) return;
+    const bool is_quick = rows(account).size() <= tuning::remark_few_orders;
+    is_quick ? to_remark_.push_front(account) : to_remark_.push_back(account);
+}
+
+// Its budget is wanted, or the ledger may be about to prove something of it.
+bool Claims::must_be_exact(AccountId account) const {
+    const Purse& purse = purses_[account];
+    return purse.is_scarce() || purse.watched || prices_.is_stopped(account);
 }
 
 void Claims::on_prices(PriceGuard::Moved moved) {
@@ -264,25 +326,40 @@ void Claims::on_prices(PriceGuard::Moved moved) {
     ++moves_;
     if (moved.has_volatilities) follow_volatilities();
     due_.clear();
-    for (int each = 0; each <= moved.due_class; ++each) by_class_[each].append_to(due_);
+    for (int each = 0; each <= moved.due_class; ++each) {
+        in_batches(std::span(by_class_[each]), [&](std::span<const AccountId> accounts) {
+            for (const AccountId account : accounts) prefetch_to_read(&books_[raw(account)]);
+            for (const AccountId account : accounts) {
+                books_[raw(account)].listed_in &= ~(1U << each);
+                if (is_in(account, each)) due_.push_back(account);
+            }
+        });
+        by_class_[each].clear();
+    }
     in_batches(std::span(due_), [&](std::span<const AccountId> accounts) {
         for (const AccountId account : accounts) {
-            prefetch_to_read(&books_[raw(account)]);
             purses_.prefetch(account);
+            prefetch_start(rows(account), bytes_ahead);
         }
-        for (const AccountId account : accounts) prefetch_start(rows(account), bytes_ahead);
-        for (const AccountId account : accounts) sweep(account, /*for_move=*/true);
+        for (const AccountId account : accounts) {
+            sweep(account, /*for_move=*/true);
+            rows(account).size() > rows_between_pauses ? may_pause() : may_pause_soon();
+        }
     });
 }
 
 // They are one account's.
-void Claims::mark_all(std::span<const Place> places) {
+void Claims::mark_all(std::span<const Place> places, bool pads) {
     in_batches(places, [&](std::span<const Place> some) {
         for (const Place place : some) prefetch_to_read(&orders_[place]);
         for (const Place place : some)
             prefetch_to_read(&prices_.instrument(orders_[place].instrument));
         for (const Place place : some) prefetch_whole(prices_.cells(orders_[place].instrument));
-        for (const Place place : some) mark(place);
+        for (const Place place : some) {
+            take_off(place);
+            put_on(place, least_of(orders_[place]), pads);
+            may_pause_soon();
+        }
     });
 }
 
@@ -303,21 +380,27 @@ void Claims::follow_volatilities() {
 std::size_t Claims::remark(AccountId account) {
     Book& book = books_[raw(account)];
     const Purse& purse = purses_[account];
+    const bool is_exact = must_be_exact(account);
+    if (is_exact) book.markings = 0;
+    const bool pads = book.is_padded();
     const bool takes_all = book.rows.size() <= tuning::remark_few_orders ||
                            book.swept > to_double(purse.free()) + purse.uplift;
     const float* prices = prices_.underlyings().snapshot().data();
     to_mark_.clear();
     for (const Row& row : book.rows) {
         const float moved = std::abs(prices[row.slot] - row.rise.at);
-        const double least = tuning::remark_order_part * prices_.classes().stride(row.slot);
+        const float lack = row.lack_at(prices);
+        const double stride = prices_.classes().stride(row.slot);
+        const double least = takes_all ? 0 : tuning::remark_order_part * stride;
         // One that was marked at or through its price may have come to need less.
-        const bool is_off = row.rise.to(prices[row.slot]) > least * row.rise.steepest() ||
-                            (row.rise.edge == row.rise.at && moved > least);
-        if (moved != 0 && (takes_all || is_off)) to_mark_.push_back(row.place);
+        const bool may_need_less =
+            row.is_padded ? moved > tuning::padded_drift_max * stride
+                          : moved > least && (takes_all || row.rise.edge == row.rise.at);
+        if (lack > least * row.rise.steepest() || may_need_less || (is_exact && row.is_padded))
+            to_mark_.push_back(row.place);
     }
-    mark_all(to_mark_);
-    book.remarked_at_move = moves_;
-    sweep(account);
+    mark_all(to_mark_, pads);
+    if (!is_exact && !pads && !to_mark_.empty()) ++book.markings;
     return to_mark_.size();
 }
 
@@ -332,6 +415,7 @@ void Claims::count(AccountId account) {
     for (const Row& row : book.rows) {
         account_for(orders_[row.place], -1);
         put_on(row.place, least_of(orders_[row.place]));
+        may_pause_soon();
     }
     book.remarked_at_move = moves_;
     sweep(account);
@@ -367,8 +451,9 @@ void Claims::settle() {
     for (const AccountId account : due_) count(account);
     for (const AccountId account : purses_.touched()) {
         const Book& book = books_[raw(account)];
-        const double reserve = StretchClasses::stretches[book.stretch_class] * book.gross;
-        reserve > 2 * reserve_max(account) ? sweep(account) : set_uplift(account);
+        if (book.is_padded() && must_be_exact(account)) queue(account);
+        book.reserve_in(book.stretch_class) > 2 * reserve_max(account) ? sweep(account)
+                                                                       : set_uplift(account);
     }
     while (!to_remark_.empty()) {
         const AccountId account = to_remark_.front();
@@ -376,7 +461,11 @@ void Claims::settle() {
         if (remarks_left_ <= 0 && book.rows.size() > tuning::remark_few_orders) break;
         to_remark_.pop_front();
         book.is_queued = false;
-        remarks_left_ -= static_cast<std::ptrdiff_t>(remark(account));
+        book.remarked_at_move = moves_;
+        const std::size_t marked = remark(account);
+        if (marked != 0) sweep(account);
+        remarks_left_ -= static_cast<std::ptrdiff_t>(marked);
+        may_pause_soon();
     }
     remarks_left_ = std::max(remarks_left_, -tuning::remarks_saved_max);
 }
@@ -386,11 +475,15 @@ void Claims::revise(std::span<const InstrumentId> instruments,
     std::vector<bool> is_revised(prices_.underlyings().instruments());
     for (const InstrumentId id : instruments) is_revised[index_of(id)] = true;
     std::vector<AccountId> accounts;
-    for (const AccountSet& each : by_class_) each.append_to(accounts);
+    for (std::size_t each = 0; each < by_class_.size(); ++each) {
+        std::ranges::copy_if(by_class_[each], std::back_inserter(accounts),
+                             [&](AccountId account) { return is_in(account, each); });
+    }
     std::vector<Place> places;
     for (const AccountId account : accounts) {
         for (const Row& row : rows(account)) {
-            if (is_revised[index_of(orders_[row.place].instrument)]) places.push_back(row.place);
+            if (row.is_padded || is_revised[index_of(orders_[row.place].instrument)])
+                places.push_back(row.place);
         }
     }
     for (const Place place : places) take_off(place);
@@ -415,7 +508,6 @@ void Claims::prefetch_to_open(AccountId account, InstrumentId instrument, int st
     }
     prefetch_between(book.rows.data() + book.rows.size(), book.rows.data() + book.rows.size() + 2);
     prices_.prefetch_price(line.slot.load(std::memory_order_relaxed));
-    if (book.rows.empty()) by_class_[book.stretch_class].prefetch(account);
     if (line.is_option()) has_options_.prefetch(account);
     prefetch_tally(account, instrument);
 }
@@ -433,10 +525,7 @@ void Claims::prefetch_to_close(const OpenOrder& order, int stage) const {
     if (stage == 1) {
         prefetch_whole(book.rows[order.row]);
         prefetch_start(last);
-        if (book.rows.size() == 1) {
-            by_class_[book.stretch_class].prefetch(order.account);
-            has_options_.prefetch(order.account);
-        }
+        if (book.rows.size() == 1) has_options_.prefetch(order.account);
         return prefetch_tally(order.account, order.instrument);
     }
     for (const Row& row : last) prefetch_to_read(&orders_[row.place]);

@@ -10,6 +10,10 @@
 // marked again after all, a few in each turn. An order never holds less than its token says, since
 // an amend is charged only for the difference.
 //
+// With no budget free, each tick would mean a new mark, a debt and a grant. So orders that keep
+// being marked hold a small pad for the next moves. It counts only in the scenarios where they
+// lose, proves nothing, and comes off once the budget is wanted.
+//
 // A mark at a jump that is in doubt may be false. The order holds what it needs there, but proves
 // its account full only by what it needs at the best of the span.
 #pragma once
@@ -35,8 +39,15 @@ public:
     };
     struct Row {
         model::Rise rise;
+        float credit = 0;  // What the order holds beyond its need at the mark.
         std::uint32_t slot = 0;
-        Place place = 0;
+        Place place : 31 = 0;
+        bool is_padded : 1 = false;
+
+        // Negative while its credit lasts.
+        [[nodiscard]] float lack_at(const float* prices) const {
+            return rise.to(prices[slot]) - credit;
+        }
     };
 
     Claims(Slab<OpenOrder>& orders, Purses& purses, const PriceGuard& prices,
@@ -75,25 +86,43 @@ public:
 private:
     struct alignas(64) Book {
         std::pmr::vector<Row> rows;
-        double swept = 0;   // What its orders had risen at the last sweep.
-        double gross = 0;   // The most that a stretch of one can add to that.
-        double raised = 0;  // What they hold above their tokens.
-        std::uint32_t remarked_at_move = 0;
+        double swept = 0;  // What its orders had risen at the last sweep.
+        double gross = 0;  // The most that a stretch of one can add to that.
+        float raised = 0;  // What they hold above their tokens.
+        std::uint16_t remarked_at_move = 0;
+        std::uint16_t listed_in = 0;  // A bit for each class.
         std::uint8_t stretch_class = 0;
+        std::uint8_t padded_class = 0;  // Their pads alone bear its stretch.
+        std::uint8_t markings = 0;      // Since it was last scarce, until it is padded.
         bool is_queued = false;
+
+        [[nodiscard]] bool is_padded() const { return markings >= tuning::markings_unpadded; }
+        [[nodiscard]] double reserve_in(std::size_t stretch_class) const {
+            return stretch_class <= padded_class ? 0
+                                                 : StretchClasses::stretches[stretch_class] * gross;
+        }
     };
 
-    void put_on(Place place, Money least);
+    static_assert(sizeof(Book) == 64);
+
+    void put_on(Place place, Money least, bool pads = false);
     void take_off(Place place);
     [[nodiscard]] double gross_of(const Row& row) const;
     void account_for(const OpenOrder& order, int times);
+    [[nodiscard]] bool is_in(AccountId account, std::size_t stretch_class) const {
+        return books_[raw(account)].stretch_class == stretch_class && !rows(account).empty();
+    }
     void set_class(AccountId account, std::size_t stretch_class);
     [[nodiscard]] double reserve_max(AccountId account) const;
     void set_uplift(AccountId account);
     void sweep(AccountId account, bool for_move = false);
+    bool weigh_pads(Book& book) const;
+    [[nodiscard]] double drift_of(const OpenOrder& order, Money needed) const;
+    [[nodiscard]] bool must_be_exact(AccountId account) const;
+    void queue(AccountId account);
     void count(AccountId account);
     std::size_t remark(AccountId account);
-    void mark_all(std::span<const Place> places);
+    void mark_all(std::span<const Place> places, bool pads);
     void follow_volatilities();
     void follow_doubts();
     void prefetch_tally(AccountId account, InstrumentId instrument) const;
@@ -103,7 +132,9 @@ private:
     const PriceGuard& prices_;
     Arena rows_;
     Table<Book> books_;
-    std::vector<AccountSet> by_class_;  // Those that have open orders.
+    // Each account that has open orders is in its class's list, and stays in others until they are
+    // due.
+    std::array<std::vector<AccountId>, StretchClasses::stretches.size()> by_class_;
     AccountSet has_options_;
     // What orders in a tally hold for a doubted mark alone.
     boost::unordered_flat_map<Place, double> unproved_;
@@ -112,7 +143,7 @@ private:
     std::deque<AccountId> to_remark_;
     std::ptrdiff_t remarks_left_ = 0;
     std::uint32_t turns_ = 0;
-    std::uint32_t moves_ = 0;
+    std::uint16_t moves_ = 0;
     std::uint32_t opened_ = 0;
 };
 

@@ -22,6 +22,8 @@ public:
     std::atomic<std::uint16_t> generation{0};
     std::atomic<ControlsPlace> own_controls{0};
     std::atomic<std::uint8_t> exchange{0};
+    // The agent's own note that some open order may be marked at this volatility.
+    mutable std::atomic<bool> is_marked{false};
 
     void set(const Contract& contract) {
         const model::Specification next(contract);

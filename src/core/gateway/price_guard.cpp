@@ -1,5 +1,6 @@
 #include "gateway/price_guard.h"
 
+#include "gateway/batches.h"
 #include "gateway/bounds.h"
 #include "model/figures.h"
 
@@ -62,16 +63,52 @@ void PriceGuard::revise(const Reference& reference, std::span<const InstrumentId
     large_sheets_.on_new_strides();
 }
 
-// Gives the logarithm of the change's ratio.
-double PriceGuard::set_volatility(InstrumentId option, Price tick) {
-    if (index_of(option) >= underlyings_.instruments() || tick <= Price{}) return 0;
+// True if some open order may have to be marked again.
+bool PriceGuard::set_volatility(InstrumentId option, Price tick) {
     InstrumentLine& line = board_.instruments[index_of(option)];
-    if (!line.is_option() || !line.is_for(option)) return 0;
-    volatility_moved_at_[line.slot] = moves_;
     const auto volatility = static_cast<float>(to_double(tick));
-    const float before = line.volatility.exchange(volatility);
+    const float before = line.volatility.load(std::memory_order_relaxed);
+    if (tick <= Price{} || volatility == before || !line.is_option() || !line.is_for(option))
+        return false;
+    publish(line.volatility, volatility);
     moments_.on_volatility(option, line.specification(), before, volatility);
-    return model::volatility_change(before, volatility);
+    if (!line.is_marked.load(std::memory_order_relaxed)) return false;
+    publish(line.is_marked, false);
+    volatility_moved_at_[line.slot] = moves_;
+    return true;
+}
+
+// The same for any of them.
+bool PriceGuard::set_figures(std::span<const Price> prices, std::span<const InstrumentId> ids) {
+    constexpr model::Underlyings::Slot none = UINT32_MAX;
+    std::array<model::Underlyings::Slot, tuning::batch_max> slots;
+    float* shared = board_.moves.copy(0);
+    Price* exact = board_.moves.exact.data();
+    // A baseline x86-64 has no instruction to count bits.
+    model::vectorised([&] {
+        for (std::size_t place = 0; place < ids.size(); ++place) {
+            const InstrumentId id = ids[place];
+            slots[place] = underlyings_.is_underlying(id) ? underlyings_.own_slot(id) : none;
+            if (slots[place] == none) {
+                prefetch_to_write(&board_.instruments[index_of(id)]);
+            } else {
+                prefetch_to_write(&shared[slots[place]]);
+                prefetch_to_read(&exact[slots[place]]);
+                prefetch_to_read(&underlyings_.snapshot()[slots[place]]);
+            }
+        }
+    });
+    bool has_marked = false;
+    for (std::size_t place = 0; place < ids.size(); ++place) {
+        const Price price = prices[index_of(ids[place])];
+        if (slots[place] == none) {
+            has_marked |= set_volatility(ids[place], price);
+        } else {
+            exact[slots[place]] = price;
+            write_shared(shared[slots[place]], underlyings_.move(slots[place], price));
+        }
+    }
+    return has_marked;
 }
 
 PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
@@ -79,29 +116,11 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
     const FeedPlace before = std::exchange(place_, place);
     if (changed.empty()) return {};
     ++moves_;
-    double volatility_change = 0;
-    float* shared = board_.moves.copy(0);
-    for (const InstrumentId id : changed) {
-        if (!underlyings_.is_underlying(id)) continue;
-        const model::Underlyings::Slot slot = underlyings_.slot_of(id);
-        prefetch_to_write(&shared[slot]);
-        prefetch_to_read(&board_.moves.exact[slot]);
-        prefetch_to_read(&underlyings_.snapshot()[slot]);
-    }
-    for (const InstrumentId id : changed) {
-        if (!underlyings_.is_underlying(id)) [[unlikely]] {
-            volatility_change =
-                std::max(volatility_change, set_volatility(id, prices[index_of(id)]));
-            continue;
-        }
-        const model::Underlyings::Slot slot = underlyings_.slot_of(id);
-        const float price = underlyings_.move(slot, prices[index_of(id)]);
-        board_.moves.exact[slot] = prices[index_of(id)];
-        write_shared(shared[slot], price);
-    }
+    bool has_volatilities = false;
+    in_batches(changed, [&](auto ids) { has_volatilities |= set_figures(prices, ids); });
     const bool is_gap = digest_.swings.since(before, edition_).strides > bounds::gap_stretch;
     moments_.on_moved(place, is_gap);
-    return {classes_.take_due(digest_.swings, edition_), volatility_change > 0, is_gap};
+    return {classes_.take_due(digest_.swings, edition_), has_volatilities, is_gap};
 }
 
 void PriceGuard::on_guesses(std::span<const prices::Guess> guesses) {

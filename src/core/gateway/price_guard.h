@@ -19,8 +19,8 @@ public:
 
     // What on_prices() has changed.
     struct Moved {
-        int due_class = -1;  // Of StretchClasses, with all below it.
-        bool has_volatilities = false;
+        int due_class = -1;             // Of StretchClasses, with all below it.
+        bool has_volatilities = false;  // Of options that may have open orders.
         bool is_gap = false;
     };
     Moved on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
@@ -50,6 +50,9 @@ public:
     [[nodiscard]] MarkSpan span_of(AccountId account, InstrumentId id, model::Mark mark) const {
         return gateway::span_of(board_, board_.topology.shard_of(account), id, mark);
     }
+    [[nodiscard]] bool is_stopped(AccountId account) const {
+        return board_.accounts[raw(account)].terms.load().stop != Reason::none;
+    }
     void prefetch_price(model::Underlyings::Slot slot) const {
         prefetch_to_read(&underlyings_.snapshot()[slot]);
         classes_.prefetch_stride(slot);
@@ -61,7 +64,8 @@ public:
     [[nodiscard]] const StretchClasses& classes() const { return classes_; }
 
 private:
-    double set_volatility(InstrumentId option, Price tick);
+    bool set_volatility(InstrumentId option, Price tick);
+    bool set_figures(std::span<const Price> prices, std::span<const InstrumentId> ids);
 
     Board& board_;
     const prices::Digest& digest_;

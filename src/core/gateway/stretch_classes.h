@@ -18,7 +18,14 @@ namespace headroom::gateway {
 class StretchClasses {
 public:
     // The first is due at any change.
-    static constexpr std::array<float, 6> stretches{0, 0x1p-8, 0x1p-6, 0x1p-4, 0x1p-2, 1};
+    static constexpr std::array<float, 10> stretches{0,      0x1p-8, 0x1p-7, 0x1p-6, 0x1p-5,
+                                                     0x1p-4, 0x1p-3, 0x1p-2, 0x1p-1, 1};
+
+    // The last class whose stretch is no more than this.
+    static std::uint8_t within(double stretch) {
+        return std::upper_bound(stretches.begin() + 1, stretches.end(), stretch) -
+               stretches.begin() - 1;
+    }
 
     // Its model::opening_stride(). A contract can change a price without a tick, so all classes are
     // then due.

@@ -27,6 +27,17 @@ inline constexpr Duration sweep_interval_max = 5ms;
 // An account's open orders may go unswept for as long as this part of its free budget covers them.
 inline constexpr double reserved_part = 0.25;
 inline constexpr double reserved_part_if_counted = 0.25;
+// A reserve is left alone while it is between these parts of that.
+inline constexpr double reserve_kept_min = 0.6;
+inline constexpr double reserve_kept_max = 1.5;
+// After so many markings an order is padded for so many times its last move, within these two
+// bounds. See journal/prices-once.md.
+inline constexpr int markings_unpadded = 4;
+inline constexpr double pad_moves = 4;
+inline constexpr double pad_strides_max = 1.0 / 32;
+inline constexpr double pad_part_max = 0.1;  // Of what it needs.
+// It is marked again when the pad is used up, or its price has gone so many strides the other way.
+inline constexpr double padded_drift_max = 2 * pad_strides_max;
 // Orders are marked again once that could free this part of what is free. Unless the account is in
 // debt or has few, only those are whose hold is off by the second part.
 inline constexpr double remark_part = 0.7;
@@ -45,6 +56,6 @@ inline constexpr std::size_t batch_max = 64;
 inline constexpr std::size_t counted_one_in = 8;
 inline constexpr std::size_t deltas_expected = 48;
 
-static_assert(reserved_part < 0.5);
+static_assert(reserved_part * reserve_kept_max < 0.5);
 
 }  // namespace headroom::gateway::tuning
