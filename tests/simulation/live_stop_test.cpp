@@ -17,10 +17,8 @@ protected:
         cluster().market().set(alfa, price_near(price));
         world().run_for(2s);
     }
-    double held() {
-        const GatewayView view = cluster().tool().gateway(0).value();
-        return to_double(view.accounts.at(raw(investor)).open);
-    }
+    // Without the gateway's reserve for further moves.
+    double held() { return to_double(detail(investor).row.exposure); }
 };
 
 TEST_F(LiveStop, IsMarkedAgainstTheMarketFromThenOn) {
