@@ -8,6 +8,9 @@ constexpr Duration burst_time = 2ms;
 constexpr double burst_growth_max = 4;
 constexpr double extra_orders_min = 3;
 constexpr double extra_orders_max = 512;
+// What a burst leaves over takes milliseconds to reach the next gateway. So a prompt lender is
+// asked for less.
+constexpr double prompt_orders_max = 32;
 
 // What the lender did not have is not asked for again so soon, or twice that if it still had none.
 constexpr Duration refusal_stands = 250us;
@@ -58,8 +61,9 @@ Money Borrower::refill_for(Instant now, AccountId account, Money charge) const {
     const double target = low_mark_of(account) / low_mark_part;
     const double pace = seconds_in(burst_time) / seconds_in(now - line.asked_at + 1us);
     const double orders = to_double(charge);
-    const double for_burst = std::clamp(std::min(pace, burst_growth_max) * to_double(line.want),
-                                        extra_orders_min * orders, extra_orders_max * orders);
+    const double for_burst = std::clamp(
+        std::min(pace, burst_growth_max) * to_double(line.want), extra_orders_min * orders,
+        (is_prompt(account) ? prompt_orders_max : extra_orders_max) * orders);
     return money_below(std::min(std::max(target, for_burst), to_double(money_max)));
 }
 

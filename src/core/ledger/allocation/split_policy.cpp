@@ -35,11 +35,11 @@ struct Reserve {
     double beyond_orders = 0;
     double blind_part = 0;
 };
-constexpr Reserve quick_reserve{0.33, 10, 0.65};
+constexpr Reserve quick_reserve{0.33, 10, 0.9};
 constexpr Reserve slow_reserve{0.12, 30, 0.1};
-// If loans are quick, each of a few gateways gets about this part before the first order, and the
-// pool keeps so many mean orders and so many of the account's surges.
-constexpr double blind_stock_part = 0.05;
+// If loans are quick, a gateway that has had no order lately gets at most so many mean ones. The
+// pool keeps so many, and so many of the account's surges.
+constexpr double idle_orders_max = 1;
 constexpr double reserve_orders = 8;
 constexpr double reserve_surges = 4;
 // Stock is ample at a large order for each gateway and so many times what is in use. A near lender
@@ -72,10 +72,7 @@ double reserve_of(const Pot& pot, double spare, std::span<const Share> shares) {
     const bool are_quick = pot.loans == Loans::quick;
     const Reserve& reserve = are_quick ? quick_reserve : slow_reserve;
     const auto gateways = static_cast<double>(shares.size());
-    if (flow.mean <= 0) {
-        const double unstocked = std::min(1 - blind_stock_part * gateways, reserve_part_max);
-        return spare * std::max(reserve.blind_part, are_quick ? unstocked : 0);
-    }
+    if (flow.mean <= 0) return spare * reserve.blind_part;
     double used = 0;
     for (const Share& share : shares) used += share.spent;
     const double beyond_ample = spare - flow.large * gateways - ample_times_used * used;
@@ -142,7 +139,9 @@ void stock_by_demand(const Pot& pot, std::span<Share> shares) {
     const double sum = drop_slivers(stock, sliver * pot.flow.mean, parts);
     for (std::size_t place = 0; place < shares.size(); ++place) {
         Share& share = shares[place];
-        const double own = stock * parts[place] / sum;
+        double own = stock * parts[place] / sum;
+        if (are_quick && share.is_idle && pot.flow.mean > 0)
+            own = std::min(own, idle_orders_max * pot.flow.mean);
         const double one_order = are_quick ? 0 : std::min(own, wanted_margin * pot.flow.mean);
         const double low =
             share.is_idle ? idle_low_part * own : std::max(low_mark_part * own, one_order);

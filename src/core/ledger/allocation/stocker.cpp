@@ -5,10 +5,10 @@
 namespace headroom::ledger {
 namespace {
 
-// An account is nearly full with room for fewer than so many mean orders and this part of what its
-// open orders take. It stays so until it has twice that.
+// An account is nearly full once its spare is less than so many times what its open orders take,
+// plus as much again, up to so many mean orders. It stays so until it has twice that.
 constexpr double full_orders = 60;
-constexpr double full_part = 0.5;
+constexpr double full_part = 1.25;
 // Slack is lent if it is at least this part of the spare, and the spare is less than so many large
 // orders or the last part of the slack.
 constexpr double slack_part_min = 0.25;
@@ -20,7 +20,7 @@ constexpr Duration slack_after_refusal = 5s;
 
 // Stocks get this part of the slack. The rest bears fills and prices, so that they stop nothing.
 constexpr double slow_stocked_part = 0.8;
-constexpr double quick_stocked_part = 0.25;
+constexpr double quick_stocked_part = 0.35;
 // A scenario with less than this part of the largest slack may be the next to be full.
 constexpr double unstocked_part = 0.01;
 // Stocks are looked at this often, and one is changed if it is off by this part.
@@ -84,8 +84,7 @@ Counting Stocker::counting_for(Instant now, const Safety& safety,
 
 double Stocker::stocked_part(const Allocation& allocation) const {
     if (allocation.counting == Counting::money) return 0;
-    if (roster_.loans != Loans::quick) return slow_stocked_part;
-    return allocation.counting == Counting::slack ? quick_stocked_part : 0;
+    return roster_.loans == Loans::quick ? quick_stocked_part : slow_stocked_part;
 }
 
 void Stocker::begin_plans(const Pool& pool, const Safety& safety, const Allocation& allocation) {

@@ -1,7 +1,7 @@
 // Decides which accounts are counted by scenario, and proposes what each gateway keeps in stock.
 //
-// A refused order that money can't serve gets just what it loses. Unless loans come in time, what
-// some scenarios have beyond the account's money is then shared out by demand, as money is.
+// A refused order that money can't serve gets just what it loses. A part of what some scenarios
+// have beyond the account's money is then shared out by demand, as money is.
 #pragma once
 
 #include "ledger/account_state.h"
