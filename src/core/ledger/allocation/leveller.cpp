@@ -108,7 +108,7 @@ void Leveller::on_fills(Seat seat, const FillUsage& fills, Allocation& allocatio
     const AccountBook& book = office_.books.account(fills.account);
     const Money amount = fills.filled - book.fills_reported(seat, fills.exchange);
     if (amount == Money{}) return;
-    office_.commit(records::FillsReported{fills.account, seat, fills.exchange, amount});
+    stakes_.take(records::FillsReported{fills.account, seat, fills.exchange, amount});
     allocation.seats[seat].used -= static_cast<float>(to_double(amount));
 }
 
@@ -138,7 +138,7 @@ bool Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
         .returned = usage.returned - before.returned,
         .debt = std::max(used - (before.granted - usage.returned), Money{})};
     if (reported.returned != Money{} || reported.debt != before.debt) {
-        office_.commit(reported);
+        stakes_.take(reported);
     }
     const double spent = to_double(used) - seated.used;
     allocation.wants.on_spent(seat, spent);
@@ -232,12 +232,11 @@ void Leveller::learn_flow(Instant now, Allocation& allocation) {
 }
 
 // A debt counts among the claims already, so paying it takes nothing from the pool.
-void Leveller::cover_debts(AccountId id, Allocation& allocation) {
+void Leveller::cover_debts(AccountId id, const Fit& fit, Allocation& allocation) {
     const AccountBook& book = office_.books.account(id);
     for (const Seat seat : roster_.seats) {
-        const Money debt = book.stake_of(seat).debt;
-        if (debt == Money{}) continue;
-        office_.commit(records::Granted{id, seat, debt});
+        if (book.stake_of(seat).debt == Money{}) continue;
+        stakes_.pay_debt(id, seat, fit);
         mark_changed(seat, id, allocation);
     }
     allocation.has_debts = false;
@@ -258,7 +257,7 @@ bool Leveller::level_stocks(Instant now, AccountId id, AccountState& state) {
 
 void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allocation) {
     const Fit& fit = safety.fit;
-    if (fit.is_sure && allocation.has_debts) cover_debts(id, allocation);
+    if (fit.is_sure && allocation.has_debts) cover_debts(id, fit, allocation);
 
     const WideMicros claimed = office_.books.account(id).claimed;
     const double pool = pool_of(fit, allocation);

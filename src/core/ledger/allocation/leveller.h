@@ -16,6 +16,7 @@ public:
     Leveller(Office& office, Sessions& sessions, Allotments& allotments, Escrow& escrow,
              const Policies& policies, const model::Model& model)
         : office_(office),
+          stakes_(office),
           sessions_(sessions),
           allotments_(allotments),
           escrow_(escrow),
@@ -70,7 +71,7 @@ private:
 
     void learn_flow(Instant now, Allocation& allocation);
     void note_probes(Seat seat, const Usage& usage, Allocation& allocation);
-    void cover_debts(AccountId id, Allocation& allocation);
+    void cover_debts(AccountId id, const Fit& fit, Allocation& allocation);
     // The gateway holds some of it that no open order does.
     [[nodiscard]] bool has_right(AccountId id, Seat seat, Right right) const;
     void level_again(Instant at, AccountId id);
@@ -84,7 +85,8 @@ private:
     void split(Instant now, AccountId id, const Fit& fit, Allocation& allocation, double pool);
     void recall(AccountId id, Allocation& allocation, const Needs& needs, double least,
                 double pool);
-    Money grant(AccountId id, Allocation& allocation, Money pool, Money unclaimed, Money kept);
+    Money grant(AccountId id, const Fit& fit, Allocation& allocation, Money pool, Money unclaimed,
+                Money kept);
     void tell_gaps(AccountId id, Allocation& allocation);
     void restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed);
 
@@ -98,7 +100,8 @@ private:
                     double spare);
     void set_watches(AccountId id, Allocation& allocation);
 
-    Office& office_;
+    const Office& office_;
+    Stakes stakes_;
     Sessions& sessions_;
     Allotments& allotments_;
     Escrow& escrow_;

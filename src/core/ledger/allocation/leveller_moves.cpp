@@ -3,7 +3,6 @@
 // Gateways refill from the lender, and give back what is beyond their high mark. The leader sets
 // the marks, stocks those that have no order to ask with, and recalls only when the pool is dry.
 // Each Budget carries its gateway's present marks, so a change in them is no reason for a message.
-#include "base/invariant.h"
 #include "ledger/allocation/leveller.h"
 #include "ledger/tuning.h"
 
@@ -150,12 +149,9 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     if (is_held_back && fit.may_grant()) level_again(now + sessions_.round_trip(), id);
     const Money grantable = money_below(std::min(pool, unleased));
     if (grantable > Money{} && fit.may_grant()) {
-        const WideMicros claimed = office_.books.account(id).claimed;
         const Money unclaimed = money_below(unpledged(fit) - fit.claimed);
         const Money kept = money_below(kept_part * needs.reserve);
-        pool -= to_double(grantable - grant(id, allocation, grantable, unclaimed, kept));
-        INVARIANT(fit.claimed + to_double(office_.books.account(id).claimed - claimed) <=
-                  fit.capacity + 1e-15 * fit.capacity);
+        pool -= to_double(grantable - grant(id, fit, allocation, grantable, unclaimed, kept));
     }
     const double step = stale_part / 4 * spare;
     allocation.split = {
@@ -229,8 +225,8 @@ void Leveller::recall(AccountId id, Allocation& allocation, const Needs& needs, 
 
 // Serves wanted orders, and then the low shares from what is beyond `kept`. The lender has all of
 // the pool that is not `unclaimed`. Returns what is left of it.
-Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, Money unclaimed,
-                      Money kept) {
+Money Leveller::grant(AccountId id, const Fit& fit, Allocation& allocation, Money pool,
+                      Money unclaimed, Money kept) {
     gaps_.clear();
     double needed = 0;
     for (std::size_t place = 0; place < roster_.seats.size(); ++place) {
@@ -252,7 +248,7 @@ Money Leveller::grant(AccountId id, Allocation& allocation, Money pool, Money un
         unclaimed += allotments_.take_back(id, allocation, std::min(due, at_hand) - unclaimed);
         const Money amount = std::min({due, at_hand, unclaimed});
         if (amount <= Money{}) break;
-        office_.commit(records::Granted{id, roster_.seats[place], amount});
+        stakes_.grant(id, roster_.seats[place], amount, fit);
         pool -= amount;
         unclaimed -= amount;
         allocation.free += amount.micros;
@@ -277,7 +273,7 @@ void Leveller::restock(AccountId id, const Fit& fit, Allocation& allocation, dou
         allotments_.take_back(id, allocation, money_above(allotted - target));
     } else if (target > (1 + allotment_band) * allotted) {
         const Money added = money_below((target - allotted) * (1 - float_error));
-        if (added > Money{}) allotments_.allot(id, allocation, added);
+        if (added > Money{}) allotments_.allot(id, allocation, added, fit);
     }
 }
 

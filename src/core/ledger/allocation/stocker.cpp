@@ -5,10 +5,10 @@
 namespace headroom::ledger {
 namespace {
 
-// An account is nearly full once its spare is less than so many times what its open orders take,
+// An account is nearly full once its spare is less than this part of what its open orders take,
 // plus as much again, up to so many mean orders. It stays so until it has twice that.
 constexpr double full_orders = 60;
-constexpr double full_part = 1.25;
+constexpr double full_part = 0.5;
 // Slack is lent if it is at least this part of the spare, and the spare is less than so many large
 // orders or the last part of the slack.
 constexpr double slack_part_min = 0.25;

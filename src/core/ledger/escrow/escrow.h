@@ -1,4 +1,4 @@
-// The one way by which room leaves the ledger. Others only propose, and this asserts the rule:
+// Room leaves the ledger through here, and money through Stakes. Others only propose. The rule is:
 //
 //   money that is claimed + what is held by scenario[s] + the lender's drawer[s]  <=  room[s]
 //

@@ -29,13 +29,9 @@ Allotments::Unsaved& Allotments::unsaved_of(AccountId id) {
     return unsaved_[office_.books.place_of(id)];
 }
 
-void Allotments::change(AccountId id, Allocation& allocation, Money amount) {
-    office_.commit(records::Allotted{.account = id, .amount = amount});
+void Allotments::allot(AccountId id, Allocation& allocation, Money amount, const Fit& fit) {
+    stakes_.allot(id, amount, fit);
     allocation.allotted += amount;
-}
-
-void Allotments::allot(AccountId id, Allocation& allocation, Money amount) {
-    change(id, allocation, amount);
     unsaved_of(id).due += amount;
     deposits_.push_back({.account = id, .amount = amount});
 }
@@ -47,7 +43,8 @@ Money Allotments::take_back(AccountId id, Allocation& allocation, Money most) {
     unsaved.due -= taken;
     unsaved.withdrawn += taken;
     if (taken < most) taken += till_->take(id, most - taken);
-    if (taken != Money{}) change(id, allocation, Money{} - taken);
+    if (taken != Money{}) stakes_.unallot(id, taken);
+    allocation.allotted -= taken;
     return taken;
 }
 
@@ -57,9 +54,9 @@ std::optional<Loan> Allotments::next_loan() {
 }
 
 std::optional<Seat> Allotments::book(const Loan& loan, Allocation& allocation) {
-    change(loan.account, allocation, Money{} - loan.amount);
+    allocation.allotted -= loan.amount;
     const std::optional<Seat> seat = office_.books.seat_of(loan.incarnation);
-    if (seat) office_.commit(records::Granted{loan.account, *seat, loan.amount});
+    stakes_.unallot(loan.account, loan.amount, seat);
     return seat;
 }
 
@@ -74,9 +71,9 @@ bool Allotments::hear_heirs() {
 }
 
 void Allotments::settle_inheritance(AccountId id, const Allocation& allocation) {
-    const Money amount = allocation.allotted - office_.books.account(id).allotted;
+    const Money amount = office_.books.account(id).allotted - allocation.allotted;
     if (!all_have_spoken_ || amount == Money{}) return;
-    office_.commit(records::Allotted{.account = id, .amount = amount});
+    stakes_.unallot(id, amount);
 }
 
 void Allotments::on_appended() {

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "ledger/allocation/allocation.h"
+#include "ledger/escrow/stakes.h"
 #include "ledger/leases/sessions.h"
 #include "ledger/lending/lender.h"
 
@@ -27,7 +28,7 @@ public:
     // Most gateways can expect a loan within an order's deadline.
     [[nodiscard]] bool are_quick(Instant now) const;
 
-    void allot(AccountId id, Allocation& allocation, Money amount);
+    void allot(AccountId id, Allocation& allocation, Money amount, const Fit& fit);
     // It needs no round trip. The result is less than `most` if the rest has been lent.
     Money take_back(AccountId id, Allocation& allocation, Money most);
     // The next loan that has been made. The caller passes it to book().
@@ -56,9 +57,9 @@ private:
     };
 
     Unsaved& unsaved_of(AccountId id);
-    void change(AccountId id, Allocation& allocation, Money amount);
 
     Office& office_;
+    Stakes stakes_{office_};
     const Sessions& sessions_;
     Till* till_;
     const bool spins_;
