@@ -29,3 +29,18 @@ An order that a gateway or an adapter rejects is in no venue's history, and woul
 
 They are threads of the driver, so that their notes outlive every fault with no file between. They use the product's codec but not its session layer, whose mistakes would then be made at both ends.
 A resend writes each message again from a few bytes, as 500,000 orders/s would need 300 MB of text each second.
+
+Alone against each other, with a million orders on a busy machine, the client takes 2.4 us of CPU for each and the venue 4.9 to 5.1 us, the kernel's part included. So four of each carry 500,000 orders/s.
+
+## The first run
+
+One run each of 6 s of `peak`, with one gateway at 33,000 orders/s, on 32 quiet cores. The gateway and the adapter were still being rebuilt.
+
+| p50; p99, in us | echo | answer | to the venue |
+| --- | --- | --- | --- |
+| binary, simulated exchange | 15; 32 | 20; 59 | 655; 1,303 |
+| FIX at both ends | 17; 39 | 39; 1,434 | 4,112; 16,515 |
+| the same with TLS | 23; 52 | 61; 1,876 | 4,227; 12,190 |
+
+No run with 125,000 orders/s or more for each adapter had ended after 55 s. The plan then gave an adapter one core and a gateway two, though each has one more thread for its journal. Spare cores now go to those.
+What that gains was not measured alone.

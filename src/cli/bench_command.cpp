@@ -130,7 +130,8 @@ void add_ways_flags(CLI::App& command, bench::WaysOptions& options) {
         ->excludes("--waiting");
     add_choice(command, "--venue", options.has_venues, std::map<std::string, bool>{{"fix", true}},
                "Make each exchange an adapter to a FIX venue")
-        ->excludes("--hosts");
+        ->excludes("--hosts")
+        ->excludes("--exchange-cores");
     command.add_flag("--tls", options.tls, "Encrypt the sockets of --via and --venue");
     command
         .add_flag("--failover", options.fails_over,

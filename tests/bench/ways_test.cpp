@@ -1,8 +1,39 @@
 // Runs through real sockets, standalone gateways and adapters.
+#include <numeric>
+
 #include "bench/fixture.h"
+#include "bench/layout.h"
 
 namespace headroom::bench {
 namespace {
+
+// How many each gateway and each adapter get. No two parts may share one.
+std::pair<std::size_t, std::size_t> cores_of_32(std::uint32_t gateways, std::uint32_t adapters) {
+    std::vector<int> cpus(32);
+    std::iota(cpus.begin(), cpus.end(), 0);
+    config::ClusterFile file;
+    file.settings.topology.gateways = gateways;
+    file.settings.topology.exchanges = adapters;
+    CoreWishes wishes = with_needs({}, file);
+    CorePlan plan = plan_cores(cpus, std::vector<std::uint64_t>(gateways), wishes);
+    const WaysPlan ways = plan_ways({outside::Protocol::fix, true}, file, wishes, plan);
+    place_on_cores(file, wishes, plan);
+    std::vector<std::vector<int>> parts{ways.client_cpu,     ways.venue_cpu,
+                                        plan.service_cpus,   file.cpus["lender"],
+                                        file.cpus["leader"], file.cpus["keeper"]};
+    for (const auto& [name, placement] : file.placements) parts.push_back(placement.cpus);
+    std::vector<int> given;
+    for (const auto& part : parts) given.insert(given.end(), part.begin(), part.end());
+    std::ranges::sort(given);
+    EXPECT_EQ(given, cpus);
+    return {file.cpus_of("gateway:0").size(), file.cpus_of("exchange:0").size()};
+}
+
+TEST(WaysCores, SpareOnesGoToAdaptersAndThenToGateways) {
+    EXPECT_THAT(cores_of_32(1, 1), testing::Pair(3, 2));
+    EXPECT_THAT(cores_of_32(4, 4), testing::Pair(2, 2));
+    EXPECT_THAT(cores_of_32(6, 4), testing::Pair(2, 1));
+}
 
 class BenchVia : public Bench, public testing::WithParamInterface<const char*> {};
 

@@ -7,6 +7,7 @@ namespace {
 
 // For the centre and the risk runs.
 constexpr std::size_t cores_left_min = 6;
+constexpr std::size_t cores_left_to_spare = 2;
 // With the agents on their gateways' cores, only risk runs and etcd share these.
 constexpr std::uint32_t shared_cores = 3;
 
@@ -34,19 +35,31 @@ WaysPlan plan_ways(const WaysOptions& options, config::ClusterFile& file, CoreWi
         plan.check_cores = 0;
         plan.waiting = Waiting::sleep;
     }
-    if (!options.is_used() || free.size() < 3 * gateways + 2 * venues + cores_left_min) return ways;
+    std::size_t needed = 3 * gateways + 2 * venues + cores_left_min;
+    if (!options.is_used() || free.size() < needed) return ways;
+    // For the threads that write their journals, which would wait behind one that spins.
+    const auto one_more_each = [&](std::size_t nodes) {
+        if (free.size() < needed + nodes + cores_left_to_spare) return 0;
+        needed += nodes;
+        return 1;
+    };
+    const std::size_t adapter_cores = 1 + one_more_each(venues);
+    const std::size_t gateway_cores = 2 + one_more_each(gateways);
 
+    for (std::uint32_t index = 0; index < venues; ++index) {
+        file.placements[node_name({Role::exchange, index})].cpus = take(free, adapter_cores);
+    }
     for (std::uint32_t index = 0; index < gateways; ++index) {
-        const std::vector<int> own = take(free, 2);
+        const std::vector<int> own = take(free, gateway_cores);
         file.placements[node_name({Role::gateway, index})].cpus = own;
         plan.check_cpu[index] = own.front();
     }
     ways = {take(free, gateways), take(free, venues)};
-    wishes.exchange_cores = std::max(wishes.exchange_cores, venues);
+    if (venues != 0) wishes.exchange_cores = 0;
     if (options.via) {
         file.gateway_spin = true;
         plan.waiting = Waiting::spin;
-        plan.check_cores = 2 * gateways;
+        plan.check_cores = gateway_cores * gateways;
         plan.shared_cores_min = shared_cores;
         plan.risk_cores = std::min(plan.risk_cores, shared_cores);
     }
