@@ -476,7 +476,7 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     }
     lifecycle_.answer(ticket, answer, figures);
     if (answer.verdict == Verdict::approve) {
-        live_[answer.token.serial] = ticket.number;
+        live_[answer.token.serial] = {&ticket, ticket.number};
         ++live_count_;
         switchboard_.set_note(answer.token, ticket.number);
         if (!ticket.replacing) pass_on(ticket, answer.token.serial, std::nullopt);
@@ -500,15 +500,18 @@ void Blotter::on_acknowledged(std::uint64_t serial) {
 }
 
 void Blotter::on_report(const Report& report) {
-    const std::uint64_t* live = live_.find(report.token.serial);
+    const auto* live = live_.find(report.token.serial);
     if (live == nullptr && !report.is_trade()) return;
-    Ticket* ticket = store_.find(live != nullptr ? *live : switchboard_.note_of(report.token));
+    Ticket* ticket =
+        live != nullptr && live->first->number == live->second
+            ? live->first
+            : store_.find(live != nullptr ? live->second : switchboard_.note_of(report.token));
     if (ticket != nullptr) pass_on(*ticket, report.token.serial, report);
 }
 
 void Blotter::pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<Report>& report) {
     ticket.awaited_serial = std::max(ticket.awaited_serial, serial);
-    const Event event{serial, ticket.number, report, ticket.awaited_serial};
+    const Event event{serial, &ticket, ticket.number, report, ticket.awaited_serial};
     event.awaited_serial <= serial_saved_ ? due_.push_back(event) : held_.push_back(event);
 }
 
@@ -524,7 +527,8 @@ bool Blotter::on_turn() {
 }
 
 void Blotter::apply(const Event& event) {
-    Ticket* found = store_.find(event.ticket);
+    fetch_ahead(due_);
+    Ticket* found = event.ticket->number == event.number ? event.ticket : store_.find(event.number);
     if (found == nullptr) return;  // A fill came just as its ended order was forgotten.
     Ticket& ticket = *found;
     if (!event.report) return lifecycle_.accept(ticket);

@@ -38,7 +38,8 @@ public:
 private:
     struct Event {
         std::uint64_t serial = 0;
-        std::uint64_t ticket = 0;
+        Ticket* ticket = nullptr;  // Unless it has another number by now.
+        std::uint64_t number = 0;
         std::optional<Report> report;  // Empty for the approval itself.
         std::uint64_t awaited_serial = 0;
     };
@@ -91,7 +92,7 @@ private:
     Ticket* checking_ = nullptr;  // Its answer has not come yet, but mostly does at once.
     std::map<std::uint64_t, std::uint64_t> unanswered_;  // Other such tickets, by sequence.
     std::set<std::uint64_t> wanting_room_;               // The sequences that have tag 20003.
-    SplitMap<std::uint64_t> live_;                       // Tickets by serial.
+    SplitMap<std::pair<Ticket*, std::uint64_t>> live_;   // Tickets by serial.
     std::size_t live_count_ = 0;
     // Nothing that presumes an approval is passed on before the approval is saved. One order never
     // waits for another.

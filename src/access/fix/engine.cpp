@@ -349,9 +349,16 @@ void Engine::write(Sequence sequence, const std::string& text) {
 }
 
 void Engine::on_delivered(std::uint64_t bytes) {
-    for (; !undelivered_.empty() && undelivered_.front().end <= bytes; undelivered_.pop_front()) {
-        store_.note_told(undelivered_.front().sequence);
-        if (undelivered_.front().sequence == logon_sequence_) logon_delivered_at_ = now_;
+    const auto has_more = [&] {
+        return !undelivered_.empty() && undelivered_.front().end <= bytes;
+    };
+    while (has_more()) {
+        const Sequence first = undelivered_.front().sequence;
+        Sequence end = first;
+        for (; has_more() && undelivered_.front().sequence == end; advance(end))
+            undelivered_.pop_front();
+        store_.note_told(first, end);
+        if (first <= logon_sequence_ && logon_sequence_ < end) logon_delivered_at_ = now_;
     }
 }
 

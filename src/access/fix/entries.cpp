@@ -1,8 +1,6 @@
 #include "fix/entries.h"
 
-#include <zstd.h>
-
-#include <memory>
+#include <lz4.h>
 
 #include "base/invariant.h"
 #include "fix_codec/codec.h"
@@ -13,7 +11,6 @@ namespace {
 
 constexpr std::uint8_t format = 5;  // Up to 4, a session was a file.
 constexpr std::size_t header_bytes = sizeof(journal::BatchPart);
-constexpr int compression_level = -1;
 
 }  // namespace
 
@@ -36,16 +33,16 @@ void Entry::end_batch() { plain[offsetof(journal::BatchPart, ends)] = 1; }
 
 Bytes Entry::pack() {
     if (!packed.empty()) return packed;
-    thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(
-        ZSTD_createCCtx(), ZSTD_freeCCtx);
-    thread_local Buffer room;
-    const Bytes records = this->records();
-    room.resize(std::max(room.size(), ZSTD_compressBound(records.size())));
-    const std::size_t size = ZSTD_compressCCtx(context.get(), room.data(), room.size(),
-                                               records.data(), records.size(), compression_level);
-    INVARIANT(ZSTD_isError(size) == 0);
-    packed.reserve(header_bytes + size);
+    thread_local std::string room;
+    const std::string_view text = text_in(records());
+    const auto plain_size = static_cast<std::int32_t>(text.size());
+    const int bound = LZ4_compressBound(plain_size);
+    room.resize(std::max<std::size_t>(room.size(), bound));
+    const int size = LZ4_compress_default(text.data(), room.data(), plain_size, bound);
+    INVARIANT(size > 0);
+    packed.reserve(header_bytes + sizeof plain_size + size);
     wire::put_bytes(packed, plain.data(), header_bytes);
+    wire::put(packed, plain_size);
     wire::put_bytes(packed, room.data(), size);
     return packed;
 }
@@ -55,14 +52,12 @@ Result<> unpack(Bytes packed, Buffer& plain) {
     if (!wire::take(packed, part) || part.format != format) {
         return failure("its journal has format {}, which this release can't read", part.format);
     }
-    thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(
-        ZSTD_createDCtx(), ZSTD_freeDCtx);
-    const std::uint64_t size = ZSTD_getFrameContentSize(packed.data(), packed.size());
-    if (size <= journal::entry_bytes_max) {
+    if (std::uint32_t size = 0; wire::take(packed, size) && size <= journal::entry_bytes_max) {
         plain.resize(header_bytes + size);
         std::memcpy(plain.data(), &part, header_bytes);
-        if (ZSTD_decompressDCtx(context.get(), plain.data() + header_bytes, size, packed.data(),
-                                packed.size()) == size) {
+        char* const to = reinterpret_cast<char*>(plain.data()) + header_bytes;
+        if (LZ4_decompress_safe(text_in(packed).data(), to, int(packed.size()), int(size)) ==
+            int(size)) {
             return {};
         }
     }

@@ -1,6 +1,6 @@
 // The entries of a session's two journals, and the records in them.
 //
-//   entry:  | journal::BatchPart | compressed: | size, kind, record | size, kind, record | ... | |
+//   entry:  | journal::BatchPart | size | in LZ4: | size, kind, record | ... | |
 #pragma once
 
 #include <functional>

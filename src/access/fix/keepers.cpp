@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <boost/lockfree/spsc_queue.hpp>
 #include <thread>
 
 #include "journal/reader.h"
@@ -13,13 +14,26 @@ namespace {
 using State = SessionJournal::State;
 
 constexpr Duration tick_every = 5ms;
+// Waking a thread takes the check's as long as an order does. So for a while after each entry this
+// one looks for the next by itself.
+constexpr Duration look_every = 60us;
+constexpr Duration looks_for = 2ms;
 
 struct Shared {
     std::atomic<State> state{State::taking};
     std::atomic<journal::Index> saved{0};
     std::vector<Buffer> earlier;            // It passes to the check's thread with State::held.
     std::optional<journal::Tenure> tenure;  // The other thread's.
+    Instant looks_until;                    // That one's too.
+    std::atomic<bool> is_watched{false};
+    boost::lockfree::spsc_queue<std::shared_ptr<Entry>> entries{1024};
 };
+
+// Any store would take the line from the cache of the check's core.
+template <class Value>
+void publish(std::atomic<Value>& shared, Value value) {
+    if (shared.load() != value) shared.store(value);
+}
 
 class ThreadedJournal final : public SessionJournal {
 public:
@@ -36,16 +50,25 @@ public:
         return std::move(shared_->earlier);
     }
     void append(std::shared_ptr<Entry> entry) override {
-        loop_.post([shared = shared_, entry = std::move(entry)] {
-            shared->tenure->append(runtime::now(), entry->pack());
-        });
+        unqueued_.push_back(std::move(entry));
+        pass_on();
     }
-    [[nodiscard]] journal::Index saved() const override { return shared_->saved.load(); }
+    [[nodiscard]] journal::Index saved() const override {
+        if (!unqueued_.empty()) pass_on();
+        return shared_->saved.load();
+    }
     void drop_before(journal::Index entry) override {
         loop_.post([shared = shared_, entry] { shared->tenure->drop_before(entry); });
     }
 
 private:
+    void pass_on() const {
+        while (!unqueued_.empty() && shared_->entries.push(unqueued_.front()))
+            unqueued_.pop_front();
+        if (!shared_->is_watched.exchange(true)) loop_.wake();
+    }
+
+    mutable std::deque<std::shared_ptr<Entry>> unqueued_;
     runtime::Loop& loop_;
     std::shared_ptr<Shared> shared_;
 };
@@ -106,23 +129,35 @@ private:
         listed_.set_value(std::move(journals));
     }
 
+    // True if it is to look again soon.
+    static bool append_queued(Instant now, Shared& session) {
+        if (now >= session.looks_until) session.is_watched.exchange(false);
+        session.entries.consume_all([&](const std::shared_ptr<Entry>& entry) {
+            session.tenure->append(now, entry->pack());
+            session.looks_until = now + looks_for;
+            session.is_watched.store(true);
+        });
+        return now < session.looks_until;
+    }
+
     Instant on_tick(Instant now) override {
         if (lister_) advance_list(now);
         std::erase_if(sessions_, [](const auto& session) { return !session->tenure; });
+        Duration pause = tick_every;
         for (const auto& session : sessions_) {
             journal::Tenure& tenure = *session->tenure;
+            if (append_queued(now, *session)) pause = look_every;
             tenure.on_tick(now);
             if (tenure.state() == State::held) {
                 if (session->state.load() == State::taking)
                     session->earlier = tenure.take_earlier();
-                session->saved.store(tenure.saved());
+                publish(session->saved, tenure.saved());
             }
-            session->state.store(tenure.state());
+            publish(session->state, tenure.state());
         }
         for (const auto& sealer : sealers_) sealer->on_tick(now);
         std::erase_if(sealers_, [](const auto& sealer) { return sealer->done(); });
-        return sessions_.empty() && sealers_.empty() && !lister_ ? Instant::max()
-                                                                 : now + tick_every;
+        return sessions_.empty() && sealers_.empty() && !lister_ ? Instant::max() : now + pause;
     }
 
     const Settings settings_;

@@ -45,7 +45,7 @@ public:
         return std::nullopt;
     }
     virtual void note_resent(Sequence /*sequence*/) {}
-    virtual void note_told(Sequence /*sequence*/) {}
+    virtual void note_told(Sequence /*first*/, Sequence /*end*/) {}
     // The other side has shown that it lacks none of the unconfirmed messages before `sequence`.
     virtual void confirm_before(Sequence /*sequence*/) {}
     virtual void reset() { next_outgoing = next_incoming = 1; }

@@ -107,13 +107,18 @@ Outbox::Kept* Outbox::first_from(Sequence sequence) {
     if (recent_.empty() || sequence < recent_.front().head.sequence) {
         if (const auto old = older_.lower_bound(sequence); old != older_.end()) return &old->second;
     }
-    if (recent_.empty() || sequence > recent_.back().head.sequence) return nullptr;
-    // It is no further from the end than its number is, and mostly just so far.
+    const auto recent = recent_from(sequence);
+    return recent != recent_.end() ? &*recent : nullptr;
+}
+
+// It is no further from the end than its number is, and mostly just so far.
+std::deque<Outbox::Kept>::iterator Outbox::recent_from(Sequence sequence) {
+    if (recent_.empty() || sequence > recent_.back().head.sequence) return recent_.end();
     const auto first =
         recent_.end() - std::min(recent_.back().head.sequence - sequence + 1, std::ssize(recent_));
-    if (first->head.sequence >= sequence) return &*first;
-    return &*std::partition_point(first, recent_.end(),
-                                  [&](const Kept& kept) { return kept.head.sequence < sequence; });
+    if (first->head.sequence >= sequence) return first;
+    return std::partition_point(first, recent_.end(),
+                                [&](const Kept& kept) { return kept.head.sequence < sequence; });
 }
 
 std::optional<Outbox::Message> Outbox::first_kept_from(Sequence sequence) {
@@ -132,42 +137,35 @@ std::optional<Outbox::Message> Outbox::first_kept_from(Sequence sequence) {
                    kept->head.sent_ms * 1000};
 }
 
-void Outbox::note(Sequence sequence, Receipt receipt) {
-    Kept* kept = first_from(sequence);
-    if (kept == nullptr || kept->head.sequence != sequence) return;
-    kept->head.receipt = receipt;
-    if (receipt == Receipt::told && !older_.empty()) older_.erase(sequence);
-    if (sequence != unlogged_.end || receipt != unlogged_.receipt) {
-        append_receipts();
-        unlogged_ = {sequence, sequence, receipt};
-    }
-    ++unlogged_.end;
-}
-
-void Outbox::append_receipts() {
-    if (unlogged_.first != unlogged_.end) log_.append(Kind::receipts, bytes_of(unlogged_));
-    unlogged_.first = unlogged_.end;
+void Outbox::note(const Receipts& receipts) {
+    const auto old = older_.lower_bound(receipts.first);
+    auto recent = recent_from(receipts.first);
+    if (old == older_.end() && recent == recent_.end()) return;
+    log_.append(Kind::receipts, bytes_of(receipts));
+    if (receipts.receipt == Receipt::told) older_.erase(old, older_.lower_bound(receipts.end));
+    replay(receipts);
+    for (; recent != recent_.end() && recent->head.sequence < receipts.end; ++recent)
+        recent->head.receipt = receipts.receipt;
 }
 
 // One that only the annals had is now known to be lacking, and so must outlive a reset.
 void Outbox::note_resent(Sequence sequence) {
     const Kept* kept = first_from(sequence);
     if (kept != nullptr && kept->head.sequence == sequence)
-        return note(sequence, Receipt::unconfirmed);
+        return note({sequence, sequence + 1, Receipt::unconfirmed});
     const auto message = first_kept_from(sequence);
     if (!message || (!recent_.empty() && sequence > recent_.front().head.sequence)) return;
-    append_receipts();
     append(Kind::message, older_[sequence] = {{sequence, message->sent_us / 1000, message->type,
                                                Receipt::unconfirmed, true},
                                               texts_.add(message->fields)});
 }
 
-void Outbox::note_told(Sequence sequence) { note(sequence, Receipt::told); }
+void Outbox::note_told(Sequence first, Sequence end) { note({first, end}); }
 
 void Outbox::confirm_before(Sequence sequence) {
     for (const Kept* kept = first_from(0); kept != nullptr && kept->head.sequence < sequence;) {
         const MessageHead head = kept->head;
-        if (head.receipt == Receipt::unconfirmed) note_told(head.sequence);
+        if (head.receipt == Receipt::unconfirmed) note_told(head.sequence, head.sequence + 1);
         kept = first_from(head.sequence + 1);
     }
 }
@@ -188,7 +186,6 @@ void Outbox::reset() {
     Numbering::reset();
     recent_.clear();
     older_.clear();
-    unlogged_ = {};
     reserved_before_ = rewritten_before_ = counted_from_ = 0;
     reservations_.clear();
     log_.append(Kind::reset);
@@ -239,7 +236,6 @@ std::optional<Letter> Outbox::next_owed() const {
 }
 
 bool Outbox::tidy() {
-    append_receipts();
     if (recent_.size() <= recent_max || !annals_.is_ready()) return false;
     for (std::size_t count =
              std::min(tidied_per_turn + (recent_.size() - recent_max) / 16, 16 * tidied_per_turn);
@@ -260,7 +256,6 @@ bool Outbox::tidy() {
 }
 
 bool Outbox::rewrite() {
-    append_receipts();
     if (const Kept* kept = first_from(rewritten_before_)) {
         append(Kind::message, *kept);
         rewritten_before_ = kept->head.sequence + 1;

@@ -30,7 +30,7 @@ public:
     void keep(Sequence sequence, const Letter& letter, std::int64_t sent_us, bool leaves) override;
     [[nodiscard]] std::optional<Message> first_kept_from(Sequence sequence) override;
     void note_resent(Sequence sequence) override;
-    void note_told(Sequence sequence) override;
+    void note_told(Sequence first, Sequence end) override;
     void confirm_before(Sequence sequence) override;
     void reset() override;
     [[nodiscard]] bool can_resend_from(Sequence sequence) const {
@@ -55,7 +55,7 @@ public:
     [[nodiscard]] std::optional<Letter> next_owed() const;
 
     void on_tick(Instant now);
-    // Appends the receipts so far, and lets a few old messages go. True if more are due.
+    // Lets a few old messages go. True if more are due.
     bool tidy();
     // Each step appends one message again. True after the last.
     void begin_rewrite() { rewritten_before_ = 0; }
@@ -86,8 +86,8 @@ private:
     void replay_whole(Bytes record);
     void replay(const Receipts& receipts);
     Kept* first_from(Sequence sequence);
-    void note(Sequence sequence, Receipt receipt);
-    void append_receipts();
+    std::deque<Kept>::iterator recent_from(Sequence sequence);
+    void note(const Receipts& receipts);
     void append(Kind kind, const Kept& kept);
     Text flagged(const Text& fields);
 
@@ -99,7 +99,6 @@ private:
     std::deque<Kept> owed_;
     std::map<std::int64_t, Kept> replayed_owed_;
     std::int64_t next_place_ = 1;  // A place may be used again.
-    Receipts unlogged_;
     Era era_;
     Sequence reserved_before_ = 0;
     std::deque<Reservation> reservations_;

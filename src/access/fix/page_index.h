@@ -1,7 +1,7 @@
 // Finds the pages that may have a key, in eight bytes for each key.
 //
-// Pages come and go in order. So it is a row of tables that are each filled once, stay in the cache
-// meanwhile, never grow, and are dropped whole.
+// Pages come and go in order. So it is a row of tables that are each filled once,
+// never grow, and are dropped whole.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +9,8 @@
 #include <vector>
 
 #include <algorithm>
+
+#include "base/prefetch.h"
 
 namespace headroom::fix {
 
@@ -18,19 +20,22 @@ public:
     void add(std::uint64_t key, std::uint64_t page) {
         if (tables_.empty() || tables_.back().keys == cell_count / 2 ||
             page - tables_.back().first_page >= page_mask) {
+            place_all();
             tables_.push_back(
                 {.first_page = page, .cells = std::vector<std::uint32_t>(cell_count)});
         }
         Table& table = tables_.back();
         auto [place, mark] = hash_of(key);
-        while (table.cells[place] != 0) ++place;
-        table.cells[place] = mark | (page - table.first_page + 1);
+        prefetch_to_write(&table.cells[place]);
+        unplaced_.emplace_back(place, mark | (page - table.first_page + 1));
+        if (unplaced_.size() == 32) place_all();
         table.last_page = page;
         ++table.keys;
     }
 
     // Newest first.
-    [[nodiscard]] std::vector<std::uint64_t> find(std::uint64_t key) const {
+    [[nodiscard]] std::vector<std::uint64_t> find(std::uint64_t key) {
+        place_all();
         std::vector<std::uint64_t> pages;
         for (const Table& table : tables_) {
             for (auto [place, mark] = hash_of(key); table.cells[place] != 0; ++place) {
@@ -43,6 +48,7 @@ public:
     }
 
     void drop_before(std::uint64_t page) {
+        place_all();
         while (!tables_.empty() && tables_.front().last_page < page) tables_.pop_front();
     }
 
@@ -62,7 +68,16 @@ private:
         return {hash >> 48, hash >> 16 & ~page_mask};
     }
 
+    void place_all() {
+        for (auto [place, cell] : unplaced_) {
+            while (tables_.back().cells[place] != 0) ++place;
+            tables_.back().cells[place] = cell;
+        }
+        unplaced_.clear();
+    }
+
     std::deque<Table> tables_;
+    std::vector<std::pair<std::uint16_t, std::uint32_t>> unplaced_;  // Their lines are on the way.
 };
 
 }  // namespace headroom::fix

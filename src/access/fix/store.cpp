@@ -92,7 +92,8 @@ void Store::resume(const SessionName& name, Moment moment) {
     annals_.set_owner(wire::encode(*owner_));
     for (auto& [number, ticket] : std::exchange(replayed_, {})) {
         if (ticket.closed() && expired(ticket.changed_ns)) continue;
-        if (tickets_.add(std::move(ticket)).closed()) closed_.push_back({number});
+        Ticket& added = tickets_.add(std::move(ticket));
+        if (added.closed()) closed_.push_back({&added, number});
     }
     outbox_.reserve();
     rewrite_at_ns_ = counters_.clock_ns + rewritten_every.count();
@@ -141,7 +142,7 @@ Ticket* Store::recall(Bytes record) {
     if (!stored || expired(stored->changed_ns)) return nullptr;
     Ticket& ticket = tickets_.add(std::move(*stored));
     ticket.is_in_annals = true;
-    closed_.push_back({ticket.number});
+    closed_.push_back({&ticket, ticket.number});
     return &ticket;
 }
 
@@ -185,7 +186,8 @@ void Store::append(Ticket& ticket, bool whole) {
     if (!ticket.closed()) return;
     ticket.of_account.unlink();
     ticket.of_instrument.unlink();
-    closed_.push_back({ticket.number, ticket.logged_to, closed_records_.add(text_in(record))});
+    closed_.push_back(
+        {&ticket, ticket.number, ticket.logged_to, closed_records_.add(text_in(record))});
 }
 
 // True if more are due.
@@ -194,8 +196,11 @@ bool Store::move_closed() {
     for (std::size_t count = std::min(moved_per_turn + closed_.size() / 64, 16 * moved_per_turn);
          count > 0; --count, closed_.pop_front()) {
         if (closed_.empty() || closed_.front().logged_to > log_.saved()) return false;
-        Ticket* ticket = tickets_.find(closed_.front().number);
-        if (ticket == nullptr || ticket->logged_to != closed_.front().logged_to) continue;
+        fetch_ahead(closed_);
+        Ticket* ticket = closed_.front().ticket;
+        if (ticket->number != closed_.front().number ||
+            ticket->logged_to != closed_.front().logged_to)
+            continue;
         const Bytes made = bytes_of(closed_.front().record.view);
         if (!ticket->is_in_annals)
             annals_.add(*ticket, made.empty() ? record_of(*ticket, true, record_) : made);

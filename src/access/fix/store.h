@@ -105,6 +105,7 @@ private:
         std::int64_t clock_offset_ns = 0;  // What to add to the holder's elapsed time.
     };
     struct Closed {
+        Ticket* ticket = nullptr;  // Unless it has another number by now.
         std::uint64_t number = 0;
         SessionLog::Position logged_to = 0;
         Text record;  // If this holder has made it.

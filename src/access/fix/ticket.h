@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "fix_codec/codec.h"
 #include "fix_codec/tags.h"
 #include "headroom/types.h"
@@ -100,5 +101,22 @@ struct Ticket : StoredTicket {
     Hook of_account;
     Hook of_instrument;
 };
+
+// A ticket has left the cache by the time of its next event. Call this before each item of a queue
+// is taken, and it fetches those of the next ones.
+[[gnu::always_inline]] inline void fetch_ahead(const auto& queue) {
+    constexpr std::size_t line_bytes = 64;
+    if (queue.size() < 3) return;
+    const auto* later = reinterpret_cast<const char*>(queue[2].ticket);
+#pragma GCC unroll 16
+    for (std::size_t at = 0; at < sizeof(Ticket) + line_bytes - 1; at += line_bytes)
+        prefetch_to_write(later + std::min(at, sizeof(Ticket) - 1));
+    const Ticket& next = *queue[1].ticket;
+    prefetch_to_write(&next.legs.back());
+    prefetch_to_write(&next.legs.back().price);
+    prefetch_to_write(next.names.data());
+    prefetch_to_write(next.terms.data());
+    prefetch_to_write(next.terms.data() + next.terms.size());
+}
 
 }  // namespace headroom::fix
