@@ -175,7 +175,6 @@ void Blotter::on_new_order(const Incoming& message) {
         return lifecycle_.deny(ticket, Reason::gateway_down,
                                text_of(Reason::gateway_down) + never_left);
     }
-    if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, ticket.number);
     check(ticket, instruction);
 }
 
@@ -449,6 +448,7 @@ void Blotter::check(Ticket& ticket, Instruction& instruction) {
     ticket.has_instrument = true;
     checking_ = &ticket;
     open_.add(ticket);
+    if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, ticket.number);
     if (instruction.wants_room) wanting_room_.insert(sequence_);
     switchboard_.submit(permit_, order, instruction.patience, &instruction.labels);
     if (std::exchange(checking_, nullptr) != nullptr) {
@@ -545,6 +545,7 @@ void Blotter::retire(std::uint64_t serial) {
 
 void Blotter::retire_if_closed(const Ticket& ticket) {
     if (!ticket.closed()) return;
+    if (ticket.expires_us != 0) expiries_.erase({ticket.expires_us, ticket.number});
     for (const Leg& leg : ticket.legs) {
         if (!switchboard_.is_foreign(leg.token)) retire(leg.token.serial);
     }

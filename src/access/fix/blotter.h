@@ -99,7 +99,7 @@ private:
     std::vector<Event> held_;
     std::deque<Event> due_;
     OpenTickets open_;
-    std::multimap<std::int64_t, std::uint64_t> expiries_;  // Tickets by ExpireTime.
+    std::set<std::pair<std::int64_t, std::uint64_t>> expiries_;  // Tickets by ExpireTime.
 };
 
 }  // namespace headroom::fix

@@ -7,7 +7,7 @@ namespace {
 // An idle session's clock is saved only then, so a reboot sets it back by no more.
 constexpr Duration rewritten_every = std::chrono::minutes(15);
 // A successor reads up to so much more than it needs to.
-constexpr SessionLog::Position growth_before_rewrite_min = 48 << 20;
+constexpr SessionLog::Position growth_before_rewrite_min = 24 << 20;
 // And twice what else was appended in that turn, so that it ends under any load.
 constexpr SessionLog::Position rewritten_per_turn = 4 << 10;
 // A rewrite keeps no more than this ahead of the keepers, as new orders' tickets queue behind it.

@@ -77,6 +77,7 @@ const std::string Incoming::missing;
 std::uint8_t checksum_of(std::string_view bytes) {
     using Lanes [[gnu::vector_size(16)]] = std::uint8_t;
     Lanes sums{};
+#pragma GCC unroll 4
     for (; bytes.size() >= sizeof sums; bytes.remove_prefix(sizeof sums)) {
         Lanes next;
         std::memcpy(&next, bytes.data(), sizeof next);

@@ -18,7 +18,8 @@ struct Sizes {
 
 std::optional<Sizes> announced(std::string_view in) {
     constexpr std::size_t length_digits_max = 10;  // Some engines pad the length with zeros.
-    for (std::size_t at = 0; at < std::min(in.size(), start.size()); ++at) {
+    const bool is_ours = in.starts_with("8=FIX.4.4\0019=");
+    for (std::size_t at = 0; !is_ours && at < std::min(in.size(), start.size()); ++at) {
         if (start[at] != '?' && in[at] != start[at]) return std::nullopt;
     }
     std::size_t body = 0;
