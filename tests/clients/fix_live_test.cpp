@@ -220,6 +220,10 @@ TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {
         {'R', "131=x|"},
         {'0', "-1=x|"},
         {'1', "112=x|"}};
+    rig.log_on();
+    rig.crash();
+    rig.start(102);
+    rig.sequence = 0;
     list_a_call(rig);
     rig.log_on("141=Y|");
     for (const auto& [type, fields] : requests) rig.send(type, fields);
@@ -237,7 +241,8 @@ TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {
     std::set<std::string> types;
     const auto messages = rig.received();
     for (const FixRig::Message& message : messages) types.insert(message.at(tag::msg_type));
-    EXPECT_THAT(types, testing::ElementsAre("0", "1", "2", "3", "4", "5", "8", "9", "A", "j", "r"));
+    EXPECT_THAT(types,
+                testing::ElementsAre("0", "1", "2", "3", "4", "5", "8", "9", "A", "B", "j", "r"));
     EXPECT_EQ(validate_fix(rig.transcript, dictionary),
               std::vector<std::string>(messages.size(), "valid"));
 }

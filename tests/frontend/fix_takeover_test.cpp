@@ -56,14 +56,14 @@ TEST_F(FixTakeover, AnAnswerWaitsForNoSync) {
     keepers.holds_syncs = true;
     backend->acknowledge();
     backend->report(2, ReportKind::fill, 4);
-    EXPECT_THAT(replies(), IsEmpty());
+    EXPECT_THAT(replies(), ElementsAre("8 fills 0 0"));
     send('D', "11=a|" + terms);
     send('D', "11=big|1=A0|55=XYZ|54=1|40=1|38=5000|");
     send('G', "11=b|41=rests|" + terms);
     send('G', "11=c|41=fills|" + terms);
     EXPECT_THAT(replies(), ElementsAre("8 a A A", "8 big 8 8", "8 b E E"));
     finish_syncs();
-    EXPECT_THAT(replies(), ElementsAre("8 fills 0 0", "8 fills F 1", "8 c E E"))
+    EXPECT_THAT(replies(), ElementsAre("8 fills F 1", "8 c E E"))
         << "but none overtakes a report of its own order";
 }
 
@@ -78,6 +78,21 @@ TEST_F(FixTakeover, NoOrderLeavesBeforeItsClOrdIdIsSaved) {
     keepers.save();
     run();
     EXPECT_TRUE(has_left(backend->checked.at(1)));
+}
+
+TEST_F(FixTakeover, NewWaitsOnlyForItsTicketAndComesAgainFlaggedAndUnderItsExecId) {
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    backend->acknowledge();
+    EXPECT_THAT(replies(), ElementsAre("8 a A A"));
+    keepers.save();
+    EXPECT_THAT(replies(), ElementsAre("8 a 0 0"));
+    const std::string exec_id = last[17];
+    const OrderId id = backend->checked.at(0).id;
+    lose_the_machine();
+    log_on();
+    backend->records[id] = {Fate::approved, true, {}, 10};
+    EXPECT_THAT(replies({150, 97, 17}), ElementsAre("A", "8 0 Y " + exec_id));
 }
 
 TEST_F(FixTakeover, NoCancelWaitsForTheKeepers) {

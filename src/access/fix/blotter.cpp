@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t name_bytes_max = 64;
 constexpr std::size_t names_per_ticket_max = 256;
-constexpr std::size_t events_per_turn = 8;
+constexpr std::size_t events_per_turn = 24;
 constexpr std::size_t backlog_per_extra_event = 16;
 
 const char* const still_in_doubt = "the order's outcome is not known yet, and will follow";
@@ -511,7 +511,12 @@ void Blotter::on_report(const Report& report) {
 
 void Blotter::pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<Report>& report) {
     ticket.awaited_serial = std::max(ticket.awaited_serial, serial);
-    const Event event{serial, &ticket, ticket.number, report, ticket.awaited_serial};
+    const Event event{serial,
+                      &ticket,
+                      ticket.number,
+                      report,
+                      ticket.awaited_serial,
+                      report ? 0 : ticket.logged_to};
     event.awaited_serial <= serial_saved_ ? due_.push_back(event) : held_.push_back(event);
 }
 
@@ -519,11 +524,13 @@ void Blotter::pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<
 // share grows with the backlog, so it keeps up with any flow.
 bool Blotter::on_turn() {
     departures_.let_saved_leave();
-    if (due_.empty()) return false;
     const std::size_t share =
         std::min(events_per_turn + due_.size() / backlog_per_extra_event, due_.size());
-    for (std::size_t count = 0; count < share; ++count, due_.pop_front()) apply(due_.front());
-    return true;
+    std::size_t count = 0;
+    for (; count < share && due_.front().needs <= store_.log().saved(); ++count, due_.pop_front()) {
+        apply(due_.front());
+    }
+    return count != 0;
 }
 
 void Blotter::apply(const Event& event) {

@@ -42,6 +42,7 @@ private:
         std::uint64_t number = 0;
         std::optional<Report> report;  // Empty for the approval itself.
         std::uint64_t awaited_serial = 0;
+        SessionLog::Position needs = 0;
     };
 
     // For a request that is turned away unchecked. It does nothing unless that is an order or

@@ -125,10 +125,11 @@ void Lifecycle::answer(Ticket& ticket, const Answer& answer, const std::string& 
     if (answer.verdict == Verdict::approve) {
         ticket.legs.back().token = answer.token;
         note_worst_price(ticket, ticket.legs.back(), answer.worst_price);
-        if (!ticket.replacing) ticket.status = Status::pending_new;
-        return announce(ticket,
-                        ticket.replacing ? ExecType::pending_replace : ExecType::pending_new, {},
-                        News::answer);
+        if (ticket.replacing) return announce(ticket, ExecType::pending_replace, {}, News::answer);
+        ticket.status = Status::pending_new;
+        const std::uint64_t exec_id = store_.next_exec_id();
+        ticket.new_exec_id = store_.next_exec_id();
+        return announce(ticket, ExecType::pending_new, {exec_id}, News::answer);
     }
     std::string text = text_of(answer.reason) + figures;
     if (answer.retry_after_us != 0) text += fmt::format("; retry in {} us", answer.retry_after_us);
@@ -148,9 +149,16 @@ void Lifecycle::reject(Ticket& ticket, Reason reason, std::string text, News new
 }
 
 void Lifecycle::accept(Ticket& ticket) {
+    if (ticket.status != Status::pending_new) return;
+    ticket.status = Status::open;
+    announce(ticket, ExecType::accepted, {std::exchange(ticket.new_exec_id, 0)}, News::answer);
+}
+
+void Lifecycle::accept_orphan(Ticket& ticket) {
     if (ticket.status != Status::pending_new && ticket.status != Status::unanswered) return;
     ticket.status = Status::open;
-    announce(ticket, ExecType::accepted);
+    const std::uint64_t exec_id = std::exchange(ticket.new_exec_id, 0);
+    announce(ticket, ExecType::accepted, {.exec_id = exec_id, .may_be_repeat = exec_id != 0});
 }
 
 void Lifecycle::begin_cancel(Ticket& ticket, const std::string& name) {
@@ -195,7 +203,7 @@ void Lifecycle::recall_replacements(Ticket& ticket, const lookup::Reply& first_l
     if (forgotten == amends.end()) return;
 
     ticket.legs.front().token = first_leg.outcome.answer.token;
-    accept(ticket);
+    accept_orphan(ticket);
     if (forgotten != amends.begin() && std::prev(forgotten)->id == ticket.legs.back().id) {
         ticket.legs.back().token = std::prev(forgotten)->token;
         replace(ticket);
@@ -225,7 +233,7 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
         if (std::exchange(ticket.legs.back().token, last.answer.token) == Token{}) {
             note_worst_price(ticket, ticket.legs.back(), last.answer.worst_price);
         }
-        accept(ticket);
+        accept_orphan(ticket);
         replace(ticket);
     }
     if (ticket.replacing && late != lookup::LateAnswer::awaited) refuse_lost_replace(ticket, legs);
@@ -239,7 +247,7 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
         note_worst_price(ticket, ticket.legs.front(), first.answer.worst_price);
         store_.save_whole(ticket);
     }
-    accept(ticket);
+    accept_orphan(ticket);
     if (apply_missed(ticket, legs) && !ticket.ended() && !has_resting(legs)) cancel(ticket);
 }
 

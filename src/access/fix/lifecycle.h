@@ -2,7 +2,8 @@
 // live events and what is learned from the records after a restart.
 //
 // An answer is sent at once, as a successor that lacks it can still say what is true: that its
-// order never left. All else about a ticket is owed until it is saved.
+// order never left. So is New, which a successor repeats under the same ExecID. All else about a
+// ticket is owed until it is saved.
 #pragma once
 
 #include <functional>
@@ -33,7 +34,7 @@ public:
     void answer(Ticket& ticket, const Answer& answer, const std::string& figures = {});
     // The answer to a new order that gets no check.
     void deny(Ticket& ticket, Reason reason, std::string text);
-    void accept(Ticket& ticket);  // Its approval is saved.
+    void accept(Ticket& ticket);  // Its approval is saved, and so is its ticket since.
     void begin_cancel(Ticket& ticket, const std::string& name);
     void refuse_cancel(Ticket& ticket, Objection objection, std::string text);
     void apply(Ticket& ticket, const Report& report);
@@ -53,6 +54,7 @@ private:
     void announce(Ticket& ticket, ExecType type, const Particulars& particulars = {},
                   News news = News::change);
     void reject(Ticket& ticket, Reason reason, std::string text, News news = News::change);
+    void accept_orphan(Ticket& ticket);
     bool apply_missed(Ticket& ticket, std::span<const lookup::Reply> legs);
     void fill(Ticket& ticket, Quantity quantity, Price price);
     void undo(Ticket& ticket, const Report& report);

@@ -260,9 +260,10 @@ void write_report(Ticket& ticket, ExecType type, const Particulars& particulars,
     if (ticket.terms.empty()) {
         describe_terms(ticket, body.clear());
         ticket.terms = body.text();
-    } else {
-        body.clear().add_fields(ticket.terms);
     }
+    body.clear();
+    if (particulars.may_be_repeat) body.add(tag::poss_resend, 'Y');
+    body.add_fields(ticket.terms);
     filled == 0 ? body.add(tag::avg_px, '0')
                 : body.add(tag::avg_px, price_near(value / static_cast<double>(filled)));
     body.add(tag::cl_ord_id, particulars.name.empty() ? name : particulars.name);

@@ -32,6 +32,7 @@ std::string text_of(Reason reason);  // Such as "block: no_headroom".
 // What an execution report has beyond its ticket, or in place of the ticket's own.
 struct Particulars {
     std::uint64_t exec_id = 0;
+    bool may_be_repeat = false;
     std::string_view name;
     std::string_view text;
     int reject_reason = 0;

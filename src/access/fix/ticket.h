@@ -66,12 +66,14 @@ struct StoredTicket {
     bool has_instrument = false;
     InstrumentId instrument{};
 
-    // No file has these four. How many reports of busts and corrections it has had, and the last.
+    // No file has these five. How many reports of busts and corrections it has had, and the last.
     std::uint64_t undoing_count = 0;
     std::vector<Report> undoings;
     // Once an order with no limit is approved: the one that the check gave it. As `handlings`.
     std::vector<Price> worst_prices;
     Token former_token;  // Its exchange still has it under this, after a late answer to an amend.
+    // Set aside at its approval, so that New needs no save of its own.
+    std::uint64_t new_exec_id = 0;
 
     [[nodiscard]] const Token& resting_token() const {
         return former_token != Token{} ? former_token : in_force().token;

@@ -23,12 +23,13 @@ std::optional<StoredTicket> decode_ticket(Bytes record) {
 // In a record, these follow its number, its names and its legs.
 auto usual_of(auto& ticket) {
     return std::tie(ticket.account, ticket.symbol, ticket.side, ticket.account_id,
-                    ticket.instrument, ticket.changed_ns, ticket.status, ticket.has_instrument);
+                    ticket.instrument, ticket.changed_ns, ticket.status, ticket.has_instrument,
+                    ticket.new_exec_id);
 }
 
 // These come last, unless they are all empty or zero.
 auto others_of(auto& ticket) {
-    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 27);
+    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 28);
     return std::tie(ticket.filled, ticket.value, ticket.executions, ticket.replacing,
                     ticket.cancel_name, ticket.text, ticket.listed, ticket.naming, ticket.handlings,
                     ticket.undone, ticket.undone_value, ticket.expires_us, ticket.undoing_count,

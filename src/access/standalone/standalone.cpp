@@ -97,7 +97,8 @@ fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t i
 Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const Trial& trial) {
     runtime::fill_standard_streams();
     const Descriptor stop = runtime::catch_stop_signals();
-    const auto agent_cpu = keep_first_cpu(own_cpus(file, node_name({Role::gateway, index})));
+    const std::vector<int> cpus = own_cpus(file, node_name({Role::gateway, index}));
+    const auto agent_cpu = keep_first_cpu(cpus);
     const auto clients = frontend::load_clients(file.clients_path());
     if (!clients) return tl::unexpected(clients.error());
     if (auto claimed = claim_gateways_folder(file, index); !claimed) return claimed;
@@ -121,7 +122,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const
     // It can take seconds, and the binary protocol need not wait for it.
     auto listing = std::async(std::launch::async, frontend::load_listings, file.reference_folder,
                               file.path.parent_path() / "listings.csv");
-    if (file.gateway_spin) runtime::warm_heap(warm_heap_bytes);
+    if (file.gateway_spin || !cpus.empty()) runtime::warm_heap(warm_heap_bytes);
     frontend::Switchboard switchboard(backend, clients->size());
     std::vector<frontend::Permit> permits;
     for (const frontend::Credentials& client : *clients) permits.emplace_back(client, backend);
