@@ -4,6 +4,7 @@
 #include "base/parse.h"
 #include "cli/command.h"
 #include "cli/version.h"
+#include "operate/fields.h"
 #include "runtime/handshake.h"
 #include "runtime/standard_streams.h"
 
@@ -45,9 +46,10 @@ void read_values_plainly(CLI::App& command) {
                 return value + " is not a decimal number";
             }
             if (!type.starts_with("INT") && !type.starts_with("UINT")) return {};
-            if (const auto whole = parse_number<std::uint64_t>(digits)) {
+            if (const auto whole =
+                    parse_number<std::uint64_t>(operate::ungrouped(std::string(digits)))) {
                 value = std::to_string(*whole);
-            } else if (const auto negative = parse_number<std::int64_t>(value);
+            } else if (const auto negative = parse_number<std::int64_t>(operate::ungrouped(value));
                        negative && type[0] == 'I') {
                 value = std::to_string(*negative);
             } else {

@@ -4,7 +4,6 @@
 #include "cli/command.h"
 #include "client/names.h"
 #include "frontend/local_client.h"
-#include "operate/fields.h"
 #include "protocol/exchange.h"
 #include "runtime/clock.h"
 #include "venue/script.h"
@@ -27,7 +26,7 @@ struct Arguments {
     std::string account;
     std::string symbol;
     bool has_symbol = false;
-    std::string quantity;
+    Quantity quantity = 0;
     std::string price;
     bool closes = false;
     bool short_sale = false;
@@ -177,9 +176,7 @@ Result<> read_handling(const Arguments& arguments, Order& order) {
 
 Result<int> send_order(const Errand& errand, Side side) {
     const Arguments& arguments = errand.arguments;
-    operate::Fields fields({{"quantity", arguments.quantity}});
-    Order order{.side = side, .quantity = fields.lots("quantity"), .closes = arguments.closes};
-    if (const auto lots = fields.finish(); !lots) return tl::unexpected(lots.error());
+    Order order{.side = side, .quantity = arguments.quantity, .closes = arguments.closes};
     if (arguments.short_sale) order.short_sale = ShortSale::short_sale;
     if (arguments.short_exempt) order.short_sale = ShortSale::exempt;
     if (arguments.fill != 0) order.venue_data = venue::fill_after(0, arguments.fill);

@@ -102,7 +102,7 @@ TEST_F(Examples, AnOrderByHand) {
     EXPECT_THAT(run("headroom order buy A007 ACME 0"), EndsWith("block: invalid_order\nexit 3\n"));
     EXPECT_THAT(run("headroom order buy A001 BOLT 1,000 --fill 1000 --patience-ms 1000"),
                 ContainsRegex("filled +1000 at"));
-    EXPECT_THAT(run("headroom order buy A007 ACME 1,5 2>&1"), HasSubstr("whole number, not '1,5'"));
+    EXPECT_THAT(run("headroom order buy A007 ACME 1,5 2>&1"), HasSubstr("1,5 is not a whole"));
     EXPECT_THAT(run("headroom order buy A007 NOPE 1 2>&1"), HasSubstr("no symbol \"NOPE\""));
 }
 

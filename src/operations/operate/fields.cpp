@@ -7,9 +7,7 @@
 #include "protocol/settings.h"
 
 namespace headroom::operate {
-namespace {
 
-// Only whole groups of three are taken, so that a decimal comma, as in 2,50 or 0,125, is an error.
 std::string ungrouped(const std::string& number) {
     static const std::regex mark(",| |\u00A0|\u202F");
     static const std::regex grouped(
@@ -18,8 +16,6 @@ std::string ungrouped(const std::string& number) {
     const bool is_grouped = number.size() <= length_max && std::regex_match(number, grouped);
     return is_grouped ? std::regex_replace(number, mark, "") : number;
 }
-
-}  // namespace
 
 std::string trimmed(std::string_view text) {
     for (std::size_t before = 0; std::exchange(before, text.size()) != text.size();) {

@@ -10,6 +10,10 @@ namespace headroom::operate {
 // Without the spaces around it, as come with a name that is pasted.
 std::string trimmed(std::string_view text);
 
+// Without the marks between its thousands. Only whole groups of three are taken, so that a decimal
+// comma, as in 2,50 or 0,125, stays and is an error.
+std::string ungrouped(const std::string& number);
+
 // Takes each field once. The first error sticks, as in csv::Reader.
 class Fields {
 public:

@@ -6,7 +6,7 @@ import headroom
 
 import firm
 from clients.binary_wire import token_name
-from clients.stopwatch import Stopwatch
+from clients.stopwatch import timed_check
 from clients.trader import venue_data
 
 
@@ -22,7 +22,6 @@ class EmbeddedLink:
         self.gateway = home
         self._trader = trader
         self._library = headroom.Gateway(plan["cluster_file"], home)
-        self._stopwatch = Stopwatch(headroom._native.library())
         self._approvals = {}  # By tag: the token and its quantity.
         self._tag_of_token = {}
         self._waiting = set()
@@ -45,8 +44,8 @@ class EmbeddedLink:
             if answer := self._library.submit(order, request["patience_us"] / 1e6):
                 self._on_answer(order, answer)
         else:
-            answer = self._library.check(order)
-            self._on_answer(order, answer, **self._stopwatch.reading)
+            answer, reading = timed_check(self._library, order)
+            self._on_answer(order, answer, **reading)
 
     def repeat(self, request):
         """The package numbers its own orders, so it can't repeat one."""
