@@ -117,10 +117,12 @@ float largest_of(std::size_t count, Value value) {
     });
 }
 
-// Calls step(s) for every scenario.
+// Calls step(s) for every scenario. It is copied, since a compiler can't tell that its stores leave
+// the caller's alone.
 template <class Step>
-void for_scenarios(Step step) {
+void for_scenarios(Step captured) {
     vectorised([&] {
+        const Step step = captured;
 #ifndef __clang__
 #pragma GCC ivdep
 #endif

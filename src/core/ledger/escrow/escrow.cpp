@@ -21,7 +21,8 @@ Slack ceiling_between(const model::Losses& least, const model::Losses& wanted) {
     const double per_step = 1.0 / ceiling.step;
     model::for_scenarios([per_step, &least, &wanted, &ceiling](std::size_t s) {
         const double needed = least[s] > 0 ? least[s] * per_step + 1 : 0;
-        ceiling.steps[s] = static_cast<int>(std::max(needed, wanted[s] * per_step + 1e-3));
+        const double steps = wanted[s] * per_step + 1e-3;
+        ceiling.steps[s] = static_cast<int>(needed > steps ? needed : steps);
     });
     return ceiling;
 }
