@@ -81,7 +81,8 @@ void Budgets::send_first_update(Instant now, Seat seat) {
 }
 
 // Neither stops nor the look can wait for a sync. But the look rests on books that are not saved,
-// so a stalled journal ends the words too. On a slow network they come late however often they go.
+// so a stalled journal ends the words too. On a slow network they come late however often they go,
+// and an idle gateway has little use for them.
 void Budgets::send_word(Instant now, Session& session) {
     const Duration grace = office_.settings.price_grace;
     const bool is_saved = office_.is_saved(office_.appended());
@@ -92,7 +93,8 @@ void Budgets::send_word(Instant now, Session& session) {
         return;
     }
     const bool vouches = is_saved || Sessions::held_for(now, session) < 2 * grace;
-    const Duration pace = session.asks_late ? grace / words_per_grace : Duration{};
+    const bool is_idle = now - session.traded_at > office_.settings.lease_term;
+    const Duration pace = session.asks_late || is_idle ? grace / words_per_grace : Duration{};
     const bool owes_look = vouches && session.worded != vouched_ && now - session.word_at >= pace;
     if (word_.bounds.empty() && !owes_look) return;
     if (vouches) session.worded = vouched_;

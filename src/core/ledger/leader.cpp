@@ -33,8 +33,12 @@ bool Leader::take(Instant now, NodeId from, Frame frame, Handler<Message> handle
     if (frame.type != Message::type) return false;
     std::uint32_t shard = 0;
     if (Bytes body = frame.body; wire::take(body, shard) && shard != office_.shard) return false;
-    return office_.host.dispatch<Message>(
-        frame, [&](const Message& message) { (this->*handler)(now, from, message); });
+    const auto handle = [&](const Message& message) { (this->*handler)(now, from, message); };
+    if constexpr (std::is_same_v<Message, BudgetReport>) {
+        return office_.host.dispatch(frame, report_, handle);
+    } else {
+        return office_.host.dispatch<Message>(frame, handle);
+    }
 }
 
 bool Leader::on_message(Instant now, NodeId from, Frame frame) {

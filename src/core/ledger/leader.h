@@ -73,6 +73,7 @@ private:
     std::deque<Views::Pass> passes_;
     std::optional<std::uint32_t> unannounced_node_;
     Instant work_due_;
+    BudgetReport report_;  // Kept for its memory.
 };
 
 }  // namespace headroom::ledger

@@ -111,6 +111,7 @@ void Sessions::on_report(Instant now, Seat seat, const BudgetReport& report) {
     ++session.reports;
     session.asks_late = report.asks_late != 0;
     session.heard_at = now;
+    if (!report.usage.empty()) session.traded_at = now;
     confirm(now, session, report.applied);
     if (report.lease_request != Instant{}) renew(now, session, report.lease_request);
 }

@@ -35,7 +35,8 @@ struct Session {
     std::uint64_t awaited_updates = 0;  // Once it has applied so many, no version is news to it.
     Instant heard_at;
     Instant sent_at;
-    FeedPlace marked;  // As in its last report.
+    Instant traded_at;  // When it last reported any use.
+    FeedPlace marked;   // As in its last report.
     Instant word_at;
     Vouched worded;                        // What it was last told.
     std::uint64_t updates_with_stops = 1;  // Up to the last that had any. The first has them all.
