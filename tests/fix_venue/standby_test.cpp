@@ -1,4 +1,4 @@
-// An adapter and its standby.
+// An adapter that sends before it saves, and its standby.
 #include "fix_venue/rig.h"
 
 namespace headroom::fix_venue {

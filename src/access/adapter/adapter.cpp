@@ -26,6 +26,7 @@ constexpr Duration reference_interval = 100ms;
 constexpr Duration unwritten_age_max = 1s;
 // While these are on their way the next one grows, so busy keepers get fewer and larger ones.
 constexpr std::size_t unsaved_batches_max = 8;
+constexpr std::size_t burst_requests = 64;
 constexpr Duration last_save_patience = 2s;
 // Peers keep a connection to a frozen predecessor until this process has called them.
 constexpr Duration greets_for = 3s;
@@ -147,11 +148,16 @@ public:
         };
         if (frame.type != runtime::Pong::type && !loop().dispatch<ExchangePing>(frame, on_ping) &&
             !loop().dispatch<ShardView>(frame, on_view)) {
-            give(now, from, frame);
+            give(std::max(now, ticked_at_), from, frame);
         }
+        // Or a backlog of orders would leave the venue's answers unread until it stopped reading
+        // too.
+        if (quick_ != nullptr && gate().departures().size() >= burst_requests)
+            on_tick(runtime::now());
     }
 
     Instant on_tick(Instant now) override {
+        ticked_at_ = now;
         if (is_stopping_) loop().stop();
         books_.poll();
         depart();
@@ -222,7 +228,9 @@ private:
     // News is gathered for a tick, as a batch costs more than an order.
     Instant step_due() {
         const bool writes = gate().has_news() && gate().unsaved_batches() < unsaved_batches_max;
-        return writes ? std::min(tick_due_, written_at_ + file_.settings.tick) : tick_due_;
+        const bool is_urgent = gate().has_waiting() && gate().unsaved_batches() == 0;
+        const Instant gathered = written_at_ + (is_urgent ? Duration{} : file_.settings.tick);
+        return writes ? std::min(tick_due_, gathered) : tick_due_;
     }
 
     void step(Instant now) {
@@ -296,6 +304,7 @@ private:
     std::vector<broker::Outgate::Departure> leaving_;
     runtime::OwnCore own_core_;
     bool is_readable_ = false;
+    Instant ticked_at_;
     Instant polled_at_;
     Instant tick_due_;
     Instant written_at_;

@@ -56,6 +56,7 @@ tl::unexpected<std::string> Line::last_failure() const {
 Result<> Line::read(runtime::ByteQueue& input) {
     const ssize_t count = stream_.receive(input, 64 << 10);
     has_ended_ = count == 0;
+    may_have_more_ = count >= 16 << 10;  // One record of TLS.
     if (has_ended_) return failure("it hung up");
     if (count < 0 && errno != EAGAIN) return last_failure();
     return {};

@@ -22,6 +22,8 @@ public:
     // Takes what it has sent from the front of `output`. The connection breaks unless an order is
     // delivered soon, while anything else may wait for a venue that reads slowly.
     Result<> write(runtime::ByteQueue& output, bool has_order);
+    // The last read took all that one may.
+    [[nodiscard]] bool may_have_more() const { return may_have_more_; }
     // The venue has closed it, and all that it wrote before has been read.
     [[nodiscard]] bool has_ended() const { return has_ended_; }
     // The kernel holds bytes that the venue has not acknowledged.
@@ -43,6 +45,7 @@ private:
     Instant order_sent_at_;
     bool is_connected_ = false;
     bool has_ended_ = false;
+    bool may_have_more_ = false;
 };
 
 }  // namespace headroom::fix_venue

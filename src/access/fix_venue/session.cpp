@@ -12,6 +12,7 @@ namespace tag = fix::tag;
 
 constexpr int username_tag = 553;
 constexpr Duration logon_patience = 10s;
+constexpr int reads_per_poll_max = 32;  // The answers to a gateway's largest batch.
 constexpr int logons_before_reset = 3;
 constexpr Duration pause_min = 250ms;
 constexpr Duration pause_max = 5s;
@@ -58,6 +59,9 @@ void Session::poll() {
     if (!broken_ && !has_called_) dial(now);
     if (!broken_ && has_called_) {
         read(now);
+        for (int count = 1; count < reads_per_poll_max && line_->may_have_more() && !broken_;
+             ++count)
+            read(now);
         engine_.tick(now);
         watch_gap(now);
         test(now);

@@ -7,14 +7,17 @@ namespace headroom::broker {
 OrderIds::Print OrderIds::print_of(std::string_view name) { return Trades::key_of(name); }
 
 bool OrderIds::add(std::uint64_t ticket, Print name) {
+    const SerialMap::Place place = places_.find(ticket);
+    if (place == SerialMap::none) return false;
     const std::uint64_t former = std::exchange(tickets_[name], ticket);
     if (former == ticket) return false;
     if (former != 0) {
-        auto& names = names_[former];
+        auto& names = names_[places_.find(former)];
         names.erase(std::ranges::find(names, name));
         touched_.note(former);
     }
-    names_[ticket].push_back(name);
+    if (place >= names_.size()) names_.resize(place + 1);
+    names_[place].push_back(name);
     touched_.note(ticket);
     return true;
 }
@@ -25,16 +28,17 @@ std::uint64_t OrderIds::find(std::string_view name) const {
 }
 
 std::span<const OrderIds::Print> OrderIds::names_of(std::uint64_t ticket) const {
-    const auto* found = names_.find(ticket);
-    return found == nullptr ? std::span<const Print>{} : std::span(found->data(), found->size());
+    const SerialMap::Place place = places_.find(ticket);
+    if (place >= names_.size()) return {};
+    return {names_[place].data(), names_[place].size()};
 }
 
 void OrderIds::forget(std::uint64_t ticket) {
-    for (const Print name : names_of(ticket)) {
-        tickets_.erase(name);
-        touched_.note(ticket);
-    }
-    names_.erase(ticket);
+    const std::span<const Print> names = names_of(ticket);
+    if (names.empty()) return;
+    for (const Print name : names) tickets_.erase(name);
+    names_[places_.find(ticket)].clear();
+    touched_.note(ticket);
 }
 
 void OrderIds::forget_all() {

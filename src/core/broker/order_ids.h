@@ -8,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/serial_map.h"
 #include "base/split_map.h"
 #include "base/units.h"
 #include "broker/touched.h"
@@ -29,8 +30,8 @@ public:
         std::vector<Ended> ended;
     };
 
-    // It notes the tickets whose names change.
-    explicit OrderIds(Touched& touched) : touched_(touched) {}
+    // Only a ticket with a place has names. It notes the tickets whose names change.
+    OrderIds(const SerialMap& places, Touched& touched) : places_(places), touched_(touched) {}
 
     static Print print_of(std::string_view name);
     // Any other ticket loses the name. False if this one had it.
@@ -53,9 +54,10 @@ public:
 private:
     bool add(std::uint64_t ticket, Print name);
 
+    const SerialMap& places_;
     Touched& touched_;
     SplitMap<std::uint64_t> tickets_;
-    SplitMap<boost::container::small_vector<Print, 1>> names_;
+    std::deque<boost::container::small_vector<Print, 1>> names_;  // By place.
     std::deque<Ended> ended_;
     std::uint64_t ended_end_ = 0;
 };

@@ -1,7 +1,10 @@
 #include "broker/placed_orders.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "broker/control.h"
 #include "broker/terms_shown.h"
+#include "broker/ticket_words.h"
 #include "protocol/labels.h"
 
 namespace headroom::broker {
@@ -20,15 +23,6 @@ constexpr std::uint64_t versions_skipped = 10;
 
 bool is_named_by_v1(const Ticket& ticket) {
     return !RequestName::is_signed(Tickets::id_of(ticket, 0));
-}
-
-std::string_view doubt_about(const Ticket& ticket) {
-    if (ticket.lacks_fills()) return "has filled more than the venue has sent trades for";
-    if (ticket.stage == Stage::stray || ticket.is_uncharged)
-        return "is uncharged until it is cancelled";
-    if (ticket.is_amending()) return "waits for the answer to an amend";
-    if (ticket.wants_cancel) return "waits for the answer to a cancel";
-    return ticket.stage == Stage::sent ? "waits for its answer" : "waits for its status";
 }
 
 }  // namespace
@@ -127,7 +121,11 @@ void PlacedOrders::label_cancel(Slot slot, std::string_view labels) {
     ticket.labels = after_amend(ticket.labels, labels);
 }
 
-void PlacedOrders::cancel(Instant now, Slot slot) { want_cancel(now, ticket_in(slot)); }
+// A kill switch repeats itself, which must not count as a change of each ticket.
+void PlacedOrders::cancel(Instant now, Slot slot) {
+    if (!std::as_const(tickets_).find(numbers_[slot])->wants_cancel)
+        want_cancel(now, ticket_in(slot));
+}
 
 void PlacedOrders::cancel_for(Instant now, Slot slot, Login& asker, const Token& token) {
     ticket_in(slot).askers.push_back({asker.place, token});
@@ -138,24 +136,16 @@ void PlacedOrders::answer_mass_cancel(Login& asker, const Token& token,
                                       std::span<const Slot> slots) {
     if (slots.empty() || follows_v1_) return Orders::answer_mass_cancel(asker, token, slots);
     for (const Slot slot : slots) ticket_in(slot).askers.push_back({asker.place, token});
-    mass_cancels_[token].open += static_cast<std::int32_t>(slots.size());
+    askers_.on_mass_cancel(token, slots.size());
 }
 
 venue::Orders::Pending PlacedOrders::pending_for(Slot slot) {
     if (slot >= numbers_.size() || numbers_[slot] == 0) return {};  // It has yet to start.
-    const Ticket& ticket = ticket_in(slot);
+    const Ticket& ticket = *std::as_const(tickets_).find(numbers_[slot]);
     Pending pending{.is_unanswered = ticket.stage == Stage::sent,
                     .outlasts_its_cancel = ticket.is_amending() || kept_.contains(ticket.number)};
     if (ticket.is_amending()) pending.amend = {ticket.amend.request, ticket.amend.handling};
     return pending;
-}
-
-void PlacedOrders::count_for_mass_cancel(const Asker& asker, bool is_cancelled) {
-    MassCancelWait& wait = mass_cancels_.at(asker.token);
-    wait.cancelled += is_cancelled ? 1 : 0;
-    if (--wait.open > 0) return;
-    report(logins_[asker.login], {asker.token, {}, wait.cancelled, ReportKind::mass_cancelled});
-    mass_cancels_.erase(asker.token);
 }
 
 std::uint64_t PlacedOrders::cancels_waiting() const {
@@ -197,7 +187,7 @@ void PlacedOrders::send_cancel(Instant now, Ticket& ticket) {
 // Venues differ in which name they take while they hold an amend. Some look at one cancel at a
 // time, so from the second repeat on the names take turns to be first.
 void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
-    std::vector<Terms> names{ticket.terms};
+    boost::container::static_vector<Terms, 3> names{ticket.terms};
     if (ticket.is_amending()) names.push_back(ticket.amend);
     const auto alias = aliases_.find(ticket.number);
     if (alias != aliases_.end() && alias->second != ticket.terms.version) {
@@ -211,25 +201,7 @@ void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
 }
 
 void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version) {
-    const OrderRequest& order = terms.request;
-    const bool replaces = ask == Ask::amend || ask == Ask::cancel;
-    const std::uint64_t replaced = ask == Ask::cancel ? terms.version : ticket.terms.version;
-    outlet_.send({.ask = ask,
-                  .id = Tickets::id_of(ticket, version),
-                  .replaces = replaces ? Tickets::id_of(ticket, replaced) : "",
-                  .venue_id = ticket.venue_id,
-                  .account = reference_.account(order.account).name,
-                  .security = security_of(reference_, order.instrument),
-                  .side = order.side,
-                  .short_sale = order.short_sale,
-                  .quantity = order.quantity - (ask == Ask::amend ? ticket.undone : 0),
-                  .price = order.price,
-                  .is_market = (order.flags & OrderRequest::market) != 0,
-                  .handling = terms.handling,
-                  .venue_data = order.venue_data,
-                  .closes = (order.flags & OrderRequest::reduce_only) != 0,
-                  .labels = unpack_labels(ticket.labels)},
-                 order.expires);
+    outlet_.send(request_for(reference_, ask, ticket, terms, version), terms.request.expires);
 }
 
 DropEvent PlacedOrders::drop_event_of(const Ticket& ticket, const Terms& terms, DropKind kind) {
@@ -315,7 +287,7 @@ void PlacedOrders::on_tick(Instant now) {
     tickets_.venue_ids().forget_ended(now, Tickets::ended_max);
     if (state_ == State::down) return;
     orphans_.on_tick(now);
-    ask_for_proofs();
+    if (is_up()) proofs_.ask();
     for (const std::uint64_t number : std::exchange(abandoned_, {})) {
         Ticket* ticket = tickets_.find(number);
         if (ticket == nullptr) continue;
@@ -346,28 +318,6 @@ void PlacedOrders::on_tick(Instant now) {
         const Terms& latest = ticket->is_amending() ? ticket->amend : ticket->terms;
         if (ticket->wants_cancel && !ticket->has_ended) cancel_by_each_name(*ticket);
         send(Ask::status, *ticket, latest, latest.version);
-    }
-}
-
-void PlacedOrders::on_load() {
-    for (const Ticket& ticket : tickets_.all()) {
-        if (ticket.is_open() && ticket.terms.handling.outlives_the_day())
-            want_proof(tickets_.at(ticket.number));
-    }
-}
-
-void PlacedOrders::want_proof(Ticket& ticket) {
-    ticket.proof = Proof::unasked;
-    unproved_.insert(ticket.number);
-}
-
-// Nothing waits for the answers. Without one, a fill that has no time is held.
-void PlacedOrders::ask_for_proofs() {
-    for (int count = 0; count < questions_per_tick_max && is_up() && !unproved_.empty(); ++count) {
-        Ticket* ticket = tickets_.find(unproved_.extract(unproved_.begin()).value());
-        if (ticket == nullptr || !ticket->is_open()) continue;
-        ticket->proof = Proof::asked;
-        send(Ask::status, *ticket, ticket->terms, ticket->terms.version);
     }
 }
 
@@ -449,7 +399,8 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
     }
     if (said.news == News::listed) return;
     Ticket& ticket = *found;
-    const adapter::Event event = with_net_count(ticket, said);
+    const std::optional<adapter::Event> netted = with_net_count(ticket, said);
+    const adapter::Event& event = netted ? *netted : said;
     if (!follows_v5_ && !event.venue_id.empty() && event.news != News::rumour &&
         event.news != News::completed) {
         note_venue_id({found, version}, event.venue_id);
@@ -480,10 +431,7 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
     if (!follows_v5_ && event.news == News::ended && event.quantity > ticket.booked())
         tickets_.add_late_venue_id(now, ticket, event.venue_id);
     const bool is_answer = event.is_latest || !event.is_verbatim;
-    if (adapter::is_open(event.news) && is_answer && ticket.proof == Proof::asked &&
-        event.quantity == ticket.booked()) {
-        ticket.proof = Proof::given;
-    }
+    if (adapter::is_open(event.news) && is_answer) Proofs::on_count(ticket, event.quantity);
     // The amend's own answer was lost, and the order has filled since.
     if (!follows_v5_ && event.news == News::ended && event.is_latest && has_one_count &&
         has_amends_terms(ticket, event.quantity, event.price, stop_price)) {
@@ -526,8 +474,10 @@ Quantity PlacedOrders::net_count(const Ticket& ticket, Quantity count, Quantity 
     return lots != unshown_.end() && count == booked + lots->second ? booked : count;
 }
 
-adapter::Event PlacedOrders::with_net_count(const Ticket& ticket, adapter::Event event) {
-    if (!unshown_.contains(ticket.number) || event.news == News::rumour) return event;
+std::optional<adapter::Event> PlacedOrders::with_net_count(const Ticket& ticket,
+                                                           const adapter::Event& said) {
+    if (!unshown_.contains(ticket.number) || said.news == News::rumour) return std::nullopt;
+    adapter::Event event = said;
     const bool is_overtaken = overtaken_.contains(ticket.number);
     const bool is_answer = event.is_latest && !is_overtaken;
     // Any other end of a stray may be from before the bust that reopened it.
@@ -748,18 +698,11 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     const OpenOrder& order = book_[slot];
     const std::int32_t left = order.open_quantity();
     const std::vector<Asker> askers = std::exchange(ticket.askers, {});
-    for (const Asker& asker : askers) {
-        if (mass_cancels_.contains(asker.token)) continue;
-        report(logins_[asker.login],
-               {asker.token, order.price, left,
-                left > 0 ? ReportKind::cancelled : ReportKind::cancel_rejected});
-    }
+    askers_.answer_cancels(askers, order.price, left);
     if (left > 0) {
         release(now, order, stage == Stage::rejected ? EventKind::rejected : EventKind::cancelled);
     }
-    for (const Asker& asker : askers) {
-        if (mass_cancels_.contains(asker.token)) count_for_mass_cancel(asker, left > 0);
-    }
+    askers_.count_for_mass_cancels(askers, left > 0);
     numbers_[slot] = 0;
     remove(slot);
     ticket.stage = stage;
@@ -775,7 +718,7 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
 void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Event& fill) {
     Ticket& ticket = *order.ticket;
     note_venue_id(order, fill.venue_id);
-    if (ticket.proof == Proof::asked) want_proof(ticket);  // The counts may agree now.
+    proofs_.on_fill(ticket);
     // The drop copy may be ahead of the answers.
     if (ticket.stage == Stage::sent) ticket.stage = Stage::accepted;
     const bool accepts = follows_v2_
@@ -968,12 +911,7 @@ void PlacedOrders::list(std::vector<std::string>& lines) {
         if (!tickets_.is_awaited(ticket) ||
             !(ticket.is_open() || ticket.stops || ticket.is_amending()))
             continue;
-        const OrderRequest& terms = ticket.terms.request;
-        lines.push_back(fmt::format(
-            "{} of {:?}, {} {} of {:?} with {} booked, {}", Tickets::id_of(ticket, 0),
-            reference_.account(terms.account).name, terms.side == Side::buy ? "buy" : "sell",
-            terms.quantity, reference_.instrument(terms.instrument).symbol, ticket.booked(),
-            doubt_about(ticket)));
+        lines.push_back(line_about(reference_, ticket));
     }
 }
 
@@ -1006,7 +944,7 @@ PlacedOrders::Kept PlacedOrders::keep(bool with_tickets) const {
             {closing_.begin(), closing_.end()},
             state_,
             orphans_.save(),
-            {mass_cancels_.begin(), mass_cancels_.end()}};
+            askers_.save()};
 }
 
 PlacedOrders::Unasked PlacedOrders::unasked() const {
@@ -1038,7 +976,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
     tickets_.restore(now, std::move(kept.tickets), version);
     closing_ = {kept.closing.begin(), kept.closing.end()};
     state_ = kept.state;
-    mass_cancels_ = {kept.mass_cancels.begin(), kept.mass_cancels.end()};
+    askers_.restore(kept.mass_cancels);
     uncounted_ = {uncounted.begin(), uncounted.end()};
     follows_v1_ = version == 1;
     follows_v2_ = version <= 2;
@@ -1058,7 +996,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
         if (ticket.stops) stops_.count(ticket.terms.request.account, 1);
         if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
-        if (ticket.proof == Proof::unasked) unproved_.insert(ticket.number);
+        proofs_.on_restored(ticket);
     }
     return open == open_orders();
 }

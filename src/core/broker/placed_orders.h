@@ -2,9 +2,11 @@
 // it is sent until the venue has said that it is over.
 #pragma once
 
+#include "broker/askers.h"
 #include "broker/attribution.h"
 #include "broker/handover.h"
 #include "broker/orphans.h"
+#include "broker/proofs.h"
 #include "broker/security_index.h"
 #include "broker/tickets.h"
 #include "broker/trades.h"
@@ -17,17 +19,12 @@ std::uint32_t hash_contract(const Reference& reference, InstrumentId id);
 
 class PlacedOrders final : public venue::Orders {
 public:
-    // It is among the askers of each of its orders.
-    struct MassCancelWait {
-        std::int32_t open = 0;
-        std::int32_t cancelled = 0;
-    };
     struct Kept {
         Tickets::Saved tickets;
         std::vector<std::uint32_t> closing;
         adapter::State state = adapter::State::down;
         std::vector<Orphans::Orphan> orphans;
-        std::vector<std::pair<Token, MassCancelWait>> mass_cancels;
+        Askers::Saved mass_cancels;
     };
     // The numbers of the tickets that the venue has yet to be asked about.
     struct Unasked {
@@ -85,8 +82,7 @@ public:
     // See OvertakingFill.
     bool overtakes_an_answer(const adapter::Event& fill);
     void on_new_day() { tickets_.on_new_day(); }
-    // See Proof.
-    void on_load();
+    void on_load() { proofs_.on_load(); }
     // False if each fill of it that is still to come is later than every cutoff.
     [[nodiscard]] bool may_owe_old_fills(const Ticket& ticket) const;
     // Books it.
@@ -162,7 +158,8 @@ private:
 
     // A count of the venue's, less any busted lots that it is seen to have still.
     [[nodiscard]] Quantity net_count(const Ticket& ticket, Quantity count, Quantity booked) const;
-    adapter::Event with_net_count(const Ticket& ticket, adapter::Event event);
+    // Empty if it stays as it is.
+    std::optional<adapter::Event> with_net_count(const Ticket& ticket, const adapter::Event& said);
     // The open orders that a fill may be of, if it names none.
     std::vector<Slot> slots_like(const adapter::Event& fill);
     void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
@@ -185,14 +182,11 @@ private:
     void settle_amend(Instant now, Ticket& ticket, bool accepted);
     void take_terms(Instant now, Ticket& ticket, const Terms& amend);
     void finish(Instant now, Ticket& ticket, Stage stage);
-    void count_for_mass_cancel(const Asker& asker, bool is_cancelled);
     void want_cancel(Instant now, Ticket& ticket);
     void send_cancel(Instant now, Ticket& ticket);
     void cancel_by_each_name(Ticket& ticket);
     void send(adapter::Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version);
     std::uint64_t next_version(Ticket& ticket);
-    void want_proof(Ticket& ticket);
-    void ask_for_proofs();
     void note_venue_id(Tickets::Named order, const std::string& venue_id);
     DropEvent drop_event_of(const Ticket& ticket, const Terms& terms, DropKind kind);
     void record_names(const Ticket& ticket, const Terms& terms, const std::string& venue_id);
@@ -211,10 +205,11 @@ private:
     Attribution attribution_;
     Orphans orphans_;
     Handover handover_;
+    Proofs proofs_{tickets_, reference_, outlet_};
+    Askers askers_{logins_};
     std::deque<std::uint64_t> numbers_;              // By slot, or zero.
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
-    std::map<Token, MassCancelWait> mass_cancels_;
     std::uint64_t strays_ = 0;
     std::uint64_t venue_ids_learned_ = 0;
     std::set<std::uint64_t> uncounted_;
@@ -227,7 +222,6 @@ private:
     std::map<std::uint64_t, std::uint64_t> aliases_;
     std::set<std::uint64_t> abandoned_;  // An operator ended these while no cancel could be sent.
     std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
-    std::set<std::uint64_t> unproved_;   // They have Proof::unasked.
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;

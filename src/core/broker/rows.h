@@ -15,32 +15,49 @@ public:
     // The row is the parts, one after the other.
     template <class... Parts>
     void put(TableId table, std::uint64_t key, const Parts&... parts) {
-        put_with(table, key, [&](Buffer& row) { (wire::put(row, parts), ...); });
+        put_with(table, key, [&] { (add(parts), ...); });
     }
     void put_bytes(TableId table, std::uint64_t key, Bytes bytes) {
-        put_with(table, key,
-                 [&](Buffer& row) { wire::put_bytes(row, bytes.data(), bytes.size()); });
+        put_with(table, key, [&] { add_bytes(bytes.data(), bytes.size()); });
     }
-    // `write` appends the row to its argument.
+    // The row is what `write` adds.
     template <class Write>
     void put_with(TableId table, std::uint64_t key, Write&& write) {
-        const std::size_t start = bytes_.size();
-        wire::put(bytes_, Head{key, table});
-        write(bytes_);
-        const auto size = static_cast<std::uint32_t>(bytes_.size() - start - sizeof(Head));
-        std::memcpy(&bytes_[start + offsetof(Head, size)], &size, sizeof size);
+        const std::size_t start = size_;
+        add(Head{key, table});
+        write();
+        const auto size = static_cast<std::uint32_t>(size_ - start - sizeof(Head));
+        std::memcpy(&room_[start + offsetof(Head, size)], &size, sizeof size);
     }
-    void erase(TableId table, std::uint64_t key) { wire::put(bytes_, Head{key, table, erases}); }
-    void erase_below(TableId table, std::uint64_t key) {
-        wire::put(bytes_, Head{key, table, erases_below});
+    void erase(TableId table, std::uint64_t key) { add(Head{key, table, erases}); }
+    void erase_below(TableId table, std::uint64_t key) { add(Head{key, table, erases_below}); }
+
+    // As wire::put(), with no call for each field: a ticket has thirty.
+    template <class T>
+    [[gnu::flatten]] void add(const T& value) {
+        if constexpr (wire::Pair<T>) {
+            add(value.first), add(value.second);
+        } else if constexpr (wire::Flat<T>) {
+            add_bytes(&value, sizeof value);
+        } else if constexpr (wire::List<T>) {
+            add_list(std::span(value));
+        } else {
+            boost::pfr::for_each_field(value, [this](const auto& field) { this->add(field); });
+        }
+    }
+    template <class T>
+    void add_list(std::span<const T> list) {
+        add(static_cast<std::uint32_t>(list.size()));
+        if constexpr (wire::Flat<T>) {
+            add_bytes(list.data(), list.size_bytes());
+        } else {
+            for (const T& element : list) add(element);
+        }
     }
 
-    [[nodiscard]] Bytes bytes() const { return bytes_; }
-    Buffer take() {
-        Buffer taken = std::exchange(bytes_, {});
-        bytes_.reserve(std::min<std::size_t>(2 * taken.size(), 1 << 20));
-        return taken;
-    }
+    [[nodiscard]] Bytes bytes() const { return {room_.data(), size_}; }
+    // The room stays, and so stays in this core's cache.
+    Buffer take() { return {room_.data(), room_.data() + std::exchange(size_, 0)}; }
 
 private:
     friend class Rows;
@@ -52,7 +69,16 @@ private:
         std::uint32_t size = 0;  // Of the row that follows, or one of the two above.
     };
 
-    Buffer bytes_;
+    void add_bytes(const void* data, std::size_t size) {
+        if (size == 0) return;
+        if (room_.size() - size_ < size) grow(size);
+        std::memcpy(room_.data() + size_, data, size);
+        size_ += size;
+    }
+    [[gnu::noinline]] void grow(std::size_t more) { room_.resize(2 * size_ + more); }
+
+    Buffer room_;
+    std::size_t size_ = 0;
 };
 
 class Rows {

@@ -126,9 +126,9 @@ bool Scribe::write_login(Login& written, Changes& changes) {
     }
     if (const auto& recent = login.recent) {
         row.forgotten_serial = recent->forgotten_serial();
-        written.recent.write(changes, recent->end(), recent->size(), [&](Buffer& out, auto count) {
+        written.recent.write(changes, recent->end(), recent->size(), [&](auto count) {
             recent->visit_last(count, [&](const auto& entry, std::uint64_t replaces) {
-                wire::put(out, table::RecentOrder{entry, replaces});
+                changes.add(table::RecentOrder{entry, replaces});
             });
         });
     } else {
@@ -164,22 +164,21 @@ void Scribe::write_tickets(Changes& changes) {
     books_.orders.tickets().touched().drain([&](std::uint64_t number) {
         const Ticket* ticket = tickets.find(number);
         if (ticket == nullptr) return changes.erase(table::tickets, number);
-        changes.put_with(table::tickets, number, [&](Buffer& row) {
-            wire::put(row, *ticket);
-            wire::put(row, books_.orders.notes_on(*ticket));
-            const auto names = ids.names_of(number);
-            wire::put(row, static_cast<std::uint32_t>(names.size()));
-            wire::put_bytes(row, names.data(), names.size_bytes());
+        changes.put_with(table::tickets, number, [&] {
+            table::for_each_stored(*ticket, [&](const auto& field) { changes.add(field); });
+            changes.add(books_.orders.notes_on(*ticket));
+            changes.add_list(ids.names_of(number));
+            changes.add_list(std::span(&ticket->amend, ticket->is_amending() ? 1 : 0));
             if (!ticket->is_open()) return;
             venue::Orders::Whole order = books_.orders.order_of(*ticket);
             order.arrived += clock_lead_;
-            wire::put(row, order);
+            changes.add(order);
         });
     });
     ended_tickets_.write(changes, tickets.ended_end(), tickets.ended());
-    ended_names_.write(changes, ids.ended_end(), ids.ended().size(), [&](Buffer& row, auto count) {
+    ended_names_.write(changes, ids.ended_end(), ids.ended().size(), [&](auto count) {
         for (auto each = ids.ended().end() - count; each != ids.ended().end(); ++each) {
-            wire::put(row, OrderIds::Ended{each->at + clock_lead_, each->ticket});
+            changes.add(OrderIds::Ended{each->at + clock_lead_, each->ticket});
         }
     });
 }

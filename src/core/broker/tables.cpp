@@ -96,11 +96,15 @@ private:
     // Tickets are numbered as their orders arrive, which is the order that the book needs.
     void read_ticket(std::uint64_t number, Bytes bytes) {
         TicketRow row;
-        is_sound_ = is_sound_ && wire::take(bytes, row);
-        if (row.ticket.is_open()) read_order(decode<venue::Orders::Whole>(bytes));
+        Ticket ticket;
+        const auto take = [&](auto& field) { is_sound_ = is_sound_ && wire::take(bytes, field); };
+        for_each_stored(ticket, take);
+        take(row);
+        if (!row.amend.empty()) ticket.amend = row.amend.front();
+        if (ticket.is_open()) read_order(decode<venue::Orders::Whole>(bytes));
         Tickets::Saved& saved = all_.first.orders.tickets;
         PlacedOrders::Habits& habits = all_.fifth.habits;
-        saved.tickets.push_back(std::move(row.ticket));
+        saved.tickets.push_back(std::move(ticket));
         if (row.notes.is_awaited != 0) saved.awaited.push_back(number);
         if (row.notes.unshown != 0) habits.unshown.emplace_back(number, row.notes.unshown);
         if (row.notes.has_alias != 0) habits.aliases.emplace_back(number, row.notes.alias);

@@ -75,12 +75,17 @@ struct LoginRow {
     friend bool operator==(const LoginRow&, const LoginRow&) = default;
 };
 
-// Only an open one is followed by its venue::Orders::Whole.
+// A ticket's row has its fields but for its amend, then this, and if it is open its Orders::Whole.
 struct TicketRow {
-    Ticket ticket;
     PlacedOrders::Notes notes;
     std::vector<OrderIds::Print> venue_ids;
+    std::vector<Terms> amend;  // One at most.
 };
+[[gnu::flatten]] void for_each_stored(auto& ticket, auto&& visit) {
+    boost::pfr::for_each_field(ticket, [&](auto& field) {
+        if (static_cast<const void*>(&field) != &ticket.amend) visit(field);
+    });
+}
 
 struct RecentOrder {
     venue::RecentOrders::Entry entry;

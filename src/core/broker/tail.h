@@ -41,15 +41,15 @@ public:
         }
     }
 
-    // `end` has grown by one with each item. put_last(row, count) appends the last so many.
+    // `end` has grown by one with each item. put_last(count) adds the last so many.
     template <class PutLast>
     void write(Changes& changes, std::uint64_t end, std::size_t size, PutLast&& put_last) {
         const auto count = static_cast<std::uint32_t>(std::min<std::uint64_t>(end - end_, size));
         end_ = end;
         if (count != 0) {
-            changes.put_with(table_, next_key_++, [&](Buffer& row) {
-                wire::put(row, count);
-                put_last(row, count);
+            changes.put_with(table_, next_key_++, [&] {
+                changes.add(count);
+                put_last(count);
             });
             counts_.push_back(count);
             total_ += count;
@@ -63,14 +63,13 @@ public:
 
     template <class Queue>
     void write(Changes& changes, std::uint64_t end, const Queue& queue) {
-        write(changes, end, queue.size(), [&](Buffer& row, std::uint32_t count) {
-            for (auto item = queue.end() - count; item != queue.end(); ++item)
-                wire::put(row, *item);
+        write(changes, end, queue.size(), [&](std::uint32_t count) {
+            for (auto item = queue.end() - count; item != queue.end(); ++item) changes.add(*item);
         });
     }
 
     void erase(Changes& changes) {
-        write(changes, end_, 0, [](Buffer&, std::uint32_t) {});
+        write(changes, end_, 0, [](std::uint32_t) {});
         changes.erase(table_, size_key);
     }
 

@@ -1,16 +1,16 @@
 #include "broker/tickets.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
+
+#include <charconv>
 
 #include "base/invariant.h"
-#include "base/parse.h"
+#include "base/prefetch.h"
 #include "broker/trades.h"
 
 namespace headroom::broker {
 namespace {
 
-constexpr Duration wait_min = 1s;
-constexpr Duration wait_max = 32s;
 constexpr std::string_view letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
 constexpr std::size_t books_letters = 6;
 constexpr std::size_t drawn_letters = 4;
@@ -27,14 +27,18 @@ std::string with_signature(std::string_view drawn) {
 }  // namespace
 
 std::optional<RequestName> RequestName::parse(std::string_view id) {
-    if (id.find_first_not_of(letters) != books_letters || id[books_letters] != '-') return {};
-    const std::string_view rest = id.substr(books_letters + 1);
-    const std::size_t dash = rest.find('-');
-    const auto number = parse_number<std::uint64_t>(rest.substr(0, dash));
-    const auto version =
-        parse_number<std::uint32_t>(dash == std::string_view::npos ? "0" : rest.substr(dash + 1));
-    if (!number || !version) return {};
-    return RequestName{id.substr(0, books_letters), *number, *version};
+    const auto is_letter = [](char each) { return each >= 'A' && each <= 'Z'; };
+    RequestName name{id.substr(0, books_letters)};
+    if (id.size() <= books_letters || id[books_letters] != '-' ||
+        !std::ranges::all_of(name.books, is_letter))
+        return {};
+    const char* end = id.data() + id.size();
+    auto read = std::from_chars(id.data() + books_letters + 1, end, name.number);
+    if (std::uint32_t version = 0; read.ec == std::errc{} && read.ptr != end && *read.ptr == '-') {
+        read = std::from_chars(read.ptr + 1, end, version);
+        name.version = version;
+    }
+    return read.ec == std::errc{} && read.ptr == end ? std::optional(name) : std::nullopt;
 }
 
 std::string RequestName::draw_books(std::uint64_t random) {
@@ -52,8 +56,11 @@ bool Tickets::is_an_adapters(std::string_view id) const {
 }
 
 std::string RequestName::text() const {
-    if (version == 0) return fmt::format("{}-{}", books, number);
-    return fmt::format("{}-{}-{}", books, number, version);
+    std::array<char, 64> text;
+    char* end =
+        fmt::format_to(text.data(), FMT_COMPILE("{}-{}"), books.substr(0, books_letters), number);
+    if (version != 0) end = fmt::format_to(end, FMT_COMPILE("-{}"), version);
+    return {text.data(), end};
 }
 
 Ticket& Tickets::add(Ticket ticket, std::uint64_t random, bool is_v1) {
@@ -85,9 +92,9 @@ Ticket& Tickets::put(Ticket ticket) {
 
 void Tickets::erase(std::uint64_t number) {
     const Ticket& ticket = places_[free_places_.emplace_back(by_number_.find(number))];
+    ids_.forget(number);
     by_number_.erase(number);
     touched_.note(number);
-    ids_.forget(number);
     if (ticket.first_serial == 0) return;
     const auto serials = by_name_.find(Trades::key_of(ticket.books));
     serials->second->places.erase(ticket.first_serial);
@@ -167,7 +174,8 @@ void Tickets::on_ended(Instant now, const Ticket& ticket) {
     ended_.push_back(ticket.number);
     ++ended_end_;
     if (ended_.size() <= ended_max) return;
-    const Ticket* oldest = find(ended_.front());
+    if (const Ticket* soon = std::as_const(*this).find(ended_[2])) prefetch_whole(*soon);
+    const Ticket* oldest = std::as_const(*this).find(ended_.front());
     ended_.pop_front();
     if (oldest != nullptr && oldest->filled > 0 && !follows_v2_) {
         filled_.push_back(oldest->number);
@@ -188,45 +196,36 @@ void Tickets::forget_ended(const std::set<AccountId>& accounts) {
     }
 }
 
-void Tickets::set(std::uint64_t number, Wait wait) {
-    touched_.note(number);
-    due_.erase({std::exchange(waits_[number], wait).until, number});
-    due_.emplace(wait.until, number);
-}
-
 void Tickets::await(Instant now, const Ticket& ticket) {
-    set(ticket.number, {now + wait_min, wait_min});
+    touched_.note(ticket.number);
+    waits_.begin(now, ticket.number, /*in_any_order=*/!follows_v5_);
 }
 
-void Tickets::make_due(const Ticket& ticket) { set(ticket.number, {Instant{}, wait_min / 2}); }
+void Tickets::make_due(const Ticket& ticket) {
+    touched_.note(ticket.number);
+    waits_.make_due(ticket.number);
+}
 
 void Tickets::settle(const Ticket& ticket) {
-    if (const auto wait = waits_.extract(ticket.number)) {
-        touched_.note(ticket.number);
-        due_.erase({wait.mapped().until, ticket.number});
-    }
+    if (waits_.end(ticket.number)) touched_.note(ticket.number);
 }
 
-Ticket* Tickets::take_due(Instant now) {
-    if (due_.empty() || due_.begin()->first > now) return nullptr;
-    const std::uint64_t number = due_.begin()->second;
-    const Duration length = std::min(2 * waits_.at(number).length, wait_max);
-    set(number, {now + length, length});
-    return &at(number);
-}
+Ticket* Tickets::take_due(Instant now) { return find(waits_.take_due(now)); }
 
 Tickets::Saved Tickets::save(bool with_tickets) const {
     if (!with_tickets) return {books_};
     Saved saved{books_, last_number_, {}, {ended_.begin(), ended_.end()}};
     for (const Ticket& ticket : all()) saved.tickets.push_back(ticket);
-    for (const auto& [number, wait] : waits_) saved.awaited.push_back(number);
+    saved.awaited = waits_.all();
+    std::ranges::sort(saved.awaited);
     return saved;
 }
 
 void Tickets::restore(Instant now, Saved saved, std::uint32_t version) {
     follows_v2_ = version <= 2;
     follows_v5_ = version <= 5;
-    for (const std::uint64_t number : saved.awaited) set(number, {now + wait_min, wait_min});
+    for (const std::uint64_t number : saved.awaited)
+        waits_.begin(now, number, /*in_any_order=*/!follows_v5_);
     books_ = std::move(saved.books);
     last_number_ = saved.last_number;
     ended_.assign(saved.ended.begin(), saved.ended.end());
@@ -238,8 +237,8 @@ void Tickets::restore(Instant now, Saved saved, std::uint32_t version) {
         if (!ticket.is_open() && !std::ranges::binary_search(saved.ended, number)) {
             filled_.push_back(number);
         }
-        add_venue_id(ticket, ticket.venue_id);
-        put(std::move(ticket));
+        const Ticket& kept = put(std::move(ticket));
+        add_venue_id(kept, kept.venue_id);
     }
 }
 

@@ -6,12 +6,14 @@
 // If orders go ahead of their save, each login has its own BOOKS, and NUMBER is the token's serial.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <map>
 #include <set>
 
 #include "base/serial_map.h"
 #include "broker/order_ids.h"
+#include "broker/waits.h"
 #include "protocol/exchange.h"
 
 namespace headroom::broker {
@@ -157,18 +159,18 @@ public:
     Ticket* take_due(Instant now);
     void make_due(const Ticket& ticket);
     [[nodiscard]] bool is_awaited(const Ticket& ticket) const {
-        return waits_.contains(ticket.number);
+        return wait_of(ticket) != Duration{};
     }
 
     // Until it is next due. It doubles each time, and is zero if the ticket is settled.
     [[nodiscard]] Duration wait_of(const Ticket& ticket) const {
-        return is_awaited(ticket) ? waits_.at(ticket.number).length : Duration{};
+        return waits_.length_of(ticket.number);
     }
 
     template <class Test>
     [[nodiscard]] std::size_t count_awaited(Test&& test) const {
-        return std::ranges::count_if(waits_,
-                                     [&](const auto& each) { return test(*find(each.first)); });
+        return std::ranges::count_if(waits_.all(),
+                                     [&](std::uint64_t number) { return test(*find(number)); });
     }
 
     Touched& touched() { return touched_; }
@@ -179,10 +181,6 @@ public:
     void restore(Instant now, Saved saved, std::uint32_t version);
 
 private:
-    struct Wait {
-        Instant until;
-        Duration length{};
-    };
     struct Serials {
         SerialMap places{4};
         std::size_t count = 0;
@@ -191,24 +189,24 @@ private:
     Ticket& put(Ticket ticket);
     Ticket* touch(SerialMap::Place place);
     void erase(std::uint64_t number);
-    void set(std::uint64_t number, Wait wait);
 
     std::string books_;
     std::uint64_t last_number_ = 0;
     std::string oldest_books_;  // When they were restored.
-    std::deque<Ticket> places_;
+    boost::container::deque<Ticket, void,
+                            boost::container::deque_options_t<boost::container::block_size<128>>>
+        places_;
     std::vector<SerialMap::Place> free_places_;
     SerialMap by_number_;
     boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Serials>> by_name_;  // By BOOKS.
     Touched touched_;
-    OrderIds ids_{touched_};
+    OrderIds ids_{by_number_, touched_};
     std::deque<std::uint64_t> ended_;
     std::uint64_t ended_end_ = 0;
     std::deque<std::uint64_t> filled_;  // They have left `ended_`.
     bool follows_v2_ = false;
     bool follows_v5_ = false;  // An order then had only its latest name, and only until its end.
-    std::map<std::uint64_t, Wait> waits_;
-    std::set<std::pair<Instant, std::uint64_t>> due_;
+    Waits waits_;
 };
 
 }  // namespace headroom::broker

@@ -11,6 +11,7 @@
 #include "fix_venue/link.h"
 #include "frontend/listings.h"
 #include "runtime/clock.h"
+#include "runtime/heap.h"
 
 namespace headroom::node {
 
@@ -44,6 +45,8 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
         const bool is_lower = boost::to_lower_copy(listings->currency) == listings->currency;
         venue->currency = is_lower ? boost::to_upper_copy(listings->currency) : listings->currency;
     }
+    // One that is given cores is busy, and would stall while its tables grow on fresh pages.
+    if (!file.cpus_of(node_name(self)).empty()) runtime::warm_heap(256 << 20);
     for (;;) {
         adapter::Adapter adapter(
             {.cluster_file = file.path, .index = self.index, .drop_copy = venue->sharing});

@@ -1,0 +1,2 @@
+add_executable(experiment_adapter_cost main.cpp)
+target_link_libraries(experiment_adapter_cost PRIVATE hr_fix_venue)
