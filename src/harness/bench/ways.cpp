@@ -63,8 +63,9 @@ Result<> Ways::open(config::ClusterFile& file, const CorePlan& cores) {
             outside::make_venue(prepared_.reference,
                                 prepared_.orders() * 3 / 2 / plan_.venue_cpu.size(), tls.server()));
         const Path path = stage_.folder() / fmt::format("venue-{}.toml", index);
-        auto written =
-            config::replace_file(path, venue.file(tls.venue_file_keys()), config::Readers::owner);
+        const auto keys = fmt::format("send_before_saving = {}\n", options_.sends_before_saving);
+        auto written = config::replace_file(path, keys + venue.file(tls.venue_file_keys()),
+                                            config::Readers::owner);
         if (!written) return written;
         file.placements[node_name({Role::exchange, index})].venue_file =
             std::filesystem::absolute(path);
@@ -232,7 +233,8 @@ void Ways::report(const Hearing& hearing) {
     facts_["ways"] = {{"via", options_.via ? via : "library"},
                       {"venue", options_.has_venues ? "fix" : "simulated"},
                       {"tls", options_.tls},
-                      {"failover", options_.fails_over}};
+                      {"failover", options_.fails_over},
+                      {"send_before_saving", options_.sends_before_saving}};
     facts_["to_venue_ns"] = spread_of(hearing.to_venue_ns);
     facts_["not_at_venue"] = hearing.not_at_venue;
     const double pause_ms = static_cast<double>(hearing.pause_ns_max) / 1e6;
