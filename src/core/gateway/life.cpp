@@ -190,16 +190,7 @@ void Life::before_prices() {
 
 void Life::on_prices(Instant now, PriceGuard::Moved moved) {
     flow_.watch_stops();
-    const Duration turn = now - std::exchange(turned_at_, now);
-    due_class_ = std::max(due_class_, moved.due_class);
-    if (due_class_ >= 0) {
-        if (now < sweep_due_ && !moved.is_gap && !moved.has_volatilities) return;
-        sweep_due_ =
-            now + std::clamp(turn * 3 / 2, tuning::sweep_interval, tuning::sweep_interval_max);
-        moved.due_class = std::exchange(due_class_, -1);
-        orders_.claims().on_prices(moved);
-    }
-    priced_to_ = around_.market.place();
+    sweeper_.on_prices(now, moved, around_.market.place(), orders_.claims());
 }
 
 void Life::settle() {
@@ -215,7 +206,7 @@ void Life::flush(Instant now) {
     closings_.expire(now);
     for (ShardLink& link : links_) {
         may_pause();
-        around_.counts.refill_messages += link.flush(now, priced_to_) ? 1 : 0;
+        around_.counts.refill_messages += link.flush(now, sweeper_.priced_to()) ? 1 : 0;
     }
     flow_.flush(now);
 }

@@ -5,6 +5,7 @@
 
 #include "gateway/order_flow.h"
 #include "gateway/shard_link.h"
+#include "gateway/sweeper.h"
 #include "protocol/open_lots.h"
 
 namespace headroom::gateway {
@@ -52,10 +53,7 @@ private:
     std::deque<ShardLink> links_;
     BudgetUpdate update_;  // These two are kept for their memory.
     PriceWord word_;
-    int due_class_ = -1;  // Of the moves that no sweep has allowed for yet.
-    Instant sweep_due_;
-    Instant turned_at_;
-    FeedPlace priced_to_;  // The purses have allowed for prices up to here.
+    Sweeper sweeper_;
     bool told_dead_ = false;
 };
 
