@@ -219,6 +219,16 @@ TEST_F(Prices, ASlowLinkGetsFewerMessagesAndStaysFresh) {
     EXPECT_FALSE(world_.run_until([&] { return !feed_agreed_since(world_.now() - 17ms); }, 1s));
 }
 
+TEST_F(Prices, ASubscriberAtRestGetsFewMessagesAndAllAgainAtOnce) {
+    start_walking();
+    client().rest_for(4ms);
+    world_.run_for(50ms);
+    EXPECT_LE(std::ranges::max(messages_in(1s)), 1s / 4ms + 1s / streamed_ping_interval);
+    client().rest_for({});
+    world_.run_for(5ms);
+    EXPECT_GE(std::ranges::max(messages_in(5ms)), 8);
+}
+
 TEST_F(Prices, NothingIsSentToASubscriberThatHasGoneSilent) {
     start_walking();
     world_.pause(subscriber);

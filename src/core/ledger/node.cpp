@@ -304,6 +304,8 @@ public:
     }
 
     Instant on_tick(Instant now) override {
+        const bool rests = is_standing_by() && now >= premises_.awake_until;
+        premises_.prices.rest_for(rests ? resting_tick : Duration{});
         Instant next = premises_.prices.on_tick(now);
         premises_.prices.take_changed(changed_prices_);
         for (Shard& shard : shards_) next = std::min(next, shard.on_tick(now, changed_prices_));

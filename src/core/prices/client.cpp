@@ -62,6 +62,8 @@ Instant Client::on_tick(Instant now) {
     return state_->follower.on_tick(now);
 }
 
+void Client::rest_for(Duration pace) { state_->follower.set_pace_min(pace); }
+
 void Client::teach(Stamp stamp, const std::function<Scales()>& make) {
     if (stamp <= state_->scales.stamp) return;
     state_->scales = make();

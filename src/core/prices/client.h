@@ -28,6 +28,8 @@ public:
     // For an underlying added or revised while trading. It has no effect once a tick has come.
     void set_opening(InstrumentId underlying, Price price);
 
+    // For one that reads its messages only so often, and wants no more than that. Zero ends it.
+    void rest_for(Duration pace);
     // For a ledger: the feed is to measure by these contracts. `make` is called only for a new
     // stamp.
     void teach(Stamp stamp, const std::function<Scales()>& make);

@@ -165,7 +165,8 @@ Instant Follower::on_tick(Instant now) {
     for (Link& link : links_in_use()) {
         if (now < ping_due(link)) continue;
         const bool streams = &link == &links_[streaming_];
-        host_.send(link.node, Ping{id_, now, place_, pace_of(link), streams, link.in_step});
+        host_.send(link.node, Ping{id_, now, place_, std::max(pace_of(link), pace_min_), streams,
+                                   link.in_step});
         pinged_at_ = link.pinged_at = now;
     }
     ping_at_ = Instant::max();

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <utility>
 
 #include "prices/changes_view.h"
 #include "protocol/price_view.h"
@@ -28,6 +29,9 @@ public:
     // For that place, on this node's clock. Empty until the first has come.
     [[nodiscard]] std::optional<Proof> proof() const { return proof_; }
     [[nodiscard]] PriceView view(Instant now) const;
+    void set_pace_min(Duration pace) {
+        if (std::exchange(pace_min_, pace) > pace) links_[streaming_].pinged_at = Instant{};
+    }
     void send_upstream(const auto& message) { host_.send(links_[streaming_].node, message); }
 
 private:
@@ -70,6 +74,7 @@ private:
     std::uint32_t relays_;
     bool asks_feed_;
     Duration blind_max_;
+    Duration pace_min_{};
     std::uint64_t id_;
     std::vector<Link> links_;  // The feed's is the last.
     std::uint32_t favourite_;  // Random, so that the relays share the subscribers.
