@@ -24,6 +24,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [A bound on unseen orders that netting can't shrink](unseen-orders.md)
 - [Telling a quiet feed from a dead one](price-freshness.md)
 - [Prices for 60 machines](price-traffic.md)
+- [The upkeep of prices, done once](prices-once.md)
 - [A volatility is a price, and a sudden gain must last](volatilities-and-bad-prints.md)
 - [One rule for a price in doubt](one-rule-for-doubt.md)
 - [Which account gets the next risk core](run-scheduling.md)
