@@ -48,13 +48,41 @@ public:
             eights[4];  // NOLINT(*-avoid-c-arrays): a template would drop the type's attributes.
     };
 
-    // One word for each cell, `stride` bytes apart.
-    [[gnu::target("avx2")]] ByteTables(const void* words, std::size_t stride) {
-        for (std::size_t cell = 0; cell < cells_max; ++cell) {
-            for (std::size_t byte = 0; byte < 4; ++byte) {
-                tables_[byte][cell] = static_cast<const std::uint8_t*>(words)[cell * stride + byte];
-            }
+    // One word for each cell.
+    [[gnu::target("avx2")]] explicit ByteTables(Words words) {
+        const __m256i by_byte = _mm256_broadcastsi128_si256(
+            _mm_setr_epi8(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15));
+        for (__m256i& eight : words.eights) {
+            eight = _mm256_permutevar8x32_epi32(_mm256_shuffle_epi8(eight, by_byte),
+                                                _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
         }
+        const auto [first, second, third, fourth] = words.eights;
+        auto* tables = reinterpret_cast<__m256i*>(tables_.data());
+        for (const int odd : {0, 1}) {
+            const __m256i early = odd != 0 ? _mm256_unpackhi_epi64(first, second)
+                                           : _mm256_unpacklo_epi64(first, second);
+            const __m256i late = odd != 0 ? _mm256_unpackhi_epi64(third, fourth)
+                                          : _mm256_unpacklo_epi64(third, fourth);
+            tables[odd] = _mm256_permute2x128_si256(early, late, 0x20);
+            tables[2 + odd] = _mm256_permute2x128_si256(early, late, 0x31);
+        }
+    }
+
+    [[nodiscard, gnu::target("avx2")]] static Words words_of(const RoughCells& cells) {
+        const auto* eights = reinterpret_cast<const __m256i*>(cells.data());
+        return {{eights[0], eights[1], eights[2], eights[3]}};
+    }
+    // The lower half of each, or the upper.
+    template <bool IsUpper>
+    [[nodiscard, gnu::target("avx2")]] static Words words_of(const CellLosses& cells) {
+        const auto* fours = reinterpret_cast<const __m256*>(cells.data());
+        Words words;
+        for (std::size_t eight = 0; eight < 4; ++eight) {
+            const __m256 halves =
+                _mm256_shuffle_ps(fours[2 * eight], fours[2 * eight + 1], IsUpper ? 0xdd : 0x88);
+            words.eights[eight] = _mm256_permute4x64_epi64(_mm256_castps_si256(halves), 0xd8);
+        }
+        return words;
     }
 
     [[nodiscard, gnu::target("avx2")]] Words look_up(const Cell* scenarios) const {
@@ -89,7 +117,7 @@ private:
 
 [[gnu::target("avx2")]] void add_by_shuffles(RoughLosses& sum, const RoughCells& losses,
                                              const CellMap& map) {
-    const ByteTables tables(losses.data(), sizeof(float));
+    const ByteTables tables(ByteTables::words_of(losses));
     float* next = sum.data();
     for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 32) {
         for (const __m256i words : tables.look_up(&map[scenario]).eights) {
@@ -101,9 +129,8 @@ private:
 
 [[gnu::target("avx2")]] void add_by_shuffles(Losses& sum, const CellLosses& losses,
                                              const CellMap& map) {
-    const ByteTables lows(losses.data(), sizeof(double));
-    const ByteTables highs(reinterpret_cast<const std::uint8_t*>(losses.data()) + 4,
-                           sizeof(double));
+    const ByteTables lows(ByteTables::words_of<false>(losses));
+    const ByteTables highs(ByteTables::words_of<true>(losses));
     double* next = sum.data();
     for (std::size_t scenario = 0; scenario < scenarios_max; scenario += 32) {
         const ByteTables::Words low = lows.look_up(&map[scenario]);

@@ -34,7 +34,12 @@ ByScenario rounded(Rounding rounding, Amount amount, double slope = 0) {
 }
 
 inline float largest(const ByScenario& amounts) {
-    return largest_of(scenarios_max, [&](std::size_t s) { return amounts[s]; });
+    const std::uint16_t steps = vectorised([&] {
+        std::uint16_t most = 0;
+        for (const std::uint16_t each : amounts.steps) most = each > most ? each : most;
+        return most;
+    });
+    return amounts.step * static_cast<float>(steps);
 }
 
 }  // namespace headroom::model
