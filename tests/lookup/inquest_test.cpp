@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/requests_end.h"
+
 namespace headroom::lookup {
 namespace {
 
@@ -165,6 +167,22 @@ TEST_F(Inquests, AnOrderThatOnlyAnExchangeKnewIsApprovedAndFollowed) {
     EXPECT_EQ(ask(1).resting, 0);
     EXPECT_EQ(ask(1).filled, 5);
     EXPECT_EQ(ask(1).average_price, Price{2'000'000});
+}
+
+TEST_F(Inquests, AnOrderThatOnlyItsVenueKnewIsFoundByItsTokenAndNeverCalledAbsent) {
+    const DropEvent unsaved{.token = token(7),
+                            .id = 7,
+                            .quantity = 10,
+                            .connection = unknown_connection,
+                            .kind = DropKind::unsaved};
+    to_shard(records::Dropped{0, {unsaved}});
+    drop(DropKind::resting, 7, 0, 10);
+    reclaim();
+    EXPECT_EQ(ask(1).fate, Fate::unknown);
+    EXPECT_EQ(ask({.id = {{dead, 1}, 1}, .account = account, .token = token(7)}).outcome.resting,
+              10);
+    EXPECT_EQ(ask({.id = {{dead, 1}, 2}, .account = account, .token = token(8)}).outcome.fate,
+              Fate::absent);
 }
 
 TEST_F(Inquests, AnOrderDoesNotEndAheadOfItsLateFill) {

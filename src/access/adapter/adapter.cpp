@@ -109,7 +109,7 @@ public:
     void report(const Event& event, Price stop_price) {
         if (!has_books()) return;
         gate().ask_for_batch();
-        broker().on_report(runtime::now(), event, stop_price);
+        broker().on_report(quick_ != nullptr ? ticked_at_ : runtime::now(), event, stop_price);
     }
 
     void save() {

@@ -60,8 +60,10 @@ char letter_in(const fix::Incoming& message, int field) {
     return text.size() == 1 ? text.front() : '\0';
 }
 
-bool is_among(char letter, std::string_view letters) {
-    return letters.find(letter) != std::string_view::npos;
+[[gnu::always_inline]] inline bool is_among(char letter, std::string_view letters) {
+    bool is_found = false;
+    for (const char each : letters) is_found |= each == letter;
+    return is_found;
 }
 
 bool is_spread(const fix::Incoming& message) {
@@ -73,13 +75,14 @@ bool is_spread(const fix::Incoming& message) {
 // instrument has.
 adapter::Security stock_in(const fix::Incoming& message) {
     const std::string& suffix = message.field(tag::symbol_sfx);
-    const std::string symbol = message.field(tag::symbol) + (suffix.empty() ? "" : "." + suffix);
+    std::string symbol = message.field(tag::symbol);
+    if (!suffix.empty()) symbol += "." + suffix;
     const std::string& type = message.field(tag::security_type);
     const std::string& code = message.field(tag::cfi_code);
     constexpr std::array<std::string_view, 8> types{"", "CS", "PS", "MF", "ETF", "EQ", "NONE", "?"};
     const bool is_stock =
-        std::ranges::count(types, type) != 0 && (code.empty() || is_among(code[0], "ECX"));
-    return {is_stock ? symbol : fmt::format("{} ({}{})", symbol, type, code)};
+        std::ranges::find(types, type) != types.end() && (code.empty() || is_among(code[0], "ECX"));
+    return {is_stock ? std::move(symbol) : fmt::format("{} ({}{})", symbol, type, code)};
 }
 
 std::string dashed(const std::string& date) {
@@ -276,6 +279,7 @@ std::optional<Event> listed_in(const fix::Incoming& message) {
 
 std::vector<Event> events_in_execution(const fix::Incoming& message) {
     std::vector<Event> events;
+    events.reserve(2);
     const char type =
         message.field(tag::exec_trans_type) == "3" ? 'I' : letter_in(message, tag::exec_type);
     const auto traded = trade_news_in(message, type);

@@ -176,7 +176,8 @@ void Session::receive(Instant now, const fix::Incoming& message) {
     }
     if (type != "4")
         highest_seen_ = std::max(highest_seen_, fix::sequence_in(message, tag::msg_seq_num));
-    if (is_in_step_ && is_next) gaps_.on_heard_in_step(message, wall_ms());
+    if (is_in_step_ && is_next && settings_.is_drop_copy)
+        gaps_.on_heard_in_step(message, wall_ms());
     if (is_in_step_ && type == "5") was_logged_out_ = is_next;
     if (leaves_for_reset_ && type == "5" && is_next) may_reset_ = true;
     engine_.receive(now, message);

@@ -399,6 +399,7 @@ private:
 
     // Under an amend, only the venue's count says that it is time to give them to their order.
     void claim_fills(Instant now, const adapter::Event& state, bool lacks_fills) {
+        if (unclaimed_.all().empty()) return;
         const auto [ticket, version] = orders_.attribution().find(state);
         if (ticket == nullptr || (follows_v5_ && !ticket->is_open())) return;
         if (ticket->is_amending() && !lacks_fills) return;
