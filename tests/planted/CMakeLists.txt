@@ -43,6 +43,7 @@ foreach(patch ${patches})
     if(text MATCHES "\nScript: ([^ ]+) ([^\n]+)")
         target_sources(planted_${name} PRIVATE
                        ../simulation/scenario.cpp ../simulation/${CMAKE_MATCH_1})
+        target_include_directories(planted_${name} PRIVATE ..)
         target_link_libraries(planted_${name} PRIVATE hr_simulation GTest::gtest_main)
         add_test(NAME planted_${name} COMMAND planted_${name} --gtest_filter=${CMAKE_MATCH_2})
         set_tests_properties(planted_${name} PROPERTIES PASS_REGULAR_EXPRESSION "${expected}")

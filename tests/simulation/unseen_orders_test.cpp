@@ -156,6 +156,64 @@ TEST_F(UnseenOrders, BidsAtTheTopOfASpikeLoseWhenItComesBack) {
     EXPECT_LE(shares_bought(), (10'000 - 330 * 23) / 12);
 }
 
+class OldTerms : public UnseenOrders {
+protected:
+    // After orders of one share, gateway 1 is last told that half of the room is an allowance, and
+    // that little over a tenth can be in orders.
+    OldTerms() {
+        writer = add_account(blueprint.firm, 1e6);
+        start();
+        Order brief = order(writer, 1);
+        brief.venue_data = venue::fill_after(1000, 0);
+        for (int turn = 0; turn < 100; ++turn, world().run_for(10ms)) ask(turn % 2, brief);
+        cut_off_the_other_gateway(/*is_heard=*/true);
+    }
+    std::vector<Token> send_for(Duration time, const Order& sent) {
+        std::vector<Token> tokens;
+        for (const Duration end = world().now() + time; world().now() < end;) {
+            const Ticket& ticket = ask(0, sent);
+            ticket.approved() ? tokens.push_back(ticket.answer.value_or(Answer{}).token)
+                              : world().run_for(2ms);
+        }
+        return tokens;
+    }
+    // Each purchase was of 1,000 DELTA at 75.
+    void expect_none_after_a_crash_beyond(double room, std::size_t purchases) {
+        set(delta, 45);
+        const double loss = 1000 * (75 - 0.9 * 45) * static_cast<double>(purchases);
+        const Quantity later = lots_approved(5, [&] { return order(writer, 1); });
+        EXPECT_TRUE(later == 0 || loss < room) << purchases << " and then " << later;
+    }
+};
+
+TEST_F(OldTerms, BoundDebtsThatArePaidAndSpentOnAnotherName) {
+    double charged = 0;
+    std::vector<Token> open;
+    for (const InstrumentId name : cluster().market().underlyings()) {
+        if (charged > 400'000) break;
+        for (const Token& token : open) cluster().gateway(0).cancel(token);
+        open = send_for(30ms, order(writer, 200, name));
+        ASSERT_FALSE(open.empty());
+        charged = to_double(open.front().unit_charge) * 200 * static_cast<double>(open.size());
+        cluster().market().move({name}, 1 - 1.8 * cluster().firm().contract(name).scan_range);
+        world().run_for(30ms);
+    }
+    EXPECT_TRUE(lots_approved(5, [&] { return order(writer, 1); }) == 0 || charged <= 400'000);
+}
+
+TEST_F(OldTerms, BindANewLeader) {
+    apply(Fault::kill, cluster().leader(blueprint.settings.topology.shard_of(writer)),
+          Fault::start);
+    expect_none_after_a_crash_beyond(1e6, send_for(600ms, order(writer, 1000, delta)).size());
+}
+
+TEST_F(OldTerms, HoldUpAWithdrawalOfTheirAllowance) {
+    const auto bought = send_for(20ms, order(writer, 1000, delta));
+    command(
+        {.kind = CommandKind::transfer, .target = raw(writer), .amount = money_below(-840'000)});
+    expect_none_after_a_crash_beyond(160'000, bought.size());
+}
+
 class AnyUnseenOrders : public UnseenOrders, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyUnseenOrders, testing::Range(0, 24));
 

@@ -237,7 +237,8 @@ void Budgets::review_for_prices(Instant now, std::uint32_t place) {
     stopped_by_look_ += before.is_open && !fit.is_open ? 1 : 0;
     const bool holds_too_much =
         fit.claimed - to_double(allocation.allotted) > fit.ceiling + fit.cushion / 2;
-    const bool is_unpledged = before.awaits_pledge && fit.pledged < before.pledged;
+    const bool is_unpledged = before.awaits_pledge && (fit.pledged < before.pledged ||
+                                                       (fit.keeps_pledge && !before.keeps_pledge));
     const bool may_grant =
         fit.is_sure && (!before.is_sure || fit.is_open != before.is_open || is_unpledged);
     const bool has_gained = fit.capacity > before.capacity + fit.cushion;
@@ -326,7 +327,7 @@ bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     for (const AccountId id : escrow_.changed) touch(now, id);
     escrow_.changed.clear();
     leveller_.begin_round(now);
-    limits_.begin_round(now);
+    limits_.begin_round(now, market_.swings());
     for (const AccountId id : covers_.work(now)) revalue(now, id);
     const Instant fills_known = std::min(exchanges_heard_at, awaited_fills_.booked_until(now));
     lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));

@@ -68,22 +68,12 @@ inline constexpr Duration valuation_rest = 20ms;
 inline constexpr Duration valuation_rest_per_holding = 20us;
 inline constexpr Duration valuation_age_max = 1s;
 
-// What is kept back from leasing, so that a recall is through before prices force a stop: so many
-// times the account's worst recent loss in `slide_time`, and at most this part of its spare.
-inline constexpr double cushion_slides = 2;
-inline constexpr double cushion_part_max = 0.5;
+// An account's slide is its loss in `slide_time`, and the worst fades in `cushion_memory`.
 inline constexpr Duration slide_time = 10ms;
 inline constexpr Duration cushion_memory = 300ms;
 
-// Budget is ample if every gateway can hold so many of the account's largest orders. Of a spare
-// that is larger, at least this part is leased. The rest is the account's allowance.
-inline constexpr double ample_orders = 4;
-inline constexpr double ample_part_min = 0.6;
-// But no more than so many times what is ample and in use, so that an account with far more room
-// than it needs can bear a fall while its shard is away.
-inline constexpr double ample_times_max = 4;
-// And never less than this part, as small orders say nothing of a large one or a burst to come.
-inline constexpr double burst_part_min = 0.1;
+// A shard with more accounts times gateways keeps some room back, to spare itself reviews.
+inline constexpr std::size_t many_stakes = 8192;
 
 // The lender of an account whose use surges by so many mean orders also gets this part of what is
 // not worth leasing.
@@ -94,21 +84,10 @@ inline constexpr double allotment_band = 0.1;
 // A loan is at most its need and one part in so many of what the lender has beyond that.
 inline constexpr std::int64_t extra_one_in = 2;
 
-// The amounts in an account's terms are set with this factor to spare, so that they seldom change.
-// An allowance is cut when it has less than `allowance_spare_min`.
-inline constexpr double terms_spare = 1.7;
-inline constexpr double allowance_spare_min = 1.3;
-inline constexpr double unlisted_spare = 1.2;
-inline constexpr double gross_spare = 1.1;  // It changes least.
-inline constexpr Duration terms_rest = 250ms;
-// An allowance is not worth its messages below this stretch of all that is at stake, or this part
-// of a large order.
-inline constexpr double allowance_stretch_min = 1.0 / 4096;
-inline constexpr double allowance_orders_min = 0.1;
-
 // A sheet is sent again after `sheet_rest` if it is off by this part of the account's open orders
 // and allowance, and after `sheet_age_max` if it is off at all.
 inline constexpr double sheet_off_part = 0.25;
+inline constexpr double sheet_haste_per_swing = 8;  // With a late word, what it lacks takes room.
 inline constexpr Duration sheet_rest = 50ms;
 inline constexpr Duration sheet_age_max = 4s;
 // A shard sends gateways a row no more often than this, but for a burst. Each costs all their
@@ -149,7 +128,5 @@ inline constexpr Duration no_stocks_for = 100ms;
 // An order's price may have come back since it was marked. So only the rest of gateways' use,
 // beyond this part, proves an account full.
 inline constexpr double overcharge_part = 0.01;
-
-static_assert(cushion_part_max < 1 && terms_spare > 1);
 
 }  // namespace headroom::ledger::tuning

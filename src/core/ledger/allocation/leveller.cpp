@@ -257,7 +257,7 @@ bool Leveller::level_stocks(Instant now, AccountId id, AccountState& state) {
 
 void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allocation) {
     const Fit& fit = safety.fit;
-    if (fit.is_sure && allocation.has_debts) cover_debts(id, fit, allocation);
+    if (fit.is_sure && fit.keeps_pledge && allocation.has_debts) cover_debts(id, fit, allocation);
 
     const WideMicros claimed = office_.books.account(id).claimed;
     const double pool = pool_of(fit, allocation);

@@ -28,6 +28,10 @@ constexpr double sliver_orders = 1.4;
 constexpr double sliver_orders_per_sigma = 0.7;
 // The leader refills a gateway that has no orders only below this part of its target.
 constexpr double idle_low_part = 0.25;
+// After so long a trip, all are refilled below this part, or half of the spare would lie in the
+// pool.
+constexpr double long_trip_s = 0.025;
+constexpr double far_low_part = 0.75;
 
 // The pool keeps these parts of the spare beyond so many mean orders, and before the first order.
 struct Reserve {
@@ -143,8 +147,8 @@ void stock_by_demand(const Pot& pot, std::span<Share> shares) {
         if (are_quick && share.is_idle && pot.flow.mean > 0)
             own = std::min(own, idle_orders_max * pot.flow.mean);
         const double one_order = are_quick ? 0 : std::min(own, wanted_margin * pot.flow.mean);
-        const double low =
-            share.is_idle ? idle_low_part * own : std::max(low_mark_part * own, one_order);
+        double low = share.is_idle ? idle_low_part * own : std::max(low_mark_part * own, one_order);
+        if (pot.round_trip_s > long_trip_s) low = std::max(low, far_low_part * own);
         share.low = share.target + low;
         share.target += own;
     }

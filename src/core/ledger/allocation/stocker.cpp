@@ -18,6 +18,10 @@ constexpr double spare_part_min = 0.02;
 constexpr std::size_t blind_stakes_max = 8192;
 constexpr Duration slack_after_refusal = 5s;
 
+// With a late word slope takes room too. If that is this part of the spare, money serves while it
+// can.
+constexpr double dear_part = 0.01;
+
 // Stocks get this part of the slack. The rest bears fills and prices, so that they stop nothing.
 constexpr double slow_stocked_part = 0.8;
 constexpr double quick_stocked_part = 0.35;
@@ -64,6 +68,14 @@ Counting Stocker::counting_for(Instant now, const Safety& safety,
     const double used = allocation.used_of(safety.fit.claimed);
     const double spare = safety.fit.capacity - used;
     const double open = used + safety.least - safety.capacity.all;
+    const auto is_beyond_money = [&](const Want& want) {
+        return is_served(want) && want.worst() > safety.fit.capacity;
+    };
+    if (safety.fit.swing * (safety.most - safety.least + open) > dear_part * spare &&
+        safety.fit.swing > 0 && spare > flow.mean &&
+        std::ranges::none_of(allocation.wants.all(), is_beyond_money)) {
+        return Counting::money;
+    }
     const double near = std::min(full_orders * flow.mean, open) + full_part * open;
     if ((near > 1e-3 && spare < near * (allocation.counting == Counting::whole ? 2 : 1)) ||
         std::ranges::any_of(allocation.wants.all(), is_served)) {

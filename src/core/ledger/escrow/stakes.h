@@ -23,6 +23,7 @@ public:
     // A debt counts among the claims already. But once it is paid, it can be spent again.
     void pay_debt(AccountId id, Seat seat, const Fit& fit) {
         INVARIANT(fit.is_sure);
+        INVARIANT(fit.keeps_pledge);
         office_.commit(records::Granted{id, seat, office_.books.account(id).stake_of(seat).debt});
     }
 

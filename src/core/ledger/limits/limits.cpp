@@ -26,7 +26,8 @@ double Limits::Case::left_where_stocked() const {
 
 double Limits::Case::spare() const { return left() + claimed - allocation.used_of(claimed); }
 
-void Limits::begin_round(Instant now) {
+void Limits::begin_round(Instant now, const prices::Swings& swings) {
+    lag_.on_tick(now, sessions_.round_trip(), swings);
     holdings_left_ = holdings_valued_per_call;
     knows_all_terms_ = knows_all_terms_ || sessions_.confirmed_version() != 0;
     loans_are_quick_ = allotments_.are_quick(now);
@@ -73,7 +74,7 @@ void Limits::on_fills(Seat seat, const FillUsage& fills) const {
 
 bool Limits::is_waiting(const Safety& safety) {
     const bool is_unsure = !safety.fit.is_open && safety.terms.stop == Reason::none;
-    return safety.step == Step::frozen || is_unsure || safety.fit.awaits_pledge;
+    return safety.step != Step::in_force || is_unsure || safety.fit.awaits_pledge;
 }
 
 double Limits::claimed_of(AccountId id, const AccountState& state) const {
@@ -140,7 +141,7 @@ void Limits::sum_up(Case& each) const {
         safety.capacity = {safety.least};
         return;
     }
-    escrow_.tighten(each.id, room, each.taken_in_stop() + kindest_terms(safety).allowance);
+    escrow_.tighten(each.id, room, each.taken_in_stop() + binding_pledge(safety).allowance);
     if (escrow_.take_change(each.id) || is_new) safety.capacity = pool->capacity(room);
 }
 
@@ -171,11 +172,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
         sum_up(each);
         make_way(each, state.allocation);
     }
-    // The last leader's terms may have had any allowance that is not yet due for a cut.
-    if (safety.stop_version == 0 && book.claimed != 0) {
-        safety.pledge = {.allowance = std::max(0.0, each.left()) / allowance_spare_min,
-                         .version = sessions_.next_version()};
-    }
+    if (safety.stop_version == 0) inherit_pledge(each);
     settle_limit(each);
     watch_deficit(each);
     set_stop(each);
@@ -210,6 +207,11 @@ void Limits::settle_limit(Case& each) {
     if (!fits && !(is_shut && safety.stop_version != 0 &&
                    safety.stop_version <= sessions_.confirmed_version())) {
         safety.step = Step::frozen;
+        return;
+    }
+    const double allowance = binding_pledge(safety).allowance;
+    if (!holds_nothing && (run || limit < book.limit) && allowance > std::max(each.left(), 0.0)) {
+        safety.step = Step::pledged;
         return;
     }
     if (run) {
@@ -301,9 +303,10 @@ void Limits::offer(const Case& each) const {
     const Pool* pool = escrow_.pool(each.id);
     if (pool == nullptr) return;
 
-    const Pledge pledge = kindest_terms(safety);
+    const Pledge pledge = binding_pledge(safety);
     fit.bound = {};
-    if (safety.terms.lets_trade() && marks_.are_fresh(each.now) && knows_all_terms_) {
+    if (safety.terms.lets_trade() && marks_.are_fresh(each.now) && knows_all_terms_ &&
+        safety.step != Step::pledged) {
         fit.bound = {each.taken_in_stop() + pledge.allowance,
                      pledge.unlisted - to_double(each.book.claimed) - safety.listing.off};
     }
@@ -339,23 +342,21 @@ void Limits::set_fit(Case& each) const {
         is_stopped && safety.step == Step::in_force && each.left_where_stocked() >= 0;
     fit.is_sure = fit.has_prices && (fit.is_open || may_reduce);
 
-    const double used = each.allocation.used_of(each.claimed);
-    const double spare = std::max(0.0, each.spare() - fit.by_scenario);
-    const double large = each.allocation.flow.large;
-    const double ample =
-        large > 0 ? ample_orders * large * office_.settings.topology.gateways : spare;
-    fit.cushion = std::min(cushion_slides * safety.slide_max, cushion_part_max * spare);
-    const double part = std::clamp(ample_times_max * (ample + used), burst_part_min * spare,
-                                   ample_part_min * spare);
-    const double burst = each.allocation.flow.burst(used, spare);
-    fit.ceiling = used + std::min(spare - fit.cushion, std::max({ample, part, burst}));
-    if (spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
+    const std::uint32_t gateways = office_.settings.topology.gateways;
+    const Use use{.used = each.allocation.used_of(each.claimed),
+                  .spare = std::max(0.0, each.spare() - fit.by_scenario),
+                  .beside = beside_claims(each.id) + safety.listing.off,
+                  .slide = safety.slide_max,
+                  .gateways = gateways,
+                  .is_one_of_many = office_.books.size() * gateways > many_stakes};
+    const Handout handout = hand_out(use, each.allocation.flow, lag_);
+    fit.cushion = handout.cushion;
+    fit.unleasable = use.spare - handout.most;
+    fit.swing = lag_.swing();
+    fit.ceiling = use.used + handout.amount;
+    if (use.spare == 0) fit.ceiling = std::min(fit.ceiling, fit.capacity);
     fit.leasable = fit.ceiling;
-    fit.pledged = pledged(each);
-    const double unpledged = std::max(fit.claimed, fit.capacity - fit.with_lender - fit.pledged);
-    fit.awaits_pledge =
-        fit.is_open && fit.pledged > 0 && (fit.ceiling > unpledged || safety.wants_pledge);
-    if (fit.pledged > 0) fit.ceiling = std::min(fit.ceiling, unpledged);
+    fit_to_pledge(each);
 }
 
 }  // namespace headroom::ledger

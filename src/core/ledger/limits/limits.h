@@ -13,6 +13,7 @@
 #include "ledger/lending/allotments.h"
 #include "ledger/limits/inquests.h"
 #include "ledger/prices/blind_spots.h"
+#include "ledger/statements/sizing.h"
 
 namespace headroom::ledger {
 
@@ -28,7 +29,7 @@ public:
           escrow_(escrow) {}
 
     // Valuations that nothing depends on stop once a round has done its share.
-    void begin_round(Instant now);
+    void begin_round(Instant now, const prices::Swings& swings);
 
     static void on_run(records::RunCompleted run, Safety& safety);
     // The account's cash, cap or adopted orders have changed in some way other than a fill.
@@ -108,8 +109,12 @@ private:
     // In limits_allowance.cpp.
     void set_amounts(const Case& each, double left);
     [[nodiscard]] double beside_claims(AccountId id) const { return escrow_.slope_max(id); }
-    [[nodiscard]] Pledge kindest_terms(const Safety& safety) const;
-    [[nodiscard]] double pledged(const Case& each) const;
+    [[nodiscard]] Pledge binding_pledge(const Safety& safety) const;
+    void keep_pledge(Safety& safety, Pledge pledge);
+    void inherit_pledge(const Case& each);
+    [[nodiscard]] double slope_out(const Case& each) const;  // All that is on no sheet.
+    void fit_to_pledge(const Case& each) const;
+    void follow_sheet(const Case& each, double tolerated);
     void tell(const Case& each);
 
     // In limits_deficit.cpp.
@@ -129,6 +134,7 @@ private:
     // The last leader's terms are not known here, and may be out until this one's are confirmed.
     bool knows_all_terms_ = false;
     bool loans_are_quick_ = false;
+    Lag lag_{office_.settings};
     Sheets sheets_{marks_};
     Inquests inquests_{office_, sessions_};
     std::ptrdiff_t holdings_left_ = PTRDIFF_MAX;  // A new leader values all that is in doubt.

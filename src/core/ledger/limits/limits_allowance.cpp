@@ -1,4 +1,5 @@
 // What gateways are told so that they can guard an account by themselves, and how long that holds.
+#include "base/invariant.h"
 #include "ledger/limits/limits.h"
 #include "ledger/tuning.h"
 
@@ -18,71 +19,82 @@ void Limits::tell(const Case& each) {
     if (before.lets_trade() &&
         (!safety.told.lets_trade() || safety.told.allowance < before.allowance ||
          safety.told.unlisted > before.unlisted)) {
-        if (safety.pledge.version <= sessions_.confirmed_version()) safety.pledge = {};
-        safety.pledge.include(before);
-        safety.pledge.version = sessions_.next_version();
-        has_new_stops = true;
+        keep_pledge(safety, Pledge::of(before));
     }
-    // What is at stake grows by little at a time, and can wait for the journal.
+    // New holdings are unlisted until a sheet has them, and what is yet to go out waits for these.
     bound.gross = before.gross;
     bound.vega = before.vega;
-    bound.unlisted = before.unlisted;
+    if (slope_out(each) <= before.unlisted.value()) bound.unlisted = before.unlisted;
     if (stricter_of(before, bound) != before) early_bounds.push_back({each.id, 0, bound});
 }
 
-Pledge Limits::kindest_terms(const Safety& safety) const {
-    Pledge pledge =
-        safety.pledge.version > sessions_.confirmed_version() ? safety.pledge : Pledge{};
-    if (safety.told.lets_trade()) pledge.include(safety.told);
-    return pledge;
+void Limits::keep_pledge(Safety& safety, Pledge pledge) {
+    safety.pledges.add(pledge, {sessions_.confirmed_version(), sessions_.next_version()});
+    has_new_stops = true;
 }
 
-// A gateway that hears no shard takes the allowance to be unleased, and all that it doesn't know of
-// to be within `unlisted`. So both stay true until every gateway has confirmed other terms.
-double Limits::pledged(const Case& each) const {
-    const Safety& safety = each.safety;
-    const Pledge pledge = kindest_terms(safety);
-    const double claims_max = pledge.unlisted - beside_claims(each.id) - safety.listing.off;
-    return std::max(pledge.allowance, safety.fit.capacity - safety.fit.with_lender - claims_max);
+// The last leader's terms may have allowed for no more than is out, and stated all that is left.
+void Limits::inherit_pledge(const Case& each) {
+    double slope = slope_out(each);
+    if (slope <= 0) return;
+    for (const Stake& stake : each.book.stakes) slope -= to_double(stake.debt);
+    keep_pledge(each.safety, {std::max(0.0, each.left()), slope});
 }
 
-// Each change costs every gateway, so an amount is eased only after a rest or with a new stop.
+Pledge Limits::binding_pledge(const Safety& safety) const {
+    return safety.pledges.binding(sessions_.confirmed_version()).with(Pledge::of(safety.told));
+}
+
+double Limits::slope_out(const Case& each) const {
+    return to_double(each.book.claimed) + beside_claims(each.id) + each.safety.listing.off;
+}
+
+void Limits::fit_to_pledge(const Case& each) const {
+    Fit& fit = each.safety.fit;
+    const Pledge pledge = binding_pledge(each.safety);
+    const double unclaimed = fit.capacity - fit.with_lender;
+    const double claims_max = pledge.unlisted - beside_claims(each.id) - each.safety.listing.off;
+    fit.pledged = std::max({pledge.allowance, unclaimed - claims_max, fit.unleasable});
+    fit.keeps_pledge = slope_out(each) <= pledge.unlisted &&
+                       (fit.is_open ? each.left() : each.left_where_stocked()) >= pledge.allowance;
+    const double unpledged = std::max(fit.claimed, unclaimed - fit.pledged);
+    const bool wants_more = fit.ceiling > unpledged * (1 + 1e-9) || each.safety.wants_pledge;
+    fit.awaits_pledge = (fit.is_open && fit.pledged > 0 && wants_more) ||
+                        (fit.is_sure && each.allocation.has_debts && !fit.keeps_pledge);
+    if (fit.pledged > 0) fit.ceiling = std::min(fit.ceiling, unpledged);
+}
+
+void Limits::follow_sheet(const Case& each, double tolerated) {
+    Safety& safety = each.safety;
+    const double listed = sheets_.follow(each.now, each.id, {office_.books.reference(), each.book},
+                                         safety.room, tolerated, safety.listing);
+    if (listed == 0) return;
+    if (safety.told.lets_trade()) keep_pledge(safety, Pledge::of(safety.told));
+    safety.pledges.on_listed(listed);
+    const Duration age = each.now - std::exchange(safety.listed_at, each.now);
+    safety.listed_lately = (safety.listed_lately + listed) /
+                           (1 + seconds_in(age) / seconds_in(office_.settings.lease_term));
+}
+
 void Limits::set_amounts(const Case& each, double left) {
     Safety& safety = each.safety;
-    Terms& told = safety.terms;
-    const double gross = safety.room.gross();
-    const bool gives_all = std::exchange(safety.wants_pledge, false);
-    const double unlisted = (gives_all ? left : 0) + std::max(each.claimed, safety.fit.leasable) +
-                            beside_claims(each.id) + safety.listing.off;
-    if (safety.fit.is_open) left = std::min(left, left + each.claimed - safety.fit.leasable);
-    if (gives_all) {
-        left = 0;
+    const Fit& fit = safety.fit;
+    double to_go = std::max(fit.leasable - each.claimed, 0.0);
+    if (std::exchange(safety.wants_pledge, false) && left - fit.unleasable > 1.01 * to_go) {
+        to_go = left - fit.unleasable;
         safety.terms_set_at = each.now;
     }
-    const double allowance = std::max(left, 0.0) / terms_spare;
-    const double least = std::max(allowance_stretch_min * (gross + unlisted),
-                                  allowance_orders_min * each.allocation.flow.large);
-    const Terms fresh{
-        Coarse::below(allowance >= least ? allowance : 0), Coarse::above(gross * gross_spare),
-        Coarse::above(safety.room.vega() * terms_spare), Coarse::above(unlisted * unlisted_spare)};
-    const bool is_far_off = fresh.allowance.value() > terms_spare * told.allowance.value() ||
-                            2 * fresh.gross.value() < told.gross.value() ||
-                            2 * fresh.vega.value() < told.vega.value() ||
-                            2 * fresh.unlisted.value() < told.unlisted.value();
-    Terms next = told;
-    if (is_far_off && (safety.terms_changed || each.now - safety.terms_set_at > terms_rest)) {
-        next.allowance = std::max(told.allowance, fresh.allowance);
-        next.gross = std::min(told.gross, fresh.gross);
-        next.vega = std::min(told.vega, fresh.vega);
-        next.unlisted = std::min(told.unlisted, fresh.unlisted);
-    }
-    if (told.allowance.value() * allowance_spare_min > std::max(left, 0.0))
-        next.allowance = fresh.allowance;
-    if (told.gross.value() < gross) next.gross = fresh.gross;
-    if (told.vega.value() < safety.room.vega()) next.vega = fresh.vega;
-    if (told.unlisted.value() < unlisted) next.unlisted = fresh.unlisted;
-    if (next == told) return;
-    told = next;
+    const Amounts amounts{
+        .left = left - (fit.is_open ? to_go : 0),
+        .gross = safety.room.gross(),
+        .vega = safety.room.vega(),
+        .unlisted = each.claimed + to_go + beside_claims(each.id) + safety.listing.off,
+        .listed_lately = safety.listed_lately,
+        .large_order = each.allocation.flow.large,
+        .age = safety.terms_changed ? Duration::max() : each.now - safety.terms_set_at};
+    const Terms next = restated(safety.terms, amounts, lag_);
+    INVARIANT(next.allowance.value() <= left);
+    if (std::exchange(safety.terms, next) == next) return;
     safety.terms_changed = true;
     safety.terms_set_at = each.now;
 }
@@ -108,8 +120,7 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     const double gross = safety.room.gross() + safety.room.vega() + unseen.held;
     const double open = state.allocation.used_of(each.claimed) +
                         (is_open ? safety.least - safety.capacity.all : beside);
-    sheets_.follow(now, id, {office_.books.reference(), book}, safety.room,
-                   sheet_off_part * (open + left), safety.listing);
+    follow_sheet(each, sheet_off_part * (open + left) / (1 + sheet_haste_per_swing * lag_.swing()));
     if (trades) set_amounts(each, left);
     tell(each);
     const double drift = safety.room.drift();

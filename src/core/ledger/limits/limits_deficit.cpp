@@ -70,7 +70,7 @@ void Limits::set_deficit(const Case& each, double excess) {
 void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
     const Instant now = each.now;
-    if (safety.step == Step::frozen || !marks_.are_fresh(now)) return;
+    if (safety.step != Step::in_force || !marks_.are_fresh(now)) return;
     const bool is_noted = office_.books.noted_figures().suspects.contains(each.id);
     if (is_noted && safety.moved_at == Instant{}) safety.run_at = now;
     if (std::max(safety.room.largest_move(), safety.room.take_move_of_fills()) > doubtful_move)
@@ -126,7 +126,7 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     Safety& safety = state.safety;
     const AccountBook& book = office_.books.account(id);
     const Case each{now, id, book, safety, state.allocation};
-    if (safety.inquest_at == Instant{} || safety.step == Step::frozen || !marks_.are_fresh(now))
+    if (safety.inquest_at == Instant{} || safety.step != Step::in_force || !marks_.are_fresh(now))
         return;
     inquests_.drop(id);
     const bool counts = safety.do_prices_count();

@@ -5,13 +5,15 @@
 
 #include "ledger/escrow/pool.h"
 #include "ledger/prices/sheets.h"
+#include "ledger/statements/pledge.h"
 
 namespace headroom::ledger {
 
 // A new limit that doesn't cover what gateways hold takes two steps.
 enum class Step : std::uint8_t {
     in_force,  // The books have the latest limit that is known.
-    frozen,    // They don't. It goes in once what is held fits it, or no gateway can approve.
+    pledged,   // They don't. What is held fits it, but not beside an allowance that is still out.
+    frozen,    // It goes in once what is held fits it, or no gateway can approve.
 };
 
 // How what gateways hold compares with the room, as of the last review.
@@ -20,14 +22,17 @@ struct Fit {
     double capacity = 0;  // What they may come to, beside what is held by scenario.
     double ceiling = 0;   // How much of that is worth leasing.
     double cushion = 0;
+    double swing = 0;        // What each unit of slope takes of the allowance, as the word is late.
     double by_scenario = 0;  // So much of the capacity is meant to go out by scenario,
     double with_lender = 0;  // and so much is in the lender's drawer.
     Bound bound;
-    double leasable = 0;  // The ceiling but for the pledge.
+    double unleasable = 0;  // Of the capacity. No order could pass without so much allowance.
+    double leasable = 0;    // The ceiling but for the pledge.
     // No grant may use this part of the capacity, as a gateway that is cut off may be leaning on
     // it.
     double pledged = 0;
     bool awaits_pledge = false;  // More would be granted but for that.
+    bool keeps_pledge = false;   // What is claimed, with its debts, is within it.
     // `claimed` fits in each scenario in which a gateway could approve. Nothing is granted
     // otherwise.
     bool is_sure = false;
@@ -37,23 +42,11 @@ struct Fit {
     [[nodiscard]] bool may_grant() const { return is_open && has_prices; }
 };
 
-// The kindest amounts in any terms that a gateway may still have.
-struct Pledge {
-    double allowance = 0;
-    double unlisted = HUGE_VAL;
-    std::uint64_t version = 0;  // They are all gone once this is confirmed.
-
-    void include(Terms terms) {
-        allowance = std::max(allowance, terms.allowance.value());
-        unlisted = std::min(unlisted, terms.unlisted.value());
-    }
-};
-
 struct Safety {
     Terms terms;
     std::uint64_t stop_version = 0;  // The version that carries the present stop, or its end.
     Terms told;                      // The last that went to gateways.
-    Pledge pledge;
+    Pledges pledges;
     bool wants_pledge = false;  // An order needs what is pledged.
     bool terms_changed = false;
     bool has_new_debt = false;
@@ -79,6 +72,8 @@ struct Safety {
     int leeway_class = 0;
     std::uint64_t looked_at_version = 0;
     Instant terms_set_at;
+    double listed_lately = 0;
+    Instant listed_at;
     Instant ceiling_due;
     double ceiling_part = 0;
 

@@ -75,15 +75,15 @@ double Sheets::excess(std::span<const Sensitivity> rows, std::span<const Sensiti
     return excess;
 }
 
-void Sheets::follow(Instant now, AccountId id, const Basis& /*basis*/, const Room& room,
-                    double tolerated, Listing& listing) {
+double Sheets::follow(Instant now, AccountId id, const Basis& /*basis*/, const Room& room,
+                      double tolerated, Listing& listing) {
     sent_until_ = std::max(sent_until_, now - sheet_burst);
     const auto is_due = [&](Duration age) {
         if (listing.off > tolerated) return sent_until_ <= now && age >= sheet_rest;
         return listing.off > 0 && sent_until_ <= now - sheet_burst / 2 && age >= sheet_age_max;
     };
     const Duration age = now - listing.compared_at;
-    if (!std::exchange(listing.needs_comparing, false) && !is_due(age)) return;
+    if (!std::exchange(listing.needs_comparing, false) && !is_due(age)) return 0;
 
     sums_.resize(marks_.underlyings().snapshot().size());
     next_.account = id;
@@ -99,7 +99,7 @@ void Sheets::follow(Instant now, AccountId id, const Basis& /*basis*/, const Roo
     // One option for another may change no row, and the sheet must still be sent in its turn.
     if (listing.sheet.options != next_.options) listing.off = std::max(listing.off, 1e-9);
     listing.compared_at = now;
-    if (listing.is_sent && !is_due(age)) return;
+    if (listing.is_sent && !is_due(age)) return 0;
 
     std::ranges::sort(std::span(next_.rows).subspan(next_.of_run), {}, &Sensitivity::slot);
     const bool is_change =
@@ -107,10 +107,12 @@ void Sheets::follow(Instant now, AccountId id, const Basis& /*basis*/, const Roo
         std::ranges::equal(rows.first(next_.of_run), listed.first(listing.sheet.of_run));
     changed.push_back(is_change ? change_between(listing.sheet, next_) : next_);
     const std::size_t written = rows.size() - (is_change ? next_.of_run : 0) + next_.options.size();
+    const double was_off = listing.is_sent ? listing.off : 0;
     if (std::exchange(listing.is_sent, true))
         sent_until_ += sheet_row_time * (written + rows_per_sheet);
     listing.sheet = next_;
     listing.off = 0;
+    return was_off;
 }
 
 }  // namespace headroom::ledger

@@ -1,0 +1,138 @@
+#include "ledger/statements/sizing.h"
+
+namespace headroom::ledger {
+namespace {
+
+// The usual swing is exceeded by one sample in so many. Each moves it by up to this part.
+constexpr Duration sample_interval = 5ms;
+constexpr double exceeded_one_in = 6;
+constexpr double swing_step = 0.08;
+constexpr double swing_min = 1e-5;
+constexpr double swing_max = 1;
+// Reports, looks and words each wait for their turn, which adds so much to the round trip.
+constexpr Duration turns_time = 15ms;
+
+// What is kept back, so that a recall is through before prices force a stop: so many times the
+// account's worst recent slide, and at most this part of its spare.
+constexpr double cushion_slides = 2;
+constexpr double cushion_part_max = 0.5;
+
+// Budget is ample if every gateway can hold so many of the account's largest orders. Of a spare
+// that is larger, at least this part is leased.
+constexpr double ample_orders = 4;
+constexpr double ample_part_min = 0.6;
+// But no more than so many times what is ample and in use, so that an account with far more room
+// than it needs can bear a fall while its shard is away.
+constexpr double ample_times_max = 4;
+// And never less than this part, as small orders say nothing of a large one or a burst to come.
+constexpr double burst_part_min = 0.1;
+
+// In a large shard this part of the spare beyond so many large orders stays back, so that small
+// moves need no review and no new terms.
+constexpr double resting_part = 0.3;
+constexpr double resting_beyond_orders = 4;
+
+// With a late word, the rest of the spare is to bear the usual swing so many times, and so many
+// slides. If that leaves less than this part, some orders are better than none.
+constexpr double borne_swings = 2;
+constexpr double borne_slides = 3;
+constexpr double handed_part_min = 0.2;
+// Beyond so many large orders for each gateway, it is to bear a crash.
+constexpr double needed_orders = 0.5;
+constexpr double crash_swing = 1;
+
+// Amounts are stated with these factors to spare, so that they seldom change.
+struct Spares {
+    double allowance = 0;
+    double allowance_min = 0;  // With less, it is cut.
+    double unlisted = 0;
+    double far_off = 0;  // It is eased once that gains this factor,
+    Duration rest{};     // and after this time.
+};
+constexpr Spares loose{1.7, 1.3, 1.2, 1.9, 250ms};
+// For an account whose loose terms would not bear so many usual swings.
+constexpr Spares tight{1.12, 1.02, 1.05, 1.2, 30ms};
+constexpr double loose_swings_min = 6;
+constexpr double gross_spare = 1.1;  // It changes least.
+
+// An allowance is not worth its messages below this stretch of all that is at stake, or this part
+// of a large order.
+constexpr double allowance_stretch_min = 1.0 / 4096;
+constexpr double allowance_orders_min = 0.1;
+
+constexpr bool is_sound(Spares spares) {
+    return spares.allowance > spares.allowance_min && spares.allowance_min >= 1 &&
+           spares.unlisted >= 1 && spares.far_off > 1;
+}
+static_assert(is_sound(loose) && is_sound(tight) && gross_spare >= 1);
+
+}  // namespace
+
+void Lag::on_tick(Instant now, Duration round_trip, const prices::Swings& swings) {
+    if (now < due_) return;
+    due_ = now + sample_interval;
+    lateness_ = std::clamp(3 * seconds_in(round_trip) / seconds_in(blind_max_) - 1, 0.0, 1.0);
+    places_.add(now, swings.until);
+    places_.age(now - std::max(round_trip + turns_time - blind_max_, sample_interval));
+    const prices::Swing sample = swings.since(places_.aged(), swings.stamp.edition);
+    const double size = std::min<double>(sample.fall + sample.rise, swing_max);
+    const double step = swing_step * std::max(size, swing_);
+    swing_ = size > swing_ ? std::min(swing_ + step, size)
+                           : std::max(swing_ - step / (exceeded_one_in - 1) - swing_min, size);
+}
+
+Handout hand_out(const Use& use, const Flow& flow, const Lag& lag) {
+    const double spare = use.spare;
+    const double ample = flow.large > 0 ? ample_orders * flow.large * use.gateways : spare;
+    const double cushion = std::min(cushion_slides * use.slide, cushion_part_max * spare);
+    const double part = std::clamp(ample_times_max * (ample + use.used), burst_part_min * spare,
+                                   ample_part_min * spare);
+    const double resting =
+        use.is_one_of_many ? resting_part * (spare - resting_beyond_orders * flow.large) : 0;
+    const double prompt = std::min(spare - std::max(cushion, resting),
+                                   std::max({ample, part, flow.burst(use.used, spare)}));
+    if (lag.lateness() == 0) return {prompt, spare, cushion};
+
+    const auto bearing = [&](double swing) {
+        const double slid = lag.lateness() * borne_slides * use.slide;
+        return std::max(handed_part_min * spare, spare - slid - swing * (use.used + use.beside)) /
+               (1 + swing);
+    };
+    const double needed = flow.large > 0 ? needed_orders * flow.large * use.gateways : spare;
+    const double most = bearing(borne_swings * lag.swing());
+    const double late = std::max(needed, bearing(crash_swing * lag.lateness()));
+    return {std::min({prompt, most, late}), most, cushion};
+}
+
+Terms restated(Terms told, const Amounts& amounts, const Lag& lag) {
+    const double left = std::max(amounts.left, 0.0);
+    const Spares& spares = left < loose_swings_min * lag.swing() * amounts.unlisted ? tight : loose;
+    const double allowance = left / spares.allowance;
+    const double least = std::max(allowance_stretch_min * (amounts.gross + amounts.unlisted),
+                                  allowance_orders_min * amounts.large_order);
+    // Fills take from this while a gateway is cut off, as its sheet stays as it was.
+    const double for_fills =
+        (1 - lag.lateness()) * std::min(amounts.listed_lately, amounts.unlisted);
+    const Terms fresh{Coarse::below(allowance >= least * (1 - lag.lateness()) ? allowance : 0),
+                      Coarse::above(amounts.gross * gross_spare),
+                      Coarse::above(amounts.vega * loose.allowance),
+                      Coarse::above(amounts.unlisted * spares.unlisted + for_fills)};
+    const bool is_far_off = fresh.allowance.value() > spares.far_off * told.allowance.value() ||
+                            2 * fresh.gross.value() < told.gross.value() ||
+                            2 * fresh.vega.value() < told.vega.value() ||
+                            spares.far_off * fresh.unlisted.value() < told.unlisted.value();
+    Terms next = told;
+    if (is_far_off && amounts.age > spares.rest) {
+        next.allowance = std::max(told.allowance, fresh.allowance);
+        next.gross = std::min(told.gross, fresh.gross);
+        next.vega = std::min(told.vega, fresh.vega);
+        next.unlisted = std::min(told.unlisted, fresh.unlisted);
+    }
+    if (told.allowance.value() * spares.allowance_min > left) next.allowance = fresh.allowance;
+    if (told.gross.value() < amounts.gross) next.gross = fresh.gross;
+    if (told.vega.value() < amounts.vega) next.vega = fresh.vega;
+    if (told.unlisted.value() < amounts.unlisted) next.unlisted = fresh.unlisted;
+    return next;
+}
+
+}  // namespace headroom::ledger
