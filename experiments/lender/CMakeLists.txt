@@ -1,0 +1,2 @@
+add_executable(experiment_lender main.cpp)
+target_link_libraries(experiment_lender PRIVATE hr_ledger hr_runtime)
