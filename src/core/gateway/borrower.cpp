@@ -27,6 +27,18 @@ constexpr int promptness_max = 16;
 constexpr int promptness_min = -6;
 constexpr Duration slow_wait_interval = 100ms;
 
+// Asks by scenario cost the check and the lender most, just when both are busiest. So each that is
+// refused counts as waste, and more so a loan that passes no order within this part of the wait.
+// One that does counts against that. At the top, only one order now and then asks.
+constexpr int refusal_waste = 1;
+constexpr int loan_waste = 3;
+constexpr int pass_waste = -2;
+constexpr int waste_max = 48;
+constexpr double in_time_part = 0.8;
+constexpr Duration wasteful_ask_interval = 4ms;
+// The lender had money for so many such orders a moment ago.
+constexpr int ample_charges = 16;
+
 }  // namespace
 
 Borrower::Borrower(Board& board, const Settings& settings, const Clock& clock, Courier* courier)
@@ -61,9 +73,10 @@ Money Borrower::refill_for(Instant now, AccountId account, Money charge) const {
     const double target = low_mark_of(account) / low_mark_part;
     const double pace = seconds_in(burst_time) / seconds_in(now - line.asked_at + 1us);
     const double orders = to_double(charge);
+    const bool is_late = board_.lenders[board_.accounts[raw(account)].shard].is_late.load();
     const double for_burst = std::clamp(
         std::min(pace, burst_growth_max) * to_double(line.want), extra_orders_min * orders,
-        (is_prompt(account) ? prompt_orders_max : extra_orders_max) * orders);
+        (is_late ? extra_orders_max : prompt_orders_max) * orders);
     return money_below(std::min(std::max(target, for_burst), to_double(money_max)));
 }
 
@@ -71,16 +84,33 @@ double Borrower::low_mark_of(AccountId account) const {
     return board_.accounts[raw(account)].low_mark.load(std::memory_order_relaxed).value();
 }
 
-bool Borrower::is_prompt(AccountId account) const {
-    const LenderLine& lender = board_.lenders[board_.accounts[raw(account)].shard];
-    return courier_ != nullptr && !lender.is_late.load(std::memory_order_relaxed) &&
-           by_scenario_.has_room();
+bool Borrower::is_worth_asking_by_scenario(Instant now, const Request& request) {
+    const Line& line = lines_[raw(request.account)];
+    const std::uint32_t shard = board_.accounts[raw(request.account)].shard;
+    if (courier_ == nullptr || board_.lenders[shard].is_late.load(std::memory_order_relaxed) ||
+        !by_scenario_.has_room()) {
+        return false;
+    }
+    if (request.lacking != Money{} && line.awaited == 0 && now - line.asked_at < burst_time &&
+        line.lender_left.micros / ample_charges >= request.charge.micros) {
+        return false;
+    }
+    Link& link = links_[shard];
+    if (link.waste >= waste_max && now - link.tried_at < wasteful_ask_interval) return false;
+    link.tried_at = now;
+    return true;
+}
+
+void Borrower::note_waste(std::uint32_t shard, int waste) {
+    links_[shard].waste = std::clamp(links_[shard].waste + waste, 0, waste_max);
 }
 
 void Borrower::spend(const ScenarioLoans::Loan& loan, const Order& order, Money unpaid) {
     Line& line = lines_[raw(order.account)];
     if (line.term == loan.term) line.borrowed += unpaid;
     by_scenario_.spend(loan, order.id, unpaid);
+    if (clock_() - loan.asked_at <= in_time_part * wait_)
+        note_waste(board_.accounts[raw(order.account)].shard, pass_waste - loan_waste);
 }
 
 Borrower::Outlook Borrower::ask(Instant now, const Request& request,
@@ -205,6 +235,8 @@ void Borrower::on_reply(const LoanReply& reply) {
     if (by_scenario_.on_reply(reply)) ++line.loans;
     const bool is_refused = reply.amount == Money{} && reply.by_scenario == 0;
     if (is_refused) line.scarcest = {reply.spare, reply.scenario % std::uint32_t{scenarios_max}};
+    if (reply.by_scenario != 0) note_waste(shard, loan_waste);
+    if (is_refused && reply.spare != HUGE_VALF) note_waste(shard, refusal_waste);
     line.refusals = is_refused ? std::min(line.refusals + 1, 2) : 0;
     line.is_dry = reply.by_scenario != 0 || reply.amount.micros < line.want.micros / 4;
     if (reply.number < line.first_good || reply.amount == Money{}) return;

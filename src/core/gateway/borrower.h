@@ -32,8 +32,8 @@ public:
     // One ask for money may serve several orders. A new ask ends the `ticket`, and may give
     // another.
     Outlook ask(Instant now, const Request& request, ScenarioLoans::Ticket& ticket);
-    // Otherwise no loan by scenario could come in time.
-    [[nodiscard]] bool is_prompt(AccountId account) const;
+    // False if money will do, or if a loan by scenario is unlikely to pass the order in time.
+    [[nodiscard]] bool is_worth_asking_by_scenario(Instant now, const Request& request);
     [[nodiscard]] ScenarioLoans& by_scenario() { return by_scenario_; }
     // So much of the order's debit no longer counts against the next.
     void spend(const ScenarioLoans::Loan& loan, const Order& order, Money unpaid);
@@ -75,6 +75,8 @@ private:
         std::uint64_t timed = 0;  // One ask at a time is timed.
         Instant timed_from;
         int promptness = 0;
+        int waste = 0;  // By recent asks by scenario.
+        Instant tried_at;
         Instant waited_at;
     };
 
@@ -85,6 +87,7 @@ private:
     bool send(Instant now, AccountId account, Money need, Money want,
               const ByScenario* lack = nullptr);
     void transmit(Instant now, std::uint64_t term, LoanAsk ask, const ByScenario* lack = nullptr);
+    void note_waste(std::uint32_t shard, int waste);
     void note_timing(std::uint32_t shard, bool was_prompt);
     [[nodiscard]] bool is_worth_waiting(Instant now, std::uint32_t shard);
 
