@@ -50,7 +50,8 @@ std::vector<Duration> ask_all(Courier& courier, int rate) {
 int run(int rate, bool shares_memory) {
     runtime::LoopOptions options;
     options.dial_nearby = shares_memory;
-    options.addresses[ledger_id].port = runtime::local_port(runtime::bind_datagrams({}).value().get());
+    options.addresses[ledger_id].port =
+        ntohs(runtime::bound_address(runtime::bind_datagrams({}).value().get()).sin_port);
     const auto ledgers = std::make_shared<runtime::LedgerAddresses>();
     ledgers->set(ledger_id, runtime::resolve(options.addresses[ledger_id]).value());
     const auto open = [&](NodeId self) {
@@ -78,7 +79,9 @@ int run(int rate, bool shares_memory) {
     std::vector<Duration> waits = ask_all(*askers_end, rate);
     if (waits.empty()) return 1;
     std::ranges::sort(waits);
-    const auto us = [&](std::size_t per_100) { return waits[waits.size() * per_100 / 100] / 1.0us; };
+    const auto us = [&](std::size_t per_100) {
+        return waits[waits.size() * per_100 / 100] / 1.0us;
+    };
     fmt::print("{} of {} lent; p50 {:.1f} us, p90 {:.1f} us, p99 {:.1f} us\n", waits.size(),
                seconds * rate, us(50), us(90), us(99));
     return 0;

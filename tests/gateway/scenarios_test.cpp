@@ -182,6 +182,7 @@ struct LoanByScenario : testing::Test {
     void ask(const Order& order) { ASSERT_FALSE(desk.checker->submit(order, {})); }
     void lend() {
         desk.lender.reply({});
+        desk.lender.replied.left = {};
         desk.lender.replied.by_scenario = 1;
     }
     Reason outcome() {

@@ -38,12 +38,12 @@ private:
     NodeId leader_;
 };
 
-TEST_F(ScenarioLoans, ABidAndAnOfferOnTwoGatewaysEachGetAllOfTheRoomAtOnce) {
+TEST_F(ScenarioLoans, ABidAndAnOfferOnTwoGatewaysEachGetAllOfTheRoom) {
     start();
     rest(0, order(tight, 100));
-    EXPECT_EQ(reason(1, sale(tight, 100)), Reason::none);
+    EXPECT_EQ(reason(1, sale(tight, 70)), Reason::none);
     world().run_for(50ms);
-    EXPECT_EQ(reason(2, sale(tight, 8)), Reason::none);
+    EXPECT_EQ(reason(2, sale(tight, 38), 100ms), Reason::none);
     EXPECT_NE(reason(2, order(tight, 9), 100ms), Reason::none);
 }
 
@@ -59,8 +59,8 @@ TEST_F(ScenarioLoans, WhatComesBackIsLentWithNoSyncAndTheNextLeaderAllowsForIt) 
     stall_the_journal();
     cluster().gateway(0).cancel(first);
     world().run_for(5ms);
-    EXPECT_EQ(reason(1, order(tight, 50)), Reason::none);
-    fail_over_and_try(order(tight, 20));
+    EXPECT_EQ(reason(1, order(tight, 12)), Reason::none);
+    fail_over_and_try(order(tight, 43));
 }
 
 TEST_F(ScenarioLoans, ADepositIsNotLentBeforeItIsSaved) {

@@ -74,9 +74,9 @@ Money Borrower::refill_for(Instant now, AccountId account, Money charge) const {
     const double pace = seconds_in(burst_time) / seconds_in(now - line.asked_at + 1us);
     const double orders = to_double(charge);
     const bool is_late = board_.lenders[board_.accounts[raw(account)].shard].is_late.load();
-    const double for_burst = std::clamp(
-        std::min(pace, burst_growth_max) * to_double(line.want), extra_orders_min * orders,
-        (is_late ? extra_orders_max : prompt_orders_max) * orders);
+    const double for_burst = std::clamp(std::min(pace, burst_growth_max) * to_double(line.want),
+                                        extra_orders_min * orders,
+                                        (is_late ? extra_orders_max : prompt_orders_max) * orders);
     return money_below(std::min(std::max(target, for_burst), to_double(money_max)));
 }
 

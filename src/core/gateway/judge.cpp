@@ -481,7 +481,8 @@ bool Judge::may_borrow_by_scenario(const Order& order, const Answer& answer) {
 Borrower::Outlook Judge::borrow(const Order& order, const Answer& answer) {
     const Instant now{Duration{answer.decided_ns}};
     const AccountId account = order.account;
-    if (!borrower_.is_worth_asking_by_scenario(now, {account, lacking_, answer.charge}) || !may_borrow_by_scenario(order, answer))
+    if (!borrower_.is_worth_asking_by_scenario(now, {account, lacking_, answer.charge}) ||
+        !may_borrow_by_scenario(order, answer))
         return borrower_.ask(now, {account, lacking_, answer.charge}, loan_);
     const Money free{board_.accounts[raw(account)].free_micros.load()};
     // What the gateway has is spoken for by the orders that already wait.
