@@ -51,6 +51,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Sharing a gateway among clients](sharing-a-gateway.md)
 - [QuickFIX or our own FIX layer](fix-engine.md)
 - [FIX sessions on the keepers](fix-sessions-on-the-keepers.md)
+- [A FIX session at speed, all day](fix-all-day.md)
 - [A compiled extension for Python](python-extension.md)
 - [An adapter to a real venue](venue-adapter.md)
 - [An adapter's books on the keepers](adapter-on-the-keepers.md)

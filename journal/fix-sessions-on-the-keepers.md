@@ -52,6 +52,8 @@ before its check. The wait is in `fix/departures.h` and `gateway/holdback.h` alo
 
 ## What it costs
 
+Since then, [void orders are announced](bugs/fix-stale-and-silent-holders.md), and [records are smaller](fix-all-day.md).
+
 - A client must drop a PossResend whose ExecID it has seen, after any crash. Before, that was needed only after a reset.
 - A client that neither resends nor asks is left with a Pending New for an order that never left.
 - An order that is sent while its gateway is down is rejected when it is resent. It used to be checked.

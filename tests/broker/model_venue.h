@@ -8,7 +8,7 @@
 
 #include "base/units.h"
 #include "client/names.h"
-#include "fix/codec.h"
+#include "fix_codec/codec.h"
 #include "headroom/adapter.h"
 
 namespace headroom::broker {
