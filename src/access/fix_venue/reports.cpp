@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "broker/tickets.h"
 #include "client/names.h"
-#include "fix/tags.h"
+#include "fix_codec/tags.h"
 
 namespace headroom::fix_venue {
 namespace {

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "fix_codec/tags.h"
