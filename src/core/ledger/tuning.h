@@ -36,19 +36,13 @@ inline constexpr std::size_t stormy_one_in = 50;
 // A review takes the last look for good, if prices have not called for another, for this long for
 // each holding.
 inline constexpr Duration look_rest_per_holding = 10us;
-inline constexpr int roomy_class = 1;  // Accounts in a lower class of Marks get no such rest.
-// Even a roomy account is looked at when some price has stretched this far. Up to there, prices
-// grow by less than `growth_between_looks`.
-inline constexpr double stretch_between_looks_max = 0.5;
-inline constexpr double growth_between_looks = 1.3;
-// An account that is stopped anyway can wait for this much.
-inline constexpr double stretch_between_looks_stopped = 0.07;
+inline constexpr double roomy_stretch = 0.03;  // An account with less leeway gets no such rest.
 // These parts of what an account can lose before its next review are set aside for its fills, for
-// the drift that looks find, and for a new blind spot. The rest is for what prices do between two
-// looks.
+// the drift that looks find, and for a new blind spot.
 inline constexpr double leeway_for_fills = 0.15;
-inline constexpr double leeway_for_drift = 0.4;
+inline constexpr double leeway_for_drift = 0.7;
 inline constexpr double leeway_for_blindness = 0.1;
+static_assert(leeway_for_fills + leeway_for_drift + leeway_for_blindness < 1);
 
 // A new leader waits for gateways' first reports as for any other, unless prices have stretched
 // this far from those that their orders may be marked at.

@@ -92,7 +92,7 @@ double reserve_of(const Pot& pot, double spare, std::span<const Share> shares) {
 // Takes the least likely gateways out, until none is left with a sliver. Returns the sum.
 double drop_slivers(double stock, double sliver, PerShare<double>& parts) {
     double sum = std::accumulate(parts.begin(), parts.end(), 0.0);
-    if (stock * std::ranges::min(parts) >= sliver * sum) return sum;
+    if (stock == 0 || stock * std::ranges::min(parts) >= sliver * sum) return sum;
     PerShare<double*> order(parts.size());
     std::iota(order.begin(), order.end(), parts.data());
     std::ranges::sort(order, [](double* a, double* b) { return *a != *b ? *a < *b : a > b; });

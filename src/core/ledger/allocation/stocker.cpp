@@ -199,10 +199,13 @@ void Stocker::plan_shares(const Allocation& allocation, double largest) {
 
 ByScenario Stocker::stock_for(const Plan& plan, double largest) const {
     const ByScenario& open = plan.holder->open;
-    const auto amount = [&, share = plan.share, is_wanted = plan.is_wanted](std::size_t s) {
+    static constexpr model::RoughLosses nothing{};
+    const auto amount = [&, share = plan.share,
+                         &wants = plan.is_wanted ? plan.wanted : nothing](std::size_t s) {
         const double own = share * free_[s];
-        const float wanted = is_wanted ? plan.wanted[s] : 0;
-        return own > 0 ? own + std::max(open[s], wanted) : wanted;
+        const double wanted = wants[s];
+        const double opened = open[s];
+        return own > 0 ? own + (opened > wanted ? opened : wanted) : wanted;
     };
     const double slope = plan.share > 0
                              ? plan.share * largest + std::max<double>(open.slope, plan.slope)
@@ -275,6 +278,7 @@ Stocker::Outcome Stocker::level(Instant now, AccountId id, const Safety& safety,
             const Pool::Holder& holder = *plan.holder;
             if (plan.is_urgent != urgent_turn) continue;
             if (!plan.is_wanted && plan.share == 0 && holder.stock.empty()) continue;
+            if (!plan.is_wanted && !is_due && !is_urgent && !is_in_the_way) continue;
             const ByScenario stock = stock_for(plan, largest);
             const float rise =
                 model::most_of([&](std::size_t s) { return stock[s] - holder.stock[s]; });

@@ -155,7 +155,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     if (book.run_completed == 0 && !safety.pending_run) return;
     Case each{now, id, book, safety, state.allocation, claimed_of(id, state)};
     each.is_for_look = occasion == Occasion::look;
-    each.must_look = occasion != Occasion::levelling || safety.leeway_class < roomy_class;
+    each.must_look = occasion != Occasion::levelling || !safety.is_roomy;
     if (now < safety.just_booked_until) {
         each.excused = std::min(safety.just_booked, to_double(book.counted_twice));
     }

@@ -44,8 +44,8 @@ public:
     void review(Instant now, AccountId id, AccountState& state, Occasion occasion);
     // What may happen to an account before it needs another review.
     struct Leeway {
-        double stretch = 0;    // Its drift must be read again when any price has gone this far,
-        double drift_max = 0;  // and be no more than this, with the rise of what is unseen,
+        double drift_max =
+            0;  // Its drift must be no more than this, with the rise of what is unseen,
         double drift_min = -HUGE_VAL;  // and less its doubt no less than this.
         double unseen = 0;
         double fills = 0;                // In money.

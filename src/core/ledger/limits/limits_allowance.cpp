@@ -124,21 +124,19 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     if (trades) set_amounts(each, left);
     tell(each);
     const double drift = safety.room.drift();
-    Leeway leeway{stretch_between_looks_stopped, HUGE_VAL};
+    Leeway leeway{.drift_max = HUGE_VAL};
     if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left());
-    safety.leeway_class = 0;
+    safety.is_roomy = false;
     leeway.is_stopped_unseen = !is_open && unseen.rise > 0;
     if (!trades) return leeway;
     const double unlooked = std::max(0.0, left - safety.terms.allowance.value());
-    leeway.stretch = (1 - leeway_for_fills - leeway_for_drift - leeway_for_blindness) * unlooked /
-                     (growth_between_looks * gross + 1e-9);
     leeway.drift_max = drift + unseen.rise + leeway_for_drift * unlooked;
     // A gain shrinks the account's own deficit, and with it what can't deepen that.
     if (safety.own_deficit() > 0) {
         leeway.drift_min =
             std::max(leeway.drift_min, drift - safety.room.doubt() - leeway_for_drift * unlooked);
     }
-    safety.leeway_class = Marks::class_for(leeway.stretch);
+    safety.is_roomy = unlooked > roomy_stretch * gross;
     leeway.unseen = unseen.held;
     leeway.blindness = leeway_for_blindness * unlooked;
     leeway.stake = each.claimed + beside;

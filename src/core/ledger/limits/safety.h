@@ -69,7 +69,7 @@ struct Safety {
     double slide = 0;  // What prices have cost lately.
     double slide_max = 0;
     Instant looked_at;
-    int leeway_class = 0;
+    bool is_roomy = false;
     std::uint64_t looked_at_version = 0;
     Instant terms_set_at;
     double listed_lately = 0;

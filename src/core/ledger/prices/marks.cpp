@@ -1,6 +1,5 @@
 #include "ledger/prices/marks.h"
 
-#include "ledger/tuning.h"
 #include "prices/scales.h"
 
 namespace headroom::ledger {
@@ -116,12 +115,6 @@ std::vector<UnderlyingPrice> Marks::ticked_volatilities(const Reference& referen
         if (tick > Price{}) ticked.push_back({reference.id_at(index), 0, tick});
     }
     return ticked;
-}
-
-int Marks::class_for(double stretch) {
-    if (!(stretch > 0)) return 0;
-    return std::clamp(classes - 1 + std::ilogb(stretch / tuning::stretch_between_looks_max), 0,
-                      classes - 1);
 }
 
 }  // namespace headroom::ledger

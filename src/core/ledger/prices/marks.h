@@ -57,10 +57,6 @@ public:
     // It grows whenever a price changes.
     [[nodiscard]] std::uint64_t version() const { return version_; }
 
-    // Class 0 is due at any change, and each later one can wait for twice the stretch of the last.
-    static constexpr int classes = 8;
-    [[nodiscard]] static int class_for(double stretch);
-
     const model::Model& model;
     model::CellValues values;
     model::VolatilitySwings swings;  // Its path is volatility_changes().
