@@ -2,7 +2,6 @@
 
 #include <span>
 
-#include "base/pause.h"
 #include "gateway/tuning.h"
 
 namespace headroom::gateway {
@@ -13,7 +12,6 @@ void in_batches(std::span<Item> items, auto work) {
     for (std::size_t count = 0; !items.empty(); items = items.subspan(count)) {
         count = std::min(items.size(), tuning::batch_max);
         work(items.first(count));
-        may_pause();
     }
 }
 

@@ -10,7 +10,6 @@ constexpr std::size_t bytes_ahead = 1024;
 // An account's rows have doubled on their way, and are seldom all in use.
 constexpr std::size_t rows_per_order = 2;
 constexpr std::size_t rows_moved_ahead = 2;
-constexpr std::size_t rows_between_pauses = 128;
 constexpr std::size_t doubted_per_turn = 8;  // So many are looked at, on average.
 // More than a sum of rises can be off by, as a part of it.
 constexpr double rounding = 1e-5;
@@ -343,7 +342,6 @@ void Claims::on_prices(PriceGuard::Moved moved) {
         }
         for (const AccountId account : accounts) {
             sweep(account, /*for_move=*/true);
-            rows(account).size() > rows_between_pauses ? may_pause() : may_pause_soon();
         }
     });
 }
@@ -358,7 +356,6 @@ void Claims::mark_all(std::span<const Place> places, bool pads) {
         for (const Place place : some) {
             take_off(place);
             put_on(place, least_of(orders_[place]), pads);
-            may_pause_soon();
         }
     });
 }
@@ -415,7 +412,6 @@ void Claims::count(AccountId account) {
     for (const Row& row : book.rows) {
         account_for(orders_[row.place], -1);
         put_on(row.place, least_of(orders_[row.place]));
-        may_pause_soon();
     }
     book.remarked_at_move = moves_;
     sweep(account);
@@ -465,7 +461,6 @@ void Claims::settle() {
         const std::size_t marked = remark(account);
         if (marked != 0) sweep(account);
         remarks_left_ -= static_cast<std::ptrdiff_t>(marked);
-        may_pause_soon();
     }
     remarks_left_ = std::max(remarks_left_, -tuning::remarks_saved_max);
 }

@@ -1,7 +1,5 @@
 #include "gateway/core.h"
 
-#include "base/pause.h"
-
 namespace headroom::gateway {
 
 Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring, Clock clock,
@@ -68,9 +66,7 @@ void Core::send_orders(Instant now) {
 
 Instant Core::on_tick(Instant now) {
     life_->before_prices();
-    may_pause();
     const PriceGuard::Moved moved = market_.on_tick(now);
-    may_pause();
     life_->flow().take_reports();
     if (life_->ended()) {
         const Incarnation ended = board_.incarnation.load();

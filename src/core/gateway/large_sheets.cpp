@@ -2,8 +2,6 @@
 
 #include "gateway/tuning.h"
 
-#include "base/pause.h"
-
 namespace headroom::gateway {
 
 LargeSheets::LargeSheets(Board& board, const Moments& moments, const StretchClasses& classes,
@@ -89,7 +87,6 @@ void LargeSheets::keep_losses(Instant now) {
         active_.front().append_to(accounts_);
         for (const AccountId account : accounts_) {
             const MoveTable::Look look = moments_.look(board_.topology.shard_of(account));
-            may_pause();
             if (look.is_late()) keep_loss(account, look);
         }
     }

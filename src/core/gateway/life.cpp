@@ -81,7 +81,6 @@ void Life::for_known(const std::vector<Item>& items, auto visit) {
             if (raw(item.account) < accounts) prefetch(item);
         }
         for (const Item& item : some) {
-            may_pause_soon();
             if (raw(item.account) < accounts) visit(item);
         }
     });
@@ -108,7 +107,6 @@ void Life::take_sheets(const BudgetUpdate& update) {
     }
     board.sheets.prefetch(update.sheets);
     for (const Sheet& sheet : update.sheets) {
-        may_pause_soon();
         if (raw(sheet.account) < board.accounts.size()) around_.market.guard().set_sheet(sheet);
     }
 }
@@ -184,7 +182,6 @@ void Life::before_prices() {
     routing_.prefetch();
     orders_.claims().prefetch();
     around_.market.guard().prefetch();
-    may_pause();
     flow_.note_prices();
 }
 
@@ -194,9 +191,7 @@ void Life::on_prices(Instant now, PriceGuard::Moved moved) {
 }
 
 void Life::settle() {
-    may_pause();
     orders_.claims().settle();
-    may_pause();
     purses_.settle();
 }
 
@@ -205,7 +200,6 @@ void Life::flush(Instant now) {
     purses_.refresh_in_turn(now);
     closings_.expire(now);
     for (ShardLink& link : links_) {
-        may_pause();
         around_.counts.refill_messages += link.flush(now, sweeper_.priced_to()) ? 1 : 0;
     }
     flow_.flush(now);

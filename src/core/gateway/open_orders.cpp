@@ -3,7 +3,6 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/invariant.h"
-#include "base/pause.h"
 
 namespace headroom::gateway {
 namespace {
@@ -340,7 +339,6 @@ void OpenOrders::prefetch(std::span<const Report> reports) const {
         prefetch_to_read(orders.emplace_back(&places_[place], report.kind).first);
     }
     for (int stage = 0; stage < Claims::close_stages; ++stage) {
-        may_pause();
         for (const auto& [order, kind] : orders) {
             claims_.prefetch_to_close(*order, stage);
             if (stage == 0 && kind == ReportKind::fill) purses_.prefetch_fills(order->account);

@@ -51,7 +51,6 @@ void OrderFlow::flush(Instant now) {
     for (const OrderRequest& cancel : foreign_cancels_.take_due(now)) router.route_to_all(cancel);
     mass_cancels_.on_tick(now);
     routing_.on_tick(now);
-    may_pause();
     recorder_.flush(now, next_position_);
     if (router.is_idle()) publish(around_.routed_serial, next_position_);
 
@@ -81,7 +80,6 @@ void OrderFlow::prefetch_records(std::uint64_t end) {
         ring.prefetch(position);
     }
     for (int stage = 0; stage < Claims::open_stages; ++stage) {
-        may_pause();
         for (std::uint64_t position = next_position_; position < end; ++position) {
             const RingRecord& record = ring.at(position);
             if (record.entry > Entry::held_approval ||
@@ -107,7 +105,6 @@ void OrderFlow::read_records(std::uint64_t end) {
     while (next_position_ < end) {
         const RingRecord& record = ring.at(next_position_);
         const std::uint64_t serial = ++next_position_;
-        may_pause_soon();
         recorder_.add(serial, record);
         if (record.incarnation == incarnation_) {
             on_record(serial, record);
@@ -284,7 +281,6 @@ void OrderFlow::take_reports() {
     in_batches(std::span(reports_), [&](std::span<const Report> some) {
         orders_.prefetch(some);
         for (const Report& report : some) {
-            may_pause_soon();
             on_report(report);
         }
     });

@@ -1,7 +1,5 @@
 #include "gateway/price_copies.h"
 
-#include "base/pause.h"
-
 namespace headroom::gateway {
 
 PriceCopies::PriceCopies(MoveTable& table, const model::Underlyings& underlyings,
@@ -60,7 +58,6 @@ void PriceCopies::write(Copy copy, const float* prices) {
     float* shared = table_.copy(copy);
     for (const float price : std::span(prices, underlyings_.snapshot().size()))
         write_shared(*shared++, price);
-    may_pause();
 }
 
 void PriceCopies::make(const Moment& moment) {
@@ -96,7 +93,6 @@ void PriceCopies::widen_range(const Kept& kept) {
         write_shared(lows[slot], std::min(lows[slot], prices[slot]));
         write_shared(highs[slot], std::max(highs[slot], prices[slot]));
     }
-    may_pause();
 }
 
 // Each copy costs a pass over all names. So the range begins again only once half of it is stale.

@@ -1,6 +1,5 @@
 #include "gateway/purses.h"
 
-#include "base/pause.h"
 #include "gateway/batches.h"
 
 namespace headroom::gateway {
@@ -374,7 +373,6 @@ void Purses::settle() {
             Purse& purse = purses_[raw(account)];
             purse.touched = false;
             settle(account, purse);
-            purse.tally != nullptr ? may_pause() : may_pause_soon();
         }
     });
     touched_.clear();
@@ -395,7 +393,6 @@ void Purses::refresh_in_turn(Instant now) {
     batch_ = (batch_ + 1) % batches_per_turn;
     for (std::uint32_t index = batch_; index < accounts; index += batches_per_turn) {
         prefetch(AccountId{index + purses_ahead * batches_per_turn});
-        may_pause_soon();
         Purse& purse = purses_[index];
         if (purse.tally != nullptr && purse.tally->loose() > 0) {
             purse.is_asked = true;
@@ -471,7 +468,6 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
     for (const AccountId account : due_[shard]) {
         Purse& purse = purses_[raw(account)];
         purse.due = false;
-        may_pause_soon();
         const std::uint32_t exchanges_due = std::exchange(purse.exchanges_due, 0);
         for (std::uint32_t exchange = 0; exchange < board_.topology.exchanges; ++exchange) {
             if ((exchanges_due >> exchange & 1) == 0) continue;

@@ -1,6 +1,5 @@
 #include "gateway/router.h"
 
-#include "base/pause.h"
 #include "protocol/positions.h"
 
 namespace headroom::gateway {
@@ -204,7 +203,6 @@ void Router::flush(Instant now, bool may_gather) {
                 host_.send({Role::exchange, exchange}, EditionInUse{edition_});
             }
             send_batch(exchange);
-            may_pause();
             login.sent_at = now;
             login.owes_confirmation = false;
         } while (!batch_.requests.empty());

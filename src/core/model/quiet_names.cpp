@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/pause.h"
-
 namespace headroom::model {
 namespace {
 
@@ -18,7 +16,6 @@ constexpr float fall_max = 0.99;
 void QuietNames::Group::take_median() {
     const auto median_of = [](std::vector<float>& all) {
         const auto middle = all.begin() + std::ssize(all) / 2;
-        may_pause();
         std::ranges::nth_element(all, middle);
         return *middle;
     };
@@ -57,7 +54,6 @@ void QuietNames::add(Slot slot, const Contract& contract) {
 void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
     for (std::size_t slot = 0; slot < names_.size(); ++slot) {
         Name& name = names_[slot];
-        if (slot % 256 == 0) may_pause();
         if (states_[slot] == State::ticked || prices[slot] != name.price) {
             name.changed_at = now;
             name.has_ticked = true;

@@ -1,6 +1,5 @@
 #include "runtime/network.h"
 
-#include "base/pause.h"
 #include "base/prefetch.h"
 #include "runtime/clock.h"
 
@@ -126,7 +125,6 @@ void Network::poll(Duration timeout) {
         set_sleeping(false);
         prepare();
     } else {
-        may_pause();
         poller_.poll({});
     }
     for (const Piped& each : with_pipes_) each.connection->serve_pipe();
@@ -139,7 +137,6 @@ Instant Network::flush(Instant now) {
     // A route that fails here puts its peer on the list again, for the spare that takes its place.
     for (std::size_t next = 0; next < with_output_.size();) {
         Peer* peer = with_output_[next++];
-        may_pause();
         peer->has_output = false;
         peer->sent_since_heard = true;
         if (peer->route != nullptr) {
@@ -281,7 +278,6 @@ void Network::on_closed(Peer& peer, Connection& connection) {
 
 void Network::on_frame(Connection& connection, Instant received, const FrameHeader& header,
                        Frame frame) {
-    may_pause();
     turn_bytes_ += frame.body.size();
     Peer& sender = peer(*connection.peer());
     if (&connection == sender.route) sender.sent_since_heard = false;
