@@ -84,6 +84,19 @@ TEST_F(Flood, TheJournalCountsTheDenialsThatAFullRingHadNoRoomFor) {
     EXPECT_EQ(view().unsaved_records, 0U);
 }
 
+TEST_F(Flood, AGatewayThatStopsLeavesThatCountInItsRing) {
+    blueprint.settings.ring_records = 1024;
+    start();
+    watch_journal();
+    for (int count = 0; count < 1000; ++count) std::ignore = checker().check(order(tight, 1000));
+    core->bequeath_cancels();
+    run_for(300ms);
+    const std::vector<records::Record> all = journalled();
+    ASSERT_EQ(all.size(), 898U);
+    EXPECT_EQ(unpack_labels(all.back().labels).text,
+              "102 earlier denials of this connection have no row");
+}
+
 TEST(Omissions, PastTheirLimitConnectionsShareOneCount) {
     gateway::Omissions<std::uint32_t> omissions(1);
     for (std::uint32_t number = 0; number < 26; ++number) {
