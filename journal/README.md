@@ -92,6 +92,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Keeping the simulated exchange out of the measurements](exchange-tables.md)
 - [Separate machines: the size holds, and the links gave way first](separate-machines.md)
 - [What the fixes for correctness cost in speed](cost-of-the-fixes.md)
+- [Making the ledgers' cost follow activity](ledger-cost.md)
 - [Figures of release 4b40c14](first-release-figures.md)
 - [Figures of the release a579be9](second-release-figures.md)
 

@@ -51,4 +51,4 @@ Eight pairs of nine are worse, by 1.5 to 2.6 times, and nearly all of the rise i
 
 One profile of `experiment_storms --workload day --seed 7101 --seconds 2 --gateways 12 --rate 300000 --accounts 3000 --tick-rate 500000`, on a busy machine, had the ledgers at 5.1 cores, for 2.8 before.
 Valuations took over twice as long, and `DoubtedRoom::add_holdings` as much again. From reading, `Doubts::version()` is one number for all names, so any change of a wide span has every
-account with such a name valued again. A version for each name has not been tried.
+account with such a name valued again. Each name [now has its own](ledger-cost.md).
