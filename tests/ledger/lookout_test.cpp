@@ -108,5 +108,15 @@ TEST_F(Sleepers, AreFoundAtTheVeryLookAtWhichTheirLeewayIsGone) {
     EXPECT_LT(awake, looks * accounts * 3 / 4);
 }
 
+TEST_F(Sleepers, WakeForADebtThatABlindSpotMayHide) {
+    constexpr std::uint32_t place = accounts - 1;
+    lookout.on_reviewed(place, {}, {.drift_max = 60, .unseen = 1, .fills = 100});
+    for (int look = 0; look <= 100; ++look) {
+        ASSERT_TRUE(look < 100 || lookout.bears_debt(place, 20));
+        tick(0);
+        ASSERT_EQ(std::ranges::count(lookout.look(valuer.marks, 5), place), look / 100) << look;
+    }
+}
+
 }  // namespace
 }  // namespace headroom::ledger

@@ -67,7 +67,10 @@ void Lookout::on_fill(std::size_t place, const Room::Gauge& gauge, double cost) 
 bool Lookout::bears_debt(std::size_t place, double cost) {
     Watch& watch = watches_[place];
     watch.fills_left = float_below(watch.fills_left - cost);
-    if (watch.unseen > 0) watch.unseen = float_above(watch.unseen + cost);
+    if (watch.unseen > 0) {
+        watch.unseen = float_above(watch.unseen + cost);
+        awake_.set(place);
+    }
     blindnesses_[place].stake = float_above(blindnesses_[place].stake + cost);
     if (blindness_max_[place] != HUGE_VALF) blindness_max_[place] = 0;
     return watch.fills_left >= 0 && !due_[place];
