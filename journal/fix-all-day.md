@@ -53,6 +53,9 @@ Each is one run, on 32 cores of an AMD EPYC virtual machine, from before LZ4, th
 | To a venue, the same two | 4.1 and 27 ms at p50 | Adapters were being changed too. |
 | Gateway killed and wiped while overloaded | no approval for 1.96 s | 43,603 fills told once each, and as many booked |
 
+With all the changes, one 4 s run of `peak` at 33,000 a second gave 28; 807 us to the answer, and 4.7; 9.2 ms to the venue. The binary protocol took 2.2; 5.0 ms, with the adapter also saving first.
+So the change to New did not end the long p99, and its other cause is not known.
+
 On three busy cores, one session took 5.1 million orders at 40,000 a second, and lost its gateway half way. It paused for 1.9 s, and all 256,476 fills were told once.
 Its p99 was 4 s, for a cause that was not found: those cores also ran the rest of the cluster.
 
@@ -63,7 +66,7 @@ Four more designs were reasoned through. None was modelled or built.
 
 | Design | What stops it |
 | --- | --- |
-| The ClOrdID travels with the order | An adapter sends before it saves too, so losing both machines leaves a live order with no name. And [the lists have no names](fix-sessions-on-the-keepers.md#what-broke-the-plan-on-paper). |
+| The ClOrdID travels with the order | An adapter may send before it saves too, so losing both machines leaves a live order with no name. And [the lists have no names](fix-sessions-on-the-keepers.md#what-broke-the-plan-on-paper). |
 | The order's id is its MsgSeqNum, and the client's resend gives the name | A client that resets or gap-fills leaves it nameless, so `unknown order` would be false. |
 | It leaves once two keepers have it in memory | One power cut loses the name and keeps the order. |
 | A client's next ClOrdIDs are guessed, and saved ahead with their ids | Nothing found. It serves only counters and plain orders. A successor must rebuild tickets from the exchanges' lists, and hold the guessed names until it has them all. |

@@ -95,6 +95,13 @@ TEST_F(FixTakeover, NewWaitsOnlyForItsTicketAndComesAgainFlaggedAndUnderItsExecI
     EXPECT_THAT(replies({150, 97, 17}), ElementsAre("A", "8 0 Y " + exec_id));
 }
 
+TEST_F(FixTakeover, OtherClientsGetATurnAfterEachMassCancel) {
+    for (const char* fields : {"11=a|530=7|", "11=b|530=7|"})
+        input += fix_text('q', ++sequence, client.name, fields);
+    EXPECT_TRUE(turn());
+    EXPECT_THAT(replies(), ElementsAre("r a"));
+}
+
 TEST_F(FixTakeover, NoCancelWaitsForTheKeepers) {
     send('D', "11=rests|" + terms);
     keepers.holds_syncs = true;

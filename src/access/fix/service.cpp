@@ -103,6 +103,8 @@ public:
             in = in.last(stream.size());
             if (!cut.complete) return false;
             receive(now, cut.message);
+            // A mass cancel may be the work of thousands of orders.
+            if (cut.message != nullptr && cut.message->field(tag::msg_type).starts_with('q')) break;
         }
         return !ended;
     }
