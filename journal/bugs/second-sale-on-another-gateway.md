@@ -9,7 +9,7 @@ the other through another was refused with `budget_elsewhere`, however often it 
 way round for the second. So each gateway needs half of the slack, though never in the same scenario. A gateway's
 weight is one share for all scenarios, and a loan is a little less than the slack, so two halves were not to be had.
 
-**Fix.** When open orders keep a recall of weight from being met, all gateways trade their weight for an [earmark](../../docs/counting.md#earmarks): of the slack that
+**Fix.** When open orders keep a recall of weight from being met, all gateways trade their weight for an earmark: of the slack that
 each already holds, what its orders lose in each scenario. The trade gives no gateway more than it had, so it needs no confirmation. The ledger saves the earmarks,
 and lends only the room beside them. All must trade at once, as the smaller loan would leave a debt with any that still rested on it.
 

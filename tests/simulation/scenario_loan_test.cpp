@@ -24,17 +24,21 @@ protected:
         cluster().record(Fault::cut, leader_);
         for (const std::uint32_t keeper : {0, 1, 2}) world().cut(leader_, {Role::keeper, keeper});
     }
-    // The next leader can't hear gateway 1, while gateway 2 tries this order.
+    // The next leader can neither hear nor reclaim gateway 1, while gateway 2 tries this order.
     void fail_over_and_try(const Order& order) {
         cluster().apply(Fault::kill, leader_);
         cluster().apply(Fault::pause, gateway_node(1));
-        EXPECT_FALSE(insist(2, order, 700ms));
+        cluster().apply(Fault::pause, other_exchange);
+        EXPECT_FALSE(insist(2, order, 1500ms));
+        cluster().apply(Fault::resume, other_exchange);
         cluster().apply(Fault::resume, gateway_node(1));
         cluster().apply(Fault::heal, leader_);
         cluster().apply(Fault::start, leader_);
     }
 
 private:
+    static constexpr NodeId other_exchange{Role::exchange, 1};
+
     NodeId leader_;
 };
 
@@ -68,9 +72,9 @@ TEST_F(ScenarioLoans, ADepositIsNotLentBeforeItIsSaved) {
     rest(0, order(tight, 108));
     stall_the_journal();
     cluster().tool().command(
-        {.kind = CommandKind::transfer, .target = raw(tight), .amount = money_above(40)});
+        {.kind = CommandKind::transfer, .target = raw(tight), .amount = money_above(400)});
     EXPECT_FALSE(insist(1, order(tight, 2), 25ms));
-    fail_over_and_try(order(tight, 20));
+    fail_over_and_try(order(tight, 40));
 }
 
 TEST_F(ScenarioLoans, OneCountsBeforeItsGatewayHasReportedIt) {
