@@ -154,7 +154,11 @@ void Escrow::on_settled(Seat seat, std::uint64_t settled) {
         on_settled(seat, settled, loans.front().second);
 }
 
+// Until that is saved, a successor would count the seat's resting orders under the ceiling.
 void Escrow::on_reclaimed(Seat seat) {
+    for (const auto& entry : entries_) {
+        if (entry) entry->rests_on = office_.appended() + 1;
+    }
     on_settled(seat, UINT64_MAX);
     borrower(seat) = {};
     for (std::size_t place = 0; place < entries_.size(); ++place)
