@@ -23,6 +23,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [One bound for being blind](one-bound-for-blindness.md)
 - [A check of bounded work, and an uplift for open orders](bounded-check.md)
 - [A bound on unseen orders that netting can't shrink](unseen-orders.md)
+- [Trading while the ledgers are far](swing.md)
 - [Telling a quiet feed from a dead one](price-freshness.md)
 - [Prices for 60 machines](price-traffic.md)
 - [The upkeep of prices, done once](prices-once.md)

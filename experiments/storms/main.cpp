@@ -36,6 +36,13 @@ void print_yields(const audit::Findings& found) {
                1e6 * part(options.denied_valid, options.had_room));
 }
 
+void print_price_moves(const PriceCauseCounts& counts) {
+    fmt::print("all price_move:");
+    for (std::size_t cause = 0; cause < counts.size(); ++cause)
+        fmt::print("  {} {}", price_cause_names[cause], counts[cause]);
+    fmt::print("\n");
+}
+
 void print_safety(const audit::Findings& found) {
     fmt::print("violations {}  over_true_limit {}  after_reaction {}  reaction_ms {:.2f}  {}\n",
                std::accumulate(found.violations.begin(), found.violations.end(), 0UL),
@@ -145,6 +152,7 @@ int run(int count, char** words) {
         return 1;
     }
     print_yields(observed->findings);
+    print_price_moves(observed->price_moves);
     print_safety(observed->findings);
     print_work(*observed);
     print_chatter(observed->chatter, trial.recipe.seconds);

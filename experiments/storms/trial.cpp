@@ -278,7 +278,12 @@ Result<Observed> play(const Trial& trial) {
         cluster.world().kill({Role::risk, index});
     std::sort(stopwatch.turns.begin(), stopwatch.turns.end());
     return cluster.finish().map([&](audit::Findings findings) {
-        return Observed{std::move(findings), std::move(stopwatch.turns), chatter};
+        PriceCauseCounts sums{};
+        for (std::uint32_t index = 0; index < recipe.gateways; ++index) {
+            const GatewayView view = cluster.tool().gateway(index).value_or(GatewayView{});
+            std::ranges::transform(sums, view.price_moves, sums.begin(), std::plus{});
+        }
+        return Observed{std::move(findings), std::move(stopwatch.turns), chatter, sums};
     });
 }
 

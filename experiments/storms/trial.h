@@ -5,6 +5,7 @@
 
 #include "audit/findings.h"
 #include "ledger/policies.h"
+#include "protocol/price_cause.h"
 #include "workload/recipe.h"
 
 namespace headroom::storms {
@@ -47,6 +48,7 @@ struct Observed {
     // The CPU time of a ledger node's turns in the 100 ms of the fall, ascending.
     std::vector<Duration> storm_turns;
     Chatter chatter;
+    PriceCauseCounts price_moves{};
 };
 
 Result<Observed> play(const Trial& trial);

@@ -128,6 +128,19 @@ TEST_F(OwnGuard, ASheetsLossCountsFromAnyPeakThatAnUnheardShardMayHaveSeen) {
     }
 }
 
+TEST_F(OwnGuard, EachRefusalIsCountedOnceByItsCause) {
+    desk.hold(1000, 1024, 4096);
+    ASSERT_EQ(reason_at(95), Reason::price_move);
+    EXPECT_EQ(desk.board.moves.refusals, (PriceCauseCounts{0, 0, 0, 0, 1, 0}));
+    desk.wait(Desk::blind_max);
+    ASSERT_EQ(reason_now(95), Reason::price_move);
+    desk.now += 20ms;
+    ASSERT_EQ(reason_now(95), Reason::price_move);
+    desk.line().terms.publish({.stop = Reason::price_move});
+    ASSERT_EQ(reason_now(95), Reason::price_move);
+    EXPECT_EQ(desk.board.moves.refusals, (PriceCauseCounts{1, 0, 1, 1, 1, 0}));
+}
+
 TEST_F(OwnGuard, AHintOfAnOrderChangesNoAnswerWhateverItNames) {
     desk.checker->expect(
         {.account = AccountId{UINT32_MAX}, .instrument = InstrumentId{UINT32_MAX}});

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "gateway/denials.h"
+#include "gateway/loss_check.h"
 #include "protocol/labels.h"
 
 namespace headroom::gateway {
@@ -204,6 +205,8 @@ bool Checker::conclude(const Order& order, Reason reason, Answer& answer) {
     if (may_pass_soon(reason)) {
         answer.retry_after_us = board_.retry_after_us.load(std::memory_order_relaxed);
     }
+    if (reason == Reason::price_move) [[unlikely]]
+        count_price_move(board_, order.account, Instant{Duration{answer.decided_ns}});
     if (reason == Reason::none) judge_.count_approval(order);
     judge_.end_loan(order, reason == Reason::none);
     const bool held = reason == Reason::none && answer_when_ != AnswerWhen::recorded;

@@ -233,6 +233,8 @@ GatewayView Life::view(Instant now, bool with_accounts) const {
     GatewayView view = around_.counts;
     view.incarnation = incarnation_;
     view.ready = around_.board.ready(now);
+    std::ranges::transform(around_.board.moves.refusals, view.price_moves.begin(),
+                           read_shared<std::uint64_t>);
     view.open_orders = orders_.size();
     view.unsaved_records = around_.ring.head() - around_.ring.tail();
     if (!with_accounts) return view;

@@ -53,7 +53,25 @@ double shortfall(const Board& board, AccountId account, Terms terms, Instant now
     return std::max(0.0, std::max(0.0, loss.value_or(at_most)) - left);
 }
 
+PriceCause cause_of_refusal(const Board& board, AccountId account, Instant now) {
+    const AccountLine& line = board.accounts[raw(account)];
+    const MoveTable::Shard& shard = board.moves.shards[line.shard];
+    const Terms terms = line.terms.load();
+    const Instant overdue_at = shard.overdue_at.load(acquire);
+    if (overdue_at == MoveTable::Shard::unvouched) return PriceCause::unvouched;
+    if (terms.stop != Reason::none) return PriceCause::stopped;
+    if (now > board.moves.watched_until.load(acquire)) return PriceCause::agent_late;
+    const double grown = cost_of(terms.unlisted.value(), shard.swing.load(acquire).aged.value());
+    if (now >= overdue_at && 2 * grown > terms.allowance.value()) return PriceCause::unseen_orders;
+    return shard.look.load(acquire).is_late() ? PriceCause::holdings : PriceCause::other;
+}
+
 }  // namespace
+
+void count_price_move(Board& board, AccountId account, Instant now) {
+    std::uint64_t& count = board.moves.refusals[raw(cause_of_refusal(board, account, now))];
+    write_shared(count, count + 1);
+}
 
 // The agent changes the terms before it takes a shard's word for the prices. If they changed
 // meanwhile, even back to what they were, the word may not be about the terms that we have. A

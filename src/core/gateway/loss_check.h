@@ -14,4 +14,7 @@ namespace headroom::gateway {
 [[nodiscard]] double unborne_loss(const Board& board, AccountId account, Terms terms, Instant now,
                                   double spare);
 
+// An order has just been refused with `price_move`. The first cause that applies is counted.
+void count_price_move(Board& board, AccountId account, Instant now);
+
 }  // namespace headroom::gateway

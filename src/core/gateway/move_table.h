@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/huge_pages.h"
+#include "protocol/price_cause.h"
 #include "protocol/settings.h"
 
 namespace headroom::gateway {
@@ -111,6 +112,8 @@ struct MoveTable {
     std::atomic<std::uint32_t> turn{0};                // and this once a turn's losses are kept.
     std::atomic<bool> may_gap{false};
     std::array<Shard, shards_max> shards{};
+
+    alignas(64) PriceCauseCounts refusals{};  // The check writes these.
 };
 
 }  // namespace headroom::gateway

@@ -10,6 +10,7 @@
 
 #include "protocol/cutoffs.h"
 #include "protocol/node.h"
+#include "protocol/price_cause.h"
 #include "protocol/revision.h"
 #include "protocol/rules.h"
 
@@ -357,6 +358,7 @@ struct GatewayView {
     std::uint64_t journal_bytes = 0;
     std::uint64_t refill_messages = 0;
     std::array<std::uint64_t, 128> answers{};  // By Reason; the first counts approvals.
+    PriceCauseCounts price_moves{};
     // Entry i counts durations that need i bits, in nanoseconds. Checks are sampled.
     std::array<std::uint64_t, 40> check_ns{};
     std::array<std::uint64_t, 40> saved_ns{};

@@ -127,16 +127,18 @@ Json workload_of(const Source& source) {
 }
 
 std::string facts_json(const Source& source, const config::ClusterFile& file, std::uint64_t orders,
-                       std::uint64_t journal_bytes, const std::optional<RunFacts>& run) {
+                       const GatewayTotals& totals, const std::optional<RunFacts>& run) {
     Json facts{{"workload", workload_of(source)},
                {"hardware", hardware(run ? run->plan.cores : allowed_cpus().size())},
                {"settings", settings(file)},
                {"floor_late_ppm", nullptr},
                {"cores_used", nullptr}};
     facts["settings"]["risk_threads"] = file.settings.topology.risk_workers * file.risk_slots;
+    for (std::size_t cause = 0; cause < price_cause_names.size(); ++cause)
+        facts["price_move_by_cause"][price_cause_names[cause]] = totals.price_moves[cause];
     if (orders != 0) {
         facts["journal_bytes_per_order"] =
-            static_cast<double>(journal_bytes) / static_cast<double>(orders);
+            static_cast<double>(totals.journal_bytes) / static_cast<double>(orders);
     }
     if (run) {
         add_measures(facts, *run);

@@ -3,6 +3,7 @@
 
 #include "bench/hosts.h"
 #include "bench/prepare.h"
+#include "bench/settle.h"
 #include "config/cluster_file.h"
 
 namespace headroom::bench {
@@ -19,6 +20,6 @@ Json workload_of(const Source& source);
 
 // A JSON object for Recorder::write_facts.
 std::string facts_json(const Source& source, const config::ClusterFile& file, std::uint64_t orders,
-                       std::uint64_t journal_bytes, const std::optional<RunFacts>& run);
+                       const GatewayTotals& totals, const std::optional<RunFacts>& run);
 
 }  // namespace headroom::bench

@@ -138,8 +138,8 @@ Result<> Performance::close() {
             return record_books(file_, cluster_.client(), prepared_.reference.accounts().size(),
                                 recorder_, std::bind_front(&Ways::on_named, &ways_));
         })
-        .and_then([&](std::uint64_t bytes) {
-            journal_bytes_ = bytes;
+        .and_then([&](const GatewayTotals& totals) {
+            totals_ = totals;
             return ways_.record(file_.history_folder);
         });
 }
@@ -162,8 +162,8 @@ Result<> Performance::record_facts(Floor& floor) {
     return hosts_.pool(own).map([&](const Json& machines) {
         if (!hosts_.is_first()) return;
         facts_.machines = machines;
-        Json all = Json::parse(
-            facts_json(options_.source, file_, prepared_.orders(), journal_bytes_, facts_));
+        Json all =
+            Json::parse(facts_json(options_.source, file_, prepared_.orders(), totals_, facts_));
         all.update(ways_.facts());
         recorder_.write_facts(all.dump());
     });

@@ -5,6 +5,7 @@
 #include "bench/floor.h"
 #include "bench/injector.h"
 #include "bench/run.h"
+#include "bench/settle.h"
 
 namespace headroom::bench {
 
@@ -46,7 +47,7 @@ private:
     bool is_hopeless_ = false;  // No wait can make some gateway ready.
     RunFacts facts_;
     Json measured_;
-    std::uint64_t journal_bytes_ = 0;
+    GatewayTotals totals_;
 };
 
 }  // namespace headroom::bench

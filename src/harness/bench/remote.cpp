@@ -123,9 +123,9 @@ Result<> settle_remote(RemoteOptions options) {
         fmt::print(stderr, "The cluster did not settle: {}\n", settled.error());
     }
     return record_books(*file, *client, prepared->reference.accounts().size(), recorder)
-        .map([&](std::uint64_t journal_bytes) {
+        .map([&](const GatewayTotals& totals) {
             recorder.write_facts(
-                facts_json(options.source, *file, prepared->orders(), journal_bytes, std::nullopt));
+                facts_json(options.source, *file, prepared->orders(), totals, std::nullopt));
         });
 }
 

@@ -189,7 +189,7 @@ Result<history::Books> read_at_rest(const std::function<Result<Epochs>()>& look,
     return read();
 }
 
-Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
+Result<GatewayTotals> record_books(const config::ClusterFile& file, runtime::Client& client,
                                    std::size_t accounts, history::Recorder& recorder,
                                    const audit::NameSink& names) {
     return read_at_rest([&] { return shards_at_rest(file, client); },
@@ -197,7 +197,15 @@ Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Cli
                         runtime::now() + rereading_patience)
         .and_then([&](const history::Books& books) {
             recorder.write(books);
-            return collect_approvals(file, names);
+            std::map<std::uint32_t, PriceCauseCounts> latest;
+            for (const GatewayView& view : books.gateways)
+                latest[gateway_of(view.incarnation)] = view.price_moves;
+            PriceCauseCounts sums{};
+            for (const auto& [gateway, counts] : latest)
+                std::ranges::transform(sums, counts, sums.begin(), std::plus{});
+            return collect_approvals(file, names).map([&](std::uint64_t bytes) {
+                return GatewayTotals{bytes, sums};
+            });
         });
 }
 

@@ -12,6 +12,11 @@
 
 namespace headroom::bench {
 
+struct GatewayTotals {
+    std::uint64_t journal_bytes = 0;
+    PriceCauseCounts price_moves{};  // Of the processes that ran at the end.
+};
+
 history::Setup setup_of(const config::ClusterFile& file, const Prepared& prepared, Instant start);
 
 // Fails with what is still moving at the deadline. The books can be taken all the same.
@@ -27,8 +32,8 @@ Result<history::Books> read_at_rest(const std::function<Result<Epochs>()>& look,
                                     const std::function<Result<history::Books>()>& read,
                                     Instant deadline);
 
-// Also reads every approval back from the keepers. Returns the size of the gateways' journals.
-Result<std::uint64_t> record_books(const config::ClusterFile& file, runtime::Client& client,
+// Also reads every approval back from the keepers.
+Result<GatewayTotals> record_books(const config::ClusterFile& file, runtime::Client& client,
                                    std::size_t accounts, history::Recorder& recorder,
                                    const audit::NameSink& names = {});
 
