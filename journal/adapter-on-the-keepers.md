@@ -39,8 +39,37 @@ Six more digits could carry the client's id, against a saved table of connection
 
 Amends wait for their save. The venue may refuse one and take the next, both unsaved, and a successor that is given both would refuse the second.
 
+## Figures
+
+`headroom bench peak --via binary --venue fix --exchanges 1 --accounts 2000 --seconds 4 --rate R`, on 32 quiet AMD EPYC cores. Each is one run, and none had a violation.
+
+| Orders/s | Before saving | To the venue, p50; p99 | Longest pause | Never got there |
+| --- | --- | --- | --- | --- |
+| 33,000 | yes | 62; 348 us | 8.8 ms | 0 |
+| 33,000 | no | 2.2; 5.0 ms | 6.4 ms | 0 |
+| 80,000, and the adapter is wiped | yes | 0.21; 17 ms | 1.08 s, until its standby served | 42,602 |
+| 100,000 | no | 132; 386 ms | 212 ms | 0 |
+| 180,000 | no | 254; 476 ms | 653 ms | 223,384 |
+| 300,000 | no | 317; 516 ms | 775 ms | 379,521 |
+
+So one adapter is far from 300,000 orders/s. What holds it up at 100,000 has not been found. `experiment_adapter_cost` gives the CPU time for each order, in us.
+These are from a host with four times more work than cores, so only their ratios mean much.
+
+| Step | At first | Now | By |
+| --- | --- | --- | --- |
+| Taking the order | 3.3 | 1.9 | A queue for first waits, in place of two trees; no labels unpacked if there are none |
+| Encoding it | 0.3 | 0.3 | |
+| Its two reports | 9.0 | 5.9 | OrderIDs' fingerprints by the ticket's place; fewer copies of events; a plain loop for names |
+| Writing rows | 3.5 | 1.9 | No call for each field; no room for an amend that isn't there |
+| Compressing, on the journal's thread | 4.2 | 3.9 | 1,401 bytes in place of 1,667, which become 178 |
+| Its copy of the rows | 1.8 | 2.0 | |
+
+What is left is spread thin: an `Event` has a dozen strings, and a ticket is written whole three times. Compact events and rows that hold only what changed would be next.
+
 ## What was got wrong on the way
 
 - A standby took the books from an adapter that had just begun them. Its keepers' votes were 20 ms old, and still spoke of an empty journal.
 - The journal's id looks like a FIX session's, and a gateway took it for a removed client's. The list of sessions now leaves it out.
+- Any look at a ticket counted as a change, so a kill switch that repeats itself rewrote every open order each time.
+- Under a backlog it took a megabyte of orders for each 64 KiB of answers that it read.
 - Making each later order in an instrument wait for its own save, behind an amend, would never end on a busy one. It waits for the amend's.

@@ -1,4 +1,5 @@
 // An adapter that sends before it saves, and its standby.
+#include "csv/reader.h"
 #include "fix_venue/rig.h"
 
 namespace headroom::fix_venue {
@@ -51,6 +52,29 @@ TEST_F(Standby, EachTakesOverFromTheOtherAndNothingIsLostOrDoubled) {
     venue("fill 3");
     expect_story(resting, "fill3");
     expect_one_end_each(resting);
+}
+
+// The venue is given an order by hand, under a name that the gateway's next ones could have had.
+TEST_F(Standby, AnOrderThatOutlivesItsAdapterAndItsGatewayIsCancelledAndItsFillIsCharged) {
+    const Token earlier = placed(buy(1, fill_after(0, 1)));
+    expect_story(earlier, "fill1");
+    const std::string last = venue("last");
+    for (const char* node : {"standby:0", "exchange:0", "gateway:0", "gateway:1"})
+        must(live.nodes->wipe(node));
+    venue("rest 5 11=" + last.substr(last.find("|11=") + 4, 7) + "9999|1=A001|55=EMBR|54=1|44=57");
+    venue("fill 2");
+    for (const char* node : {"standby:0", "gateway:0", "gateway:1"}) must(live.nodes->start(node));
+    EXPECT_TRUE(venue_says("open", "0"));
+    ASSERT_TRUE(wait([&] { return booked() == "A001,EMBR,3;" && view().drop_backlog == 0; }));
+    const config::Path path = live.folder / "fills.csv";
+    ASSERT_EQ(exit_code_of(fmt::format("export fills '{}'", path.string())), 0);
+    std::vector<std::string> rows;
+    for (csv::Reader reader(path, std::vector<csv::Column>{{"token"}}, csv::Scrutiny::waived);
+         reader.next();) {
+        rows.emplace_back(reader.text(0));
+    }
+    const std::string charged = fmt::format("{:016x}-9999-[1-9].*", raw(earlier.incarnation));
+    EXPECT_THAT(rows, testing::Contains(testing::MatchesRegex(charged)));
 }
 
 }  // namespace
