@@ -58,7 +58,7 @@ CorePlan plan_cores(const std::vector<int>& cpus, std::span<const std::uint64_t>
     if (cores < 2 || (cores < cores_to_divide_min && wishes.check_cores == 0)) return plan;
 
     const std::uint32_t own_cores_max = cores * 7 / 16;
-    const std::uint32_t usual = gateways <= own_cores_max ? gateways : cores * 11 / 32;
+    const std::uint32_t usual = gateways <= own_cores_max ? gateways : cores * 9 / 32;
     plan.check_cores =
         std::min({wishes.check_cores != 0 ? wishes.check_cores : usual, gateways, cores - 1});
     plan.waiting = plan.check_cores == gateways ? Waiting::spin : Waiting::yield;
