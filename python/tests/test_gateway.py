@@ -145,7 +145,9 @@ class GatewayTest(WithGateway):
         self.assertEqual(self.gateway.check(order).reason, "invalid_order")
         for names, reason in [("DATA DATB", "unknown_instrument"), ("DATB DATA", "invalid_order")]:
             command(f"rename {names} --why test")
+            deadline = time.monotonic() + 60
             while self.gateway.check(order).reason != reason:
+                self.assertLess(time.monotonic(), deadline, f"never {reason}")
                 self.gateway.poll()
                 time.sleep(0.001)
 

@@ -103,6 +103,16 @@ TEST_P(BlindToOrders, FarPutsLeaveNoRoomAfterAFall) {
     EXPECT_LE(shares_bought(), 50);
 }
 
+TEST_P(BlindToOrders, NorDoFarPutsThatRestOnLoans) {
+    blueprint.post.emplace();
+    start();
+    settle_at(115);
+    for (int each = 0; each < 15; ++each) ASSERT_TRUE(insist(0, sale(writer, 10, alfa_put), 1s));
+    blind(GetParam());
+    set(alfa, 103);
+    EXPECT_LE(shares_bought(), 50);
+}
+
 TEST_P(BlindToOrders, BidsAndOffersBothLoseWhenTheirNamesPart) {
     start();
     for (int each = 0; each < 10; ++each) {
@@ -215,9 +225,9 @@ TEST_F(OldTerms, HoldUpAWithdrawalOfTheirAllowance) {
 }
 
 class AnyUnseenOrders : public UnseenOrders, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, AnyUnseenOrders, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyUnseenOrders, testing::Range(0, 48));
 
-// Odd seeds have no options.
+// Odd seeds have no options, and the later half have lenders.
 TEST_P(AnyUnseenOrders, LetNothingPassOverTheTrueLimit) {
     Random random(GetParam());
     const auto any_order = [&](Quantity most) {
@@ -225,6 +235,7 @@ TEST_P(AnyUnseenOrders, LetNothingPassOverTheTrueLimit) {
         const Quantity lots = 1 + random.below(most);
         return random.chance(0.5) ? order(writer, lots, id) : sale(writer, lots, id);
     };
+    if (GetParam() >= 24) blueprint.post.emplace();
     start();
     settle_at(random.between(82.0, 120.0));
     for (int left = 4 + random.below(20); left > 0; --left) ask(0, any_order(60), 20ms);
