@@ -54,8 +54,9 @@ its median is 60 us on nine cores, 47 on twelve, and 23 on a core of its own.
 
 No fewer were late if a thread kept its core while it awaited a loan, if threads were dealt more evenly, or with no fetching ahead between orders. With the last, the check's p99 was 2.56 us against 2.50.
 
-**So the bench gives the check threads 11 cores of 32, and not 9.** Twelve leave the agents seven, on which an earlier build denied up to 25,000 per million at `peak`. Eleven lies between two measured plans, and was chosen
-without a run of its own. Each core that the checks gain is lost to the risk runs: 3 completed with twelve, and 5 to 7 with nine.
+**The bench still gives the check threads 9 cores of 32.** Eleven looked better from `peak` alone, but leave the agents eight. In single 8 s runs of `829c172` on seed 7301, in turn,
+they raised what was missed from 28,508 to 34,467 at `peak`, from 247,823 to 402,690 on `full`, and from 388,427 to 440,361 on `day`.
+Each core that the checks gain is lost to the risk runs: 3 completed with twelve, and 5 to 7 with nine.
 
 One gateway on two cores can't keep up with `peak` at a mean of 1M orders/s: 17% were denied and 31% late. Its spikes are of up to five times that, and a check thread with the bench's own recording does 2.3M a second.
 
