@@ -13,3 +13,5 @@ and the gateway missed its loss when the rally ended.
 **Test** `UnseenOrders.BidsAtTheTopOfASpikeLoseWhenItComesBack`, `OwnGuard.ASheetsLossCountsFromAnyPeakThatAnUnheardShardMayHaveSeen`.
 
 **Cost** None while the word is under `blind_max` old.
+
+**Still open** Copies are 3 ms apart, and a shard looks every 1.5 ms, so it may see a peak that no copy has (`ASheetsLossCountsFromAPeakBetweenTwoCopies`). The ledger could grant only a gain that has outlasted two copies. That has not been tried.

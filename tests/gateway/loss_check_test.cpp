@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "desk.h"
+#include "support/known_issue.h"
 
 namespace headroom::gateway {
 namespace {
@@ -126,6 +127,14 @@ TEST_F(OwnGuard, ASheetsLossCountsFromAnyPeakThatAnUnheardShardMayHaveSeen) {
         EXPECT_EQ(wander(100), Reason::price_move) << steps;
         vouch(desk.place);
     }
+}
+
+TEST_F(OwnGuard, ASheetsLossCountsFromAPeakBetweenTwoCopies) {
+    desk.hold(1000, 1024);
+    ASSERT_EQ(reason_at(100.01, 1ms), Reason::none);
+    std::ignore = reason_at(102, 1ms);
+    support::known_issue("short peak", name_of(reason_at(100, 2 * Desk::blind_max)),
+                         {.right = "price_move", .wrong = "none"});
 }
 
 TEST_F(OwnGuard, EachRefusalIsCountedOnceByItsCause) {

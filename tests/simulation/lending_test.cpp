@@ -132,14 +132,18 @@ TEST_F(Lending, ALoanOutlivesItsLeaderWhileTheBorrowerIsSilent) {
     EXPECT_TRUE(insist(1, order(tight, 15), 3s));
 }
 
+// How long the first order has rested decides how much its gateway gives back at once.
+class LendingAfter : public Lending, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, LendingAfter, testing::Values(100, 500));
+
 // A leader that has lost its keepers takes budget back and allots it. Its successor knows of
 // neither, and gives the same room out again.
-TEST_F(Lending, AnUnsavedAllotmentIsNotLent) {
+TEST_P(LendingAfter, AnUnsavedAllotmentIsNotLent) {
     blueprint.settings.topology.shards = 1;
     start();
     const Ticket& first = ask(0, order(tight, 80));
     expect_in_time(first);
-    world().run_for(500ms);
+    world().run_for(GetParam() * 1ms);
     const NodeId leader = cluster().leader(0);
     cluster().record(Fault::cut, leader);
     for (const std::uint32_t keeper : {0, 1, 2}) world().cut(leader, {Role::keeper, keeper});
