@@ -41,7 +41,7 @@ Each change alone, on `full` 3 with `--rate 2000000 --one-in 10`:
 | --- | --- | --- | --- |
 | None | 4,439 | 30,446 | |
 | An idle gateway gets one mean order | 3,904 | 33,297 | yes |
-| And the pool has 90% before the first order. The rows below start from this. | 3,569 | 33,666 | yes |
+| And the pool has 90% before the first order. The rows below start from this. It ships with 80%, as 90% left each of two gateways too little for a small first order. | 3,569 | 33,666 | yes |
 | A burst's refill is at most 32 orders, not 512 | 3,051 | 31,537 | yes |
 | Nearly full accounts have stocks too, and are so sooner | 2,902 | 30,089 | the stocks |
 | A refill takes a quarter of the lender's money, not half | 3,392 | 33,483 | no |

@@ -39,7 +39,7 @@ struct Reserve {
     double beyond_orders = 0;
     double blind_part = 0;
 };
-constexpr Reserve quick_reserve{0.33, 10, 0.9};
+constexpr Reserve quick_reserve{0.33, 10, 0.8};
 constexpr Reserve slow_reserve{0.12, 30, 0.1};
 // If loans are quick, a gateway that has had no order lately gets at most so many mean ones. The
 // pool keeps so many, and so many of the account's surges.
