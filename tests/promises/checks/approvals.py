@@ -33,6 +33,13 @@ def _has_a_reason(request):
     return reason in REASONS or bool(reason and request.first and request.sent["way"] == "fix")
 
 
+def _is_an_unsure_denial(story, event):
+    """A gateway that has lost its keepers gives a denial in this form (docs/fix.md)."""
+    verdict, _, reason = event["text"].split(";")[0].partition(": ")
+    reasons = {"block": firm.BLOCKS, "refuse-unavailable": firm.REFUSALS}.get(verdict, ())
+    return reason in reasons and story.faults_between(event["at"] - GIVEN_UP_S, event["at"])
+
+
 def unanswered(story):
     for request in story.requests.values():
         if not (request.answer or request.fate or request.events["declined"]
@@ -43,7 +50,8 @@ def unanswered(story):
     for event in story.events["declined"]:
         request = story.requests[event["tag"]]
         gateway = f"gateway:{request.sent['gateway']}"
-        if gateway in story.events["start"][0]["founders"]:
+        is_founder = gateway in story.events["start"][0]["founders"]
+        if is_founder and not _is_an_unsure_denial(story, event):
             yield f"{request} was declined: {event['text']}"
     for event in story.events["misunderstood"]:
         yield f"{event['source']} got {event['text']}"
