@@ -33,11 +33,15 @@ def _has_a_reason(request):
     return reason in REASONS or bool(reason and request.first and request.sent["way"] == "fix")
 
 
-def _is_an_unsure_denial(story, event):
+def _is_an_unsure_denial(story, request, event):
     """A gateway that has lost its keepers gives a denial in this form (docs/fix.md)."""
     verdict, _, reason = event["text"].split(";")[0].partition(": ")
     reasons = {"block": firm.BLOCKS, "refuse-unavailable": firm.REFUSALS}.get(verdict, ())
-    return reason in reasons and story.faults_between(event["at"] - GIVEN_UP_S, event["at"])
+    faulty = {each["node"] for each in story.faults_between(event["at"] - GIVEN_UP_S, event["at"])}
+    is_cut_off = f"gateway:{request.sent['gateway']}" in faulty or len(faulty & KEEPERS) >= 2
+    is_confirmed = request.answer and request.answer["reason"] == reason
+    return reason in reasons and is_cut_off and (
+        is_confirmed or story.interruptions(request, DEATHS))
 
 
 def unanswered(story):
@@ -51,7 +55,7 @@ def unanswered(story):
         request = story.requests[event["tag"]]
         gateway = f"gateway:{request.sent['gateway']}"
         is_founder = gateway in story.events["start"][0]["founders"]
-        if is_founder and not _is_an_unsure_denial(story, event):
+        if is_founder and not _is_an_unsure_denial(story, request, event):
             yield f"{request} was declined: {event['text']}"
     for event in story.events["misunderstood"]:
         yield f"{event['source']} got {event['text']}"
