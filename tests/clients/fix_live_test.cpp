@@ -30,6 +30,8 @@ protected:
         std::vector<FixFields> messages;
         std::set<std::string> exec_ids;
         for (FixFields& message : peer->received()) {
+            // An engine that gap-fills its own session messages after a crash is told this too.
+            if (message[tag::msg_type] == "B") continue;
             const bool is_new = exec_ids.insert(message[tag::exec_id]).second;
             if (is_new || message[tag::poss_resend] != "Y") messages.push_back(std::move(message));
         }
