@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(headroom VERSION 0.4.0 LANGUAGES C CXX)
+project(headroom VERSION 0.5.0 LANGUAGES C CXX)
 
 option(HEADROOM_TESTS "Build the tests and experiments" ON)
 set(HEADROOM_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")

@@ -17,8 +17,8 @@
 
 namespace headroom::records {
 
-inline constexpr std::uint8_t shard_format = 4;
-// It lacks only some kinds of record.
+inline constexpr std::uint8_t shard_format = 5;
+// From this one on, an earlier format lacks only some kinds of record.
 inline constexpr std::uint8_t shard_format_3 = 3;
 
 // A shard keeps each incarnation that it leases to in a numbered seat, until it has reclaimed it.
@@ -359,7 +359,7 @@ template <class Visitor>
 Result<> for_each_record(Bytes entry, Visitor&& visit) {
     std::uint8_t format = 0;
     if (!wire::take(entry, format)) return failure("a shard's journal entry is empty");
-    if (format == shard_format || format == shard_format_3)
+    if (format >= shard_format_3 && format <= shard_format)
         return take_records<ShardRecord>(entry, visit);
     return upgrade_records(format, entry).and_then([&](const Buffer& records) {
         return take_records<ShardRecord>(records, visit);

@@ -6,7 +6,8 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr std::uint8_t checkpoint_format = 4;
+constexpr std::uint8_t checkpoint_format = 5;
+constexpr std::uint8_t older_state_format_max = 3;
 constexpr std::size_t accounts_per_part = 32;
 
 template <class Key, class Value>
@@ -207,8 +208,8 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
     Appendix rest;
     Sequel sequel;
     OlderState older{bytes, is_v2};
-    if (!(format < checkpoint_format ? older.take_fields(state_) : wire::take(bytes, state_)))
-        return false;
+    const bool is_older = format <= older_state_format_max;
+    if (!(is_older ? older.take_fields(state_) : wire::take(bytes, state_))) return false;
     if (!wire::take(bytes, rest)) return false;
     if (!is_v2 && !wire::take(bytes, sequel)) return false;
     // Earlier checkpoints end here.
