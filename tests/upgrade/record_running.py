@@ -87,8 +87,8 @@ def give_commands(cluster, n):
         cluster.command(f"{line.format(n=n)} --id {command_id(n, number)}")
 
 
-def wrong_answers(cluster):
-    answers = ((order.format(n=n), wanted) for order, wanted in ANSWERS.items() for n in ROUNDS)
+def wrong_answers(cluster, right=ANSWERS):
+    answers = ((order.format(n=n), wanted) for order, wanted in right.items() for n in ROUNDS)
     return {order: answer for order, wanted in answers
             if wanted not in (answer := cluster.order(f"{order} --time-in-force ioc")["answer"])}
 

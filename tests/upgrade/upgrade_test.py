@@ -230,13 +230,34 @@ class ReleaseBcb2ba6(Release4b40c14):
     shown_otherwise = (*Release4b40c14.shown_otherwise, "FIX1", "FIX2")
 
 
+class Release1fbdca7(ReleaseBcb2ba6):
+    stored = "1fbdca7.tar.xz"
+
+
 class Adapters(unittest.TestCase):
-    def test_books_move_to_the_keepers_though_their_folder_comes_late(self):
-        cluster = unpack(self, PROGRAM, "bcb2ba6-adapter.tar.xz")
-        folder, aside = cluster.folder / "data/exchange-0", cluster.folder / "aside"
+    def unpack_with_silent_venue(self, stored):
+        cluster = unpack(self, PROGRAM, stored)
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         venue = cluster.folder / "venue.toml"
         venue.write_text(re.sub(r':\d+"', f':{silent.getsockname()[1]}"', venue.read_text()))
+        return cluster
+
+    def check_books(self, cluster):
+        listed = wait_for("the adapter", lambda: re.findall(
+            r'(?<= )\d+ of "\w+"(?: with \d+ booked)?', cluster.attempt("venue list").stdout))
+        self.assertEqual(listed, ['1 of "NEW1"', '2 of "NEW2"', '14 of "S1" with 8 booked',
+                                  '10 of "S2" with 4 booked'])
+
+    def test_books_on_the_keepers_open_whole_and_again_once_they_are_rewritten(self):
+        cluster = self.unpack_with_silent_venue("1fbdca7-adapter.tar.xz")
+        for _ in range(2):
+            cluster.start()
+            self.check_books(cluster)
+            cluster.run("down --only exchange")
+
+    def test_books_move_to_the_keepers_though_their_folder_comes_late(self):
+        cluster = self.unpack_with_silent_venue("bcb2ba6-adapter.tar.xz")
+        folder, aside = cluster.folder / "data/exchange-0", cluster.folder / "aside"
         folder.rename(aside)
         cluster.start("--except exchange")
         self.assertIn("new or out of date", cluster.attempt("node exchange:0").stdout)
@@ -244,10 +265,7 @@ class Adapters(unittest.TestCase):
         aside.rename(folder)
         for _ in range(2):
             cluster.start("--only exchange")
-            listed = wait_for("the adapter", lambda: re.findall(
-                r'(?<= )\d+ of "\w+"(?: with \d+ booked)?', cluster.attempt("venue list").stdout))
-            self.assertEqual(listed, ['1 of "NEW1"', '2 of "NEW2"', '14 of "S1" with 8 booked',
-                                      '10 of "S2" with 4 booked'])
+            self.check_books(cluster)
             cluster.run("down --only exchange")
             self.assertIn(b"on the keepers", (folder / "books").read_bytes())
             shutil.rmtree(folder)
