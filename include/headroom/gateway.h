@@ -80,9 +80,12 @@ public:
     [[nodiscard]] Incarnation incarnation() const;
 
     // An id never comes to mean another account or instrument. A name that comes back gets a new
-    // one.
+    // one. The first look-up waits up to 30 s for the ledgers, and nothing is found without them.
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
+    // For a caller that keeps no id, and looks up each order's names afresh. No look-up then waits.
+    // While no order can be approved yet, it may give the id of a name's former holder.
+    void look_up_at_once();
     // Empty for an unknown account. Valid until the next of these look-ups.
     [[nodiscard]] std::string_view desk_of(AccountId account);
     // The gateway that the account's orders are best sent to. Empty for an unknown account.

@@ -55,8 +55,13 @@ enum {
     HEADROOM_CAUSE_UNRECORDED
 };
 enum { HEADROOM_ON_ANSWER, HEADROOM_ON_ACKNOWLEDGED, HEADROOM_ON_REPORT, HEADROOM_ON_RESTART };
-// Flags for headroom_open.
-enum { HEADROOM_OWN_EXCHANGE_CONNECTION = 1, HEADROOM_NO_REPORTS = 2, HEADROOM_SHADOW = 4 };
+// Flags for headroom_open. The last is Gateway::look_up_at_once.
+enum {
+    HEADROOM_OWN_EXCHANGE_CONNECTION = 1,
+    HEADROOM_NO_REPORTS = 2,
+    HEADROOM_SHADOW = 4,
+    HEADROOM_LOOK_UP_AT_ONCE = 8
+};
 
 typedef struct headroom_gateway headroom_gateway;
 

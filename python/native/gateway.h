@@ -17,7 +17,7 @@ public:
         : gateway_("the gateway", [&, number = whole<std::uint32_t>(index, "index")](
                                       char* error, std::size_t size) {
               const int flags = (own_exchange_connection ? HEADROOM_OWN_EXCHANGE_CONNECTION : 0) |
-                                (shadow ? HEADROOM_SHADOW : 0);
+                                (shadow ? HEADROOM_SHADOW : 0) | HEADROOM_LOOK_UP_AT_ONCE;
               return headroom_open(cluster_file.c_str(), number, flags, error, size);
           }) {
         headroom_open_connection(gateway_.get(), &connection_);

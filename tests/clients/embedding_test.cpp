@@ -4,6 +4,7 @@
 
 #include "clients/live_cluster.h"
 #include "headroom/gateway.h"
+#include "operate/changes.h"
 #include "venue/control.h"
 
 namespace headroom::frontend {
@@ -90,6 +91,22 @@ TEST_F(Embedding, AGatewayThatStopsCancelsWhatWasToGoWithItsConnections) {
     rest({.cancel_on_disconnect = true});
     must(cluster.nodes->stop("gateway:0"));
     EXPECT_EQ(resting(), 0U);
+}
+
+TEST_F(Embedding, AFormerNameIsNotFoundByARunningGatewayNorByOneThatStarts) {
+    const std::string former = cluster::sample_reference().instrument(InstrumentId{0}).symbol;
+    std::optional<Gateway> gateway(options());
+    ASSERT_EQ(gateway->find_instrument(former), InstrumentId{0});
+    operate::Session session = must(operate::Session::open(cluster.nodes->file()));
+    const operate::Request rename{
+        "rename",
+        {{"symbol", former}, {"new_symbol", "RENAMED"}, {"who", "tester"}, {"why", "test"}}};
+    ASSERT_EQ(must(perform_change(session, rename, 30s)).receipt.state, CommandState::in_force);
+    EXPECT_TRUE(eventually([&] { return !gateway->find_instrument(former); }));
+
+    gateway.emplace(options());
+    EXPECT_EQ(gateway->find_instrument(former), std::nullopt);
+    EXPECT_EQ(gateway->find_instrument("RENAMED"), InstrumentId{0});
 }
 
 }  // namespace

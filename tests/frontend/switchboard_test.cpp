@@ -149,11 +149,30 @@ TEST_F(Switchboards, ACancelIsAnsweredThoughItsIncarnationEnds) {
         EXPECT_THAT(backend.cancelled, ElementsAre(foreign, own));
     }
     EXPECT_TRUE(switchboard.owes_answers_to(owners));
-    backend.report({.token = own, .kind = ReportKind::cancelled});
+    backend.report({.token = own, .quantity = 10, .kind = ReportKind::cancelled});
     backend.report({.token = foreign, .kind = ReportKind::cancel_rejected});
     switchboard.poll();
     EXPECT_THAT(owner.heard, ElementsAre(Pair(1, ReportKind::cancelled)));
     EXPECT_THAT(other.heard, ElementsAre(Pair(9, ReportKind::cancel_rejected)));
+    EXPECT_FALSE(switchboard.owes_answers_to(owners));
+}
+
+TEST_F(Switchboards, AnOrdersOwnConnectionHearsOfNoEndThatWouldHideAFillOrAnAmend) {
+    for (int order = 0; order < 3; ++order) submit();
+    submit(backend.token(3));
+    backend.report(2, ReportKind::fill, 2);
+    switchboard.poll();
+    const std::array tokens{backend.token(1), backend.token(2), backend.token(3)};
+    for (const Token& each : tokens)
+        EXPECT_EQ(switchboard.cancel(permit, each, {}, owners), Reason::none);
+    backend.restart(102);
+    // Two lots of the first have filled unheard. The amend of the third changed only its price.
+    backend.report({tokens[0], {}, 8, ReportKind::cancelled});
+    backend.report({tokens[1], {}, 8, ReportKind::cancelled});
+    backend.report({tokens[2], {}, 10, ReportKind::cancelled});
+    switchboard.poll();
+    EXPECT_THAT(owner.heard,
+                ElementsAre(Pair(2, ReportKind::fill), Pair(2, ReportKind::cancelled)));
     EXPECT_FALSE(switchboard.owes_answers_to(owners));
 }
 

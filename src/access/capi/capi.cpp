@@ -179,7 +179,9 @@ headroom_gateway* headroom_open(const char* cluster_file, uint32_t index, uint32
             .own_exchange_connection = (flags & HEADROOM_OWN_EXCHANGE_CONNECTION) != 0,
             .deliver_reports = (flags & HEADROOM_NO_REPORTS) == 0,
             .shadow = (flags & HEADROOM_SHADOW) != 0};
-        return new headroom_gateway{Gateway(options), {}};
+        auto* opened = new headroom_gateway{Gateway(options), {}};
+        if ((flags & HEADROOM_LOOK_UP_AT_ONCE) != 0) opened->gateway.look_up_at_once();
+        return opened;
     } catch (const std::exception& cause) {
         tell(cause, error, error_size);
         return nullptr;

@@ -347,7 +347,10 @@ void Switchboard::on_foreign_report(Report report) {
         if (trader != traders_.end()) trader->second.listener->on_report(report);
     } else if (const auto former = former_traders_.find(*asker); former != former_traders_.end()) {
         --former->second.answers_owed;
-        former->second.listener->on_report(report);
+        const std::optional<Quantity> open = asked.mapped().open_as_told;
+        const bool hides_news =
+            report.kind == ReportKind::cancelled && open && open != report.quantity;
+        if (!hides_news) former->second.listener->on_report(report);
     }
 }
 
@@ -459,22 +462,26 @@ void Switchboard::settle_amend(const Report& report, OpenOrder amend) {
     if (amend.filled >= amend.quantity) end(report.token.serial);
 }
 
-// Each cancel that has had no answer is asked again, as that of another incarnation's order.
+// Each cancel that has had no answer is asked again, as that of another incarnation's order. An
+// order's own connection takes its end for the last of its reports. So it gets none if it has
+// missed a fill or an amend's answer, and the records tell it all in order.
 void Switchboard::carry_cancels_over() {
-    const auto ask = [this](const Token& token, AccountId account, std::uint32_t number) {
+    const auto ask = [this](const Token& token, AccountId account, std::uint32_t number,
+                            std::optional<Quantity> open) {
         const auto trader = traders_.find(number);
         if (trader == traders_.end() || !foreign_shares_.take(trader->second.permit)) return;
         add_foreign_cancel(
-            {token, account, Connection{incarnation_, number}, trader->second.permit});
+            {token, account, Connection{incarnation_, number}, trader->second.permit, open});
     };
     order_places_->for_each([&](std::uint64_t serial, SerialMap::Place place) {
         const OpenOrder& order = orders_[place];
         if (!order.cancelling || order.replaces != 0) return;
-        ask({incarnation_, serial, order.unit_charge}, order.account, order.connection);
+        ask({incarnation_, serial, order.unit_charge}, order.account, order.connection,
+            order.successor != 0 ? -1 : order.quantity - order.filled);
     });
     for (const auto& [serial, canceller] : std::exchange(cancellers_, {})) {
         if (const OpenOrder* order = find(serial))
-            ask(canceller.token, order->account, canceller.connection);
+            ask(canceller.token, order->account, canceller.connection, std::nullopt);
     }
     for (const auto& [number, trader] : traders_) {
         former_traders_[{incarnation_, number}] = {trader.listener};

@@ -143,6 +143,8 @@ private:
         AccountId account{};
         std::optional<Connection> asker;
         const Permit* permit = nullptr;
+        // If the asker sent the order. It is negative if an amend has had no answer.
+        std::optional<Quantity> open_as_told;
     };
     struct Trader {
         Listener* listener = nullptr;

@@ -3,6 +3,7 @@
 
 #include <pthread.h>
 
+#include <bitset>
 #include <stdexcept>
 #include <thread>
 
@@ -116,13 +117,23 @@ struct Gateway::Parts {
         return !is_forked() && core.checker().label(about, pack(labels));
     }
 
-    // Until a place has turned, only a name that is missing can have changed since the last look.
-    template <class Find>
-    auto look_up(Find&& find) {
-        const bool is_current = reference->extent().turns == core.turns();
-        if (auto found = find(*reference); found && is_current) return found;
-        reference = core.reference();
-        return find(*reference);
+    // It is good until the next call.
+    const Reference& latest_reference() {
+        if (!core.is_latest(*reference)) reference = core.reference();
+        return *reference;
+    }
+
+    // Until a shard has given a lease, names are the founding's, and may have changed hands since.
+    void await_names() {
+        const auto has_heard_all = [this] {
+            for (std::size_t shard = 0; shard < unheard.size(); ++shard) {
+                if (shard >= core.board().shards.size() ||
+                    core.board().shards[shard].lease_until.load() != Instant{})
+                    unheard.reset(shard);
+            }
+            return unheard.none();
+        };
+        if (unheard.any()) wait_until(std::exchange(names_wait, {}), has_heard_all);
     }
 
     const std::uint32_t forks_at_start = watch_forks();
@@ -134,6 +145,8 @@ struct Gateway::Parts {
     std::unique_ptr<runtime::Datagrams> datagrams;
     gateway::Core core;
     std::shared_ptr<const Reference> reference;
+    std::bitset<shards_max> unheard = std::bitset<shards_max>().set();
+    Duration names_wait = 30s;
     library::OptionChains options_by_terms;
     std::unique_ptr<library::Orphans> orphans;
     std::optional<library::Agent> agent;
@@ -167,39 +180,39 @@ bool Gateway::wait_until_ready(Duration timeout) const {
 }
 Incarnation Gateway::incarnation() const { return parts_->core.board().incarnation.load(); }
 
+void Gateway::look_up_at_once() { parts_->unheard.reset(); }
 std::optional<AccountId> Gateway::find_account(std::string_view name) {
-    return parts_->look_up([&](const Reference& reference) -> std::optional<AccountId> {
-        const auto place = reference.find_account(name);
-        if (!place || parts_->core.board().has_left(reference.full_id_at(*place))) return {};
-        return reference.full_id_at(*place);
-    });
+    parts_->await_names();
+    const Reference& reference = parts_->latest_reference();
+    const auto place = reference.find_account(name);
+    if (!place || parts_->unheard[parts_->cluster_file.settings.topology.shard_of(*place)] ||
+        parts_->core.board().has_left(reference.full_id_at(*place)))
+        return std::nullopt;
+    return reference.full_id_at(*place);
 }
 std::optional<InstrumentId> Gateway::find_instrument(std::string_view symbol) {
-    return parts_->look_up(
-        [&](const Reference& reference) { return reference.find_instrument(symbol); });
+    parts_->await_names();
+    if (parts_->unheard.count() == parts_->core.board().shards.size()) return std::nullopt;
+    return parts_->latest_reference().find_instrument(symbol);
 }
 std::string_view Gateway::desk_of(AccountId account) {
-    // It may have moved since the last look.
-    const Reference& reference = *(parts_->reference = parts_->core.reference());
+    const Reference& reference = parts_->latest_reference();
     if (!reference.is_current(account)) return {};
     return reference.desk_of(without_generation(account));
 }
 std::optional<std::uint32_t> Gateway::home_of(AccountId account) {
-    return parts_->look_up([&](const Reference& reference) -> std::optional<std::uint32_t> {
-        if (!reference.is_current(account)) return std::nullopt;
-        const AccountId place = without_generation(account);
-        const Homes& homes = parts_->homes;
-        const auto chosen = homes.empty() ? homes.end() : homes.find(reference.account_name(place));
-        if (chosen != homes.end()) return chosen->second;
-        return usual_home(place, parts_->cluster_file.settings.topology.gateways);
-    });
+    const Reference& reference = parts_->latest_reference();
+    if (!reference.is_current(account)) return std::nullopt;
+    const AccountId place = without_generation(account);
+    const Homes& homes = parts_->homes;
+    const auto chosen = homes.empty() ? homes.end() : homes.find(reference.account_name(place));
+    if (chosen != homes.end()) return chosen->second;
+    return usual_home(place, parts_->cluster_file.settings.topology.gateways);
 }
 std::string_view Gateway::kind_of(InstrumentId instrument) {
-    const auto kind = parts_->look_up([&](const Reference& reference) {
-        return reference.is_listed(instrument) ? std::optional(reference.contract(instrument).kind)
-                                               : std::nullopt;
-    });
-    return kind ? csv::word_for(*kind) : std::string_view();
+    const Reference& reference = parts_->latest_reference();
+    if (!reference.is_listed(instrument)) return {};
+    return csv::word_for(reference.contract(instrument).kind);
 }
 std::vector<ListedOption> Gateway::find_options(InstrumentId underlying, Price strike) {
     return parts_->options_by_terms.find(parts_->core.reference(), underlying, strike);

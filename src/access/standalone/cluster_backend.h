@@ -23,6 +23,7 @@ public:
           is_shadow_(file.settings.shadow),
           connections_max_(file.settings.connections_max) {
         gateway_.set_credit_patience(250ms);
+        gateway_.look_up_at_once();
     }
 
     [[nodiscard]] bool ready() const override {

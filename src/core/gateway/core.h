@@ -38,7 +38,7 @@ public:
     [[nodiscard]] std::uint64_t routed_serial() const { return around_.routed_serial.load(); }
     [[nodiscard]] const Board& board() const { return board_; }
     [[nodiscard]] std::shared_ptr<const Reference> reference() const { return market_.reference(); }
-    [[nodiscard]] std::uint32_t turns() const { return market_.turns(); }
+    [[nodiscard]] bool is_latest(const Reference& kept) const { return market_.is_latest(kept); }
 
 private:
     std::unique_ptr<Life> begin_life();

@@ -54,8 +54,7 @@ void Market::restate(const std::vector<RestatedAccount>& restated) {
     auto next = std::make_shared<Reference>(*reference_);
     next->take(restated);
     board_.client_terms.publish(next);
-    const std::lock_guard lock(reference_mutex_);
-    reference_ = std::move(next);
+    set_reference(std::move(next));
     for (const RestatedAccount& each : restated) {
         if (const std::uint8_t generation = reference_->generation_at(each.id))
             board_.accounts[raw(each.id)].generation.store(generation);
@@ -107,8 +106,7 @@ void Market::revise(const PackedEdition& edition, Claims& claims) {
                 show_restriction(each, id, next->contract(id));
         }
     }
-    const std::lock_guard lock(reference_mutex_);
-    reference_ = std::move(next);
+    set_reference(std::move(next));
 }
 
 void Market::take_spans(std::uint32_t shard, std::span<const InstrumentSpan> spans) {
@@ -159,8 +157,12 @@ void Market::add_new(const Additions& additions, const std::vector<RestatedAccou
     board_.client_terms.publish(next);
     guard_.extend(*next, prices());
     board_.account_count.store(static_cast<std::uint32_t>(next->accounts().size()));
+    set_reference(std::move(next));
+}
+
+void Market::set_reference(std::shared_ptr<const Reference> next) {
     const std::lock_guard lock(reference_mutex_);
-    turns_ = next->extent().turns;
+    latest_ = next.get();
     reference_ = std::move(next);
 }
 

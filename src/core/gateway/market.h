@@ -39,9 +39,9 @@ public:
     [[nodiscard]] LaggingBooks& lagging_books() { return lagging_books_; }
     [[nodiscard]] PriceGuard& guard() { return guard_; }
     [[nodiscard]] std::span<const Price> prices() const { return client_.prices(); }
-    // These two from any thread. The second is the first's Extent::turns, and takes no lock.
+    // These two from any thread. The second is about what the first gave, and takes no lock.
     [[nodiscard]] std::shared_ptr<const Reference> reference() const;
-    [[nodiscard]] std::uint32_t turns() const { return turns_.load(); }
+    [[nodiscard]] bool is_latest(const Reference& kept) const { return &kept == latest_.load(); }
 
 private:
     // What a shard last said. An instrument stays restricted there until the shard has heard of it.
@@ -51,6 +51,7 @@ private:
         std::vector<InstrumentId> closable;
     };
 
+    void set_reference(std::shared_ptr<const Reference> next);
     void add_new(const Additions& additions, const std::vector<RestatedAccount>& restated);
     void restate(const std::vector<RestatedAccount>& restated);
     void revise(const PackedEdition& edition, Claims& claims);
@@ -66,9 +67,9 @@ private:
     prices::Client client_;
     PriceGuard guard_;
     std::vector<InstrumentId> changed_;
-    std::atomic<std::uint32_t> turns_{0};
     mutable std::mutex reference_mutex_;
     std::shared_ptr<const Reference> reference_;
+    std::atomic<const Reference*> latest_{reference_.get()};
 };
 
 }  // namespace headroom::gateway
