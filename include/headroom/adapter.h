@@ -50,7 +50,7 @@ struct Request {
     Handling handling;
     std::uint64_t venue_data = 0;
     bool closes = false;  // It is reduce-only.
-    Labels labels;        // Of the order, or of its last amend that had any.
+    Labels labels;        // Its own, and its order's for any that it leaves out.
 };
 
 enum class News : std::uint8_t {
@@ -65,7 +65,6 @@ enum class News : std::uint8_t {
     unknown,     // A cancel found no such open order. The second of these ends it.
     rumour,      // The order may have changed, and is to be asked about.
     // Trades of any account may be lost for good. It is held, and all accounts are stopped.
-    // `quantity` is the most that there can be, if that is known, and `time_s` the latest.
     missed,
     // As `accepted`, from a report that may only echo `id`, such as a status. It is taken for no
     // amend's acceptance while it has the former quantity, limit and stop price.
@@ -120,6 +119,12 @@ struct Event {
     // For a bust or correction: it has come the way that answers do, and not on a drop copy.
     bool is_latest = false;
     double multiplier = 0;  // Of a trade: the units in one of its `quantity`.
+    ShortSale short_sale = ShortSale::none;
+    std::uint16_t legs = 0;  // Of a summary: how many its spread has.
+    // For `unreadable`: it is from a list of the venue's trades, most of which are booked.
+    bool is_listed = false;
+    // Of a trade: the most by which the clock of `time_s` may be ahead of this machine's.
+    std::int32_t clock_lead_s = 0;
 };
 
 enum class State : std::uint8_t {
@@ -188,6 +193,10 @@ public:
     // The venue has sent all that it had, and ended its sessions. Its resting orders then don't
     // hold up the night's work. It lasts until the state is `up` again.
     void note_logout();
+
+    // Such as 20270319, or zero if the cluster has none. At the first start it is the founding
+    // files', whose positions have the trades of all earlier days. Don't report those again.
+    [[nodiscard]] std::int32_t business_date() const;
 
     // The link's own few bytes, such as its place in the venue's stream. After a crash they are
     // never ahead of the events that were reported before them.

@@ -120,7 +120,7 @@ TEST_F(Inquiry, AWholeListProvesAGapBeforeItIsHeld) {
     EXPECT_THAT(news_, IsEmpty());
     std::string text = fix::encode({}, questions_.at(0));
     std::ranges::replace(text, fix::separator, '|');
-    EXPECT_THAT(text, HasSubstr("|580=2|75=20270114|60=20270115-11:55:00.000"
+    EXPECT_THAT(text, HasSubstr("|580=2|75=20270113|60=20270114-12:00:00.000"
                                 "|75=20270118|60=20270115-12:03:00.000|"));
 }
 

@@ -24,15 +24,17 @@ protected:
     void ask_again(const std::string& first) {
         say(next_++, {'2', {{tag::begin_seq_no, first}, {tag::end_seq_no, "0"}}});
     }
-    // It answers each TestRequest.
-    void settle() {
-        ASSERT_TRUE(poll_until([&] {
+    bool answer_tests_until(const std::function<bool()>& holds) {
+        return poll_until([&] {
             const auto message = take_message();
             const std::string type = message ? message->field(tag::msg_type) : "";
             if (type == "1")
                 say(next_++, {'0', {{tag::test_req_id, message->field(tag::test_req_id)}}});
-            return session_->is_in_step();
-        }));
+            return holds();
+        });
+    }
+    void settle() {
+        ASSERT_TRUE(answer_tests_until([&] { return session_->is_in_step(); }));
     }
     // The venue has numbered so many messages that never came, and fills their gap.
     void reconnect(

@@ -269,6 +269,66 @@ TEST_F(DropCopyGaps, ANightOfRefusalsThatKeepsItsNumbersIsNoLoss) {
     EXPECT_EQ(losses_, "");
 }
 
+TEST_F(DropCopyGaps, AVenueThatAsksAgainForWhatItHasAnsweredHasBeenReset) {
+    stop_and_start();
+    wall_s_ += 500;
+    next_logon();
+    log_on(next_++);
+    ask_again("1");
+    settle();
+    expect_gap(start_s, wall_s_);
+}
+
+TEST_F(DropCopyGaps, HigherNumbersAfterAMissedResetTimeMayBeTheNewDays) {
+    stop_and_start();
+    wall_s_ = reset_s + 10;
+    next_logon();
+    log_on(next_ + 1);
+    next("2");
+    say(next_, {'8', {{tag::poss_dup_flag, "Y"}}});
+    next_ += 2;
+    ASSERT_TRUE(answer_tests_until([&] { return !gaps_.empty(); }));
+    expect_gap(start_s, wall_s_);
+}
+
+TEST_F(DropCopyGaps, AResetIsFollowedThoughMessagesAreAheadOfItsLogon) {
+    stop_and_start();
+    wall_s_ += 500;
+    next_logon();
+    const int on = 1, off = 0;  // Both arrive together.
+    setsockopt(link_.get(), IPPROTO_TCP, TCP_CORK, &on, sizeof on);
+    log_on(2);
+    next_ = 3;
+    ask_again("1");
+    setsockopt(link_.get(), IPPROTO_TCP, TCP_CORK, &off, sizeof off);
+    agree_to_reset();
+    expect_gap(start_s, wall_s_);
+}
+
+TEST_F(DropCopyGaps, NumbersThatWentBackAreAGapBeforeTheyFitAgain) {
+    stop_and_start();
+    wall_s_ += 500;
+    for (const int sequence : {7, 9}) {
+        ASSERT_FALSE(resets(next_logon()));
+        log_on(sequence);
+    }
+    ASSERT_FALSE(resets(next_logon()));
+    expect_gap(start_s, wall_s_);
+}
+
+TEST(Bookmark, OneWithNoFoundingKeepsItsProof) {
+    Buffer bytes;
+    const auto put = [&](const auto&... fields) { (wire::put(bytes, fields), ...); };
+    put(-1, Place{5, 6, 700}, Place{8, 9, 800}, std::vector<fix::Sequence>{7},
+        std::vector<fix::Sequence>{}, std::int64_t{3}, std::int64_t{900'000}, false,
+        InquiryNotes{.last_witness = {"E1", 5}});
+    Bookmark read = Bookmark::parse({bytes.begin(), bytes.end()}).value();
+    read.begin(20270115, reset_s, {});
+    EXPECT_EQ(read.gaps.complete_ms, 900'000);
+    EXPECT_EQ(read.inquiry.last_witness.exec_id, "E1");
+    EXPECT_EQ(read.founding.judge({.day = 20270101}, {}), Founding::Verdict::later);
+}
+
 TEST(Bookmark, ThoseOfEarlierReleasesOpen) {
     const std::pair orders{std::pair{5, 6}, std::int64_t{700}};
     const std::pair drop_copy{std::pair{8, 9}, std::int64_t{800}};

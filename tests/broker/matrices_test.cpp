@@ -505,26 +505,25 @@ TEST_F(Matrices, AGapInTheDropCopyStopsTradingUntilItIsDismissed) {
     EXPECT_EQ(new_requests(), Lines{"order 2"});
 }
 
-TEST_F(Matrices, AGapIsSettledByAsManyOverdueFills) {
-    link(Reported{{.news = News::missed, .quantity = 2}});
-    says("150=F|39=1|32=1|31=100|14=1|151=9");
-    says("150=I|39=1|14=5|151=5");
-    step(2s);
-    for (int copy = 0; copy < 2; ++copy) says("17=a|150=F|39=1|32=2|31=100|14=3|151=7");
-    EXPECT_EQ(command(VenueAction::list).count, 1);
-    says("150=F|39=1|32=2|31=100|14=5|151=5");
-    EXPECT_FALSE(is_stopped());
-}
-
-TEST_F(Matrices, AGapIsNotSettledByAFillThatMayBeLater) {
+TEST_F(Matrices, AGapIsNotSettledByAFillThatMayHaveLaggedBehindIt) {
     link(Reported{{.news = News::missed, .quantity = 1, .time_s = 1'800'000'000}});
     says("150=I|39=1|14=3|151=7");
     step(2s);
     says("150=F|39=1|32=1|31=100|14=1|151=9");
     says("150=F|39=1|32=1|31=100|14=2|151=8|60=20270115-08:00:01");
-    EXPECT_EQ(command(VenueAction::list).count, 1);
     says("150=F|39=1|32=1|31=100|14=3|151=7|60=20270115-08:00:00");
+    EXPECT_EQ(position(), 3);
+    EXPECT_EQ(command(VenueAction::list).count, 1);
+    EXPECT_TRUE(is_stopped());
+}
+
+TEST_F(Matrices, EachSideOfAListedTradeIsCompared) {
+    outside("17=a|54=2|32=5");
+    const std::string listed = "35=AE|568=q|17=a|32=5|31=100|55=S|552=2|";
+    says(listed + "54=1|37=THEIRS|54=2|37=W|1=A|11=|54=|1=");
     EXPECT_FALSE(is_stopped());
+    says(listed + "54=2|37=W|1=A|54=1|37=X|1=A|11=|54=|1=");
+    expect_held("trade \"X/a\" of account \"A\", buy 5");
 }
 
 TEST_F(Matrices, WithNoBusinessDateAFutureHasNoExpiryToCompare) {

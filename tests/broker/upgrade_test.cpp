@@ -11,10 +11,17 @@
 //
 // v1/version5.bin is release bcb2ba6's. Before its checkpoint and again after it, 4 of an order for
 // 10 ACME fill and are corrected to 3, and an outside trade is held.
+//
+// v1/version6.bin has the rows of release 1fbdca7. Of AVNPFB-1, 4 have filled. AVNPFB-2 is TWAP's,
+// and has an unanswered amend. From outside, 7 S are booked and 3 NEW are held. AVNPFB-9 is in no
+// books.
+#include <fstream>
+
 #include "adapter/durable_exchange.h"
 #include "broker/broker_fixture.h"
 #include "broker/control.h"
 #include "broker/tickets.h"
+#include "protocol/trader_cancel.h"
 #include "support/results.h"
 #include "support/temporary_folder.h"
 
@@ -206,6 +213,23 @@ TEST_F(FirstBooksWithBusts, ALaterOrderUnderTheirLettersIsCancelled) {
     ASSERT_FALSE(RequestName::is_signed("YJJGNA-7"));
     says_status(7, 0, 5);
     EXPECT_EQ(new_requests(), Lines{"cancel 7-1 7"});
+}
+
+TEST_F(BrokerTest, TheFirstRowsOpenWholeAndAreWrittenAnew) {
+    std::ifstream file(V1_FOLDER "/version6.bin", std::ios::binary);
+    ASSERT_TRUE(rows_.apply(Buffer(std::istreambuf_iterator<char>(file), {})));
+    auto successor = make_broker(*this, settings_, self, reference_, *this);
+    must(successor->take_over(now_, rows_));
+    rows_owner_ = (exchange_ = std::move(successor)).get();
+    take_over();
+    EXPECT_EQ(control().net_fills.at(0).quantity, 11);
+    tell({Role::tool, 1}, VenueCommand{1});
+    const VenueAnswer listed = wire::decode<VenueAnswer>(tool_got_).value();
+    EXPECT_THAT(listed.held, testing::ElementsAre(testing::HasSubstr("buy 3 of \"NEW\"")));
+    EXPECT_THAT(listed.orders, testing::ElementsAre(testing::HasSubstr("AVNPFB-9"),
+                                                    testing::HasSubstr("answer to an amend")));
+    tell(venue::ledger, TraderCancel{{trader_key("TWAP")}});
+    EXPECT_EQ(control().cancels_waiting, 2);
 }
 
 }  // namespace

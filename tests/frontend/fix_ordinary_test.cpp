@@ -164,8 +164,9 @@ TEST(Labels, AnAmendKeepsWhatItDoesNotName) {
     const auto after = [&](const Labels& amend) {
         return unpack_labels(after_amend(order, pack(amend)));
     };
-    EXPECT_EQ(after({.fields = {{58, "x|y"}}}), (Labels{.trader = "T", .fields = {{58, "x|y"}}}));
-    EXPECT_EQ(after({.trader = "U"}), Labels{.trader = "U"});
+    EXPECT_EQ(after({.fields = {{58, "x|y"}}}),
+              (Labels{.trader = "T", .fields = {{58, "x|y"}, {528, "A"}}}));
+    EXPECT_EQ(after({.trader = "U"}), (Labels{.trader = "U", .fields = {{528, "A"}}}));
 }
 
 TEST(Labels, NoTermOfAnOrderPassesTheCheckAmongThem) {

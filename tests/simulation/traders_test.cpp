@@ -87,6 +87,24 @@ TEST_F(Trader, NoAmendTakesAnOrderOutOfItsKill) {
     EXPECT_EQ(open_orders(), 0);
 }
 
+TEST_F(Trader, ARejectedAmendLeavesTheOrderWithItsTrader) {
+    start();
+    Order amend = order(roomy, 20);
+    amend.replaces = {send("TWAP", 0, order(roomy, 10)).answer.value_or(Answer{}).token, 10};
+    Order doomed = amend;
+    doomed.venue_data = venue::pack({.fate = venue::Fate::reject});
+    ASSERT_EQ(send("VWAP", 0, doomed).last_report, ReportKind::amend_rejected);
+    give(CommandKind::kill, "TWAP");
+    EXPECT_EQ(send("", 0, amend).last_report, ReportKind::amend_rejected);
+    give(CommandKind::revive, "TWAP");
+    const Ticket& taken = send("VWAP", 0, amend);
+    ASSERT_EQ(taken.last_report, ReportKind::amended);
+    amend.replaces = {taken.answer.value_or(Answer{}).token, 20};
+    give(CommandKind::kill, "VWAP");
+    EXPECT_EQ(send("", 0, amend).last_report, ReportKind::amend_rejected);
+    give(CommandKind::revive, "VWAP");
+}
+
 TEST_F(Trader, ExecutionsAddUpAcrossGatewaysShardsAndLeadersAndLatch) {
     start();
     give(CommandKind::limit_executions, "TWAP", 3);

@@ -352,6 +352,13 @@ void Adapter::report(const Event& event, Price stop_price) { parts_->report(even
 void Adapter::suspect_loss() { parts_->tell(broker::LossSuspected{}); }
 void Adapter::note_logout() { parts_->tell(broker::LoggedOut{}); }
 
+std::int32_t Adapter::business_date() const {
+    const Date date = parts_->has_books() ? parts_->broker().reference().date() : Date::unknown;
+    std::string digits = date_text(date);
+    std::erase(digits, '-');
+    return date == Date::unknown ? 0 : parse_number<std::int32_t>(digits).value_or(0);
+}
+
 std::string Adapter::bookmark() const {
     return parts_->has_books() ? parts_->broker().bookmark() : "";
 }

@@ -6,7 +6,33 @@ namespace headroom::fix_venue {
 namespace {
 
 // Earlier forms begin with a sequence number.
-constexpr std::int32_t marker = -1;
+constexpr std::int32_t marker = -2;
+
+// The form of release 1fbdca7.
+struct Unfounded {
+    static constexpr std::int32_t marker = -1;
+    struct Notes {
+        std::vector<fix::Sequence> awaited;
+        std::vector<std::pair<fix::Sequence, fix::Sequence>> seen;
+        std::int64_t skipped = 0;
+        std::int64_t complete_ms = 0;
+        bool went_back = false;
+    };
+
+    Place orders;
+    Place drop_copy;
+    Notes gaps;
+    InquiryNotes inquiry;
+};
+
+Bookmark from(const Unfounded& old) {
+    const auto& [awaited, seen, skipped, complete_ms, went_back] = old.gaps;
+    const fix::Sequence answered = old.drop_copy.logon_s != 0 ? 1 : 0;
+    return {old.orders,
+            old.drop_copy,
+            {awaited, seen, skipped, complete_ms, went_back, answered},
+            old.inquiry};
+}
 
 // The form of release bcb2ba6, which also allowed for what a venue might have sent.
 struct Released {
@@ -42,13 +68,13 @@ Bookmark from(Released old) {
     notes.awaited.insert(notes.awaited.end(), notes.calls.begin(), notes.calls.end());
     const std::int64_t since_ms =
         notes.heard_ms != 0 ? notes.heard_ms : old.drop_copy.logon_s * 1000;
-    return {old.orders.widened(),
-            old.drop_copy.widened(),
-            {{notes.awaited.begin(), notes.awaited.end()},
-             {notes.seen.begin(), notes.seen.end()},
-             notes.skipped,
-             since_ms,
-             notes.went_back}};
+    return from(Unfounded{old.orders.widened(),
+                          old.drop_copy.widened(),
+                          {{notes.awaited.begin(), notes.awaited.end()},
+                           {notes.seen.begin(), notes.seen.end()},
+                           notes.skipped,
+                           since_ms,
+                           notes.went_back}});
 }
 
 }  // namespace
@@ -60,11 +86,26 @@ std::optional<Bookmark> Bookmark::parse(const std::string& text) {
         marked && marked->first == marker) {
         return marked->second;
     }
+    if (const auto marked = wire::decode<std::pair<std::int32_t, Unfounded>>(bytes);
+        marked && marked->first == Unfounded::marker) {
+        return from(marked->second);
+    }
     if (const auto two = wire::decode<std::pair<Released::Place, Released::Place>>(bytes)) {
-        return from({two->first, two->second});
+        return from(Released{two->first, two->second});
     }
     const auto released = wire::decode<Released>(bytes);
     return released ? std::optional(from(*released)) : std::nullopt;
+}
+
+// The venue's numbers go back no further than its last reset.
+void Bookmark::begin(std::int32_t business_date, std::int64_t wall_s, const Hours& hours) {
+    if (gaps.complete_ms != 0) return;
+    founding = Founding::at_first_start(business_date, wall_s, hours.zone);
+    gaps.complete_ms = founding.from_s * 1000;
+    const auto reset_s = hours.last_reset_between(founding.from_s, wall_s);
+    if (business_date == 0 || !reset_s || hours.is_quiet(founding.from_s, *reset_s)) return;
+    inquiry.unheld.push_back({gaps.complete_ms, *reset_s * 1000, 0,
+                              "its numbers were reset after the founding positions' day began"});
 }
 
 std::string Bookmark::text() const {

@@ -1,6 +1,7 @@
 // What the link keeps in the adapter's books.
 #pragma once
 
+#include "fix_venue/founding.h"
 #include "fix_venue/gap_inquiry.h"
 #include "fix_venue/session.h"
 
@@ -10,11 +11,14 @@ struct Bookmark {
     // Also one of an earlier release. Empty if it is another kind of adapter's.
     static std::optional<Bookmark> parse(const std::string& text);
     [[nodiscard]] std::string text() const;
+    // Does nothing once the drop copy's time has a beginning.
+    void begin(std::int32_t business_date, std::int64_t wall_s, const Hours& hours);
 
     Place orders;
     Place drop_copy;
     GapNotes gaps;
     InquiryNotes inquiry;
+    Founding founding;
 };
 
 }  // namespace headroom::fix_venue

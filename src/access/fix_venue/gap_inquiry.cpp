@@ -96,15 +96,14 @@ void GapInquiry::ask(std::int64_t wall_ms) {
             to_ms = std::max(to_ms, gap.to_ms);
         }
     }
-    from_ms -= margin / 1ms;
     const std::string id = fmt::format("{}-{}", wall_ms, ++questions_);
     Question& question = question_.emplace(Question{.id = id});
     for (const Witness& each : witnesses_) {
-        // A venue may compare whole seconds.
-        const bool is_asked_for = each.time_ms > from_ms + 1000 && each.time_ms <= to_ms;
+        const bool is_asked_for =
+            each.time_ms > from_ms - witness_margin / 1ms && each.time_ms <= to_ms;
         if (is_asked_for && !each.exec_id.empty()) question.lacks.insert(each.exec_id);
     }
-    owner_.ask(trades_request(id, from_ms, to_ms + fix::Engine::skew_max / 1ms));
+    owner_.ask(trades_request(id, from_ms - margin / 1ms, to_ms + fix::Engine::skew_max / 1ms));
 }
 
 bool GapInquiry::on_message(const fix::Incoming& message) {

@@ -31,8 +31,10 @@ class GapInquiry {
 public:
     // An ordinary night's gap is proved by then, and raises no alert.
     static constexpr Duration patience = 1s;
-    // The list begins so long before the gap, for trades that were reported late.
-    static constexpr Duration margin = 5min;
+    // The list begins so long before the gap, as a trade may be reported at any time of its day.
+    static constexpr Duration margin = 24h;
+    // It must have the fills from so long before. A venue may list none of an earlier day.
+    static constexpr Duration witness_margin = 5min;
 
     class Owner {
     public:

@@ -16,8 +16,16 @@ constexpr std::size_t awaited_for_calls_max = 256;
 
 }  // namespace
 
-void Gaps::on_call(fix::Sequence sequence) {
+fix::Sequence first_wanted_by(const fix::Incoming& message) {
+    const std::string& type = message.field(tag::msg_type);
+    if (type == "2") return fix::sequence_in(message, tag::begin_seq_no);
+    return type == "A" ? fix::sequence_in(message, tag::next_expected_msg_seq_num) : 0;
+}
+
+void Gaps::on_call(fix::Sequence sequence, bool has_missed_reset) {
     call_ = sequence;
+    has_missed_reset_ = has_missed_reset;
+    is_unjudged_ = true;
     if (notes_.awaited.size() < awaited_for_calls_max) await(sequence);
 }
 
@@ -26,13 +34,15 @@ void Gaps::on_message(const fix::Incoming& message, fix::Sequence next) {
     const fix::Sequence sequence = fix::sequence_in(message, tag::msg_seq_num);
     if (const fix::Sequence call = std::exchange(call_, 0); call != 0) {
         on_answered(call);
-        // Each refused call uses up some of them, until one fits.
-        if (type == "A" && sequence < next) notes_.went_back = true;
+        // Each refused call uses up some of them, until one fits. And a new day's may have
+        // passed the old day's.
+        if (type == "A" && (sequence < next || (has_missed_reset_ && sequence > next)))
+            notes_.went_back = true;
     }
-    if (type == "2") {
-        const fix::Sequence unread = fix::sequence_in(message, tag::begin_seq_no);
-        std::erase_if(notes_.awaited, [&](fix::Sequence each) { return each >= unread; });
-    }
+    const fix::Sequence wanted = first_wanted_by(message);
+    if (is_unjudged_ && wanted > 0 && wanted <= notes_.answered) notes_.went_back = true;
+    if (type == "2")
+        std::erase_if(notes_.awaited, [&](fix::Sequence each) { return each >= wanted; });
     std::erase_if(notes_.seen, [&](const auto& run) { return run.second < next; });
     early_.erase(early_.begin(), early_.lower_bound(next));
     if (type == "4" || sequence <= next) return;
@@ -77,13 +87,21 @@ void Gaps::on_hang_up() {
     early_.clear();
 }
 
+std::optional<Gap> Gaps::open_gap(std::int64_t wall_ms) const {
+    if (!notes_.went_back) return std::nullopt;
+    return Gap{notes_.complete_ms, wall_ms, 0, "its numbers went back, or may have"};
+}
+
 std::optional<Gap> Gaps::judge(fix::Sequence sequence, std::int64_t wall_ms) {
+    is_unjudged_ = false;
+    notes_.answered = sequence;
     const auto answers =
         std::erase_if(notes_.awaited, [&](fix::Sequence each) { return each <= sequence; });
     const std::int64_t skipped = std::exchange(notes_.skipped, 0);
     const std::int64_t count = skipped - static_cast<std::int64_t>(answers);
-    if (std::exchange(notes_.went_back, false)) {
-        return Gap{notes_.complete_ms, wall_ms, 0, "its numbers went back"};
+    if (auto gap = open_gap(wall_ms)) {
+        notes_.went_back = false;
+        return gap;
     }
     if (count <= 0) return std::nullopt;
     return Gap{notes_.complete_ms, wall_ms, count,

@@ -28,15 +28,19 @@ struct GapNotes {
     std::vector<std::pair<fix::Sequence, fix::Sequence>> seen;
     std::int64_t skipped = 0;      // Since it was last in step, other than those.
     std::int64_t complete_ms = 0;  // Any Gap that is yet to be found begins here.
-    bool went_back = false;        // The venue's numbers have, with no reset.
+    bool went_back = false;        // The venue's numbers have, or may have, with no word of it.
+    fix::Sequence answered = 0;    // The venue has read all of ours up to here.
 };
+
+// The number of ours that the venue says it needs next. Not above zero if it doesn't say.
+fix::Sequence first_wanted_by(const fix::Incoming& message);
 
 class Gaps {
 public:
     explicit Gaps(GapNotes notes) : notes_(std::move(notes)) {}
 
-    // For a Logon of ours that keeps the numbers.
-    void on_call(fix::Sequence sequence);
+    // For a Logon of ours that keeps the numbers, perhaps after the time of a reset.
+    void on_call(fix::Sequence sequence, bool has_missed_reset);
     // For a TestRequest of ours.
     void await(fix::Sequence sequence) { notes_.awaited.push_back(sequence); }
     void on_answered(fix::Sequence sequence) { std::erase(notes_.awaited, sequence); }
@@ -49,6 +53,8 @@ public:
     // The numbers start again, and nothing shows what the venue had kept under the old ones.
     Gap on_reset(std::int64_t wall_ms);
     void on_hang_up();
+    // While the numbers are back, no answer comes that could be judged. This is the gap so far.
+    [[nodiscard]] std::optional<Gap> open_gap(std::int64_t wall_ms) const;
     // Once our TestRequest `sequence` is answered, and all before that answer has been read.
     std::optional<Gap> judge(fix::Sequence sequence, std::int64_t wall_ms);
 
@@ -58,6 +64,8 @@ private:
     GapNotes notes_;
     std::map<fix::Sequence, fix::Incoming> early_;
     fix::Sequence call_ = 0;  // While it is unanswered.
+    bool has_missed_reset_ = false;
+    bool is_unjudged_ = false;  // This connection is.
 };
 
 }  // namespace headroom::fix_venue

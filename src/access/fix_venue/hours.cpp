@@ -101,6 +101,14 @@ bool Hours::has_reset_between(std::int64_t after_s, std::int64_t until_s) const 
     return reset && next_after(after_s, *reset, zone).value_or(INT64_MAX) <= until_s;
 }
 
+std::optional<std::int64_t> Hours::last_reset_between(std::int64_t after_s,
+                                                      std::int64_t until_s) const {
+    std::optional<std::int64_t> last;
+    while (reset && has_reset_between(last.value_or(after_s), until_s))
+        last = next_after(last.value_or(after_s), *reset, zone);
+    return last;
+}
+
 bool Hours::is_quiet(std::int64_t first_s, std::int64_t last_s) const {
     if (first_s > last_s) return false;
     for (std::int64_t reached_s = first_s; reached_s <= last_s;) {

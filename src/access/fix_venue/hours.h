@@ -31,6 +31,8 @@ struct Span {
 // All times are in seconds since 1970.
 struct Hours {
     [[nodiscard]] bool has_reset_between(std::int64_t after_s, std::int64_t until_s) const;
+    [[nodiscard]] std::optional<std::int64_t> last_reset_between(std::int64_t after_s,
+                                                                 std::int64_t until_s) const;
     // Whether every second from the first to the last lies in some span.
     [[nodiscard]] bool is_quiet(std::int64_t first_s, std::int64_t last_s) const;
 

@@ -38,6 +38,7 @@ public:
           price_step_(file.price_step),
           currency_(file.currency),
           whole_symbols_(file.whole_symbols),
+          founding_(places.founding),
           orders_(file.orders, places.orders, *this),
           drop_copy_(file.drop_copy, places.drop_copy, *this, std::move(places.gaps)),
           inquiry_(*this, file.drop_copy.hours, file.asks_for_trades, std::move(places.inquiry),
@@ -107,7 +108,7 @@ private:
 
     void mark_places() {
         const Bookmark places{orders_.place(), drop_copy_.place(), drop_copy_.gap_notes(),
-                              inquiry_.notes()};
+                              inquiry_.notes(), founding_};
         adapter_.set_bookmark(places.text());
     }
 
@@ -139,6 +140,7 @@ private:
                                          ? events_in(message, from.refused_by(message))
                                          : events_in_copy(message)) {
             read_units(message, currency_, event);
+            if (is_trade(event.news) && !place_after_founding(message, event)) continue;
             if (event.news == News::unreadable && type == "8") {
                 adapter_.log(Level::alert,
                              fmt::format("{}: can't book {:?}", from.name(), text_of(message)));
@@ -150,6 +152,21 @@ private:
             adapter_.log(type == "3" || type == "j" ? Level::alert : Level::info,
                          fmt::format("{}: the venue says {:?}", from.name(), text_of(message)));
         }
+    }
+
+    // False if it is to be left out.
+    bool place_after_founding(const fix::Incoming& message, adapter::Event& trade) {
+        const Founding::Verdict verdict = founding_.judge(trade, message);
+        if (verdict == Founding::Verdict::unclear) {
+            trade.news = News::unreadable;
+            trade.cause = "it is from before the founding positions, which may have it already";
+        }
+        if (verdict != Founding::Verdict::in_positions) return true;
+        if (!std::exchange(has_left_out_, true)) {
+            adapter_.log(Level::info,
+                         "trades of the days before the founding positions are left out");
+        }
+        return false;
     }
 
     // Reports to gateways have no room for the venue's reason.
@@ -167,6 +184,7 @@ private:
     Price price_step_;
     std::string currency_;
     std::vector<std::string> whole_symbols_;
+    Founding founding_;
     Session orders_;
     Session drop_copy_;
     GapInquiry inquiry_;
@@ -174,13 +192,16 @@ private:
     fix::Stamp stamp_;
     Instant quiet_until_;
     bool is_logged_out_ = false;
+    bool has_left_out_ = false;
 };
 
 }  // namespace
 
 void run_link(adapter::Adapter& adapter, const VenueFile& file) {
-    const auto places = Bookmark::parse(adapter.bookmark());
+    auto places = Bookmark::parse(adapter.bookmark());
     if (!places) throw std::runtime_error("the node's books belong to another kind of adapter");
+    places->begin(adapter.business_date(), runtime::wall_ns() / 1'000'000'000,
+                  file.drop_copy.hours);
     FixLink link(adapter, file, *places);
     adapter.run(link);
     link.close();

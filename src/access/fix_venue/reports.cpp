@@ -31,6 +31,8 @@ constexpr int price_type = 423;
 constexpr int multi_leg_reporting_type = 442;
 constexpr int quantity_type = 465;
 constexpr int trade_report_trans_type = 487;
+constexpr int no_sides = 552;
+constexpr int trade_request_id = 568;
 constexpr int trade_report_id = 571;
 constexpr int mass_status_req_id = 584;
 constexpr int qty_type = 854;
@@ -323,22 +325,50 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
 
 // It is not booked, as its trade may also come as an ExecutionReport under another name. One that
 // has that report's OrderID and ExecID is a repeat.
-std::vector<Event> events_in_capture(const fix::Incoming& message) {
+Event side_in_capture(const fix::Incoming& message) {
     Event trade = trade_in(message, News::unreadable);
     trade.cause = "it is a TradeCaptureReport";
+    trade.is_listed = !message.field(tag::trade_request_id).empty();
     const auto is_new = [&](int field) {
         return message.field(field).empty() || message.field(field) == "0";
     };
-    if (!is_new(tag::trade_report_trans_type) || !is_new(tag::trade_report_type) ||
-        is_among(letter_in(message, tag::exec_type), "GH")) {
-        trade.trade += "/" + message.field(tag::trade_report_id);
+    if (is_new(tag::trade_report_trans_type) && is_new(tag::trade_report_type) &&
+        !is_among(letter_in(message, tag::exec_type), "GH")) {
+        return trade;
     }
-    std::vector<Event> sides{trade};
-    for (const fix::Field& field : message.fields) {
-        if (field.tag != tag::account || field.value == trade.account) continue;
-        Event& other = sides.emplace_back(trade);
-        other.account = field.value;
-        other.trade += "/" + field.value;
+    // With an ExecID of its own, it has the name of its ExecutionReport too.
+    const std::string& undone = message.field(tag::exec_ref_id);
+    if (undone.empty() || undone == message.field(tag::exec_id))
+        trade.trade += "/" + message.field(tag::trade_report_id);
+    return trade;
+}
+
+// Side(54) begins each entry of NoSides(552). A side with no Account beside one that has it is the
+// other party's.
+std::vector<Event> events_in_capture(const fix::Incoming& message) {
+    const auto& fields = message.fields;
+    const auto next_side = [&](auto from) {
+        return std::ranges::find(from, fields.end(), tag::side, &fix::Field::tag);
+    };
+    const auto first = next_side(fields.begin());
+    if (first == fields.end() || message.field(tag::no_sides).empty())
+        return {side_in_capture(message)};
+    std::vector<Event> sides;
+    for (auto begin = first; begin != fields.end();) {
+        const auto end = next_side(begin + 1);
+        fix::Incoming one{{std::exchange(begin, end), end}};
+        one.fields.insert(one.fields.end(), fields.begin(), first);
+        std::copy_if(first, fields.end(), std::back_inserter(one.fields),
+                     [](const fix::Field& each) {
+                         constexpr std::array of_a_side{tag::order_id, tag::cl_ord_id, tag::account,
+                                                        tag::exec_ref_id, tag::currency};
+                         return std::ranges::count(of_a_side, each.tag) == 0;
+                     });
+        Event side = side_in_capture(one);
+        if (side.account.empty() && !message.field(tag::account).empty()) continue;
+        if (std::ranges::count(sides, side.trade, &Event::trade) != 0)
+            side.trade += fmt::format("/{}", sides.size() + 1);
+        sides.push_back(std::move(side));
     }
     return sides;
 }

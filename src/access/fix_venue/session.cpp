@@ -112,9 +112,9 @@ void Session::dial(Instant now) {
     if (!connected) return on_disconnect(connected.error());
     if (!*connected) return;
     has_called_ = true;
-    called_after_reset_time_ = is_reset_due();
+    called_after_reset_time_ = place_.logon_s != 0 && is_reset_due();
     called_while_open_ = is_venue_open_;
-    const bool may_reset = std::exchange(may_reset_, false) || place_.logon_s == 0;
+    const bool may_reset = std::exchange(may_reset_, false);
     // A drop copy's old numbers may still bring the trades that were missed.
     const bool resets =
         (settings_.reset_on_logon && !settings_.is_drop_copy) || (may_reset && wants_reset());
@@ -124,7 +124,8 @@ void Session::dial(Instant now) {
         saved_unused_from_ = 0;
         sent_.clear();
     }
-    if (settings_.is_drop_copy && !resets) gaps_.on_call(numbers_.next_outgoing);
+    if (settings_.is_drop_copy && !resets)
+        gaps_.on_call(numbers_.next_outgoing, called_after_reset_time_);
     if (settings_.is_drop_copy) saved_unused_from_ = 0;
     engine_.call(now, settings_.heartbeat, resets,
                  {{username_tag, settings_.username}, {tag::password, settings_.password}});
@@ -165,10 +166,7 @@ void Session::receive(Instant now, const fix::Incoming& message) {
     if (settings_.is_drop_copy) note_answer(message);
     if (!is_logged_on_) {
         note_answer_to_logon(message);
-        if (settings_.is_drop_copy && may_reset_ && type == "A") {
-            low_logon_ = message;
-            return;
-        }
+        if (low_logon_) return;
     } else if (type == "A" && message.field(tag::reset_seq_num_flag) == "Y") {
         note_reset(/*is_seamless=*/is_in_step_ && !has_gap());
         sent_.clear();
@@ -188,9 +186,11 @@ void Session::receive(Instant now, const fix::Incoming& message) {
     test_at_ = now;
 }
 
-// The reset would wipe it, and whatever else the venue has queued.
+// A reset would wipe it, and whatever else the venue has queued.
 void Session::receive_behind_low_logon(const fix::Incoming& message) {
-    if (!fix::is_session_type(message.field(tag::msg_type))) on_application(message);
+    if (first_wanted_by(message) == 1) follows_venues_reset_ = may_reset_ = true;
+    if (settings_.is_drop_copy && !fix::is_session_type(message.field(tag::msg_type)))
+        on_application(message);
 }
 
 void Session::note_answer_to_logon(const fix::Incoming& message) {
@@ -199,15 +199,18 @@ void Session::note_answer_to_logon(const fix::Incoming& message) {
     const bool is_behind = fix::sequence_in(message, tag::msg_seq_num) < numbers_.next_incoming;
     if (!is_logon || (is_behind && !is_reset)) {
         // The venue has begun a day or a week by itself. Other low numbers may be a standby's.
-        if (is_logon && (was_logged_out_ || fix::sequence_in(message, tag::msg_seq_num) == 1)) {
+        if (is_logon && (was_logged_out_ || fix::sequence_in(message, tag::msg_seq_num) == 1 ||
+                         first_wanted_by(message) == 1)) {
             follows_venues_reset_ = true;
         }
         may_reset_ = !before_reset_ && wants_reset();
+        if (is_logon) low_logon_ = message;
         return;
     }
     if (is_reset) note_reset(/*is_seamless=*/false);
-    if (gaps_.notes().complete_ms == 0) gaps_.on_heard_in_step(message, wall_ms());
-    if (is_reset || !is_reset_due()) place_.logon_s = listener_.wall_us() / 1'000'000;
+    // A first Logon that is taken has the numbers of the venue's present day.
+    if (is_reset || place_.logon_s == 0 || !is_reset_due())
+        place_.logon_s = listener_.wall_us() / 1'000'000;
     if (std::exchange(before_reset_, std::nullopt)) saved_unused_from_ = 0;
 }
 
@@ -221,9 +224,16 @@ void Session::note_reset(bool is_seamless) {
     highest_seen_ = 0;
     suspects_loss_ = true;
     Gap gap = gaps_.on_reset(wall_ms());
-    if (place_.logon_s != 0 && settings_.is_drop_copy && !is_seamless) {
-        listener_.on_gap(std::move(gap));
-    }
+    if (settings_.is_drop_copy && !is_seamless) listener_.on_gap(std::move(gap));
+}
+
+// A reset that follows at once has a gap of its own. Without one, other exchanges trade on for as
+// long as the numbers don't fit.
+void Session::tell_open_gap() {
+    const auto gap = gaps_.open_gap(wall_ms());
+    if (!gap || may_reset_ || settings_.hours.is_quiet(gap->from_ms / 1000, gap->to_ms / 1000))
+        return;
+    if (!std::exchange(has_told_open_gap_, true)) listener_.on_gap(*gap);
 }
 
 void Session::note_skipped(fix::Sequence first, fix::Sequence end) {
@@ -303,6 +313,7 @@ void Session::on_session(const fix::Incoming& message) {
     }
     first_question_.reset();
     is_in_step_ = true;
+    has_told_open_gap_ = false;
     pause_ = {};
     last_complaint_.clear();
     listener_.log(adapter::Level::info, name() + ": in step with " + settings_.address.text());
@@ -397,6 +408,7 @@ void Session::hang_up(Instant now) {
     saving_test_ = saving_unused_from_ = std::nullopt;
     line_.reset();
     gaps_.on_hang_up();
+    tell_open_gap();
     highest_seen_ = stuck_at_ = 0;
     broken_.reset();
     low_logon_.reset();

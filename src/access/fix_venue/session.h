@@ -91,6 +91,7 @@ private:
     void note_answer_to_logon(const fix::Incoming& message);
     void note_answer(const fix::Incoming& message);
     void note_reset(bool is_seamless);
+    void tell_open_gap();
     void note_skipped(fix::Sequence first, fix::Sequence end);
     void watch_gap(Instant now);
     void begin_round();
@@ -132,12 +133,13 @@ private:
     boost::circular_buffer<Sent> sent_{16'384};
     std::optional<fix::Outgoing> first_question_;
     std::uint64_t questioned_in_ = UINT64_MAX;  // The round that followed it.
-    // The venue's Logon from a day that it has begun by itself. It is refused a little later.
+    // The venue's Logon, if its number is too low. It is refused a little later.
     std::optional<fix::Incoming> low_logon_;
     fix::Sequence highest_seen_ = 0;
     fix::Sequence stuck_at_ = 0;  // The number that a gap has waited for,
     Instant stuck_since_;         // and since when.
     bool has_told_of_gap_ = false;
+    bool has_told_open_gap_ = false;
     bool may_reset_ = false;  // The last call got in step, or its old numbers were refused.
     bool follows_venues_reset_ = false;  // It has begun its numbers again by itself.
     bool called_after_reset_time_ = false;

@@ -133,6 +133,8 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     }
     if (is_unclear)
         return failure("it has the name of an earlier trade, and may or may not be that");
+    // A busy day's list goes back further than the trades that are remembered.
+    if (event.is_listed && may_be_forgotten(arrival)) return {};
     if (event.news == News::unreadable) return tl::unexpected(event.cause);
     if (may_be_forgotten(arrival)) {
         return failure("it may be a repeat of a trade before the last {}", Trades::remembered);
@@ -169,7 +171,8 @@ Bookings::Likeness Bookings::compare(const Trade& trade, const Arrival& arrival,
                            event.price != Price{};
     const std::uint32_t terms =
         is_listed ? hash_terms(event.quantity, event.price) : terms_in(event);
-    bool agrees = terms == 0 || trade.first_terms == 0 || terms == trade.first_terms;
+    bool agrees = terms == 0 || trade.first_terms == 0 || terms == trade.first_terms ||
+                  (event.is_listed && terms == hash_terms(trade.quantity, trade.price));
     if (trade.is_dismissed != 0) return agrees ? Likeness::same : Likeness::other;
     const bool undoes = event.news == News::bust || event.news == News::correction;
     if (event.news != News::unreadable && undoes != (trade.fill_back != 0)) agrees = false;

@@ -20,7 +20,7 @@ std::optional<AllSaved> decode_saved(std::uint32_t version, Bytes bytes) {
     }
     AllSaved all;
     const auto take = [&](std::uint32_t since, auto& part) {
-        return version < since || (version <= 5 ? v5::read(bytes, part) : wire::take(bytes, part));
+        return version < since || take_stored(version, bytes, part);
     };
     const bool is_whole = take(2, all.first) && take(3, all.third) && take(4, all.fourth) &&
                           take(5, all.fifth) && take(6, all.sixth) && bytes.empty();
@@ -157,7 +157,8 @@ public:
             bookings_.trades().begin_at(books.first_trade);
             return restore(now, saved_version, std::move(books.saved)).map([&] {
                 for (const auto& list : books.lists) orders_.resume_list(list);
-                scribe_.resume(now, rows, books.clock);
+                books.version == saved_version ? scribe_.resume(now, rows, books.clock)
+                                               : scribe_.replace(rows);
             });
         });
     }

@@ -42,7 +42,7 @@ auto under(const Index& index, std::uint64_t key) {
 
 void HeldReports::on_report(Instant now, const Arrival& arrival) {
     if (follows_v1_ && has_copy(arrival.event)) return;
-    const bool was_overdue = !held_.empty() && bookings_.is_overdue(arrival.event);
+    const bool was_overdue = follows_v5_ && !held_.empty() && bookings_.is_overdue(arrival.event);
     const Trades::Number next = bookings_.trades().next();
     const Result<> booked = bookings_.book(now, arrival);
     if (booked) {
@@ -110,8 +110,7 @@ void HeldReports::drop_overruled(const Event& event, std::uint64_t before) {
     }
 }
 
-// The drop copy has every fill of our orders, so one that it left out was in its gap. One with no
-// time may be of any later moment.
+// Only for the inputs of old books. It proves nothing, as the fill may have lagged behind the gap.
 void HeldReports::count_as_found(const Event& fill) {
     const auto gap = std::ranges::find_if(held_, [&](const auto& each) {
         const Event& event = each.second.arrival.event;

@@ -107,8 +107,8 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
     }
     ticket.amend = {request, handling, next_version(ticket)};
     ticket.left_out_of_amend = ticket.undone;
-    if (!labels_.empty()) ticket.labels = after_amend(ticket.labels, labels_);
-    note_trader(slot, labels_);
+    if (!labels_.empty()) ticket.amend_labels = after_amend(ticket.labels, labels_);
+    note_heir(slot, ticket.amend_labels);
     ++amends_[ticket.login];
     tickets_.await(now, ticket);
     send(Ask::amend, ticket, ticket.amend, ticket.amend.version);
@@ -116,10 +116,8 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
     look_again_at(slot);
 }
 
-// No amend can follow it.
 void PlacedOrders::label_cancel(Slot slot, std::string_view labels) {
-    Ticket& ticket = ticket_in(slot);
-    ticket.labels = after_amend(ticket.labels, labels);
+    ticket_in(slot).cancel_labels = labels;
 }
 
 // A kill switch repeats itself, which must not count as a change of each ticket.
@@ -649,6 +647,7 @@ void PlacedOrders::review(Instant now, Ticket& ticket) {
 
 void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
     const Terms amend = std::exchange(ticket.amend, {});
+    settle_labels(ticket, accepted);
     const bool was_left = std::exchange(ticket.amend_outlives_login, false);
     if (!was_left) stop_waiting_for_amend(ticket);
     const bool applies =
@@ -673,6 +672,15 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
     if (ticket.stage == Stage::sent) return tickets_.make_due(ticket);
     // A status that finds no such amend doesn't say whether the order has ended.
     accepted ? tickets_.settle(ticket) : tickets_.make_due(ticket);
+}
+
+void PlacedOrders::settle_labels(Ticket& ticket, bool accepted) {
+    std::string labels = std::exchange(ticket.amend_labels, {});
+    if (labels.empty()) return;
+    if (accepted) ticket.labels = std::move(labels);
+    if (!ticket.is_open()) return;
+    note_heir(slot_of(ticket), {});
+    note_trader(slot_of(ticket), ticket.labels);
 }
 
 // A gateway counts busted lots as filled, and ends an order once its fills reach its quantity. So
@@ -996,6 +1004,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
             if (slot >= numbers_.size()) numbers_.resize(slot + 1);
             open += std::exchange(numbers_[slot], ticket.number) == 0 ? 1 : 0;
             note_trader(slot, ticket.labels);
+            note_heir(slot, ticket.amend_labels);
             if (follows_v1_) tickets_.at(ticket.number).filled = book_[slot].filled;
         }
         if (ticket.stops) stops_.count(ticket.terms.request.account, 1);

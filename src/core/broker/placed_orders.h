@@ -180,6 +180,7 @@ private:
     void abandon_amend(Instant now, Ticket& ticket);
     void stop_waiting_for_amend(const Ticket& ticket);
     void settle_amend(Instant now, Ticket& ticket, bool accepted);
+    void settle_labels(Ticket& ticket, bool accepted);
     void take_terms(Instant now, Ticket& ticket, const Terms& amend);
     void finish(Instant now, Ticket& ticket, Stage stage);
     void want_cancel(Instant now, Ticket& ticket);

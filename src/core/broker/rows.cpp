@@ -55,10 +55,14 @@ Bytes Rows::row(TableId id, std::uint64_t key) const {
 }
 
 void Rows::erase_all(Changes& changes) const {
-    for (const auto& [id, table] : tables_) {
-        changes.erase_below(id, UINT64_MAX);
-        changes.erase(id, UINT64_MAX);
-    }
+    for (const TableId id : table_ids()) changes.erase_table(id);
+}
+
+std::vector<TableId> Rows::table_ids() const {
+    std::vector<TableId> ids;
+    ids.reserve(tables_.size());
+    for (const auto& [id, table] : tables_) ids.push_back(id);
+    return ids;
 }
 
 void Rows::begin_round() {

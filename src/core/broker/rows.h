@@ -31,6 +31,7 @@ public:
     }
     void erase(TableId table, std::uint64_t key) { add(Head{key, table, erases}); }
     void erase_below(TableId table, std::uint64_t key) { add(Head{key, table, erases_below}); }
+    void erase_table(TableId table) { erase_below(table, UINT64_MAX), erase(table, UINT64_MAX); }
 
     // As wire::put(), with no call for each field: a ticket has thirty.
     template <class T>
@@ -96,6 +97,7 @@ public:
     [[nodiscard]] Bytes row(TableId id, std::uint64_t key) const;
     [[nodiscard]] std::size_t bytes() const { return bytes_; }
     void erase_all(Changes& changes) const;
+    [[nodiscard]] std::vector<TableId> table_ids() const;
 
     // Once every row has been put in this round, the changes from before it are needless.
     void begin_round();

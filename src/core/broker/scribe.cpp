@@ -65,7 +65,13 @@ void Scribe::resume(Instant now, const Rows& rows, Instant clock) {
     }
 }
 
+void Scribe::replace(const Rows& rows) {
+    replaced_ = rows.table_ids();
+    std::erase_if(replaced_, [](TableId id) { return id < table::singles; });
+}
+
 void Scribe::write(Instant now, Changes& changes) {
+    for (const TableId id : std::exchange(replaced_, {})) changes.erase_table(id);
     if (!has_written_ && !is_resumed_) {
         changes.put(table::singles, table::version, saved_version);
         for (const venue::NetFill& net : books_.clearing.net_fills()) write_net(net, changes);

@@ -27,6 +27,8 @@ public:
     // The books have just been restored from these rows, whose clock read `clock`. Without this
     // call, the first changes are all of the books.
     void resume(Instant now, const Rows& rows, Instant clock);
+    // Or from these of an earlier version, which the first changes then also erase.
+    void replace(const Rows& rows);
     void on_learned(const Learned& news) { learned_.push_back(wire::encode(news)); }
     void write(Instant now, Changes& changes);
 
@@ -75,6 +77,7 @@ private:
     // So many more bytes may be added to that table before it is written anew, as one row.
     std::int64_t learned_room_ = -1;
     std::set<Date> forgotten_dates_;
+    std::vector<TableId> replaced_;
     bool is_resumed_ = false;
     bool has_written_ = false;
 };

@@ -7,7 +7,8 @@ namespace {
 
 class Reader {
 public:
-    Reader(Instant now, const Rows& rows) : now_(now), rows_(rows) {}
+    Reader(Instant now, const Rows& rows, std::uint32_t stated)
+        : now_(now), rows_(rows), books_{.version = stated} {}
 
     std::optional<Books> read() && {
         read_rest(decode<Rest>(rows_.row(singles, rest)));
@@ -31,7 +32,7 @@ private:
     template <class Row>
     Row decode(Bytes bytes) {
         Row row{};
-        is_sound_ = is_sound_ && wire::take(bytes, row) && bytes.empty();
+        is_sound_ = is_sound_ && take_stored(books_.version, bytes, row) && bytes.empty();
         return row;
     }
     template <class Row, class Visit>
@@ -48,7 +49,7 @@ private:
     template <class Item>
     std::vector<Item> tail(TableId id) {
         std::vector<Item> items;
-        is_sound_ = is_sound_ && Tail::read(rows_, id, items);
+        is_sound_ = is_sound_ && Tail::read(rows_, books_.version, id, items);
         return items;
     }
 
@@ -100,7 +101,7 @@ private:
         TicketRow row;
         Ticket ticket;
         const auto take = [&](auto& field) { is_sound_ = is_sound_ && wire::take(bytes, field); };
-        for_each_stored(ticket, take);
+        for_each_stored(ticket, take, fields_stored_by<Ticket>(books_.version));
         take(row);
         if (!row.amend.empty()) ticket.amend = row.amend.front();
         if (ticket.is_open()) read_order(decode<venue::Orders::Whole>(bytes));
@@ -155,11 +156,12 @@ private:
 
 Result<Books> read(Instant now, const Rows& rows) {
     const auto stated = wire::decode<std::uint32_t>(rows.row(singles, version));
-    if (stated && stated != saved_version) {
+    if (stated && (stated < first_version_in_rows || stated > saved_version)) {
         return failure("the adapter's books have version {}, but this program reads {}", *stated,
                        saved_version);
     }
-    if (auto books = Reader(now, rows).read(); books && stated) return std::move(*books);
+    if (auto books = Reader(now, rows, stated.value_or(saved_version)).read(); books && stated)
+        return std::move(*books);
     return failure("the adapter's books are damaged");
 }
 

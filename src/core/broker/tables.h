@@ -81,9 +81,9 @@ struct TicketRow {
     std::vector<OrderIds::Print> venue_ids;
     std::vector<Terms> amend;  // One at most.
 };
-[[gnu::flatten]] void for_each_stored(auto& ticket, auto&& visit) {
-    boost::pfr::for_each_field(ticket, [&](auto& field) {
-        if (static_cast<const void*>(&field) != &ticket.amend) visit(field);
+[[gnu::flatten]] void for_each_stored(auto& ticket, auto&& visit, std::size_t fields = SIZE_MAX) {
+    boost::pfr::for_each_field(ticket, [&](auto& field, std::size_t number) {
+        if (static_cast<const void*>(&field) != &ticket.amend && number < fields) visit(field);
     });
 }
 
@@ -99,6 +99,7 @@ struct Books {
     std::vector<venue::Orders::UnfinishedList> lists;
     Trades::Number first_trade = 1;
     Instant clock;
+    std::uint32_t version = saved_version;
 };
 Result<Books> read(Instant now, const Rows& rows);
 

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "broker/rows.h"
+#include "broker/stored.h"
 
 namespace headroom::broker {
 
@@ -14,13 +15,14 @@ public:
 
     // False if the rows are malformed.
     template <class Item>
-    [[nodiscard]] static bool read(const Rows& rows, TableId table, std::vector<Item>& items) {
+    [[nodiscard]] static bool read(const Rows& rows, std::uint32_t version, TableId table,
+                                   std::vector<Item>& items) {
         std::uint32_t count = 0;
         for (const auto& [key, row] : rows.table(table)) {
             Bytes rest = row.bytes;
             if (!wire::take(rest, count)) return false;
             while (!rest.empty()) {
-                if (!wire::take(rest, items.emplace_back())) return false;
+                if (!take_stored(version, rest, items.emplace_back())) return false;
             }
         }
         if (count > items.size()) return false;

@@ -17,6 +17,14 @@ std::string_view doubt_about(const Ticket& ticket) {
     return ticket.stage == Stage::sent ? "waits for its answer" : "waits for its status";
 }
 
+Labels labels_for(Ask ask, const Ticket& ticket) {
+    if (ask == Ask::amend && !ticket.amend_labels.empty())
+        return unpack_labels(ticket.amend_labels);
+    if (ask == Ask::cancel && !ticket.cancel_labels.empty())
+        return unpack_labels(after_amend(ticket.labels, ticket.cancel_labels));
+    return ticket.labels.empty() ? Labels{} : unpack_labels(ticket.labels);
+}
+
 }  // namespace
 
 adapter::Request request_for(const Reference& reference, adapter::Ask ask, const Ticket& ticket,
@@ -38,7 +46,7 @@ adapter::Request request_for(const Reference& reference, adapter::Ask ask, const
             .handling = terms.handling,
             .venue_data = order.venue_data,
             .closes = (order.flags & OrderRequest::reduce_only) != 0,
-            .labels = ticket.labels.empty() ? Labels{} : unpack_labels(ticket.labels)};
+            .labels = labels_for(ask, ticket)};
 }
 
 std::string line_about(const Reference& reference, const Ticket& ticket) {

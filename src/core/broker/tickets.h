@@ -57,7 +57,7 @@ struct Ticket {
     std::string venue_id;
     std::vector<Asker> askers;
     std::string books;
-    std::string labels;         // Packed.
+    std::string labels;         // Packed. Those in force.
     Quantity filled = 0;        // All the fills that its gateway has been told of.
     Quantity undone = 0;        // What busts and corrections have taken off those.
     Quantity reported = 0;      // What the venue says has filled.
@@ -77,6 +77,8 @@ struct Ticket {
     Quantity left_out_of_amend = 0;
     std::uint64_t first_serial = 0;  // If its name has that in place of its number.
     std::uint32_t starts = 0;        // Handover::starts() when it was last given a version.
+    std::string amend_labels;   // All that the unanswered amend would put in force, if it has any.
+    std::string cancel_labels;  // Only its own.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }

@@ -188,8 +188,8 @@ bool OrderFlow::amends_for_stopped_trader(const RingRecord& amend) const {
 
 void OrderFlow::note_trader(std::uint64_t serial, const RingRecord& approval) {
     const TraderKey trader = trader_key(trader_in(recorder_.venue_labels()));
-    if (approval.related == 0 || trader != TraderKey{})
-        traders_.assign(orders_.find(serial), trader);
+    if (approval.related == 0) return traders_.assign(orders_.find(serial), trader);
+    traders_.on_amend(orders_.find(approval.related), orders_.find(serial), serial, trader);
 }
 
 void OrderFlow::reject_amend(std::uint64_t serial, const RingRecord& record) {
@@ -348,8 +348,7 @@ void OrderFlow::on_report(const Report& report) {
         recorder_.add(report);
         return deliver(report);
     }
-    if (traders_.knows_any() && report.kind == ReportKind::fill && report.continues == 0)
-        traders_.on_fill(orders_.find(report.token.serial));
+    if (traders_.knows_any()) traders_.on_report(orders_.find(report.token.serial), report);
     if (!orders_.on_report(report) && !std::exchange(lost_count_, true)) {
         // The ledger's books are whole, and take over from those of an incarnation that has ended.
         around_.board.overload.store(Reason::stale_connection);

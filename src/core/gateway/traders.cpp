@@ -26,11 +26,31 @@ void Traders::publish() {
 }
 
 void Traders::assign(const OpenOrder* order, TraderKey trader) {
+    if (!heirs_.empty()) heirs_.erase(order);
     if (trader == TraderKey{}) {
         by_order_.erase(order);
     } else {
         by_order_[order] = trader;
     }
+}
+
+void Traders::on_amend(const OpenOrder* order, const OpenOrder* amended, std::uint64_t serial,
+                       TraderKey trader) {
+    const auto found = by_order_.find(order);
+    const TraderKey present = found != by_order_.end() ? found->second : TraderKey{};
+    if (trader == TraderKey{}) trader = present;
+    if (amended != order) return assign(amended, trader);
+    if (trader != present) heirs_[order] = {serial, trader};
+}
+
+void Traders::on_report(const OpenOrder* order, const Report& report) {
+    const auto heir = heirs_.empty() ? heirs_.end() : heirs_.find(order);
+    if (heir != heirs_.end() && heir->second.serial == report.token.serial) {
+        const bool is_refused =
+            report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
+        is_refused ? void(heirs_.erase(order)) : assign(order, heir->second.trader);
+    }
+    if (report.kind == ReportKind::fill && report.continues == 0) on_fill(order);
 }
 
 bool Traders::is_stopped(const OpenOrder* order, std::uint32_t shard) const {

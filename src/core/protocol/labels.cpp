@@ -71,16 +71,21 @@ std::string_view trader_in(std::string_view packed) {
 
 std::string after_amend(std::string_view order, std::string_view amend) {
     Labels labels = unpack_labels(amend);
-    PassedFields fields = std::exchange(labels.fields, {});
+    const PassedFields fields = std::exchange(labels.fields, {});
     Labels before = unpack_labels(order);
-    if (!concerns_venue(pack(labels))) {
-        before.cl_ord_id = labels.cl_ord_id;
-        labels = std::move(before);
-    } else if (labels.trader.empty()) {
+    // One that has marks of its own and no ExpireTime goes by its last day.
+    if (!concerns_venue(pack(labels))) labels.expire_time = before.expire_time;
+    if (labels.trader.empty()) {
         labels.trader = before.trader;
         labels.trader_role = before.trader_role;
+    } else if (labels.trader != before.trader || labels.trader_role != before.trader_role) {
+        before.fields = without_trader(before.fields, before.trader_role);
     }
-    if (!fields.empty()) labels.fields = std::move(fields);
+    for (const auto label : {&Labels::client, &Labels::position_effect, &Labels::locate_required,
+                             &Labels::destination}) {
+        if ((labels.*label).empty()) labels.*label = before.*label;
+    }
+    labels.fields = merged(before.fields, fields);
     return pack(labels);
 }
 

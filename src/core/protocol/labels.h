@@ -19,8 +19,7 @@ std::string_view trader_in(std::string_view packed);
 // Gives them this client, unless they name their own.
 std::string with_client(std::string_view client, std::string_view packed);
 bool concerns_venue(std::string_view packed);
-// An amend that names no trader keeps its order's. If it has no marks either it keeps those, and
-// likewise the fields.
+// An amend or a cancel keeps each of its order's labels that it leaves out, but for its own name.
 std::string after_amend(std::string_view order, std::string_view amend);
 
 }  // namespace headroom

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <map>
 
@@ -53,6 +54,39 @@ void add(std::vector<Party> parties, PassedFields& out) {
         for (const Entry& sub_id : party.sub_ids)
             add(sub_id, {party_sub_id, party_sub_id_type}, out);
     }
+}
+
+// What a request keeps or replaces as one: a party, which goes by its role, or a plain field.
+struct Item {
+    Labels::Field key;
+    PassedFields fields;
+};
+
+std::vector<Item> items_in(const PassedFields& fields) {
+    constexpr std::array text_tags{58, 347, 354, 355};
+    std::vector<Item> items;
+    std::vector<Item> parties;
+    for (const Labels::Field& field : fields) {
+        if (field.tag == party_id) parties.push_back({{party_role}});
+        if (reach_of(field.tag) != Reach::questions) {
+            const bool is_text = std::ranges::count(text_tags, field.tag) != 0;
+            items.push_back({{is_text ? text_tags.front() : field.tag}, {field}});
+        } else if (!parties.empty()) {
+            parties.back().fields.push_back(field);
+            if (field.tag == party_role) parties.back().key = field;
+        }
+    }
+    items.insert(items.end(), parties.begin(), parties.end());
+    return items;
+}
+
+PassedFields without(const PassedFields& fields, const std::vector<Item>& others) {
+    PassedFields left;
+    for (const Item& item : items_in(fields)) {
+        if (std::ranges::count(others, item.key, &Item::key) == 0)
+            left.insert(left.end(), item.fields.begin(), item.fields.end());
+    }
+    return left;
 }
 
 std::string unescaped(std::string_view text) {
@@ -133,6 +167,20 @@ Result<PassedFields> arrange(const PassedFields& fields) {
     if (text_of(arranged).size() <= Labels::fields_bytes_max) return arranged;
     return failure("the parties, Text and other fields to be passed on may have at most {} bytes",
                    Labels::fields_bytes_max);
+}
+
+PassedFields merged(const PassedFields& order, const PassedFields& request) {
+    PassedFields all = without(order, items_in(request));
+    if (all.empty()) return request;
+    all.insert(all.end(), request.begin(), request.end());
+    return arrange(all).value_or(request);
+}
+
+PassedFields without_trader(const PassedFields& fields, const std::string& role) {
+    constexpr int sender_sub_id = 50;
+    std::vector<Item> names{{{sender_sub_id}}};
+    if (!role.empty()) names.push_back({{party_role, role}});
+    return without(fields, names);
 }
 
 std::string text_of(const PassedFields& fields) {

@@ -25,6 +25,12 @@ Reach reach_of(int tag);
 // passed, a repeated one, a party's field with no party, or more than Labels::fields_bytes_max.
 Result<PassedFields> arrange(const PassedFields& fields);
 
+// The fields of a request, and those of its order whose tag, or whose party's role, it lacks. It
+// has only its own if they can't be arranged together.
+PassedFields merged(const PassedFields& order, const PassedFields& request);
+// With no SenderSubID, and no party in this role.
+PassedFields without_trader(const PassedFields& fields, const std::string& role);
+
 // Such as "528=A|58=a\7cb". A backslash and two hex digits stand for `|`, `\` or a control
 // character.
 std::string text_of(const PassedFields& fields);

@@ -92,6 +92,11 @@ void Orders::note_trader(Slot slot, std::string_view labels) {
     if (const auto name = trader_in(labels); !name.empty()) traders_.set(slot, trader_key(name));
 }
 
+void Orders::note_heir(Slot slot, std::string_view labels) {
+    const TraderKey heir = trader_key(trader_in(labels));
+    heir == TraderKey{} || heir == trader_of(slot) ? heirs_.remove(slot) : heirs_.set(slot, heir);
+}
+
 void Orders::name_also(Slot slot, std::uint64_t serial) {
     OpenOrder& order = book_[slot];
     SerialMap& slots = *logins_[order.login].slots;
@@ -227,6 +232,7 @@ void Orders::remove(Slot slot) {
     --login.open_orders;
     login.free_unused();
     traders_.remove(slot);
+    heirs_.remove(slot);
     if (order.is_handled != 0) handlings_.take(slot, order);
     book_.remove(slot);
 }
@@ -336,7 +342,9 @@ void Orders::cancel_login(Instant now, Instant decided, const Login& login, Canc
 }
 
 void Orders::cancel_trader(Instant now, Instant decided, TraderKey trader) {
-    for (const Slot slot : traders_.slots_of(trader)) {
+    std::vector<Slot> slots = traders_.slots_of(trader);
+    std::ranges::copy(heirs_.slots_of(trader), std::back_inserter(slots));
+    for (const Slot slot : slots) {
         if (book_.arrived(slot) <= decided) cancel_because(now, slot, CancelCause::kill_switch);
     }
 }

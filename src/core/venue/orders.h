@@ -76,7 +76,7 @@ public:
     [[nodiscard]] std::uint64_t orders_received() const { return orders_received_; }
     [[nodiscard]] std::uint64_t open_orders() const { return book_.size(); }
     [[nodiscard]] std::uint64_t open_orders(TraderKey trader) const {
-        return traders_.count_of(trader);
+        return traders_.count_of(trader) + heirs_.count_of(trader);
     }
     // See RestAnswer.
     [[nodiscard]] virtual std::uint64_t day_orders() const;
@@ -152,6 +152,8 @@ protected:
     void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
     // If these packed labels name one, it has the order from now on.
     void note_trader(Slot slot, std::string_view labels);
+    // The same for an unanswered amend, until the next call. A kill of either reaches the order.
+    void note_heir(Slot slot, std::string_view labels);
     [[nodiscard]] TraderKey trader_of(Slot slot) const { return traders_.of(slot); }
     [[nodiscard]] bool counts_executions() const { return !clearing_.counted_traders().empty(); }
     void count_execution(const Login& login, TraderKey trader) {
@@ -231,6 +233,7 @@ private:
     KnownPositions positions_{clearing_};
     FormerSerials former_;
     OrderTraders traders_;
+    OrderTraders heirs_;
     bool sums_alike_ = false;
     bool sums_have_marks_ = true;
     std::vector<Listing> listings_;

@@ -1,0 +1,13 @@
+# Trades were missed in time that was called proved
+
+**Found by** an outside test.
+
+**How it showed.** Four ways left the books at 0 or 8,400 of 9,500 shares, with no gap held: a reset while the adapter was away, after which the new numbers had passed the old; a venue's reset with one trade ahead of the Logon; a lagging fill that cleared a gap; and a trade that was reported ten minutes after its TransactTime. A fifth lost the second side of a listed cross.
+
+**Cause.** Only a lower number counted as a reset, and only once the session was in step. A missing fill of ours counted for a skipped number. The list began five minutes before the gap, and only its first side was read.
+
+**Fix.** `Gaps` keeps the last number of ours that the venue has answered, and a request for that is a reset. So is a high Logon after a missed `reset_at`. Numbers that went back are a gap at once. No fill clears a gap. The list begins a day earlier, and each side is compared. A low Logon alone is still not followed with a reset, as that would wipe a standby venue's queue.
+
+**Test.** `DropCopyGaps.*`, `Matrices.AGapIsNotSettledByAFillThatMayHaveLaggedBehindIt`, `Matrices.EachSideOfAListedTradeIsCompared`.
+
+**Cost.** Longer lists. At a venue that gap-fills trades and lists none, each such gap needs an operator. A trade that is over a day late, or older than the last 500,000, can still be lost in a gap.

@@ -1,0 +1,43 @@
+#include "fix_venue/founding.h"
+
+#include "fix_codec/tags.h"
+
+namespace headroom::fix_venue {
+
+Founding Founding::at_first_start(std::int32_t business_date, std::int64_t wall_s,
+                                  const cctz::time_zone& zone) {
+    const cctz::civil_day today(
+        cctz::convert(std::chrono::sys_seconds(cctz::seconds(wall_s)), zone));
+    const cctz::civil_day day =
+        business_date == 0 ? today
+                           : cctz::civil_day(business_date / 10'000, business_date / 100 % 100,
+                                             business_date % 100);
+    const std::int64_t start_s =
+        cctz::convert(cctz::civil_second(day), zone).time_since_epoch().count();
+    return {business_date,
+            static_cast<std::int32_t>(today.year()) * 10'000 + today.month() * 100 + today.day(),
+            wall_s, std::min(start_s, wall_s)};
+}
+
+// An earlier day's trade that the venue first reported on a later one may have missed the
+// statement.
+Founding::Verdict Founding::judge(const adapter::Event& trade, const fix::Incoming& message) const {
+    const bool is_resent = message.field(fix::tag::poss_dup_flag) == "Y";
+    if (trade.time_s >= first_start_s && !is_resent) return Verdict::later;
+    const std::int64_t sent_s =
+        fix::parse_timestamp(message.field(fix::tag::orig_sending_time)).value_or(0) / 1'000'000;
+    const std::int64_t time_s = trade.time_s != 0 ? trade.time_s : sent_s;
+    const auto is_before = [](std::int64_t stated, std::int64_t end) {
+        return stated != 0 && stated < end;
+    };
+    if (!is_before(time_s, first_start_s) && !is_before(trade.day, first_day))
+        return Verdict::later;
+    const bool is_dated = business_date != 0;
+    const bool is_earlier = trade.day != 0 ? trade.day < (is_dated ? business_date : first_day)
+                                           : is_before(time_s, from_s);
+    if (!is_earlier) return Verdict::later;
+    return trade.is_listed || (is_dated && is_before(sent_s, from_s)) ? Verdict::in_positions
+                                                                      : Verdict::unclear;
+}
+
+}  // namespace headroom::fix_venue

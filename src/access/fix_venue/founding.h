@@ -1,0 +1,30 @@
+// Where the founding positions end, and the drop copy takes over. They have all trades of the days
+// before their business date, so the drop copy must bring that date's, and none before it may be
+// booked. With no date, the day of the adapter's first start stands in for it.
+#pragma once
+
+#include "fix_codec/codec.h"
+#include "fix_venue/hours.h"
+#include "headroom/adapter.h"
+
+namespace headroom::fix_venue {
+
+// Days are like 20270319, and times are since 1970. All is zero for books that a release began
+// which kept none of this.
+struct Founding {
+    enum class Verdict : std::uint8_t { later, in_positions, unclear };
+
+    static Founding at_first_start(std::int32_t business_date, std::int64_t wall_s,
+                                   const cctz::time_zone& zone);
+
+    // For a trade, bust or correction in this message.
+    [[nodiscard]] Verdict judge(const adapter::Event& trade, const fix::Incoming& message) const;
+
+    std::int32_t business_date = 0;
+    std::int32_t first_day = 0;
+    std::int64_t first_start_s = 0;
+    std::int64_t from_s =
+        0;  // The start of the business date, or the first start if that is sooner.
+};
+
+}  // namespace headroom::fix_venue
