@@ -277,11 +277,12 @@ bool Checker::record(Entry entry, const Order& order, Answer& answer) {
         .generation = judge_.generation(),
         .closes = order.closes,
         .short_sale = order.short_sale,
+        .keeps_charge = judge_.keeps_charge(),
     };
-    // A second record comes out of the reserve, and the next answer finds that much less room.
-    const std::uint64_t serial =
-        order.handling.is_plain() ? ring_.commit() : ring_.commit_with(order.handling);
+    const std::uint64_t serial = ring_.next_serial();
     judge_.credit().file(serial);
+    // A second record comes out of the reserve, and the next answer finds that much less room.
+    ring_.commit_with(order.handling);
     if (answer.reason != Reason::none) return true;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
@@ -340,7 +341,7 @@ bool Checker::push_denial(const Denial& denial, std::string_view labels, std::ui
         .generation = generation_of(order.account),
         .short_sale = order.short_sale,
     };
-    order.handling.is_plain() ? ring_.commit() : ring_.commit_with(order.handling);
+    ring_.commit_with(order.handling);
     return true;
 }
 

@@ -50,11 +50,9 @@ bool chases_the_market(const Order& order, const Standing& standing, Price worst
 }
 
 // A pending amend holds the larger open quantity at the larger unit charge, as either may fill.
-std::optional<Money> charge_of(const Order& order, const Standing& standing, const Answer& answer) {
+std::optional<Money> charge_of(const Order& order, const Standing& standing, Money unit_charge) {
     const Replaced& old = order.replaces;
-    const Money unit_charge = answer.token.unit_charge;
     if (old.token.serial == 0) return times(unit_charge, order.quantity);
-    if (adds_nothing(order, standing, answer.worst_price)) return Money{};
     const auto before = times(old.token.unit_charge, old.quantity - standing.filled);
     const auto after = times(std::max(unit_charge, old.token.unit_charge),
                              std::max(order.quantity, old.quantity) - standing.filled);
@@ -156,7 +154,7 @@ Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t g
     generation_ = generation;
     replaced_ = replaced;
     counting_.reset();
-    counts_lots_ = counts_cost_ = needs_round_trip_ = false;
+    counts_lots_ = counts_cost_ = needs_round_trip_ = keeps_charge_ = false;
     blocked_for_ = Reason::none;
     loan_ = 0;
     if (raw(order.account) >= board_.account_count.load(acquire) ||
@@ -201,7 +199,12 @@ Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t g
     }
     answer.token.unit_charge =
         model::unit_charge(quote, instrument.multiplier(), order.side, charged_at_);
-    const auto charge = charge_of(order, replaced, answer);
+    // The next amend pays only what it adds to the token, so that names no more than has been paid.
+    keeps_charge_ = adds_nothing(order, replaced, answer.worst_price);
+    if (keeps_charge_)
+        answer.token.unit_charge =
+            std::min(answer.token.unit_charge, order.replaces.token.unit_charge);
+    const auto charge = charge_of(order, replaced, answer.token.unit_charge);
     if (!charge) return Reason::invalid_order;
     answer.charge = *charge;
 
@@ -371,15 +374,8 @@ Reason Judge::spend(const Order& order, Answer& answer) {
 Reason Judge::spend_with_credit(const Order& order, Answer& answer) {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const double market = instrument.is_option() ? priced_by_.value : basis_.mark.underlying;
-    const double multiplier = instrument.multiplier();
-    Money unit_charge = answer.token.unit_charge;
-    // The token then names more than is held, so only the agent can stop the next amend. It can't
-    // if the caller sends its own orders.
-    if (board_.routes_orders() && adds_nothing(order, replaced_, answer.worst_price))
-        unit_charge = std::min(unit_charge, order.replaces.token.unit_charge);
-    const Reason above =
-        credit_.take(order, replaced_, unit_charge,
-                     value_of_lot(order.side, answer.worst_price, market, multiplier), multiplier);
+    const Reason above = credit_.take(order, replaced_, answer,
+                                      {market, instrument.multiplier(), board_.routes_orders()});
     const Reason own = spend_own(order, answer);
     if (own == Reason::none) [[likely]]
         return own;
@@ -529,9 +525,7 @@ Reason Judge::begin_by_scenario(const Order& order, const Answer& answer) {
     // guard.
     Money replaced = order.replaces.token.unit_charge;
     credit_max_ = HUGE_VAL;
-    if (adds_nothing(order, replaced_, answer.worst_price)) {
-        replaced = std::max(replaced, answer.token.unit_charge);
-    } else if (order.replaces.token.serial != 0) {
+    if (order.replaces.token.serial != 0 && !keeps_charge_) {
         const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
         const Money passive =
             model::unit_charge(priced_by_, multiplier, order.side, price_near(priced_by_.value));
@@ -700,7 +694,7 @@ bool Judge::stands(const Order& order, const Answer& answer, Terms terms, double
         if (is_worth_asking && terms.stop == Reason::none) lacking_ = money_above(loss);
     }
     const bool is_same = basis_of(board_.instruments[index_of(order.instrument)]) == basis_;
-    return loss == 0 && (is_same || !is_undercharged(order, answer));
+    return loss == 0 && (is_same || keeps_charge_ || !is_undercharged(order, answer));
 }
 
 // A thread that was paused since price() may have slept through a whole move and its new terms.

@@ -52,6 +52,8 @@ public:
     void set_business_date(Date date) { publish(business_date_, date); }
     // Of the order that was priced last.
     [[nodiscard]] std::uint8_t generation() const { return generation_; }
+    // It is an amend that adds nothing, and so is neither charged nor given a dearer token.
+    [[nodiscard]] bool keeps_charge() const { return keeps_charge_; }
     // Under its terms, an order can seldom be answered without the ledger.
     [[nodiscard]] bool needs_round_trip() const { return needs_round_trip_; }
 
@@ -153,6 +155,7 @@ private:
     bool counts_lots_ = false;  // See ClientTerms for these two.
     bool counts_cost_ = false;
     bool needs_round_trip_ = false;
+    bool keeps_charge_ = false;
     Blocker position_limit_;
     std::uint8_t generation_ = 0;
     Reason blocked_for_ = Reason::none;

@@ -63,7 +63,8 @@ struct RingRecord {
     std::uint8_t generation : 7 = 0;  // Of the account, in an answer.
     bool closes : 1 = false;
     bool has_handling : 1 = false;  // The next record holds it.
-    ShortSale short_sale : 6 = ShortSale::none;
+    ShortSale short_sale : 5 = ShortSale::none;
+    bool keeps_charge : 1 = false;  // An amend that the check took to add nothing.
 
     [[nodiscard]] bool approves() const {
         return entry == Entry::held_approval || (entry == Entry::answer && reason == Reason::none);
@@ -86,7 +87,8 @@ public:
     }
     // Where the next record is built. The caller has made sure that there is room.
     [[nodiscard]] RingRecord* next() { return &records_[head_ & (capacity_ - 1)]; }
-    // Returns the serial of the record that was built.
+    [[nodiscard]] std::uint64_t next_serial() const { return head_ + 1; }
+    // Returns the serial of the record that was built. The agent may read it at once.
     std::uint64_t commit() {
         header_->head.store(++head_, std::memory_order_release);
         for (const void* line : lines_of(head_ + prefetch_ahead)) prefetch_to_write(line);
@@ -96,17 +98,19 @@ public:
         *next() = record;
         return commit();
     }
-    // As commit(), for a record that needs a second one. There must be room for both.
-    std::uint64_t commit_with(const Handling& handling) {
+    // As commit(), with a second record for a handling that is not plain. There must be room for
+    // both.
+    void commit_with(const Handling& handling) {
+        if (handling.is_plain()) [[likely]]
+            return void(commit());
         next()->has_handling = true;
         const Incarnation incarnation = next()->incarnation;
-        const std::uint64_t serial = ++head_;
+        ++head_;
         const auto words = std::bit_cast<HandlingWords>(handling);
         push({.incarnation = incarnation,
               .sequence = words[0],
               .venue_data = words[1],
               .entry = Entry::handling});
-        return serial;
     }
     // Pushes the record with `text` in the fields that it doesn't need, and in more records if need
     // be. False if that would not leave room for `spared` others.

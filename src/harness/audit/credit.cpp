@@ -149,18 +149,6 @@ private:
         return {order.held[margin] - before[margin], order.held[value] - before[value]};
     }
 
-    // An order keeps its charge through an amend that asks for no more lots, at no bolder price.
-    [[nodiscard]] Money charge_of(std::uint32_t index) const {
-        const Approval& own = orders_.approvals[index];
-        if (own.replaces == no_approval || legs_[own.replaces].closes) return own.unit_charge;
-        const Approval& old = orders_.approvals[own.replaces];
-        const bool is_bolder =
-            own.side == Side::buy ? own.price > old.price : own.price < old.price;
-        if (is_bolder || own.quantity > old.quantity || old.unit_charge == covered_charge)
-            return own.unit_charge;
-        return std::min(own.unit_charge, legs_[own.replaces].unit_charge);
-    }
-
     // Nothing tells when one ended that no exchange took.
     void approve(std::int64_t time_ns, std::uint32_t index) {
         const Approval& approval = orders_.approvals[index];
@@ -169,7 +157,7 @@ private:
         const std::uint32_t first = amends ? legs_[approval.replaces].first : index;
         if (first == no_approval) return;
         legs_[index].first = first;
-        legs_[index].unit_charge = charge_of(index);
+        legs_[index].unit_charge = approval.unit_charge;
         (amends ? legs_[first].pending : legs_[first].in_force) = index;
         steps_.push_back({time_ns, account_, true, update(legs_[first])});
     }

@@ -75,10 +75,19 @@ private:
         if (is_new) {
             check.approval = index;
             note_id(life, order.connection, order.sequence);
+            if (check.replaces != no_approval) compare_amend(orders_.approvals[index]);
         } else if (!order.has(OrderRecord::repeated)) {
             findings_.add(Violation::double_charge, time_ns, "{}: token {} was given out twice",
                           name(), order.serial);
         }
+    }
+
+    void compare_amend(Approval& amend) {
+        const Approval& old = orders_.approvals[amend.replaces];
+        const bool is_bolder =
+            amend.side == Side::buy ? amend.price > old.price : amend.price < old.price;
+        amend.keeps_charge =
+            !is_bolder && amend.quantity <= old.quantity && amend.unit_charge == old.unit_charge;
     }
 
     void read_record(const ApprovalRecord& record) {

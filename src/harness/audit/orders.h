@@ -30,6 +30,8 @@ struct Approval {
     bool sent = false;          // An exchange got it.
     bool accepted = false;
     bool recorded = false;
+    // An amend to no more lots at no bolder price, whose token names what its order was charged.
+    bool keeps_charge = false;
 };
 
 // Steps at the same instant are taken in this order.

@@ -306,7 +306,8 @@ private:
         check_lease(time_ns, check);
         if (order.unit_charge == Money{}) {
             findings_.add(Count::closing_approvals);
-        } else {
+        } else if (check.approval == no_approval ||
+                   !orders_.approvals[check.approval].keeps_charge) {
             charges_.check(time_ns, order, approvals_++, findings_);
         }
         if (in_force_ != nullptr) {

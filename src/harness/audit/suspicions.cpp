@@ -115,12 +115,16 @@ private:
         return verdict;
     }
 
+    [[nodiscard]] bool is_charged_afresh(const Step& step) const {
+        return step.kind == StepKind::check &&
+               !orders_.approvals[orders_.checks[step.index].approval].keeps_charge;
+    }
+
     void take(const Step& step) {
         if (step.kind == StepKind::completed) complete(step);
         const Change change = exposure_.take(step);
         if (change.reserved.before != change.reserved.after) {
-            use_.hold(step.time_ns, change.order, change.reserved.after,
-                      step.kind == StepKind::check);
+            use_.hold(step.time_ns, change.order, change.reserved.after, is_charged_afresh(step));
         }
         use_.add_trade(step.time_ns, change.fill);
         if (step.kind == StepKind::fill) floor_ns_ = -never;

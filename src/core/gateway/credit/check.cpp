@@ -19,25 +19,36 @@ ByKind added_by(const Order& amend, Quantity filled, ByKind old, ByKind lot) {
 
 }  // namespace
 
-Reason CreditCheck::take(const Order& order, const Standing& replaced, Money unit_charge,
-                         Money lot_value, double multiplier) {
+Reason CreditCheck::take(const Order& order, const Standing& replaced, const Answer& answer,
+                         Pricing pricing) {
     CreditTable& table = *table_;
     is_denied_ = true;
     if (filed_ - read_ == CreditTable::slips_max) [[unlikely]] {
         read_ = table.slips_read.load();
         if (filed_ - read_ == CreditTable::slips_max) return Reason::journal_behind;
     }
+    const auto value_at = [&](Price price) {
+        return value_of_lot(order.side, price, pricing.market, pricing.multiplier);
+    };
+    const Money lot_value = value_at(answer.worst_price);
     // A client must be able to get out of a position.
-    const ByKind lot = slip_.lot = {order.closes ? Money{} : unit_charge, lot_value};
+    const ByKind lot = slip_.lot = {order.closes ? Money{} : answer.token.unit_charge, lot_value};
     ByKind amount{for_lots(lot.margin, order.quantity), for_lots(lot_value, order.quantity)};
     ByKind proved = amount;
     if (order.replaces.token.serial != 0) [[unlikely]] {
         const bool knows_price = replaced.worst_price != market_price;
         ByKind old{order.replaces.token.unit_charge,
-                   knows_price ? headroom::lot_value(replaced.worst_price, multiplier) : Money{}};
-        amount = added_by(order, replaced.filled, old, lot);
-        if (!knows_price) old.daily_value = lot_value;
+                   knows_price ? value_at(replaced.worst_price) : lot_value};
         proved = added_by(order, replaced.filled, old, lot);
+        // A sale holds the market of its approval, which only the agent knows.
+        const bool adds_value =
+            order.quantity > order.replaces.quantity || lot_value > old.daily_value;
+        if (!knows_price) {
+            old.daily_value = {};
+        } else if (adds_value && !pricing.agent_may_reject) {
+            old.daily_value = headroom::lot_value(replaced.worst_price, pricing.multiplier);
+        }
+        amount = added_by(order, replaced.filled, old, lot);
     }
     slip_.amount = amount;
 

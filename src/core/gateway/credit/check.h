@@ -33,9 +33,13 @@ public:
         has_slip_ = is_denied_ = false;
         return !slip_.path.empty();
     }
-    // `lot_value` is its value_of_lot().
-    [[nodiscard]] Reason take(const Order& order, const Standing& replaced, Money unit_charge,
-                              Money lot_value, double multiplier);
+    struct Pricing {
+        double market = 0;
+        double multiplier = 0;
+        bool agent_may_reject = false;  // It can't if the caller sends its own orders.
+    };
+    [[nodiscard]] Reason take(const Order& order, const Standing& replaced, const Answer& answer,
+                              Pricing pricing);
     [[nodiscard]] bool is_denied() const { return is_denied_; }
     // Its account can't afford the order, so nothing is to be recalled for it from other gateways.
     void want_nothing() { has_slip_ = false; }

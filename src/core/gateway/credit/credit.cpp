@@ -63,6 +63,7 @@ void Credit::read_slip(std::uint64_t serial, const RingRecord& record, bool is_o
     const CreditTable::FiledSlip& filed = table.slips[slips_read_ % CreditTable::slips_max];
     slip_ = nullptr;
     decided_ = record.decided;
+    limit_ = record.price;
     if (filed.serial.load(std::memory_order_acquire) != serial) return;
     slip_ = &filed.slip;
     ++slips_read_;
@@ -101,21 +102,29 @@ ByKind Credit::amount_of(Place place, const OpenOrder& order) const {
     return amount;
 }
 
-// The check goes by the token. The order may hold less, if it was reduce-only or has kept an older
-// charge.
-bool Credit::amend(Place place, const OpenOrder& order, const Leg& leg, bool adds_nothing) {
+// The check goes by the token and the present market. The order may hold less, if it was
+// reduce-only or is a sale that the market has risen from. With no more lots, that keeps its value.
+bool Credit::amend(Place place, const OpenOrder& order, const Leg& leg) {
     if (place >= holds_.size() || holds_[place].path.empty()) return true;
     const Hold& hold = holds_[place];
     const bool starts_to_open = order.closes && !leg.closes;
     ByKind lot = slip_ != nullptr ? slip_->lot : lot_of(order, leg);
-    if (adds_nothing && board_.routes_orders()) lot.margin = std::min(lot.margin, hold.lot.margin);
+    if (leg.quantity <= order.quantity) {
+        const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
+        lot.daily_value = std::min(lot.daily_value,
+                                   std::max(hold.lot.daily_value, lot_value(limit_, multiplier)));
+    }
     if (starts_to_open) lot.margin = leg.unit_charge;
     amends_[place] = {lot, leg.quantity};
     if (slip_ != nullptr || starts_to_open) {
-        const Money taken = slip_ != nullptr ? slip_->amount.margin : Money{};
-        const Money lacking = amount_of(place, order).margin - hold.amount.margin - taken;
-        if (!purses_.try_to_take(hold.path, {lacking})) {
-            purses_.on_refusal(decided_, {.path = hold.path, .amount = {lacking + taken}});
+        ByKind added = amount_of(place, order);
+        ByKind lacking;
+        for (const CreditKind kind : credit_kinds) {
+            added[kind] -= hold.amount[kind];
+            lacking[kind] = added[kind] - (slip_ != nullptr ? slip_->amount[kind] : Money{});
+        }
+        if (!purses_.try_to_take(hold.path, lacking)) {
+            purses_.on_refusal(decided_, {.path = hold.path, .amount = added});
             amends_.erase(place);
             return false;
         }

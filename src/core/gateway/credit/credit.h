@@ -46,8 +46,7 @@ public:
     // These two are for the record that was read last.
     void open(Place place, const OpenOrder& order, const Leg& leg);
     // False if it would need more than the check took, and that is not free.
-    [[nodiscard]] bool amend(Place place, const OpenOrder& order, const Leg& leg,
-                             bool adds_nothing);
+    [[nodiscard]] bool amend(Place place, const OpenOrder& order, const Leg& leg);
     void settle_amend(Place place, const OpenOrder& order, bool is_accepted);
     // Its open quantity has changed, or it has ended.
     void update(Place place, const OpenOrder& order, bool has_ended = false);
@@ -98,8 +97,9 @@ private:
 
     Board& board_;
     CreditPurses purses_;
-    const CreditSlip* slip_ = nullptr;  // These two are of the record that was read last.
+    const CreditSlip* slip_ = nullptr;  // These three are of the record that was read last.
     Instant decided_;
+    Price limit_;
     std::uint64_t slips_read_ = 0;
     Table<Hold> holds_;  // By the order's place.
     boost::unordered_flat_map<Place, Pending> amends_;

@@ -151,15 +151,15 @@ bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
                               std::max(order.quantity, approval.quantity) - order.filled);
     const bool is_paid =
         needed && cost_of(order.unit_charge, order.open()) + approval.charge >= *needed;
+    // The check has only its caller's word for the old terms, and knows of no shielded stop.
     const bool adds_nothing =
-        needed && order.unit_charge != covered_charge &&
-        approval.price != shielded_price(order.side) && approval.quantity <= order.quantity &&
+        approval.quantity <= order.quantity &&
         (order.side == Side::buy ? approval.price <= order.price : approval.price >= order.price);
     const bool keeps_mark = order.is_short == (approval.short_sale != ShortSale::none);
-    if (order.amending || !trade_alike(order, approval) || !keeps_mark ||
-        !(is_paid || adds_nothing) ||
+    if (order.amending || !trade_alike(order, approval) || !keeps_mark || !is_paid ||
+        (approval.keeps_charge && !adds_nothing) ||
         (approval.closes && (!order.closes || approval.quantity > order.quantity)) ||
-        !credit_.amend(place, order, leg_of(approval), adds_nothing)) {
+        !credit_.amend(place, order, leg_of(approval))) {
         return false;
     }
     order.amending = true;
