@@ -61,8 +61,8 @@ public:
     // The caller revalues the accounts that have a new cap or backing. It names them if it needs
     // several calls for that.
     void on_terms_changed(Instant now, std::span<const AccountId> unvalued);
-    // The least in any scenario, as if it had no open order.
-    [[nodiscard]] double room_of_positions(const AccountBook& book);
+    // The least in any scenario and at the worst of all doubts, as if it had no open order.
+    [[nodiscard]] double room_of_positions(AccountBook book);
     void before_login_closes(Instant now, Seat seat, std::uint32_t exchange);
     void before_reclaim(Instant now, Seat seat) {
         if (allotments_.may_have_relent(seat)) allotments_.hold_budgets(now, seat);

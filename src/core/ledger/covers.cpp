@@ -1,5 +1,6 @@
 #include "ledger/covers.h"
 
+#include "ledger/valuation/unknown_room.h"
 #include "model/groups.h"
 
 namespace headroom::ledger {
@@ -78,8 +79,9 @@ bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
     const Books& books = office_.books;
     const AccountBook& book = books.account(key.account);
     if (usage.wanted < usage.wanted_min || !session.open || book.run_completed == 0 ||
-        states_[books.place_of(key.account)].safety.pending_run || books.is_outdated(key.account) ||
-        books.halt_of(key.account) != Halt::none || !books.reference().is_listed(key.instrument)) {
+        states_[books.place_of(key.account)].safety.pending_run ||
+        !is_room_known(books, key.account) || books.halt_of(key.account) != Halt::none ||
+        !books.reference().is_listed(key.instrument)) {
         return false;
     }
     const Quantity held = book.stake_of(key, session.incarnation).held();

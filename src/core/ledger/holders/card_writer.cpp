@@ -1,5 +1,7 @@
 #include "ledger/holders/card_writer.h"
 
+#include "ledger/valuation/unknown_room.h"
+
 namespace headroom::ledger {
 
 // So many cost about as much as one card.
@@ -77,10 +79,7 @@ bool CardWriter::write(AccountId id) {
     Card card{.rests_on = office_.appended() + 1, .is_killed = books.halt_of(id) != Halt::none};
     office_.require_entry();
     if (card.is_killed) return cards_.lay(books.place_of(id), std::move(card));
-    if (book.run_completed == 0 || books.is_outdated(id) || books.held_counts().contains(id) ||
-        books.standing().turnover.unconfirmed != 0) {
-        return true;
-    }
+    if (book.run_completed == 0 || !is_room_known(books, id)) return true;
 
     room_ = {};
     room_.value({books.reference(), book, nullptr, office_.settings.price_threshold}, marks_);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "ledger/tuning.h"
+#include "ledger/valuation/unknown_room.h"
 
 namespace headroom::ledger {
 
@@ -243,11 +244,7 @@ Terms Limits::stop_of(const Case& each) const {
     const Safety& safety = each.safety;
     const Terms& before = safety.terms;
     if (office_.books.halt_of(each.id) != Halt::none) return {.stop = Reason::kill_switch};
-    if (office_.books.standing().turnover.unconfirmed != 0 || office_.books.is_outdated(each.id)) {
-        return {.stop = Reason::recalled};
-    }
-    // Nothing tells how much room a fill in an unknown instrument takes.
-    if (safety.step == Step::frozen || office_.books.held_counts().contains(each.id)) {
+    if (safety.step == Step::frozen || !is_room_known(office_.books, each.id)) {
         return {.stop = Reason::recalled};
     }
 

@@ -1,5 +1,7 @@
 #include "ledger/terms/checks.h"
 
+#include "ledger/valuation/unknown_room.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -81,8 +83,8 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
         return failure("the room of {} is unknown until {}; try again, or add --confirm", name,
                        event);
     };
-    if (books.account(id).run_completed == 0 || books.is_outdated(id))
-        return unknown_until("its next risk run");
+    if (books.account(id).run_completed == 0) return unknown_until("its next risk run");
+    if (!is_room_known(books, id)) return unknown_until(room_unknown_until(books, id));
     // A feed may rest while the day is closed.
     const bool is_stale = !books.standing().day_closed && !budgets.marks().are_fresh(now);
     if (books.awaits_price(id) || (is_stale && !books.account(id).positions().empty()))

@@ -1,0 +1,67 @@
+// Money leaves an account only if its positions can spare it wherever their prices truly are.
+#include "bad_print.h"
+#include "simulation/late_import.h"
+
+namespace headroom::sim {
+namespace {
+
+class DoubtedWithdrawal : public BadPrint {
+protected:
+    // No run sees the purchase, which leaves 8,000 of room.
+    void buy() {
+        start();
+        set_workers(Fault::kill);
+        ASSERT_TRUE(ask(0, filling(order(account, 1000)), 200ms).approved());
+        world().run_for(100ms);
+    }
+    void TearDown() override {
+        set_workers(Fault::start);
+        BadPrint::TearDown();
+    }
+    void set_workers(Fault fault) {
+        for (std::uint32_t each = 0; each < blueprint.settings.topology.risk_workers; ++each)
+            cluster().apply(fault, {Role::risk, each});
+    }
+    bool withdraws(double amount) {
+        command({.kind = CommandKind::transfer,
+                 .flag = 1,
+                 .target = raw(account),
+                 .amount = money_below(-amount)});
+        return !cluster().tool().given().back().is_rejected;
+    }
+
+    AccountId account = add_account(blueprint.firm, 20'000, {});
+};
+
+TEST_F(DoubtedWithdrawal, TakesNoGainOfAPrintOfAnySize) {
+    buy();
+    for (const double price : {104, 111, 120, 150, 1000}) {
+        print(alfa, price, 200ms);
+        ASSERT_FALSE(withdraws(8100)) << price;
+        print(alfa, 100, 200ms);
+    }
+    EXPECT_TRUE(withdraws(7900));
+}
+
+TEST_F(DoubtedWithdrawal, CountsTheLossOfACrashThatIsInDoubt) {
+    buy();
+    print(alfa, 70, 200ms);
+    EXPECT_FALSE(withdraws(100));
+}
+
+TEST_F(DoubtedWithdrawal, WaitsForAHeldFill) {
+    add_late_entries(blueprint);
+    const InstrumentId unknown{blueprint.firm.extent().instruments - 1};
+    buy();
+    cluster().tool().trade_outside(
+        {.price = price_near(50), .account = account, .instrument = unknown, .quantity = 70});
+    world().run_for(50ms);
+    EXPECT_FALSE(withdraws(100));
+    command(late_stock_import(blueprint.firm));
+    command(late_account_import(blueprint.firm));
+    world().run_for(200ms);
+    EXPECT_TRUE(withdraws(100));
+}
+
+}  // namespace
+}  // namespace headroom::sim
