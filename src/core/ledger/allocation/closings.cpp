@@ -6,6 +6,9 @@
 namespace headroom::ledger {
 namespace {
 
+// That takes a few milliseconds. Orders that are left unanswered ask again.
+constexpr std::size_t instruments_valued_per_turn = 4 * tuning::holdings_valued_per_call;
+
 Quantity closable_of(const AccountBook& book, const ClosingKey& key) {
     return std::max<Quantity>(0, -signed_quantity(key.side, book.position_in(key.instrument)));
 }
@@ -161,11 +164,12 @@ BuyingPower Closings::resting_power(AccountId id) const {
     return power;
 }
 
-std::optional<BuyingPower> Closings::granted_power(AccountId id) const {
-    const AccountBook& book = office_.books.account(id);
-    if (book.in_transit != 0 || !is_counted(id, 0)) return std::nullopt;
-    BuyingPower power(office_.books, marks_, id);
-    for (const ClosingStake& stake : book.closings) {
+bool Closings::knows_all_of(AccountId id) const {
+    return office_.books.account(id).in_transit == 0 && is_counted(id, 0);
+}
+
+void Closings::add_granted(std::span<const ClosingStake> stakes, GrantedPower& granted) const {
+    for (const ClosingStake& stake : stakes) {
         const ClosingKey& key = stake.key;
         const std::optional<Seat> seat = office_.books.seat_of(stake.incarnation);
         if (!seat || !counts_orders(key.right) || stake.held() <= 0) continue;
@@ -175,25 +179,42 @@ std::optional<BuyingPower> Closings::granted_power(AccountId id) const {
             const auto known = session.costs.find(key);
             const auto unspent =
                 static_cast<double>(std::max<Quantity>(0, stake.held() - session.resting_in(key)));
-            if (known == session.costs.end() || (unspent > 0 && !known->second.bid))
-                return std::nullopt;
+            if (known == session.costs.end() || (unspent > 0 && !known->second.bid)) {
+                granted.unpriced.insert(key.instrument);
+                continue;
+            }
             cost =
                 known->second.resting +
                 unspent * std::max(0.0, to_double(Price{known->second.bid.value_or(Bid{}).price}));
         }
-        power.add(key.instrument, key.side, stake.held(), cost);
+        granted.power.add(key.instrument, key.side, stake.held(), cost);
     }
-    return power;
+}
+
+Closings::GrantedPower Closings::granted_power(AccountId id) const {
+    GrantedPower granted{{office_.books, marks_, id}};
+    add_granted(office_.books.account(id).closings, granted);
+    return granted;
+}
+
+void Closings::count_again(const ClosingKey& key, GrantedPower& granted) const {
+    granted.power.forget(key.instrument);
+    granted.unpriced.erase(key.instrument);
+    const AccountBook& book = office_.books.account(key.account);
+    for (const Side side : {Side::buy, Side::sell})
+        add_granted(book.closings_beside({key.account, key.instrument, side}), granted);
 }
 
 std::optional<double> Closings::excess_of(AccountId id) const {
-    const std::optional<BuyingPower> granted = granted_power(id);
-    return granted ? std::optional(granted->excess()) : std::nullopt;
+    if (!knows_all_of(id)) return std::nullopt;
+    const auto [power, unpriced] = granted_power(id);
+    return unpriced.empty() ? std::optional(power.excess()) : std::nullopt;
 }
 
 // Lots that are unspent become good for the new price too, so they count at the higher of the two.
 // Those for cost add to no position, so no bound holds them. They are free if all bids only close.
-void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage& usage) {
+void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage& usage,
+                               Powers& powers) {
     const ClosingKey& key = usage.key;
     const Books& books = office_.books;
     const Quantity by_bound = left_to_grant(key);
@@ -211,12 +232,20 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
         return lot_worth(key.instrument, books.reference(), marks_).most /
                books.reference().contract(key.instrument).multiplier;
     };
-    std::optional<BuyingPower> power = has_prices ? granted_power(key.account) : std::nullopt;
+    if (powers.granted) {
+        count_again(key, *powers.granted);
+    } else if (has_prices && knows_all_of(key.account)) {
+        instruments_valued_ +=
+            powers.granted.emplace(granted_power(key.account)).power.instruments();
+    }
+    BuyingPower* power =
+        powers.granted && powers.granted->unpriced.empty() ? &powers.granted->power : nullptr;
     // Without it, only lots that close.
     const Quantity closing =
         left_within(0, key.with(Right::trade), std::mem_fn(&ClosingStake::held));
     const Quantity by_power =
-        power ? power->lots_left(key.instrument, key.side, price_of(bid.value_or(Bid{}))) : closing;
+        power != nullptr ? power->lots_left(key.instrument, key.side, price_of(bid.value_or(Bid{})))
+                         : closing;
     const Quantity for_any = std::min(by_power, by_bound);
     const Quantity added = std::max<Quantity>(0, std::min(for_any, usage.wanted - usage.for_cost));
     const Quantity lots =
@@ -231,8 +260,9 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
     }
     bid = before;
     if (!has_prices || books.account(key.account).in_transit != 0) return;
-    const Quantity most =
-        resting_power(key.account).lots_left(key.instrument, key.side, price_of(usage.bid));
+    if (!powers.resting)
+        instruments_valued_ += powers.resting.emplace(resting_power(key.account)).instruments();
+    const Quantity most = powers.resting->lots_left(key.instrument, key.side, price_of(usage.bid));
     const Quantity free_max =
         left_within(0, key.with(Right::trade), std::bind_front(&Closings::resting_of, this));
     grant(session, 0,
@@ -274,8 +304,10 @@ void Closings::on_report(Instant now, Seat seat, std::span<const ClosingUsage> r
     for (const ClosingUsage& usage : report) {
         if (office_.books.owns(usage.key.account)) book(session, usage);
     }
+    std::map<AccountId, Powers> powers;
     for (const ClosingUsage& usage : report) {
-        if (office_.books.owns(usage.key.account)) serve(now, session, usage);
+        const AccountId id = usage.key.account;
+        if (office_.books.owns(id)) serve(now, session, usage, powers[id]);
     }
 }
 
@@ -291,7 +323,7 @@ void Closings::book(Session& session, const ClosingUsage& usage) {
     if (returned < 0) on_position_changed(key.account);
 }
 
-void Closings::serve(Instant now, Session& session, const ClosingUsage& usage) {
+void Closings::serve(Instant now, Session& session, const ClosingUsage& usage, Powers& powers) {
     const ClosingKey& key = usage.key;
     if (key.right == Right::cover || awaits_fills(key) ||
         office_.books.halt_of(key.account) != Halt::none) {
@@ -311,7 +343,11 @@ void Closings::serve(Instant now, Session& session, const ClosingUsage& usage) {
         return;
     // A reduce-only order may take the lots that another was to close, which then opens.
     if (terms.has_buying_power()) {
-        if (usage.wanted > 0) answer_by_power(now, session, usage);
+        const bool has_time =
+            powers.granted || powers.resting || instruments_valued_ < instruments_valued_per_turn;
+        if (usage.wanted <= 0 || !has_time) return;
+        answer_by_power(now, session, usage, powers);
+        if (powers.granted) count_again(key, *powers.granted);
     } else if (usage.wanted > 0 && !answer(session, usage)) {
         if (usage.wanted_min > order_max(key).lots) return;
         short_until_[key.account] = now + tuning::no_stocks_for;
@@ -363,6 +399,7 @@ bool Closings::stop_beyond_limit(AccountId id) {
 
 // It is said again until the rights are back, as an order may still be on its way to the exchange.
 void Closings::trim(Instant now) {
+    instruments_valued_ = 0;
     if (const std::uint64_t version = office_.books.terms().book.version();
         counted_by_all_ < version) {
         counted_by_all_ = version;

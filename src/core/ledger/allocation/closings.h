@@ -14,6 +14,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ledger/allocation/position_teller.h"
 #include "ledger/leases/sessions.h"
@@ -33,10 +34,24 @@ public:
     [[nodiscard]] std::optional<double> excess_of(AccountId id) const;
 
 private:
+    // With all that is granted.
+    struct GrantedPower {
+        BuyingPower power;
+        std::set<InstrumentId> unpriced;  // It means nothing while any cost is unknown.
+    };
+    // Each takes a look at the whole account, so one serves all of a report's orders.
+    struct Powers {
+        std::optional<GrantedPower> granted;
+        std::optional<BuyingPower> resting;
+    };
+
     [[nodiscard]] ClientTerms terms_of(const ClosingKey& key) const;
-    // With what rests for sure, or with all that is granted. That is empty if any cost is unknown.
+    // With what rests for sure.
     [[nodiscard]] BuyingPower resting_power(AccountId id) const;
-    [[nodiscard]] std::optional<BuyingPower> granted_power(AccountId id) const;
+    [[nodiscard]] bool knows_all_of(AccountId id) const;
+    [[nodiscard]] GrantedPower granted_power(AccountId id) const;
+    void add_granted(std::span<const ClosingStake> stakes, GrantedPower& granted) const;
+    void count_again(const ClosingKey& key, GrantedPower& granted) const;
     // What the tightest rule leaves for such orders, less `use` of each stake that counts.
     template <class Use>
     [[nodiscard]] ClientTerms::Bound left_of(const ClosingKey& key, const Use& use) const;
@@ -50,10 +65,10 @@ private:
     [[nodiscard]] bool awaits_fills(const ClosingKey& key) const;
     [[nodiscard]] bool is_counted(AccountId id, std::uint32_t exchanges) const;
     void book(Session& session, const ClosingUsage& usage);
-    void serve(Instant now, Session& session, const ClosingUsage& usage);
+    void serve(Instant now, Session& session, const ClosingUsage& usage, Powers& powers);
     void grant(Session& session, Quantity quantity, ClosingGrant grant);
     bool answer(Session& session, const ClosingUsage& usage);
-    void answer_by_power(Instant now, Session& session, const ClosingUsage& usage);
+    void answer_by_power(Instant now, Session& session, const ClosingUsage& usage, Powers& powers);
     void stock(Session& session, const ClosingUsage& usage, Quantity asked);
     bool take_back_stocks(const ClosingKey& key, ClosingGrant word);
     bool add_excesses(AccountId id, TrimReduceOnly& trim);
@@ -63,6 +78,7 @@ private:
     Sessions& sessions_;
     const Marks& marks_;
     PositionTeller teller_{office_};
+    std::size_t instruments_valued_ = 0;        // For buying power, in this turn.
     std::uint64_t counted_by_all_ = 0;          // A version of the terms.
     std::map<AccountId, Instant> short_until_;  // Stocks would take what some order is waiting for.
     std::map<AccountId, Instant> due_;  // Accounts whose rights may be beyond their positions.

@@ -27,20 +27,28 @@ LotWorth lot_worth(InstrumentId id, const Reference& reference, const Marks& mar
     return worth;
 }
 
+void BuyingPower::edit(Line& line, const auto& change) {
+    excess_ -= line.excess();
+    change(line);
+    excess_ += line.excess();
+}
+
 BuyingPower::BuyingPower(const Books& books, const Marks& marks, AccountId account)
     : reference_(books.reference()),
       marks_(marks),
-      cash_(to_double(books.account(account).cash)),
-      part_(1 - static_cast<double>(books.client_terms_of(account)[Term::margin]) / term::one) {
+      part_(1 - static_cast<double>(books.client_terms_of(account)[Term::margin]) / term::one),
+      excess_(to_double(books.account(account).cash)) {
     const AccountBook& book = books.account(account);
     for (const Holding& each : book.holdings) {
-        if (each.quantity != 0) line_of(each.instrument).held = each.quantity;
+        if (each.quantity != 0)
+            edit(line_of(each.instrument), [&](Line& line) { line.held = each.quantity; });
     }
     for (const Lot& lot : book.resting) {
         if (lot.seat != adopted_seat) continue;
         add(lot.instrument, lot.side, lot.quantity,
             lot.is_protective != 0 ? std::nullopt : std::optional(lot.bids));
     }
+    for (auto& [id, line] : lines_) line.adopted = line;
 }
 
 // Nothing is lent on an option. A future is no purchase, so only a cash account pays for one.
@@ -50,16 +58,21 @@ BuyingPower::Line& BuyingPower::line_of(InstrumentId id) {
     const Contract contract = reference_.contract(id);
     double part = contract.is_option() ? 1 : part_;
     if (contract.kind == InstrumentKind::future && part_ < 1) part = 0;
-    return found->second = {part, contract.multiplier, lot_worth(id, reference_, marks_)};
+    return found->second = {{}, part, contract.multiplier, lot_worth(id, reference_, marks_)};
 }
 
 void BuyingPower::add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost) {
     if (lots <= 0 || !reference_.is_listed(id)) return;
-    Line& line = line_of(id);
-    (side == Side::buy ? line.bought : line.sold) += lots;
-    if (side == Side::buy)
+    edit(line_of(id), [&](Line& line) {
+        (side == Side::buy ? line.bought : line.sold) += lots;
+        if (side == Side::sell) return;
         line.cost += std::max(
             0.0, cost ? *cost * line.multiplier : static_cast<double>(lots) * line.worth.most);
+    });
+}
+
+void BuyingPower::forget(InstrumentId id) {
+    edit(line_of(id), [](Line& line) { static_cast<Orders&>(line) = line.adopted; });
 }
 
 double BuyingPower::Line::need(Side side, double lot) const {
@@ -77,12 +90,6 @@ double BuyingPower::Line::excess(std::optional<Side> side) const {
         return static_cast<double>(held) * lot - (side ? need(*side, lot) : need(lot));
     };
     return std::min(at(worth.least), at(worth.most));
-}
-
-double BuyingPower::excess() const {
-    double sum = cash_;
-    for (const auto& [id, line] : lines_) sum += line.excess();
-    return sum;
 }
 
 Quantity BuyingPower::lots_left(InstrumentId id, Side side, double price) {

@@ -26,21 +26,27 @@ public:
 
     // `cost` is the sum of the lots' prices. Without one they count at the market.
     void add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost);
+    // Takes back all that add() was given in this instrument.
+    void forget(InstrumentId id);
 
+    [[nodiscard]] std::size_t instruments() const { return lines_.size(); }
     // The equity that is left over. It may be negative.
-    [[nodiscard]] double excess() const;
+    [[nodiscard]] double excess() const { return static_cast<double>(excess_); }
     // The most lots of one more order. Those that only close need no equity.
     [[nodiscard]] Quantity lots_left(InstrumentId id, Side side, double price);
 
 private:
-    struct Line {
+    struct Orders {
+        Quantity bought = 0;
+        Quantity sold = 0;
+        double cost = 0;
+    };
+    struct Line : Orders {
         double part = 0;  // Of its value, that equity must cover.
         double multiplier = 0;
         LotWorth worth;
         Quantity held = 0;
-        Quantity bought = 0;
-        Quantity sold = 0;
-        double cost = 0;
+        Orders adopted;
 
         [[nodiscard]] double need(Side side, double lot) const;
         [[nodiscard]] double need(double lot) const {
@@ -51,12 +57,13 @@ private:
     };
 
     Line& line_of(InstrumentId id);
+    void edit(Line& line, const auto& change);
 
     const Reference& reference_;
     const Marks& marks_;
-    const double cash_;
     const double part_;
     std::map<InstrumentId, Line> lines_;
+    long double excess_;  // A running sum, which thousands of changes must not blur.
 };
 
 }  // namespace headroom::ledger
