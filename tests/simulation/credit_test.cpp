@@ -300,6 +300,62 @@ TEST_F(Credit, AReduceOnlyOrderAtAnAbsentExchangeNeedsNoMargin) {
     expect_left(1, 4000, Reason::credit_limit);
 }
 
+// ACME trades at the exchange that stays.
+class CreditWithAnAbsentExchange : public Credit {
+protected:
+    static constexpr NodeId absent{Role::exchange, 1};
+
+    void restart_gateways() {
+        cluster().apply(Fault::cut, absent);
+        world().run_for(1s);
+        for (const std::uint32_t gateway : {0, 1, 2, 0}) {
+            cluster().apply(Fault::power_loss, gateway_node(gateway));
+            cluster().apply(Fault::start, gateway_node(gateway));
+            world().run_for(2500ms);
+        }
+    }
+    // Only its gateway hears of the fill.
+    void trade_unbooked(const Order& order) {
+        for (const NodeId node : world().nodes()) {
+            if (node.role == Role::ledger) world().cut(absent, node);
+        }
+        rest(0, filling(order));
+    }
+    void TearDown() override {
+        cluster().apply(Fault::heal, absent);
+        world().run_for(2s);
+        Credit::TearDown();
+    }
+
+    const Contract there = blueprint.firm.contract(delta);
+    const double value_there = 1000 * to_double(there.opening_price);
+};
+
+TEST_F(CreditWithAnAbsentExchange, DeadGatewaysKeepOnlyWhatRestsThere) {
+    start();
+    set(funds(daily_value(value_there + 500'010)));
+    rest(0, order(fund_1, 1000, delta));
+    restart_gateways();
+    expect_left(1, 5000, Reason::daily_value_limit);
+}
+
+TEST_F(CreditWithAnAbsentExchange, AFillThatIsNotBookedKeepsItsMargin) {
+    start();
+    set(funds(margin(value_there * there.scan_range + 75'010)));
+    trade_unbooked(order(fund_1, 1000, delta));
+    restart_gateways();
+    EXPECT_FALSE(ask(1, order(fund_2, 5001, acme), patience).approved());
+    EXPECT_NE(insist(1, order(fund_2, 5000, acme), 1s), nullptr);
+}
+
+TEST_F(CreditWithAnAbsentExchange, AFillThatIsNotBookedKeepsItsValue) {
+    start();
+    set(funds(daily_value(value_there + 500'010)));
+    trade_unbooked(order(fund_1, 1000, delta));
+    restart_gateways();
+    EXPECT_EQ(insist(1, order(fund_2, 5001, acme), 1s), nullptr);
+}
+
 // A ledger knows of added ones only once it has been restarted.
 class CreditWithAddedLedgers : public Credit {
 protected:

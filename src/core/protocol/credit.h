@@ -65,7 +65,7 @@ struct CreditCall {
     std::uint64_t epoch = 0;
 };
 
-// An incarnation whose orders the shard has not wholly adopted.
+// An incarnation whose orders the shard has not adopted.
 struct CreditSeat {
     Incarnation incarnation{};
     std::uint32_t joined_in = 0;  // It approved nothing there before it had this edition.
@@ -85,6 +85,8 @@ struct CreditStatement {
     std::uint8_t has_prices = 0;  // Margins are at recent ones.
     std::vector<Booked> sums;     // By the place of each key.
     std::vector<CreditSeat> seats;
+    // Those that it has adopted, with fills of which the sums have only the margin.
+    std::vector<Incarnation> unvalued;
 };
 
 // From an operator to the home.

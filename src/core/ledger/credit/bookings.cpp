@@ -154,6 +154,7 @@ void CreditBookings::answer(Instant now) {
         if (seat.incarnation == Incarnation{}) continue;
         statement.seats.push_back(std::move(seat));
     }
+    unbooked_.state(office_.books, marks_.model.source == model::Source::built_in, statement);
     for (std::uint32_t exchange = 0; exchange < office_.routes.size(); ++exchange) {
         if (!office_.books.cursor(exchange).fills_ahead.empty()) statement.gaps |= 1U << exchange;
     }

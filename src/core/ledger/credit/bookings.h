@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "ledger/credit/account_use.h"
+#include "ledger/credit/unbooked_fills.h"
 #include "ledger/office.h"
 
 namespace headroom::ledger {
@@ -55,6 +56,7 @@ private:
     std::vector<Sum> sums_;                        // By key.
     std::vector<AccountId> awaited_;
     std::deque<AccountId> traded_;
+    UnbookedFills unbooked_;
     std::ptrdiff_t allowance_ = 0;
     std::size_t passed_ = 0;
     Instant pass_began_;

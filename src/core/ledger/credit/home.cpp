@@ -137,6 +137,26 @@ bool CreditHome::is_counted_everywhere(std::uint32_t holder) const {
     });
 }
 
+void CreditHome::release(std::uint32_t holder) {
+    const Incarnation incarnation = book().holders[holder].incarnation;
+    const bool is_valued = std::ranges::all_of(shards_, [&](const Shard& shard) {
+        return std::ranges::count(shard.statement.unvalued, incarnation) == 0;
+    });
+    if (is_valued) {
+        office_.commit(records::CreditReleased{incarnation});
+        forget(holder);
+        return make_all_due();
+    }
+    if (std::exchange(borrowers_[holder].claims_only_value, true)) return;
+    book().tree.for_each_key([&](CreditKey key) {
+        if (key.kind != CreditKind::margin) return;
+        std::vector<CreditStake>& stakes = pools_[key.place()].stakes;
+        if (holder < stakes.size()) stakes[holder] = {};
+        set_claim(key, holder);
+        make_due(key);
+    });
+}
+
 void CreditHome::follow_borrowers(Instant now) {
     borrowers_.resize(book().holders.size());
     for (std::uint32_t holder = 0; holder < borrowers_.size(); ++holder) {
@@ -146,9 +166,7 @@ void CreditHome::follow_borrowers(Instant now) {
         std::optional<Seat> seat = office_.books.seat_of(incarnation);
         if (!seat && borrower.gone_by == 0) borrower.gone_by = polls_ + 1;
         if (!seat && is_counted_everywhere(holder)) {
-            office_.commit(records::CreditReleased{incarnation});
-            forget(holder);
-            make_all_due();
+            release(holder);
         } else if (seat) {
             const Session& session = sessions_.all()[*seat];
             if (!sessions_.is_responsive(now, session) || sessions_.is_deaf(now, session))

@@ -40,6 +40,7 @@ private:
         std::uint64_t gone_by = 0;
         std::vector<Total> booked;
         bool has_new_bookings = false;
+        bool claims_only_value = false;
     };
 
     [[nodiscard]] const CreditBook& book() const { return office_.books.credit(); }
@@ -52,6 +53,7 @@ private:
     void set_claim(CreditKey key, std::uint32_t holder);
     std::uint32_t enter(Incarnation incarnation);
     void forget(std::uint32_t holder);
+    void release(std::uint32_t holder);
     void follow_borrowers(Instant now);
     [[nodiscard]] bool is_counted_everywhere(std::uint32_t holder) const;
     void follow_shards(Instant now);
