@@ -170,6 +170,25 @@ protected:
         restart(archiver, away);
     }
 
+    bool is_whole(NodeId node, std::uint8_t hurry = 0) {
+        const NodeId tool{Role::tool, 999};
+        archive::ArchiveView view;
+        world().on_send = [&](NodeId, NodeId to, Frame frame) {
+            if (to == tool) view = wire::decode<archive::ArchiveView>(frame.body).value_or(view);
+            return true;
+        };
+        world().host(tool).send(node, archive::ArchiveQuery{hurry});
+        world().run_for(5ms);
+        world().on_send = {};
+        return view.is_whole != 0;
+    }
+    bool becomes_whole(NodeId node) {
+        for (int asked = 0; asked < 2000; ++asked) {
+            if (is_whole(node)) return true;
+        }
+        return false;
+    }
+
     std::uint64_t bytes_read = 0;
 
 private:
@@ -361,6 +380,7 @@ TEST_F(Archiving, PacksThatWereAllMovedAwayLoseNothingWhenTheyArePutBack) {
         trade(3s);
         world().kill(archiver);
         for (const auto& file : cluster().disk(archiver).snapshot()) {
+            if (file.first.ends_with(".checkpoint")) continue;
             EXPECT_TRUE(away.insert(file).second) << file.first << " was used before";
         }
         cluster().disk(archiver).rollback(round < 2 ? journal::MemoryDisk::Snapshot{} : away);
@@ -552,6 +572,28 @@ TEST_F(Retention, SparesWhatALedgerMayStillHaveToReplay) {
     EXPECT_TRUE(packs().contains(oldest));
 }
 
+TEST_F(Retention, TheKeepersAndAnyOneArchiverRebuildTheBooks) {
+    blueprint.settings.archivers = 2;
+    start();
+    trade(12s);
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    ASSERT_FALSE(read_whole(journal::journal_of_shard(0)));
+    restart(archiver, {});
+    ASSERT_TRUE(becomes_whole(archiver));
+    for (const auto& [left, lost] :
+         {std::pair(archiver, second_archiver), {second_archiver, archiver}}) {
+        world().kill(lost);
+        restart(left, cluster().disk(left).snapshot());
+        for (const Fault fault : {Fault::wipe, Fault::start}) {
+            for (std::uint32_t index = 0; index < 3; ++index)
+                cluster().apply(fault, {Role::ledger, index});
+        }
+        world().run_for(6s);
+        EXPECT_EQ(position(roomy), held);
+    }
+}
+
 TEST_F(Retention, CountsNoLongGapBetweenPacks) {
     start();
     trade(2s);
@@ -588,18 +630,6 @@ TEST_F(Archiving, BothArchiversMayBeReplacedEachOnceTheOtherSaysThatItIsWhole) {
     blueprint.archiver_sizes.pack_age_max = 60s;
     blueprint.archiver_sizes.pack_bytes = 32 << 20;
     start();
-    const auto is_whole = [&](NodeId node, std::uint8_t hurry = 0) {
-        const NodeId tool{Role::tool, 999};
-        archive::ArchiveView view;
-        world().on_send = [&](NodeId, NodeId to, Frame frame) {
-            if (to == tool) view = wire::decode<archive::ArchiveView>(frame.body).value_or(view);
-            return true;
-        };
-        world().host(tool).send(node, archive::ArchiveQuery{hurry});
-        world().run_for(5ms);
-        world().on_send = {};
-        return view.is_whole != 0;
-    };
     for (int step = 0; step < 6; ++step) {
         trade(500ms);
         for (const NodeId node : {archiver, second_archiver}) EXPECT_TRUE(is_whole(node, 1));
@@ -614,6 +644,40 @@ TEST_F(Archiving, BothArchiversMayBeReplacedEachOnceTheOtherSaysThatItIsWhole) {
         restart(node, cluster().disk(node).snapshot());
     }
     EXPECT_TRUE(read_whole(gateways_journal()));
+}
+
+TEST_F(Archiving, APackThatIsGoneOrDamagedIsCopiedFromTheOtherArchiver) {
+    blueprint.settings.archivers = 2;
+    blueprint.archiver_sizes.chapter_blocks = 8;
+    start();
+    trade(2s);
+    const JournalId ended = gateways_journal();
+    replace_gateway();
+    trade(4s);
+    world().run_for(2s);
+    NodeId harmed = archiver;
+    NodeId other = second_archiver;
+    for (std::size_t round = 0; round < 4; ++round) {
+        trade(3s);
+        world().kill(harmed);
+        auto files = cluster().disk(harmed).snapshot();
+        std::size_t place = round / 2;
+        for (const auto& [name, file] : cluster().disk(harmed).snapshot()) {
+            if (!archive::pack_number(name) || place++ % 3 != 0) continue;
+            files.at(name).written.at(8) ^= 1;
+            if (round % 2 == 0) files.erase(name);
+        }
+        restart(harmed, files);
+        // Damage shows only once it is read.
+        if (round % 2 != 0) world().run_for(20s);
+        ASSERT_TRUE(becomes_whole(harmed));
+        restart(other, {});
+        restart(harmed, cluster().disk(harmed).snapshot());
+        ASSERT_TRUE(becomes_whole(other));
+        for (const JournalId journal : {ended, gateways_journal(), journal::journal_of_shard(0)})
+            ASSERT_TRUE(read_whole(journal)) << round;
+        std::swap(harmed, other);
+    }
 }
 
 TEST_F(Archiving, KeepersWhoseDisksAreFullAreFreedByADrop) {

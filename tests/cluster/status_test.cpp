@@ -32,6 +32,8 @@ TEST(Status, ANodeWhoseDiskIsFullIsNotUp) {
 TEST(Status, NorIsAKeeperThatCannotSaveOrRefusesToCount) {
     journal::KeeperView keeper{.can_save = 1};
     EXPECT_EQ(state_of({}, &keeper, true), "up");
+    keeper.is_copying = 1;
+    EXPECT_EQ(state_of({}, &keeper, true), "not ready");
     keeper.awaited = {2};
     EXPECT_EQ(state_of({}, &keeper, true), "waits");
     keeper.can_save = 0;

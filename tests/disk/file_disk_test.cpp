@@ -50,10 +50,10 @@ TEST_F(RealDisk, AReserveIsHeldGivenUpAndTakenBack) {
     const auto held = [&] { return file_size(folder() / Reserve::file_name); };
     Reserve reserve(folder(), 3 * block_bytes);
     EXPECT_EQ(held(), 3 * block_bytes);
-    EXPECT_TRUE(reserve.release(2 * block_bytes));
+    EXPECT_TRUE(reserve.release(2 * block_bytes, journal::Lane::urgent));
     EXPECT_EQ(held(), block_bytes);
-    EXPECT_TRUE(reserve.release(2 * block_bytes));
-    EXPECT_FALSE(reserve.release(block_bytes));
+    EXPECT_TRUE(reserve.release(2 * block_bytes, journal::Lane::urgent));
+    EXPECT_FALSE(reserve.release(block_bytes, journal::Lane::urgent));
     reserve.refill();
     EXPECT_EQ(held(), 3 * block_bytes);
 }
@@ -159,6 +159,29 @@ TEST_F(RealDisk, AnExceededQuotaDrawsOnTheReserve) {
     syncs.fail_with(EDQUOT);
     run(request);
     EXPECT_EQ(file_size(folder() / Reserve::file_name), 0);
+}
+
+TEST_F(RealDisk, TheBulkLaneLeavesTheEndOfTheReserveWhichIsWholeAgainOnceThereIsRoom) {
+    disk.reset();
+    disk = open_file_disk(folder(), {}, 8 * block_bytes).value();
+    journal::DiskRequest request{journal::Lane::bulk, DiskAction::write, "a"};
+    request.data.resize(block_bytes);
+    run(request);
+    EXPECT_EQ(disk->room(), journal::Room::ample);
+    WatchedSyncs syncs;
+    syncs.fail_with(ENOSPC);
+    run(request);
+    EXPECT_EQ(file_size(folder() / Reserve::file_name), block_bytes);
+    EXPECT_EQ(disk->room(), journal::Room::reserve_half_spent);
+    run({.action = DiskAction::replenish});
+    EXPECT_EQ(disk->room(), journal::Room::ample);
+}
+
+TEST_F(RealDisk, ARemovedFileIsNotKeptOpen) {
+    write("a", 0, 1);
+    run({.action = DiskAction::remove, .file = "a"});
+    for (const auto& each : std::filesystem::directory_iterator("/proc/self/fd"))
+        EXPECT_THAT(read_symlink(each).string(), testing::Not(HasSubstr("node/a")));
 }
 
 TEST_F(RealDisk, TheLastSegmentIsSyncedAtTheStartWhateverTheClockSaid) {

@@ -2,7 +2,6 @@
 // times, and anything else may happen to anyone. Then all is healed, and the site must recover.
 //
 // HEADROOM_SEEDS=N and HEADROOM_FIRST_SEED=S choose the runs; HEADROOM_NARRATE=1 tells the story.
-#include <cstdlib>
 #include <set>
 
 #include "journal/site.h"
@@ -202,27 +201,12 @@ private:
     bool may_corrupt_ = false;
 };
 
-std::uint64_t setting(const char* name, std::uint64_t otherwise) {
-    const char* text = std::getenv(name);
-    return text == nullptr ? otherwise : std::strtoull(text, nullptr, 10);
-}
-
 TEST(JournalChaos, NothingSavedIsLostOrChangedAndProgressResumes) {
-    const std::uint64_t first = setting("HEADROOM_FIRST_SEED", 1);
-    const std::uint64_t end = first + setting("HEADROOM_SEEDS", 25);
-    for (std::uint64_t seed = first; seed < end && !HasFailure(); ++seed) {
-        SCOPED_TRACE(fmt::format("HEADROOM_FIRST_SEED={}", seed));
-        Chaos(seed, 3).run();
-    }
+    for_each_seed(25, [](std::uint64_t seed) { Chaos(seed, 3).run(); });
 }
 
 TEST(JournalChaos, FiveCopiesOutlastTwoLostDisks) {
-    const std::uint64_t first = setting("HEADROOM_FIRST_SEED", 1);
-    const std::uint64_t end = first + setting("HEADROOM_SEEDS", 8);
-    for (std::uint64_t seed = first; seed < end && !HasFailure(); ++seed) {
-        SCOPED_TRACE(fmt::format("HEADROOM_FIRST_SEED={}", seed));
-        Chaos(seed, 5).run();
-    }
+    for_each_seed(8, [](std::uint64_t seed) { Chaos(seed, 5).run(); });
 }
 
 }  // namespace

@@ -244,6 +244,7 @@ TEST_F(Keepers, DamageThatNobodyReadsIsRepairedBeforeTheNextDiskHasAny) {
 }
 
 TEST_F(Keepers, ScrubbingTakesLittleOfASlowDiskAndMendsWhatItCannotRead) {
+    site.clear_log();
     world.run_for(2s);
     site.load.running = false;
     site.disk(keeper(0)).set_latency(50ms);

@@ -6,6 +6,19 @@
 
 namespace headroom::journal {
 
+void for_each_seed(std::uint64_t count, const std::function<void(std::uint64_t)>& run) {
+    const auto setting = [](const char* name, std::uint64_t otherwise) -> std::uint64_t {
+        const char* text = std::getenv(name);
+        return text == nullptr ? otherwise : std::strtoull(text, nullptr, 10);
+    };
+    const std::uint64_t first = setting("HEADROOM_FIRST_SEED", 1);
+    const std::uint64_t end = first + setting("HEADROOM_SEEDS", count);
+    for (std::uint64_t seed = first; seed < end && !testing::Test::HasFailure(); ++seed) {
+        SCOPED_TRACE(fmt::format("HEADROOM_FIRST_SEED={}", seed));
+        run(seed);
+    }
+}
+
 Site::Site(std::uint64_t seed, const Topology& topology, KeeperSizes sizes)
     : settings{.topology = topology}, seed_(seed), sizes_(sizes), world(seed) {
     if (std::getenv("HEADROOM_NARRATE") != nullptr) world.narrate_to(stdout);

@@ -12,6 +12,9 @@ constexpr NodeId keeper(std::uint32_t index) { return {Role::keeper, index}; }
 constexpr NodeId ledger(std::uint32_t index) { return {Role::ledger, index}; }
 constexpr NodeId gateway(std::uint32_t index) { return {Role::gateway, index}; }
 
+// HEADROOM_SEEDS=N and HEADROOM_FIRST_SEED=S choose other seeds. It stops at a failure.
+void for_each_seed(std::uint64_t count, const std::function<void(std::uint64_t)>& run);
+
 class Site {
 public:
     Site(std::uint64_t seed, const Topology& topology, KeeperSizes sizes = {64 << 10, 256 << 10});
@@ -36,6 +39,7 @@ public:
     [[nodiscard]] bool has_three_copies(JournalId journal);
     [[nodiscard]] std::vector<JournalInfo> list();
     [[nodiscard]] bool logged(std::string_view part) const;
+    void clear_log() { log_.clear(); }
 
     // Runs a Reader, a Lister or the like on a new tool node.
     template <class Make>

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "archive/bases.h"
+#include "archive/mender.h"
 #include "archive/recalls.h"
 #include "archive/retention.h"
 #include "archive/scrubber.h"
@@ -56,6 +58,7 @@ public:
           shelves_(host, disk, settings.topology, sizes.chapter_blocks),
           recalls_(host, shelves_),
           retention_(host, disk, shelves_, sizes),
+          bases_(host, disk, settings, index),
           trimmer_(host, settings, index) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
@@ -66,6 +69,7 @@ public:
         if (host_.dispatch<journal::Recall>(frame, recall) ||
             host_.dispatch<ArchiveQuery>(frame, query) ||
             host_.dispatch<journal::Listing>(frame, listing) ||
+            bases_.on_message(now, from, frame) || mender_.on_message(now, from, frame) ||
             trimmer_.on_message(now, from, frame)) {
             return;
         }
@@ -78,10 +82,16 @@ public:
         loaded_ = retention_.load(now) && shelves_.load(now);
         if (!loaded_) return now + busy_tick;
         recalls_.on_tick(now);
-        retention_.on_tick(now, [this](JournalId shard) {
+        retention_.on_tick(now, [this](JournalId shard, Index last) {
             const auto source = sources_.find(shard);
-            return source == sources_.end() ? 0 : source->second.listed.dropped;
+            return source != sources_.end() && last <= source->second.listed.dropped &&
+                   bases_.cover(raw(shard), last);
         });
+        bases_.on_tick(now);
+        if (mender_.on_tick(now)) {
+            has_copies_ = true;
+            if (!oldest_unpacked_) oldest_unpacked_ = now;
+        }
         if (shelves_.finish_write(now)) note_safe(now);
         if (now >= list_at_) list(now);
         if (now >= trim_at_) trim(now);
@@ -91,7 +101,8 @@ public:
         const bool is_behind = std::any_of(sources_.begin(), sources_.end(), [](const auto& each) {
             return each.second.entries_behind() > 0;
         });
-        return std::min(is_behind ? now + busy_tick : list_at_, scrubber_.on_tick(now));
+        return std::min(is_behind || !shelves_.unreadable().empty() ? now + busy_tick : list_at_,
+                        scrubber_.on_tick(now));
     }
 
 private:
@@ -101,7 +112,7 @@ private:
         const auto found = sources_.find(recall.journal);
         const Source* source = found == sources_.end() ? nullptr : &found->second;
         const bool in_doubt = journal::is_shard(recall.journal) && recall.first > recall.dropped &&
-                              (source == nullptr || source->unchecked);
+                              (source == nullptr || source->unchecked || source->lacks_dropped());
         if (in_doubt || (source != nullptr && source->is_foreign)) {
             return recalls_.deny(from, std::move(recall));
         }
@@ -110,13 +121,23 @@ private:
 
     void on_query(Instant now, NodeId from, const ArchiveQuery& query) {
         if (query.hurry != 0) hurry_until_ = now + hurry_for;
-        ArchiveView view{.is_whole = has_listing_ && !has_copies_ && !writes_copies_};
+        ArchiveView view{.is_whole = has_listing_ && !has_copies_ && !writes_copies_ &&
+                                     shelves_.unreadable().empty()};
         for (const auto& [journal, source] : sources_) {
             view.safe.emplace_back(journal, trimmer_.safe(journal));
             view.entries_behind += source.entries_behind();
-            if (source.lacks_dropped()) view.is_whole = 0;
+            if (source.lacks_dropped() || !secure_base(source)) view.is_whole = 0;
         }
         host_.send(from, view);
+    }
+
+    // Whether this archive and the keepers suffice for a shard's books. If not, it sees to that.
+    bool secure_base(const Source& source) {
+        const JournalId journal = source.listed.journal;
+        if (!journal::is_shard(journal) || source.stopped) return true;
+        if (source.lacks_dropped() || has_copies_) return false;
+        return bases_.cover(raw(journal),
+                            shelves_.catalog(journal).last_missing(source.listed.dropped));
     }
 
     void list(Instant now) {
@@ -149,9 +170,11 @@ private:
         if (row.saved == 0 || !journal::Placement(settings_.topology, row.journal).valid()) {
             return false;
         }
-        const journal::Stamp last = shelves_.catalog(row.journal).last_before_gap(row.dropped);
-        const Index dealt_with = std::max(last.index, retention_.expired(row.journal));
-        if (row.is_spent() && dealt_with >= row.saved) return false;
+        // It begins at the first gap, which the other archiver may be able to fill.
+        const Index expired = retention_.expired(row.journal);
+        journal::Stamp last = shelves_.catalog(row.journal).last_before_gap(expired);
+        if (last.index < expired) last = {.index = expired};
+        if (row.is_spent() && last.index >= row.saved) return false;
         Source& source = sources_[row.journal];
         source.listed = row;
         source.in_pack = last.index;
@@ -159,10 +182,12 @@ private:
         return true;
     }
 
+    // An entry that has expired has no epoch.
     void resume(Source& source, journal::Stamp last) {
         source.taken = last.index;
-        if (last.index != 0) source.unchecked = last;
-        source.cursor.emplace(host_, settings_.topology, source.listed.journal, last.index,
+        if (last.epoch != 0) source.unchecked = last;
+        source.cursor.emplace(host_, settings_.topology, source.listed.journal,
+                              last.epoch != 0 ? last.index : last.index + 1,
                               journal::Archives{settings_.archivers, journal::OnLoss::skip});
     }
 
@@ -260,6 +285,7 @@ private:
         trimmer_.survey();
         for (auto at = sources_.begin(); at != sources_.end();) {
             const journal::ListedJournal& listed = at->second.listed;
+            secure_base(at->second);
             trimmer_.trim(now, listed, now < hurry_until_);
             const bool is_over = listed.is_spent() && trimmer_.safe(at->first) >= listed.saved;
             if (is_over) trimmer_.forget(at->first);
@@ -275,6 +301,8 @@ private:
     Recalls recalls_;
     Retention retention_;
     Scrubber scrubber_{shelves_};
+    Mender mender_{host_, settings_, shelves_};
+    Bases bases_;
     Trimmer trimmer_;
     std::map<JournalId, Source> sources_;
     JournalId served_last_{};

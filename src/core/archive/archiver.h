@@ -30,7 +30,8 @@ struct ArchiveView {
     // For each journal that the keepers still hold: all up to here is synced to this archive.
     std::vector<std::pair<journal::JournalId, std::uint64_t>> safe;
     std::uint64_t entries_behind = 0;  // Saved, and not yet read.
-    // All that the keepers have dropped, and that any archiver has, is on this one's disk.
+    // All that the keepers have dropped, and that any archiver has, is on this one's disk. So is
+    // a checkpoint of each shard that has lost its first entries.
     std::uint64_t is_whole = 0;
 };
 

@@ -168,6 +168,13 @@ journal::Stamp Catalog::last_before_gap(Index beyond) const {
     return {epoch_at(last), last};
 }
 
+Index Catalog::last_missing(Index last) const {
+    for (auto stretch = stretches_.rbegin(); stretch != stretches_.rend() && stretch->end > last;
+         ++stretch)
+        last = std::min(last, stretch->first - 1);
+    return last;
+}
+
 Epoch Catalog::epoch_at(Index index) const {
     const Stretch* stretch = stretch_from(index);
     if (stretch == nullptr || stretch->first > index) return 0;

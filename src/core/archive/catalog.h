@@ -45,6 +45,8 @@ public:
 
     // The last entry before the first gap that reaches beyond this one, or zeros.
     [[nodiscard]] journal::Stamp last_before_gap(Index beyond) const;
+    // The last entry up to this one that is not here, or zero.
+    [[nodiscard]] Index last_missing(Index last) const;
     // Zero unless the entry is here.
     [[nodiscard]] Epoch epoch_at(Index index) const;
     // These two give the first that has this entry or a later one. The second leaves out chapters.

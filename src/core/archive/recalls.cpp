@@ -75,7 +75,7 @@ bool Recalls::on_entries(Search& search) {
         entries.erase(entries.begin(),
                       entries.begin() + static_cast<std::ptrdiff_t>(search.next - block.first));
     } else {
-        shelves_.alert_unreadable(block.pack, *search.job);
+        shelves_.note_unreadable(search.recall.journal, block, *search.job);
     }
     // An answer would say that the entries are lost. Without one, the reader asks again.
     if (!search.job->worth_repeating()) answer(search, block.end(), std::move(entries));

@@ -49,15 +49,14 @@ bool Retention::expire(const Contents& contents, const Needless& needless) {
     for (const auto& [journal, share] : contents) {
         for (const Block& block : share.blocks) {
             if (shelves_.catalog(journal).epoch_at(block.end() - 1) != block.epoch) continue;
-            if (journal::is_shard(journal) && block.end() - 1 > needless(journal)) return false;
+            if (journal::is_shard(journal) && !needless(journal, block.end() - 1)) return false;
             firsts[journal] = std::max(firsts[journal], block.end());
         }
     }
     shelves_.forget_before(firsts);
     removal_.start({.action = DiskAction::remove, .file = shelves_.file_of(oldest_).name});
     for (const auto& [journal, first] : firsts) {
-        if (!shelves_.catalog(journal).empty()) continue;
-        expired_[journal] = first - 1;
+        expired_[journal] = std::max(expired_[journal], first - 1);
         has_news_ = true;
     }
     return true;

@@ -11,15 +11,15 @@ namespace headroom::archive {
 
 class Retention {
 public:
-    // Up to which entry of a shard's journal its ledgers have checkpoints.
-    using Needless = std::function<Index(JournalId)>;
+    // Whether a shard's books can be rebuilt without its entries up to this one.
+    using Needless = std::function<bool(JournalId, Index)>;
 
     Retention(Host& host, journal::Disk& disk, Shelves& shelves, const ArchiverSizes& sizes);
 
     // Nothing else may be called until this has returned true.
     bool load(Instant now);
     void on_tick(Instant now, const Needless& needless);
-    // For a journal of which nothing is left, its last entry. It must not be copied back from the
+    // The journal's last entry that has been deleted. It must not be copied back from the
     // other archiver, and then from this one to that, for ever.
     [[nodiscard]] Index expired(JournalId journal) const;
 

@@ -15,7 +15,7 @@ Instant Scrubber::on_tick(Instant now) {
     if (due_ == Instant{}) due_ = now + first_pass_after;
     if (!job_ && now >= due_) read_next(now);
     if (job_ && job_->done()) {
-        if (!is_sound()) shelves_.alert_unreadable(block_.pack, *job_);
+        if (!is_sound()) shelves_.note_unreadable(journal_, block_, *job_);
         job_.reset();
         due_ = now + std::max(pause_between_blocks, pause_per_reading_time * (now - asked_at_));
     }

@@ -70,10 +70,20 @@ bool Shelves::take_in(Instant now, std::optional<PackEnd>& end) {
     if (is_ours != true) return is_ours.has_value();
     for (auto& [journal, share] : end->contents) {
         for (Block& block : share.blocks) block.pack = static_cast<std::uint32_t>(packs_read_);
-        catalogs_[journal].add(share);
+        enter(journal, share);
         close_chapter(journal);
     }
     return true;
+}
+
+void Shelves::enter(JournalId journal, const Share& share) {
+    Catalog& catalog = catalogs_[journal];
+    catalog.add(share);
+    for (const Block& block : share.blocks) {
+        const Catalog::Stretch* around = catalog.stretch_from(block.first);
+        if (around != nullptr && around->chapter != 0)
+            later_copies_[{journal, block.first}] = block;
+    }
 }
 
 // All of the journal's blocks must be in packs that have their names.
@@ -128,6 +138,11 @@ Shelves::Found Shelves::find(Instant now, JournalId journal, Index next,
                 std::min({part->sift(next, sieve), stretch->end, std::max(next, whole.newest())});
         if (next == stretch->end) continue;
         Block block = part->block_from(next).value_or(Block{});
+        if (const auto copy = later_copies_.find({journal, block.first});
+            copy != later_copies_.end() && copy->second.epoch == block.epoch &&
+            copy->second.end() > next) {
+            block = copy->second;
+        }
         // A restore may have replaced the end of a chapter.
         if (stretch->chapter != 0)
             block.count = std::min<Index>(block.count, stretch->end - block.first);
@@ -137,7 +152,7 @@ Shelves::Found Shelves::find(Instant now, JournalId journal, Index next,
 
 void Shelves::add(JournalId journal, Draft& draft) {
     if (draft.empty()) return;
-    catalogs_[journal].add(open_.add(journal, draft));
+    enter(journal, open_.add(journal, draft));
     in_open_pack_.insert(journal);
 }
 
@@ -173,10 +188,14 @@ journal::Job Shelves::read(std::uint32_t pack, std::uint64_t offset, std::uint64
     return job;
 }
 
-void Shelves::alert_unreadable(std::uint32_t pack, const journal::DiskJob& read) {
-    if (!unreadable_.insert(pack).second) return;
+void Shelves::note_unreadable(JournalId journal, const Block& block, const journal::DiskJob& read) {
+    // It may have expired during the read.
+    if (catalog(journal).epoch_at(block.end() - 1) != block.epoch) return;
+    unreadable_[{journal, block.first}] = block;
+    if (!alerted_.insert(block.pack).second) return;
     host_.log(Severity::alert,
-              fmt::format("Can't read the archive; if it lasts, restore the pack from a backup: {}",
+              fmt::format("Can't read the archive; unless its entries are copied again, restore "
+                          "the pack from a backup: {}",
                           read.error.empty() ? read.file + " is damaged" : read.error));
 }
 

@@ -56,13 +56,21 @@ public:
     // For a pack that is in memory, the job is done at once.
     journal::Job read(std::uint32_t pack, std::uint64_t offset, std::uint64_t size,
                       bool shuns_cache = false);
-    // Once for each pack.
-    void alert_unreadable(std::uint32_t pack, const journal::DiskJob& read);
+
+    // By journal and first entry.
+    using Blocks = std::map<std::pair<JournalId, Index>, Block>;
+    // It alerts once for each pack.
+    void note_unreadable(JournalId journal, const Block& block, const journal::DiskJob& read);
+    [[nodiscard]] const Blocks& unreadable() const { return unreadable_; }
+    void dismiss_unreadable(JournalId journal, const Block& block) {
+        unreadable_.erase({journal, block.first});
+    }
 
 private:
     void on_listed();
     // False until it is known whose the pack is.
     bool take_in(Instant now, std::optional<PackEnd>& end);
+    void enter(JournalId journal, const Share& share);
     void close_chapter(JournalId journal);
     void remove_unused_chapters();
 
@@ -83,7 +91,9 @@ private:
     std::size_t packs_read_ = 0;
     Kinship kinship_;
     std::set<std::size_t> foreign_;
-    std::set<std::uint32_t> unreadable_;
+    std::set<std::uint32_t> alerted_;
+    Blocks unreadable_;
+    Blocks later_copies_;  // Of blocks that chapters list, as those are never changed.
 };
 
 }  // namespace headroom::archive

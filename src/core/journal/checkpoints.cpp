@@ -142,11 +142,13 @@ void Checkpoints::search() {
     if (stage_ == Stage::idle) stage_ = Stage::starting;
 }
 
-void Checkpoints::widen_search(const Topology& topology, std::uint32_t node) {
+void Checkpoints::widen_search(const Settings& settings, NodeId self) {
     peers_.clear();
-    for (std::uint32_t peer = 0; peer < topology.ledgers; ++peer) {
-        if (peer != node) peers_.push_back({Role::ledger, peer});
-    }
+    for (std::uint32_t peer = 0; peer < settings.topology.ledgers; ++peer)
+        peers_.push_back({Role::ledger, peer});
+    for (std::uint32_t peer = 0; peer < settings.archivers; ++peer)
+        peers_.push_back({Role::archiver, peer});
+    std::erase(peers_, self);
 }
 
 void Checkpoints::on_tick(Instant now) {

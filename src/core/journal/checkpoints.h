@@ -23,13 +23,15 @@ public:
 
     // Looks for a newer checkpoint on the peers. A new object is already doing so.
     void search();
-    // From now on it asks every ledger, as one may have had the shard before more were added.
-    void widen_search(const Topology& topology, std::uint32_t node);
+    // From now on it asks every archiver, and every ledger, as one may have had the shard before
+    // more were added.
+    void widen_search(const Settings& settings, NodeId self);
     [[nodiscard]] bool searching() const { return stage_ != Stage::idle; }
 
     [[nodiscard]] Index index() const { return index_; }
     [[nodiscard]] Bytes state() const;  // Empty if there is no checkpoint.
 
+    [[nodiscard]] bool saving() const { return job_ != nullptr; }
     [[nodiscard]] Index on_disk() const { return on_disk_; }
     // When the last one was read from the disk or written to it, or failed to be.
     [[nodiscard]] Instant saved_at() const { return saved_at_; }

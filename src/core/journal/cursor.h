@@ -43,6 +43,8 @@ public:
     [[nodiscard]] bool is_stranded() const {
         return ready_.empty() && recaller_.end_of_loss(wanted_).has_value();
     }
+    // One archiver lacks the entry that it waits for, though another may have it.
+    [[nodiscard]] bool is_denied() const { return ready_.empty() && recaller_.is_denied(wanted_); }
 
     // Besides the entries that a keeper knows to be saved, takes those of this lineage.
     void accept(Lineage lineage);

@@ -25,14 +25,18 @@ inline constexpr std::size_t lane_count = 4;
 
 // A change is durable, with the file's name, once its job has finished without an error.
 enum class DiskAction : std::uint8_t {
-    write,    // Puts `data` at `offset`, both in whole blocks. Creates the file if need be.
-    reserve,  // Creates a file of `size` zeros, so that writes into it sync faster.
-    replace,  // Makes `data` the whole file. A power cut leaves the old file or the new one.
-    remove,   // A missing file is no error.
-    read,     // Fills `data` with `size` bytes from `offset`, or fewer if the file ends.
-    gather,   // Fills `data` with the bytes of all `ranges`, with zeros for any past the end.
-    list,     // Fills `files`, sorted by name.
+    write,      // Puts `data` at `offset`, both in whole blocks. Creates the file if need be.
+    reserve,    // Creates a file of `size` zeros, so that writes into it sync faster.
+    replace,    // Makes `data` the whole file. A power cut leaves the old file or the new one.
+    remove,     // A missing file is no error.
+    read,       // Fills `data` with `size` bytes from `offset`, or fewer if the file ends.
+    gather,     // Fills `data` with the bytes of all `ranges`, with zeros for any past the end.
+    list,       // Fills `files`, sorted by name.
+    replenish,  // Makes the reserve whole, if the disk has room again.
 };
+
+// A keeper's disk holds some room back, on which writes draw once the rest is full.
+enum class Room : std::uint8_t { ample, on_reserve, reserve_half_spent };
 
 struct Range {
     std::uint32_t offset = 0;
@@ -83,6 +87,7 @@ public:
     virtual ~Disk() = default;
     // Never blocks.
     virtual Job start(DiskRequest request) = 0;
+    [[nodiscard]] virtual Room room() const { return Room::ample; }
     [[nodiscard]] virtual Owner owner() const { return {}; }
     [[nodiscard]] std::uint64_t cluster() const { return owner().cluster; }
     // Whether a file that names this cluster, or with zero none, may be used here.

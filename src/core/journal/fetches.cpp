@@ -39,7 +39,7 @@ void Fetches::on_fetch(NodeId from, const Fetch& fetch) {
     Fetched reply{.client = fetch.client, .journal = fetch.journal, .first = fetch.first};
     if (const Copy* copy = store_.find(fetch.journal)) reply.state = copy->state;
     const auto run = locate(fetch);
-    if (!run) return host_.send(from, reply);
+    if (!run) return answer_(from, reply);
 
     const Log& log = store_.log(run->log);
     if (const SegmentImage* image = log.image(run->segment)) {
@@ -49,7 +49,7 @@ void Fetches::on_fetch(NodeId from, const Fetch& fetch) {
             const Bytes record = Bytes(image->bytes).subspan(place.offset, place.size);
             reply.entries.emplace_back(record.begin() + sizeof(RecordHeader), record.end());
         }
-        return host_.send(from, reply);
+        return answer_(from, reply);
     }
 
     // Askers repeat themselves when the disk is slow, which must not make it slower.
@@ -78,7 +78,7 @@ void Fetches::on_tick(Instant now) {
     } else if (gather_records(reading)) {
         return;
     }
-    host_.send(reading.from, reading.reply);
+    answer_(reading.from, reading.reply);
     readings_.pop_front();
     if (!readings_.empty()) read_table(readings_.front());
 }
@@ -129,6 +129,12 @@ void Fetches::take_records(Reading& reading) {
     }
 }
 
+bool Fetches::is_outdated(const Reading& reading, Index first) const {
+    const auto run =
+        store_.find(reading.reply.journal)->runs.find({reading.run.first.epoch, first});
+    return !run || run->log != reading.run.log || run->segment != reading.run.segment;
+}
+
 void Fetches::report_failure(Instant now, const Reading& reading) {
     store_.set_aside(now, store_.copy(reading.reply.journal), reading.run.first, reading.run.count);
     if (now < alert_after_) return;
@@ -141,7 +147,7 @@ void Fetches::report_failure(Instant now, const Reading& reading) {
 void Fetches::report_damage(const Reading& reading, Index first, std::uint32_t count) {
     const DiskJob& job = *reading.job;
     Copy& copy = store_.copy(reading.reply.journal);
-    if (first <= copy.state.dropped) return;
+    if (is_outdated(reading, first)) return;
     store_.forget(copy, {reading.run.first.epoch, first}, count);
     host_.log(Severity::alert,
               fmt::format("Entries {} to {} of journal {:x} must come from another copy: {}", first,

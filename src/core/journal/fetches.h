@@ -2,6 +2,7 @@
 // the segment's table and then of the records.
 #pragma once
 
+#include <functional>
 #include <list>
 
 #include "journal/messages.h"
@@ -11,7 +12,10 @@ namespace headroom::journal {
 
 class Fetches {
 public:
-    Fetches(Host& host, Disk& disk, Store& store) : host_(host), disk_(disk), store_(store) {}
+    using Answer = std::function<void(NodeId asker, const Fetched& reply)>;
+
+    Fetches(Host& host, Disk& disk, Store& store, Answer answer)
+        : host_(host), disk_(disk), store_(store), answer_(std::move(answer)) {}
 
     void on_fetch(NodeId from, const Fetch& fetch);
     void on_tick(Instant now);
@@ -30,12 +34,15 @@ private:
     void read_table(Reading& reading);
     bool gather_records(Reading& reading);
     void take_records(Reading& reading);
+    // Its entries have been dropped or moved meanwhile, so its segment may be gone.
+    [[nodiscard]] bool is_outdated(const Reading& reading, Index first) const;
     void report_failure(Instant now, const Reading& reading);
     void report_damage(const Reading& reading, Index first, std::uint32_t count);
 
     Host& host_;
     Disk& disk_;
     Store& store_;
+    Answer answer_;
     std::list<Reading> readings_;
     Instant alert_after_;
 };

@@ -4,9 +4,11 @@
 
 #include <utility>
 
+#include "journal/compactor.h"
 #include "journal/fetches.h"
 #include "journal/keeper_view.h"
 #include "journal/loader.h"
+#include "journal/rationing.h"
 #include "journal/repair.h"
 #include "journal/scrubber.h"
 #include "journal/tenure.h"
@@ -58,7 +60,10 @@ public:
           claim_(host, disk),
           store_(host, disk, sizes),
           loader_(std::in_place, host, disk, store_, [this](JournalId id) { return holds(id); }),
-          fetches_(host, disk, store_),
+          fetches_(host, disk, store_,
+                   [&host](NodeId to, const Fetched& reply) { host.send(to, reply); }),
+          rationing_(host, disk),
+          compactor_(host, disk, store_),
           scrubber_(host, disk, store_),
           peers_(host, store_, topology_, index),
           repair_(host, store_, peers_, topology_, [this](Instant now, JournalId journal) {
@@ -125,9 +130,11 @@ public:
         if (claim_.busy()) claim_.finish(now);
         for (const Copy* copy : store_.on_tick(now)) on_synced(now, *copy);
         fetches_.on_tick(now);
+        rationing_.on_tick(now);
+        compactor_.on_tick(now);
         scrubber_.on_tick(now);
         peers_.on_tick(now);
-        const Instant next_repair = repair_.on_tick(now);
+        const Instant next_repair = repair_.on_tick(now, !rationing_.is_in_force());
         acknowledge_some();
         return owed_.empty() ? next_repair : now;
     }
@@ -185,7 +192,8 @@ private:
         users.writer = writer;
         if (header.deaf == 0) users.heard_at = now;
         if (!follows_on(now, from, header, copy) || !peers_.may_acknowledge(header.journal) ||
-            store_.backlogged(home_log(header.journal))) {
+            store_.backlogged(home_log(header.journal)) ||
+            !rationing_.admits(header.journal, header.epoch)) {
             // The writer learns of the gap once this keeper can take entries again.
             if (append.entries.empty()) acknowledge(writer, copy);
             return;
@@ -279,8 +287,10 @@ private:
         const Result<> taken = query.vouches == 0 ? Result<>{}
                                : is_unproven_     ? failure("its folder names no cluster")
                                                   : peers_.vouch(now);
-        host_.send(from, KeeperView{is_sure, store_.can_save(), peers_.losses().describe(),
-                                    peers_.awaited(), taken ? "" : taken.error()});
+        const bool can_save = store_.can_save() && !rationing_.is_in_force();
+        const bool is_copying = loader_ || is_unproven_ || !repair_.is_whole();
+        host_.send(from, KeeperView{is_sure, can_save, peers_.losses().describe(), peers_.awaited(),
+                                    taken ? "" : taken.error(), is_copying});
     }
 
     void on_list(NodeId from, const List& list) {
@@ -321,6 +331,8 @@ private:
     Store store_;
     std::optional<Loader> loader_;
     Fetches fetches_;
+    Rationing rationing_;
+    Compactor compactor_;
     Scrubber scrubber_;
     Peers peers_;
     Repair repair_;

@@ -66,9 +66,10 @@ std::optional<std::uint32_t> Log::segment_number(const std::string& file) const 
 }
 
 void Log::add_summarized(std::uint32_t number, const SegmentSummary& summary) {
-    auto& offsets = table_offsets_[number];
-    offsets.reserve(summary.rows.size());
-    for (const auto& row : summary.rows) offsets.emplace_back(row.journal, row.table_offset);
+    auto& tables = tables_[number];
+    tables.reserve(summary.rows.size());
+    for (const auto& row : summary.rows)
+        tables.push_back({row.journal, row.table_offset, row.bytes});
 }
 
 void Log::add_scanned(SegmentImage image, States states) {
@@ -89,6 +90,7 @@ std::optional<Run> Log::append(const RecordHeader& header, Bytes payload) {
     const std::size_t offset = open_.bytes.size();
     put_record(open_.bytes, header, payload);
     INVARIANT(open_.bytes.size() <= std::numeric_limits<std::uint32_t>::max());
+    appended_ += open_.bytes.size() - offset;
     return open_.note(header, {static_cast<std::uint32_t>(offset),
                                static_cast<std::uint32_t>(open_.bytes.size() - offset)});
 }
@@ -221,10 +223,10 @@ void Log::summarize(Instant now, Closed& closed) {
 
 std::set<JournalId> Log::retire_segments(const std::set<std::uint32_t>& needed) {
     std::set<JournalId> journals;
-    std::erase_if(table_offsets_, [&](const auto& segment) {
-        const auto& [number, offsets] = segment;
+    std::erase_if(tables_, [&](const auto& segment) {
+        const auto& [number, tables] = segment;
         if (needed.contains(number)) return false;
-        for (const auto& [journal, offset] : offsets) journals.insert(journal);
+        for (const Table& table : tables) journals.insert(table.journal);
         retired_.push_back(number);
         return true;
     });
@@ -232,8 +234,8 @@ std::set<JournalId> Log::retire_segments(const std::set<std::uint32_t>& needed) 
 }
 
 std::optional<std::uint32_t> Log::first_summarized_from(std::uint32_t number) const {
-    const auto found = table_offsets_.lower_bound(number);
-    return found == table_offsets_.end() ? std::nullopt : std::optional(found->first);
+    const auto found = tables_.lower_bound(number);
+    return found == tables_.end() ? std::nullopt : std::optional(found->first);
 }
 
 const SegmentImage* Log::image(std::uint32_t number) const {
@@ -245,11 +247,23 @@ const SegmentImage* Log::image(std::uint32_t number) const {
 }
 
 std::uint64_t Log::table_offset(std::uint32_t number, JournalId journal) const {
-    const auto& offsets = table_offsets_.at(number);
-    const auto found = std::lower_bound(offsets.begin(), offsets.end(),
-                                        std::pair<JournalId, std::uint64_t>{journal, 0});
-    INVARIANT(found != offsets.end());
-    return found->second;
+    const auto& tables = tables_.at(number);
+    const auto found = std::ranges::lower_bound(tables, journal, {}, &Table::journal);
+    INVARIANT(found != tables.end());
+    return found->offset;
+}
+
+std::optional<double> Log::share_of(std::uint32_t number,
+                                    const std::set<JournalId>& journals) const {
+    const auto tables = tables_.find(number);
+    if (tables == tables_.end()) return std::nullopt;
+    std::uint64_t theirs = 0;
+    std::uint64_t all = 1;
+    for (const Table& table : tables->second) {
+        all += table.record_bytes;
+        if (journals.contains(table.journal)) theirs += table.record_bytes;
+    }
+    return static_cast<double>(theirs) / static_cast<double>(all);
 }
 
 }  // namespace headroom::journal

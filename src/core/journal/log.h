@@ -54,6 +54,9 @@ public:
 
     std::optional<Run> append(const RecordHeader& header, Bytes payload);
     [[nodiscard]] std::uint64_t backlog() const { return writing_bytes_ + unwritten(); }
+    // These two count the bytes since the start.
+    [[nodiscard]] std::uint64_t appended() const { return appended_; }
+    [[nodiscard]] std::uint64_t durable() const { return appended_ - backlog(); }
     [[nodiscard]] const SegmentImage& open_segment() const { return open_; }
 
     [[nodiscard]] bool can_write() const { return !write_.busy() && unwritten() > 0; }
@@ -78,8 +81,16 @@ public:
     // Null unless the segment is in memory.
     [[nodiscard]] const SegmentImage* image(std::uint32_t number) const;
     [[nodiscard]] std::uint64_t table_offset(std::uint32_t number, JournalId journal) const;
+    // Of a summarized segment's bytes, the part that these journals' records take.
+    [[nodiscard]] std::optional<double> share_of(std::uint32_t number,
+                                                 const std::set<JournalId>& journals) const;
 
 private:
+    struct Table {
+        JournalId journal{};
+        std::uint64_t offset = 0;
+        std::uint64_t record_bytes = 0;
+    };
     enum class Stage : std::uint8_t { syncing, synced, writing_tables, summarizing, summarized };
     struct Closed {
         SegmentImage image;
@@ -98,6 +109,7 @@ private:
     std::uint32_t id_;
     KeeperSizes sizes_;
     SegmentImage open_;
+    std::uint64_t appended_ = 0;
     std::uint64_t written_ = 0;
     std::uint64_t writing_bytes_ = 0;
     std::uint64_t blocks_end_ = 0;  // The file has had data or zeros written up to here.
@@ -112,7 +124,7 @@ private:
     std::vector<std::uint32_t> retired_;
     std::vector<std::uint32_t> removed_after_write_;
     std::set<std::uint32_t> emptied_;
-    std::map<std::uint32_t, std::vector<std::pair<JournalId, std::uint64_t>>> table_offsets_;
+    std::map<std::uint32_t, std::vector<Table>> tables_;  // Of the summarized segments.
 };
 
 // Grants wait for the ledger's entries, so those have a log and a sync of their own.

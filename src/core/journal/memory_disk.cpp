@@ -138,6 +138,8 @@ void MemoryDisk::perform(DiskJob& job) {
         case DiskAction::list:
             for (const auto& [name, file] : files_) job.files.push_back({name, file.size});
             return;
+        case DiskAction::replenish:
+            return;
         case DiskAction::read:
         case DiskAction::gather:
             break;

@@ -42,6 +42,8 @@ public:
     void restore_speed();
     // While it is full, changes that need room fail, and a write may leave a part behind.
     void set_full(bool full) { full_ = full; }
+    void set_room(Room room) { room_ = room; }
+    [[nodiscard]] Room room() const override { return room_; }
     // Each job for which this is true fails, as in a passing fault, and harms nothing.
     void fail_when(std::function<bool(const DiskRequest&)> fails) { fails_ = std::move(fails); }
     void set_cluster(std::uint64_t cluster, bool predates_ids = true) {
@@ -79,6 +81,7 @@ private:
     std::uint32_t operations_per_s_ = 0;
     Instant idle_at_;  // Under the cap.
     bool full_ = false;
+    Room room_ = Room::ample;
     std::function<bool(const DiskRequest&)> fails_;
     Owner owner_;
 };

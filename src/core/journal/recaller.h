@@ -21,6 +21,7 @@ public:
     void ask(Instant now, Index wanted);
     // True if the reply takes the cursor further.
     bool on_reply(Instant now, NodeId from, Index wanted, const Recalled& reply);
+    [[nodiscard]] bool is_denied(Index wanted) const { return asked_ == wanted && denials_.any(); }
     // If the entry is dropped and every archiver has denied it since: the next that anyone may
     // have.
     [[nodiscard]] std::optional<Index> end_of_loss(Index wanted) const;

@@ -28,7 +28,7 @@ enum class RecordKind : std::uint8_t {
     seen = 9,         // A saved entry that a ledger knows of, alone in its file.
     kept_kills = 10,  // Those that a ledger keeps until they can be saved, alone in their file.
     chapter = 11,     // A part of an archiver's index, alone in its file.
-    expired = 12,     // The journals that an archiver has deleted, alone in their file.
+    expired = 12,     // How far an archiver has deleted each journal, alone in its file.
 };
 
 struct RecordHeader {

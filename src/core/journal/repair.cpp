@@ -26,21 +26,44 @@ Repair::Repair(Host& host, Store& store, Peers& peers, const Topology& topology,
       tail_client_(host.random()),
       hole_client_(host.random()) {}
 
-Instant Repair::on_tick(Instant now) {
+Instant Repair::on_tick(Instant now, bool may_fill_holes) {
     if (now >= tails_at_) {
         tails_at_ = now + scan_interval;
         for (auto& [journal, copy] : store_.copies()) ask_for_tail(now, copy);
+        if (owes_word_ && is_whole()) {
+            owes_word_ = false;
+            host_.log(Severity::info,
+                      fmt::format("Every copy is whole again, after taking {} bytes "
+                                  "from other keepers",
+                                  std::exchange(filled_bytes_, 0)));
+        }
     }
     if (now >= holes_at_) {
         holes_at_ = now + scan_interval;
         // Filling gives way to live traffic on a busy disk, but stops only for a stuck one.
         const bool busy = store_.log(bulk_log).backlog() >= busy_backlog_bytes;
-        if (!busy || (now >= busy_holes_at_ && !store_.backlogged(bulk_log))) {
+        if (may_fill_holes && (!busy || (now >= busy_holes_at_ && !store_.backlogged(bulk_log)))) {
             busy_holes_at_ = now + busy_scan_interval;
             ask_for_holes(now);
         }
     }
     return std::min(tails_at_, holes_at_);
+}
+
+// An empty copy has no hole, so its end is compared too. The peers' present ends would not do, as
+// a copy of a busy journal may never reach those.
+bool Repair::is_level(const Copy& copy) {
+    return peers_.may_vote(copy.journal) && !find_hole(copy, copy.whole + 1);
+}
+
+bool Repair::is_whole() {
+    const auto level = [this](const auto& each) { return is_level(each.second); };
+    if (!peers_.awaited().empty() || !std::ranges::all_of(store_.copies(), level)) {
+        level_since_.reset();
+        return false;
+    }
+    if (!level_since_) level_since_ = store_.mark();
+    return store_.has_synced(*level_since_);
 }
 
 // All journals start with the same peer, so that only one disk is slowed and the quorum hides it.
@@ -92,7 +115,6 @@ void Repair::ask_for_holes(Instant now) {
     auto& copies = store_.copies();
     auto at = copies.upper_bound(last_filled_);
     std::size_t asked = 0;
-    bool whole = true;
     for (std::size_t step = 0; step < copies.size() && asked < fills_per_scan; ++step, ++at) {
         if (at == copies.end()) at = copies.begin();
         Copy& copy = at->second;
@@ -100,13 +122,6 @@ void Repair::ask_for_holes(Instant now) {
             last_filled_ = copy.journal;
             ++asked;
         }
-        whole = whole && copy.whole == copy.state.lineage.last;
-    }
-    if (whole && filled_bytes_ > 0) {
-        host_.log(Severity::info, fmt::format("Every copy is whole again, after taking {} bytes "
-                                              "from other keepers",
-                                              filled_bytes_));
-        filled_bytes_ = 0;
     }
 }
 
@@ -170,7 +185,10 @@ void Repair::take_fill(Instant now, Copy& copy, const Fetched& reply) {
     filled_bytes_ += bytes;
     paid_until_ =
         std::max(paid_until_, now) + static_cast<std::int64_t>(bytes) * fill_time_per_byte;
-    if (bytes > 0) holes_at_ = paid_until_;
+    if (bytes == 0) return;
+    holes_at_ = paid_until_;
+    level_since_.reset();
+    owes_word_ = true;
 }
 
 }  // namespace headroom::journal

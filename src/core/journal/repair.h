@@ -3,6 +3,8 @@
 // A copy that ends too soon skips to the peer's last saved entry and takes the few after it, so it
 // counts again within a round trip however much it has missed. The holes are then filled at a
 // gentle pace, all journals in turn, which reads each of the peer's segments about once.
+//
+// So a keeper counts long before it is whole, and only a whole one makes another's disk needless.
 #pragma once
 
 #include <functional>
@@ -20,7 +22,9 @@ public:
 
     void on_fetched(Instant now, NodeId from, Fetched& reply);
     // Returns when it next has something to do.
-    Instant on_tick(Instant now);
+    Instant on_tick(Instant now, bool may_fill_holes);
+    // Every copy is on the disk, with no hole, as far as its peers had it when this keeper started.
+    bool is_whole();
 
 private:
     struct Errand {
@@ -35,6 +39,7 @@ private:
         Errand hole;
     };
 
+    bool is_level(const Copy& copy);
     void ask_for_tail(Instant now, Copy& copy);
     bool ask_for_hole(Instant now, Copy& copy);
     void ask_for_holes(Instant now);
@@ -57,6 +62,8 @@ private:
     Instant busy_holes_at_;
     Instant paid_until_;  // When the bytes filled so far would have arrived at the gentle pace.
     std::uint64_t filled_bytes_ = 0;
+    std::optional<Store::Mark> level_since_;
+    bool owes_word_ = true;  // The log has yet to say that it is whole.
 };
 
 }  // namespace headroom::journal

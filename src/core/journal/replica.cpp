@@ -171,11 +171,13 @@ private:
     }
 
     void watch_for_loss(Instant now) {
-        if (!cursor_->is_stranded()) return stranded_.end();
-        if (stranded_.begins_to_last(now)) {
+        if (!cursor_->is_stranded()) {
+            stranded_.end();
+            if (!cursor_->is_denied()) return;
+        } else if (stranded_.begins_to_last(now)) {
             host_.log(
                 Severity::alert,
-                fmt::format("Shard {} needs entry {}, which is in no archive, and no ledger has "
+                fmt::format("Shard {} needs entry {}, which is in no archive, and no node has "
                             "a later checkpoint: put the old packs back, and restart the archivers",
                             raw(journal_), applied_ + 1));
             if (checkpoints_.has_unnamed()) {
@@ -187,7 +189,7 @@ private:
         }
         if (now < wide_search_at_) return;
         wide_search_at_ = now + stranded_search_interval;
-        checkpoints_.widen_search(settings_.topology, node_);
+        checkpoints_.widen_search(settings_, {Role::ledger, node_});
         checkpoints_.search();
     }
 

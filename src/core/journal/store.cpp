@@ -49,6 +49,15 @@ bool Store::backlogged(std::uint32_t log) const {
     return logs_[log].backlog() >= sizes_.backlog_bytes;
 }
 
+Store::Mark Store::mark() const {
+    return {logs_[ledger_log].appended(), logs_[bulk_log].appended()};
+}
+
+bool Store::has_synced(const Mark& mark) const {
+    return logs_[ledger_log].durable() >= mark[ledger_log] &&
+           logs_[bulk_log].durable() >= mark[bulk_log];
+}
+
 void Store::promise(Copy& copy, Epoch epoch) {
     if (epoch <= copy.state.promised) return;
     copy.state.promised = epoch;
@@ -170,8 +179,13 @@ void Store::drop(Copy& copy, Index last) {
     put_state(copy);
 }
 
+void Store::spare_segment(std::optional<std::uint32_t> number) {
+    if (std::exchange(spared_, number)) dropped_ = true;
+}
+
 void Store::retire_segments(std::uint32_t id) {
     std::set<std::uint32_t> needed;
+    if (spared_ && id == bulk_log) needed.insert(*spared_);
     for (const auto& [journal, copy] : copies_) {
         for (const Runs* runs : {&copy.runs, &copy.unreadable}) {
             for (const Run& run : runs->all()) {

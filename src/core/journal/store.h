@@ -57,6 +57,9 @@ enum class Merged : std::uint8_t {
 
 class Store {
 public:
+    // A moment in both logs.
+    using Mark = std::array<std::uint64_t, log_count>;
+
     Store(Host& host, Disk& disk, KeeperSizes sizes);
 
     Copy& copy(JournalId journal);  // An empty one, if the journal is new here.
@@ -68,6 +71,9 @@ public:
     [[nodiscard]] std::uint64_t tails_lost() const { return tails_lost_; }
     [[nodiscard]] bool can_save() const { return std::ranges::none_of(logs_, &Log::is_failing); }
     [[nodiscard]] bool backlogged(std::uint32_t log) const;
+    [[nodiscard]] Mark mark() const;
+    // All that was stored before the mark is on the disk.
+    [[nodiscard]] bool has_synced(const Mark& mark) const;
 
     void promise(Copy& copy, Epoch epoch);
     void mark_saved(Copy& copy, Index saved);
@@ -86,6 +92,8 @@ public:
 
     // Gives up the saved entries up to `last`, and any segment that this leaves unused.
     void drop(Copy& copy, Index last);
+    // This segment of the bulk log stays, used or not, until the next call.
+    void spare_segment(std::optional<std::uint32_t> number);
 
     // Tends the logs, and returns the copies of which more has just become durable.
     const std::vector<Copy*>& on_tick(Instant now);
@@ -118,6 +126,7 @@ private:
     std::uint64_t changes_ = 1;
     std::uint64_t tails_lost_ = 0;
     bool dropped_ = false;
+    std::optional<std::uint32_t> spared_;
     Instant take_back_at_ = Instant::max();
 };
 

@@ -132,7 +132,8 @@ bool is_part_of_role(NodeId holder, NodeId to, Frame frame) {
             return is_any<Sounding, journal::Appended, journal::Vote, journal::Fetched,
                           journal::Survey, journal::Report, journal::Listing>(frame);
         case Role::archiver:
-            return is_any<journal::Recalled, journal::CheckpointQuery>(frame) ||
+            return is_any<journal::Recalled, journal::CheckpointQuery, journal::CheckpointPart>(
+                       frame) ||
                    (to.role == Role::archiver && is_in(Range::journals, frame));
         case Role::risk:
             return is_in(Range::risk, frame);

@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "cluster/keepers.h"
 #include "cluster/probes.h"
 #include "cluster/setups.h"
 #include "directory/etcd.h"
@@ -120,23 +121,26 @@ private:
     // Whether each keeper but that one counts, and has all that any had saved a moment before.
     Result<> check_keepers(std::optional<NodeId> but) {
         std::vector<NodeId> keepers = file_.nodes(Role::keeper);
-        const auto list = [&] {
-            return client_.ask_each<journal::Listing>(keepers, journal::List{.with_spent = 0},
-                                                      look_timeout);
+        const auto list = [&](bool with_spent) {
+            return client_.ask_each<journal::Listing>(
+                keepers, journal::List{.with_spent = with_spent}, look_timeout);
         };
         std::map<journal::JournalId, journal::Index> saved;
-        for (const auto& [keeper, listing] : list()) {
+        for (const auto& [keeper, listing] : list(false)) {
             for (const journal::ListedJournal& row : listing.journals) {
-                if (row.sealed == 0) saved[row.journal] = std::max(saved[row.journal], row.saved);
+                saved[row.journal] = std::max(saved[row.journal], row.saved);
             }
         }
         std::erase(keepers, but);
         std::this_thread::sleep_for(keeper_lag_max);
-        auto listings = list();
+        auto listings = list(true);
+        const auto views = ask_keepers(client_, file_);
         for (const NodeId keeper : keepers) {
             const journal::Listing& listing = listings[keeper];
             if (listing.caught_up == 0)
                 return failure("{} is down, or does not count yet", node_name(keeper));
+            if (!views.contains(keeper) || views.at(keeper).is_copying != 0)
+                return failure("{} is still copying records", node_name(keeper));
             std::map<journal::JournalId, journal::Index> held;
             for (const journal::ListedJournal& row : listing.journals) held[row.journal] = row.last;
             for (const auto& [id, last] : saved) {

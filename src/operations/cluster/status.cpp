@@ -68,11 +68,11 @@ bool has_whole_archive(runtime::Client& client, NodeId archiver) {
     return false;
 }
 
-// One that has just started needs a moment to hear from its peers.
+// One that has just started needs a moment to hear from its peers, and to catch up.
 std::map<NodeId, journal::KeeperView> settled_keepers(runtime::Client& client,
                                                       const config::ClusterFile& file) {
-    const auto waits = [](const auto& each) { return !each.second.awaited.empty(); };
-    for (const Instant deadline = runtime::now() + patience;;) {
+    const auto waits = [](const auto& each) { return each.second.is_copying != 0; };
+    for (const Instant deadline = runtime::now() + 2 * patience;;) {
         auto views = ask_keepers(client, file);
         if (std::ranges::none_of(views, waits) || runtime::now() >= deadline) return views;
         std::this_thread::sleep_for(50ms);
@@ -142,6 +142,8 @@ std::vector<Incarnation> add_nodes(Status& status, runtime::Client& client,
         if (keeper != keepers.end() && !keeper->second.awaited.empty()) {
             detail += fmt::format(", counts once it hears keeper:{}, or after `headroom vouch`",
                                   fmt::join(keeper->second.awaited, " and keeper:"));
+        } else if (keeper != keepers.end() && keeper->second.is_copying != 0) {
+            detail += ", lacks records that only other keepers may have";
         }
         const bool is_ready = !is_copying && (!is_gateway || views[node].ready != 0);
         add_row(status, node_name(node), address,
@@ -230,6 +232,7 @@ std::string_view state_of(const runtime::Pong& pong, const journal::KeeperView* 
         return "disk full";
     if (keeper != nullptr && keeper->can_save == 0) return "can't save";
     if (keeper != nullptr && !keeper->awaited.empty()) return "waits";
+    if (keeper != nullptr && keeper->is_copying != 0) return "not ready";
     return is_ready ? "up" : "not ready";
 }
 

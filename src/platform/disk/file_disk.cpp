@@ -100,6 +100,7 @@ public:
     }
 
     [[nodiscard]] int wake_descriptor() const override { return wake_.get(); }
+    [[nodiscard]] journal::Room room() const override { return reserve_.room(); }
     [[nodiscard]] journal::Owner owner() const override { return owner_; }
     [[nodiscard]] bool is_displaced() const override {
         return std::ranges::any_of(workers_,

@@ -153,6 +153,9 @@ Result<> Files::act(DiskJob& job) {
             return read(job);
         case DiskAction::gather:
             return gather(job);
+        case DiskAction::replenish:
+            reserve_.refill();
+            return {};
         case DiskAction::list:
             break;
     }
@@ -168,13 +171,15 @@ Result<> Files::write(const DiskJob& job) {
         written_name_ = job.file;
     }
     const auto stage = [&](Bytes piece) { return aligned_copy(staging_, piece); };
+    bool has_drawn = false;
     while (!write_in_pieces(written_.get(), job.data, job.offset, stage) ||
            fdatasync(written_.get()) != 0) {
-        const bool may_draw =
-            (errno == ENOSPC || errno == EDQUOT) && job.lane == journal::Lane::urgent;
+        const bool is_full = errno == ENOSPC || errno == EDQUOT;
         auto error = system_failure(folder_ / job.file);
-        if (!may_draw || !reserve_.release(job.data.size())) return error;
+        if (!is_full || !reserve_.release(job.data.size(), job.lane)) return error;
+        has_drawn = true;
     }
+    if (has_drawn) reserve_.take_back();
     return {};
 }
 
@@ -204,6 +209,11 @@ Result<> Files::replace(const DiskJob& job) {
 
 Result<> Files::remove(const DiskJob& job) {
     const auto path = folder_ / job.file;
+    // An open file keeps its room.
+    if (job.file == written_name_) {
+        written_name_.clear();
+        written_ = {};
+    }
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return system_failure(path);
     reserve_.refill();
     return sync_folder();

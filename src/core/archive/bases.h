@@ -1,0 +1,37 @@
+// The checkpoints from which an archive's shards can be replayed, once their first entries are
+// gone.
+//
+// The ledgers have checkpoints too, but any ledger may be replaced with an empty one. A checkpoint
+// is fetched only when it is needed, and a new one makes all packs before it needless. So that
+// happens about once in each period for which packs are kept.
+#pragma once
+
+#include <deque>
+
+#include "journal/checkpoints.h"
+
+namespace headroom::archive {
+
+class Bases {
+public:
+    Bases(Host& host, journal::Disk& disk, const Settings& settings, std::uint32_t archiver);
+
+    bool on_message(Instant now, NodeId from, Frame frame);
+    void on_tick(Instant now);
+    // Whether the disk has a checkpoint that includes this entry. If not, it looks for one.
+    bool cover(std::uint32_t shard, journal::Index entry);
+
+private:
+    struct Shard {
+        Shard(Host& host, journal::Disk& disk, const Topology& topology, std::uint32_t shard)
+            : checkpoints(host, disk, topology, 0, shard) {}
+
+        journal::Checkpoints checkpoints;
+        journal::Index wanted = 0;
+        Instant search_at;
+    };
+
+    std::deque<Shard> shards_;
+};
+
+}  // namespace headroom::archive
