@@ -307,6 +307,22 @@ TEST_P(Rule, OnlyFaultsOfThoseThatBookAFillExcuseIt) {
     expect_if_planted("fill_late");
 }
 
+TEST_P(Rule, OnlyLedgersOfItsOwnShardExcuseALateFill) {
+    scene.topology().ledgers = 6;
+    scene.fault(100, FaultAction::kill, FaultTarget::ledger, 0);
+    scene.fault(500, FaultAction::pause, FaultTarget::ledger, pick(2, 3));
+    scene.fill(20, scene.order(10, 5), 5, 1, 3000);
+    expect_if_planted("fill_late");
+}
+
+TEST_P(Rule, OnlyKeepersOfItsOwnShardExcuseALateFill) {
+    scene.topology().keepers = 6;
+    scene.fault(100, FaultAction::kill, FaultTarget::keeper, 0);
+    scene.fault(500, FaultAction::pause, FaultTarget::keeper, pick(2, 3));
+    scene.fill(20, scene.order(10, 5), 5, 1, 3000);
+    expect_if_planted("fill_late");
+}
+
 TEST_P(Rule, TwoFaultsExcuseALateFillOnlyUntilSoonAfterTheirRepair) {
     for (const std::uint32_t keeper : {0, 1}) {
         scene.fault(100, FaultAction::pause, FaultTarget::keeper, keeper);

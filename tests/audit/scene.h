@@ -84,6 +84,7 @@ public:
     [[nodiscard]] Contract contract(InstrumentId instrument) const {
         return setup_.instruments[raw(instrument)].contract;
     }
+    Topology& topology() { return setup_.settings.topology; }
     [[nodiscard]] const std::vector<Account>& account_list() const { return setup_.accounts; }
     [[nodiscard]] Price price_for(const Twist& twist) const;
     [[nodiscard]] Money equity() const;  // Of the first account.

@@ -31,10 +31,11 @@ struct Outage {
 // Earliest first.
 std::vector<Outage> read_outages(const history::History& history, const Clocks& clocks);
 
-// The last repair of any two ledgers or keepers that were faulty at one moment of the interval, or
-// of that exchange, which is outside the firm: nothing can book a fill that it withholds. With no
-// such fault it is `-never`.
-std::int64_t unbookable_until_ns(std::span<const Outage> outages, std::uint32_t exchange,
-                                 std::int64_t from_ns, std::int64_t to_ns);
+// The last repair of any two of the shard's ledgers and keepers that were faulty at one moment of
+// the interval, or of that exchange, which is outside the firm: nothing can book a fill that it
+// withholds. With no such fault it is `-never`.
+std::int64_t unbookable_until_ns(std::span<const Outage> outages, const Topology& topology,
+                                 const history::FillRecord& fill, std::int64_t from_ns,
+                                 std::int64_t to_ns);
 
 }  // namespace headroom::audit

@@ -129,7 +129,8 @@ void check_saved(const Evidence& evidence, const Fill& fill, Findings& findings)
     findings.fill_lag_ns.add(lag_ns);
     if (lag_ns <= fill_lag_ns_max + evidence.clocks.doubt_ns) return;
     if (fill.saved_ns - lag_after_outage_ns_max >
-        unbookable_until_ns(evidence.outages, record.exchange, fill.time_ns, fill.saved_ns)) {
+        unbookable_until_ns(evidence.outages, evidence.settings.topology, record, fill.time_ns,
+                            fill.saved_ns)) {
         findings.add(Violation::fill_late, fill.time_ns, "{}: fill {} of exchange {} took {} ms",
                      evidence.name_of(record.account), record.id, record.exchange,
                      lag_ns / 1'000'000);
