@@ -320,6 +320,18 @@ TEST_F(Published, APriceStaysWithItsSymbolThroughARestore) {
     EXPECT_EQ(price("CHEAP", 10), FeedResult::taken);
 }
 
+TEST_F(Published, ARenameThatIsFirstSeenAfreshIsNoRestore) {
+    ASSERT_EQ(price("ACME", 100), FeedResult::taken);
+    const Revision rename{.extent = firm.extent(),
+                          .edition = firm.edition(),
+                          .labels = {{acme, "APEX", firm.instrument(acme).sector}}};
+    inbox.confirm(std::make_shared<Reference>(revise(firm, rename).value()));
+    EXPECT_FALSE(inbox.take_ticks(ticks).voids_rest);
+    EXPECT_THAT(inbox.unpriced(), testing::Not(testing::Contains("APEX")));
+    EXPECT_EQ(price("ACME", 90), FeedResult::taken);
+    EXPECT_EQ(take_tick(acme), 90);
+}
+
 TEST_F(Published, AFormerSymbolStandsUntilTheSourceUsesTheNewOne) {
     ASSERT_EQ(price("ACME", 100), FeedResult::taken);
     const Revision rename{.extent = firm.extent(),

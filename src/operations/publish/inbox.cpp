@@ -16,6 +16,15 @@ bool is_nearer(Price stated, Price given, Price in_its_place) {
     return std::abs(stated.micros - given.micros) < std::abs(stated.micros - in_its_place.micros);
 }
 
+// The places that were relabelled, or given to another, after `known` was current.
+std::set<std::uint32_t> turned_since(const Reference& known, const Reference& later) {
+    Extent first = later.extent();
+    first.turns = known.extent().turns;
+    std::set<std::uint32_t> places;
+    for (const Turn& turn : later.since(first).turns) places.insert(index_of(turn.id));
+    return places;
+}
+
 }  // namespace
 
 void Inbox::follow(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited) {
@@ -31,8 +40,9 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
     const auto symbol_of = [&](const Quote& quote) {
         return reference_->instrument(quote.underlying).symbol;
     };
+    const auto turned = reference_ ? turned_since(*reference_, *reference) : std::set<std::uint32_t>{};
     const auto has_moved = [&](const Quote& quote) {
-        return has_value(quote) && reference->find_instrument(symbol_of(quote)) != quote.underlying;
+        return has_value(quote) && !turned.contains(index_of(quote.underlying)) && reference->find_instrument(symbol_of(quote)) != quote.underlying;
     };
     if (reference_ && (reference->instruments().size() < quotes_.size() ||
                        reference->extent().turns < reference_->extent().turns ||
