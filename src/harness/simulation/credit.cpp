@@ -7,6 +7,19 @@ namespace headroom::sim {
 namespace {
 
 constexpr Duration patience = 10s;
+constexpr Duration failover_max = 500ms;
+
+// Just after a handback, the leader has yet to hear from the other shards.
+std::optional<CreditView> view_of_credit(Cluster& cluster) {
+    const Duration asked_at = cluster.world().now();
+    std::optional<CreditView> view = cluster.tool().credit();
+    const bool is_leader_new = std::ranges::any_of(cluster.traces(), [&](const Traced& each) {
+        return each.trace.kind == TraceKind::leading && each.time > asked_at - failover_max;
+    });
+    if (!is_leader_new || (view && view->is_whole != 0)) return view;
+    cluster.world().run_for(failover_max);
+    return cluster.tool().credit();
+}
 
 // A mean order is charged about 100, and is worth about 1,000.
 ByKind draw_limits(Random& random, double opening_margin) {
@@ -104,7 +117,7 @@ Result<> require_credit_to_be_exact(Cluster& cluster, const Traders& traders) {
     if (auto settled = cluster.settle(); !settled)
         return failure("no progress: {}", settled.error());
     world.run_for(1500ms);
-    std::optional<CreditView> view = cluster.tool().credit();
+    std::optional<CreditView> view = view_of_credit(cluster);
     if (!view || view->is_whole == 0) return failure("no progress: the use of credit is not known");
 
     Order order = traders.plain_order(AccountId{0}, InstrumentId{0}, Side::buy, 1000);
