@@ -44,19 +44,21 @@ std::vector<Outage> read_outages(const History& history, const Clocks& clocks) {
     return outages;
 }
 
-std::int64_t unbookable_until_ns(std::span<const Outage> outages, const Topology& topology, const FillRecord& fill,
-                                 std::int64_t from_ns, std::int64_t to_ns) {
+std::int64_t unbookable_until_ns(std::span<const Outage> outages, const Topology& topology,
+                                 const FillRecord& fill, std::int64_t from_ns, std::int64_t to_ns) {
     const std::uint32_t shard = topology.shard_of(fill.account);
     const journal::Placement keepers(topology, journal::journal_of_shard(shard));
     const auto books_fills = [&](const Outage& outage) {
         return outage.target == FaultTarget::ledger
                    ? topology.rank_of(shard, outage.index).has_value()
-                   : outage.target == FaultTarget::keeper && keepers.copy_on({Role::keeper, outage.index});
+                   : outage.target == FaultTarget::keeper &&
+                         keepers.copy_on({Role::keeper, outage.index});
     };
     std::int64_t until_ns = -never;
     for (const Outage& one : outages) {
         if (!one.overlaps(from_ns, to_ns)) continue;
-        if (one.hits(FaultTarget::exchange, fill.exchange)) until_ns = std::max(until_ns, one.to_ns);
+        if (one.hits(FaultTarget::exchange, fill.exchange))
+            until_ns = std::max(until_ns, one.to_ns);
         for (const Outage& other : outages) {
             if (!books_fills(one) || !books_fills(other) || other.hits(one.target, one.index))
                 continue;

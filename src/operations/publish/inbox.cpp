@@ -40,9 +40,11 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
     const auto symbol_of = [&](const Quote& quote) {
         return reference_->instrument(quote.underlying).symbol;
     };
-    const auto turned = reference_ ? turned_since(*reference_, *reference) : std::set<std::uint32_t>{};
+    const auto turned =
+        reference_ ? turned_since(*reference_, *reference) : std::set<std::uint32_t>{};
     const auto has_moved = [&](const Quote& quote) {
-        return has_value(quote) && !turned.contains(index_of(quote.underlying)) && reference->find_instrument(symbol_of(quote)) != quote.underlying;
+        return has_value(quote) && !turned.contains(index_of(quote.underlying)) &&
+               reference->find_instrument(symbol_of(quote)) != quote.underlying;
     };
     if (reference_ && (reference->instruments().size() < quotes_.size() ||
                        reference->extent().turns < reference_->extent().turns ||
