@@ -5,6 +5,7 @@
 #include "cluster/node_lock.h"
 #include "cluster/rig.h"
 #include "config/files.h"
+#include "directory/member.h"
 #include "disk/lock.h"
 #include "headroom/gateway.h"
 #include "runtime/socket.h"
@@ -60,6 +61,29 @@ TEST_F(Commands, TwoEmptyKeepersWaitForConsent) {
     EXPECT_THAT(run("status"), testing::EndsWith("status 3"));
     EXPECT_THAT(run("accept-loss"), HasSubstr("the keepers go on"));
     EXPECT_THAT(run("up"), succeeds());
+}
+
+TEST_F(Commands, WithoutEtcdAGatewayUsesOnlyKeepersThatRunningNodesKnow) {
+    allow_stalls();
+    config::ClusterFile edited = file();
+    edited.etcd_members = 0;
+    const auto start_keepers = [&](std::uint32_t count) {
+        edited.settings.topology.keepers = count;
+        must(config::save(edited, home_ / "cluster.toml"));
+        EXPECT_THAT(run("up --only keeper"), succeeds());
+    };
+    const auto uses = [&](std::uint32_t count) {
+        return eventually([&] {
+            const auto member = must(directory::Member::join(file(), {Role::gateway, 0}));
+            return member->settings().topology.keepers == count;
+        });
+    };
+    start_keepers(3);
+    start_keepers(4);
+    EXPECT_TRUE(uses(3));
+    ASSERT_THAT(run("down"), succeeds());
+    start_keepers(4);
+    EXPECT_TRUE(uses(4));
 }
 
 TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {

@@ -8,6 +8,7 @@
 #include "protocol/operator.h"
 #include "runtime/client.h"
 #include "runtime/ping.h"
+#include "runtime/setup.h"
 
 namespace headroom::directory {
 namespace {
@@ -117,6 +118,19 @@ private:
     int failures_ = 0;
 };
 
+// With no directory, a running node never learns of a keeper that was added, and could neither
+// seal nor read a journal there.
+std::uint32_t keepers_known_to_all(runtime::Client& client, const config::ClusterFile& file) {
+    std::vector<NodeId> readers;
+    for (const Role role : {Role::ledger, Role::keeper, Role::archiver, Role::console})
+        std::ranges::copy(file.nodes(role), std::back_inserter(readers));
+    std::uint32_t known = file.settings.topology.keepers;
+    for (const auto& [node, setup] :
+         client.ask_each<runtime::SetupView>(readers, runtime::SetupQuery{}, keeper_patience))
+        known = std::min(known, setup.keepers);
+    return std::max(known, file.settings.topology.ledger_keepers);
+}
+
 // Keepers count for a journal only once they have heard from its third, and one that is being added
 // may never have run. So a gateway leaves a silent one out, until the directory lists it. If none
 // answers, the cluster is only starting.
@@ -127,6 +141,7 @@ Settings settings_for(const config::ClusterFile& file, NodeId self) {
     if (self.role != Role::gateway || topology.keepers == topology.ledger_keepers) return settings;
     auto client = config::loop_options(file, {}).and_then(runtime::Client::open);
     if (!client) return settings;
+    if (file.etcd_members == 0) topology.keepers = keepers_known_to_all(*client, file);
     const auto pongs =
         client->ask_each<runtime::Pong>(file.nodes(Role::keeper), runtime::Ping{}, keeper_patience);
     for (std::uint32_t index = topology.keepers;

@@ -238,11 +238,14 @@ private:
                             own_certificate_end_s()});
         });
         const bool is_query = dispatch<SetupQuery>(frame, [&](SetupQuery) {
+            const auto keepers = std::ranges::count(
+                options_.addresses, Role::keeper, [](const auto& each) { return each.first.role; });
             send(from, SetupView{std::string(own_release),
                                  versions(),
                                  {options_.terms.begin(), options_.terms.end()},
                                  keys_->certificate(),
-                                 keys_->saved()});
+                                 keys_->saved(),
+                                 static_cast<std::uint32_t>(keepers)});
         });
         if (!is_ping && !is_query) {
             has_news_ = true;

@@ -21,6 +21,7 @@ struct SetupView {
     std::vector<std::pair<std::string, std::string>> terms;
     KeyCertificate key;
     std::vector<Revocation> revoked;  // Those that it has saved.
+    std::uint32_t keepers = 0;        // In the cluster file that it started with.
 };
 
 }  // namespace headroom::runtime
