@@ -231,7 +231,39 @@ TEST(LostDisksOfAGateway, AreNoticedByItsWriter) {
     site.run_tool([](Host& host) {
         return std::make_unique<Operator>(host, KeeperQuery{.accepts_loss = 1});
     });
-    EXPECT_TRUE(site.advances(site.incarnations.front(), 2s));
+    EXPECT_FALSE(site.advances(site.incarnations.front(), 2s)) << "that would leave a hole";
+    EXPECT_TRUE(site.writing(0)->writer().sealed());
+    site.restart(gateway(0));
+    EXPECT_TRUE(site.advances(site.incarnations.back(), 2s));
+}
+
+void lose_two_keepers_beside_a_writer(std::uint64_t seed) {
+    Site site{seed, {.gateways = 1, .shards = 1}};
+    const std::uint32_t left = seed % 3;
+    site.world.run_for(500ms + seed % 50 * 7ms);
+    site.crash(keeper(left));
+    site.world.run_for(20ms + seed % 11 * 40ms);
+    for (const std::uint32_t index : {0, 1, 2}) {
+        for (const NodeId node : {keeper(index), ledger(index)}) {
+            site.crash(node);
+            if (node != keeper(left)) site.disk(node).wipe();
+        }
+    }
+    site.witness = {};
+    for (const NodeId node : site.world.nodes()) site.world.start(node);
+    site.world.run_for(2s);
+    site.run_tool([](Host& host) {
+        return std::make_unique<Operator>(host, KeeperQuery{.accepts_loss = 1});
+    });
+    EXPECT_TRUE(site.world.run_until([&] { return site.leader(0).has_value(); }, 5s));
+    const JournalId orders = site.incarnations.front();
+    site.witness.entries().erase(orders);
+    EXPECT_TRUE(site.reads_back(orders));
+    EXPECT_GT(site.witness.last_saved(orders), 100);
+}
+
+TEST(LostDisksOfAGateway, LeaveNoHoleThoughItRunsOn) {
+    for_each_seed(10, lose_two_keepers_beside_a_writer);
 }
 
 TEST_F(LostDisks, FullOnesSaySo) {

@@ -33,6 +33,7 @@ struct Source {
     // The entry at which the archive left off, until the keepers have shown that theirs is the
     // same.
     std::optional<journal::Stamp> unchecked;
+    journal::Stamp last_read;
     Draft draft;
     Index taken = 0;    // Up to here the archive lacks nothing that can still be had.
     Index in_pack = 0;  // The same, for what is on disk or on its way there.
@@ -66,8 +67,9 @@ public:
         const auto recall = [&](journal::Recall& got) { on_recall(now, from, std::move(got)); };
         const auto query = [&](const ArchiveQuery& got) { on_query(now, from, got); };
         const auto listing = [&](const journal::Listing& got) { on_listing(got); };
+        const auto rewind = [&](const Rewind& got) { on_rewind(now, from, got); };
         if (host_.dispatch<journal::Recall>(frame, recall) ||
-            host_.dispatch<ArchiveQuery>(frame, query) ||
+            host_.dispatch<Rewind>(frame, rewind) || host_.dispatch<ArchiveQuery>(frame, query) ||
             host_.dispatch<journal::Listing>(frame, listing) ||
             bases_.on_message(now, from, frame) || mender_.on_message(now, from, frame) ||
             trimmer_.on_message(now, from, frame)) {
@@ -88,10 +90,7 @@ public:
                    bases_.cover(raw(shard), last);
         });
         bases_.on_tick(now);
-        if (mender_.on_tick(now)) {
-            has_copies_ = true;
-            if (!oldest_unpacked_) oldest_unpacked_ = now;
-        }
+        if (mender_.on_tick(now)) note_copy(now);
         if (shelves_.finish_write(now)) note_safe(now);
         if (now >= list_at_) list(now);
         if (now >= trim_at_) trim(now);
@@ -140,6 +139,53 @@ private:
                             shelves_.catalog(journal).last_missing(source.listed.dropped));
     }
 
+    // It answers only once all is on the disk, so the tool repeats the question.
+    void on_rewind(Instant now, NodeId from, const Rewind& rewind) {
+        if (rewind.shards.size() != settings_.topology.shards || from.role == Role::archiver ||
+            !std::ranges::all_of(rewind.shards, &journal::CopyState::valid)) {
+            return host_.reject_frame();
+        }
+        Rewound answer;
+        bool is_done = true;
+        for (std::uint32_t shard = 0; shard < rewind.shards.size(); ++shard) {
+            const journal::CopyState& kept = rewind.shards[shard];
+            const JournalId journal = journal::journal_of_shard(shard);
+            const Index last = last_in_common(journal, kept);
+            const Index base = bases_.index(shard) <= last ? bases_.index(shard) : 0;
+            answer.suffices.push_back(shelves_.catalog(journal).last_missing(kept.dropped) <= base);
+            if (rewind.is_decided == 0 || last == 0) continue;
+            is_done = bases_.rewind(shard, last) && is_done;
+            if (shelves_.catalog(journal).stretch_from(last + 1) == nullptr) continue;
+            host_.log(Severity::warning,
+                      fmt::format("An operator has given up the entries of shard {} after {}",
+                                  shard, last));
+            shelves_.cut(journal, last + 1);
+            sources_.erase(journal);
+            trimmer_.forget(journal);
+            hurry_until_ = now + hurry_for;
+            note_copy(now);
+        }
+        if (rewind.is_decided == 0 || (is_done && !has_copies_ && !writes_copies_))
+            host_.send(from, answer);
+    }
+
+    // The copy may end with entries that a later leader replaced.
+    Index last_in_common(JournalId journal, const journal::CopyState& kept) {
+        if (const auto source = sources_.find(journal); source != sources_.end())
+            shelves_.add(journal, source->second.draft);
+        for (Index next = kept.saved + 1; next <= kept.lineage.last; ++next) {
+            const Epoch held = shelves_.catalog(journal).epoch_at(next);
+            if (held != 0 && held != kept.lineage.epoch_at(next)) return next - 1;
+        }
+        return kept.lineage.last;
+    }
+
+    // The open pack has something that can't be had from the keepers again.
+    void note_copy(Instant now) {
+        has_copies_ = true;
+        if (!oldest_unpacked_) oldest_unpacked_ = now;
+    }
+
     void list(Instant now) {
         list_at_ = now + list_interval;
         const bool in_full = lists_++ % full_list_one_in == 0 || !has_listing_;
@@ -148,8 +194,9 @@ private:
         }
         for (std::uint32_t shard = 0; shard < settings_.topology.shards; ++shard) {
             const JournalId id = journal::journal_of_shard(shard);
-            journal::attest(host_, settings_.topology, id,
-                            shelves_.catalog(id).last_before_gap(journal::index_max));
+            journal::Stamp last = shelves_.catalog(id).last_before_gap(journal::index_max);
+            if (sources_.contains(id)) last = std::max(last, sources_.at(id).last_read);
+            journal::attest(host_, settings_.topology, id, last);
         }
     }
 
@@ -243,6 +290,7 @@ private:
         if (auto added = source.draft.add(journal, item.stamp, item.bytes); !added) {
             return stop(source, added.error());
         }
+        source.last_read = item.stamp;
         source.taken = item.stamp.index;
         has_copies_ = has_copies_ || source.taken <= source.listed.dropped;
         if (!oldest_unpacked_) oldest_unpacked_ = now;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "journal/disk.h"
+#include "journal/lineage.h"
 #include "journal/placement.h"
 
 namespace headroom::archive {
@@ -33,6 +34,18 @@ struct ArchiveView {
     // All that the keepers have dropped, and that any archiver has, is on this one's disk. So is
     // a checkpoint of each shard that has lost its first entries.
     std::uint64_t is_whole = 0;
+};
+
+// From `accept-loss`: the shards' journals are to go on from these copies.
+struct Rewind {
+    static constexpr MessageType type = 219;
+    std::vector<journal::CopyState> shards;
+    std::uint8_t is_decided = 0;  // Otherwise it only asks.
+};
+struct Rewound {
+    static constexpr MessageType type = 220;
+    // For each shard, whether this archive and that copy suffice to rebuild the books.
+    std::vector<std::uint8_t> suffices;
 };
 
 std::unique_ptr<Node> make_archiver(Host& host, journal::Disk& disk, const Settings& settings,

@@ -19,7 +19,9 @@ bool Bases::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Bases::on_tick(Instant now) {
-    for (auto& [checkpoints, wanted, search_at] : shards_) {
+    for (auto& [checkpoints, wanted, search_at, is_void] : shards_) {
+        if (is_void) is_void = !checkpoints.discard();
+        if (is_void) continue;
         checkpoints.finish_reading(now);
         if (checkpoints.on_disk() >= wanted) continue;
         if (now >= search_at && !checkpoints.saving()) {
@@ -35,6 +37,13 @@ bool Bases::cover(std::uint32_t shard, journal::Index entry) {
     if (shard >= shards_.size()) return true;
     shards_[shard].wanted = std::max(shards_[shard].wanted, entry);
     return shards_[shard].checkpoints.on_disk() >= entry;
+}
+
+bool Bases::rewind(std::uint32_t shard, journal::Index last) {
+    Shard& own = shards_[shard];
+    own.wanted = 0;
+    if (own.checkpoints.index() > last) own.is_void = true;
+    return !own.is_void;
 }
 
 }  // namespace headroom::archive

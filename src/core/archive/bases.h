@@ -20,6 +20,11 @@ public:
     void on_tick(Instant now);
     // Whether the disk has a checkpoint that includes this entry. If not, it looks for one.
     bool cover(std::uint32_t shard, journal::Index entry);
+    [[nodiscard]] journal::Index index(std::uint32_t shard) const {
+        return shards_[shard].checkpoints.index();
+    }
+    // Deletes the checkpoint if it is beyond this entry. True once that is done.
+    bool rewind(std::uint32_t shard, journal::Index last);
 
 private:
     struct Shard {
@@ -29,6 +34,7 @@ private:
         journal::Checkpoints checkpoints;
         journal::Index wanted = 0;
         Instant search_at;
+        bool is_void = false;
     };
 
     std::deque<Shard> shards_;

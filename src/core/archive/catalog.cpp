@@ -32,7 +32,8 @@ std::vector<std::pair<Index, Index>> beside_chapters(const std::vector<Stretch>&
 void Catalog::add(const Share& share) {
     std::optional<Index> marked;  // An entry of the stretch that was last given the share's marks.
     for (const Block& block : share.blocks) {
-        if (contradicts_chapter(block)) cut_from(block.first);
+        if (block.count == 0 || contradicts_chapter(block)) cut_from(block.first);
+        if (block.count == 0) continue;
         const Stretch* around = stretch_from(block.first);
         const bool is_in_chapter = around != nullptr && around->chapter != 0 &&
                                    around->first <= block.first && around->end >= block.end();

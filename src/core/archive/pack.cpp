@@ -71,6 +71,10 @@ Share PackWriter::add(JournalId journal, Draft& draft) {
     return {{block}, std::move(marks)};
 }
 
+Share PackWriter::add_cut(JournalId journal, Index first) {
+    return {{shares_[journal].blocks.emplace_back(Block{.first = first})}};
+}
+
 Buffer PackWriter::finish(std::uint64_t cluster) {
     Contents contents(shares_.begin(), shares_.end());
     shares_.clear();

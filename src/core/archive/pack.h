@@ -3,7 +3,8 @@
 //   | marks | entries | marks | entries | ... | contents | the offset of the contents, 8 bytes |
 //
 // All but the last are records (journal/record.h). A pair of marks and entries is a block:
-// consecutive entries of one journal and one epoch, compressed with zstd.
+// consecutive entries of one journal and one epoch, compressed with zstd. A block of no entries is
+// only in the contents, and voids what earlier packs have from there on, after `accept-loss`.
 #pragma once
 
 #include <map>
@@ -72,6 +73,7 @@ public:
 
     // Empties the draft into a new block, which it returns with its marks.
     Share add(JournalId journal, Draft& draft);
+    Share add_cut(JournalId journal, Index first);
     [[nodiscard]] std::uint32_t number() const { return number_; }
     [[nodiscard]] Bytes bytes() const { return bytes_; }
     // Gives the whole file, and goes on to the next number.

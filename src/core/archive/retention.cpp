@@ -48,6 +48,7 @@ bool Retention::expire(const Contents& contents, const Needless& needless) {
     std::map<JournalId, Index> firsts;
     for (const auto& [journal, share] : contents) {
         for (const Block& block : share.blocks) {
+            if (block.count == 0) continue;
             if (shelves_.catalog(journal).epoch_at(block.end() - 1) != block.epoch) continue;
             if (journal::is_shard(journal) && !needless(journal, block.end() - 1)) return false;
             firsts[journal] = std::max(firsts[journal], block.end());

@@ -37,6 +37,10 @@ public:
 
     // Readers can have the block at once, but it is safe only once its pack is written.
     void add(JournalId journal, Draft& draft);
+    // Voids the entries from this one on, likewise. Their packs stay.
+    void cut(JournalId journal, Index first) {
+        catalogs_[journal].add(open_.add_cut(journal, first));
+    }
     [[nodiscard]] std::size_t unpacked_bytes() const { return open_.bytes().size(); }
 
     [[nodiscard]] bool is_writing() const { return write_.busy(); }

@@ -110,6 +110,7 @@ void RowJournal::write(Instant now, Bytes changes) {
 
 void RowJournal::shorten(Instant now) {
     if (!round_) {
+        if (tenure_.is_rewrite_wanted()) round_due_ = std::min(round_due_, now + silence_max);
         if (now < round_due_ && growth_ < std::max(growth_before_round_min, 2 * rows_.bytes()))
             return;
         rows_.begin_round();

@@ -1,5 +1,7 @@
 #include "journal/appender.h"
 
+#include <utility>
+
 #include "base/invariant.h"
 
 namespace headroom::journal {
@@ -49,6 +51,7 @@ void Appender::on_appended(Instant now, std::size_t copy, const Appended& reply)
     Link& link = links_[copy];
     link.checked_at = now;
     link.unanswered = 0;
+    link.wants_rewrite = reply.wants_rewrite != 0;
     link.knows_terms = reply.received.epoch == header_.epoch;
     const auto ours = [&](Stamp stamp) { return lineage_.contains(stamp) ? stamp.index : 0; };
     copied_ = std::max(copied_, ours(reply.received));
@@ -129,6 +132,11 @@ void Appender::send(Instant now, std::size_t copy, std::size_t bytes_wanted) {
     if (bytes == 0) return;
     link.unsynced.push_back({link.next - 1, frame_.size()});
     link.unsynced_bytes += frame_.size();
+}
+
+bool Appender::is_rewrite_wanted() const {
+    return std::cmp_greater_equal(std::ranges::count_if(links_, &Link::wants_rewrite),
+                                  majority_of(placement_.copies()));
 }
 
 Duration Appender::unanswered_for() const {

@@ -33,6 +33,7 @@ public:
     // Tells the keepers now how much is saved, rather than with the next entry.
     void announce(Instant now);
     [[nodiscard]] const Lineage& lineage() const { return lineage_; }
+    [[nodiscard]] bool is_rewrite_wanted() const;
     // For how long most keepers have ignored heartbeats. A pause of this node doesn't add to it.
     [[nodiscard]] Duration unanswered_for() const;
     [[nodiscard]] Duration unanswered_by_any_for() const;
@@ -48,6 +49,7 @@ private:
         std::uint32_t pass = 1;
         Index told_saved = 0;
         bool knows_terms = false;
+        bool wants_rewrite = false;
         std::deque<Sent> unsynced;
         std::size_t unsynced_bytes = 0;
         int unanswered = 0;

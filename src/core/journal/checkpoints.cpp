@@ -138,6 +138,19 @@ void Checkpoints::on_read(const Job& job) {
     on_disk_ = index_;
 }
 
+bool Checkpoints::discard() {
+    record_.reset();
+    index_ = saving_ = 0;
+    stage_ = Stage::idle;
+    if (job_ && job_->done() && job_->action == DiskAction::remove && job_->error.empty()) {
+        job_.reset();
+        on_disk_ = 0;
+    } else if (job_ ? job_->done() : on_disk_ != 0) {
+        job_ = disk_.start({.action = DiskAction::remove, .file = file_});
+    }
+    return !job_;
+}
+
 void Checkpoints::search() {
     if (stage_ == Stage::idle) stage_ = Stage::starting;
 }

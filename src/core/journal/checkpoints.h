@@ -40,6 +40,8 @@ public:
         reading_.reset();
         has_unnamed_ = false;
     }
+    // It is of a history that has been given up. True once the disk has none; repeat it until then.
+    bool discard();
     // The disk's names no cluster, so it may be another's. It is neither used nor replaced.
     [[nodiscard]] bool has_unnamed() const { return has_unnamed_; }
     // The next checkpoint is to go to the disk, whether or not it is its turn.

@@ -187,6 +187,8 @@ private:
         Copy& copy = store_.copy(header.journal);
         if (header.epoch < copy.state.promised) return acknowledge(writer, copy);
         if (is_held_against(now, copy, header.epoch)) return acknowledge(writer, copy);
+        if (header.epoch == first_epoch && peers_.losses().has_given_up(header.journal))
+            return host_.send(from, Appended{writer.id, {.promised = first_epoch + 1}});
 
         Users& users = users_[header.journal];
         users.writer = writer;
@@ -290,7 +292,8 @@ private:
         const bool can_save = store_.can_save() && !rationing_.is_in_force();
         const bool is_copying = loader_ || is_unproven_ || !repair_.is_whole();
         host_.send(from, KeeperView{is_sure, can_save, peers_.losses().describe(), peers_.awaited(),
-                                    taken ? "" : taken.error(), is_copying});
+                                    taken ? "" : taken.error(), is_copying,
+                                    peers_.losses().is_opposed(now)});
     }
 
     void on_list(NodeId from, const List& list) {
@@ -310,8 +313,10 @@ private:
     }
 
     void acknowledge(Client writer, const Copy& copy, std::uint32_t gap_in_pass = 0) {
-        host_.send(writer.node,
-                   Appended{writer.id, standing(copy), copy.state.lineage.end(), gap_in_pass});
+        const bool wants_rewrite = peers_.losses().was_accepted() && is_adapters(copy.journal) &&
+                                   find_hole(copy, copy.whole + 1);
+        host_.send(writer.node, Appended{writer.id, standing(copy), copy.state.lineage.end(),
+                                         gap_in_pass, wants_rewrite});
     }
 
     void vote(Instant now, Client client, const Copy& copy) {

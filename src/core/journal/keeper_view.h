@@ -22,6 +22,7 @@ struct KeeperView {
     std::vector<std::uint32_t> awaited;  // It can't count for their journals until they report.
     std::string objection;               // Why it has not taken the word of one who `vouches`.
     std::uint8_t is_copying = 0;  // Its disk lacks saved entries, so the others' are still needed.
+    std::uint8_t is_opposed = 0;  // A node that `loss` names has yet to be emptied.
 };
 
 }  // namespace headroom::journal

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "journal/peers.h"
+#include "journal/tenure.h"
 #include "protocol/names.h"
 
 namespace headroom::journal {
@@ -67,18 +68,22 @@ bool Losses::is_short_of(JournalId journal) const {
 
 std::optional<Losses::Shortfall> Losses::find_shortfall() const {
     for (const auto& [journal, views] : peers_.all_views()) {
-        if (!is_short_of(journal)) continue;
+        const Copy* own = store_.find(journal);
+        // The shards' journals show a loss first, and the others add up over the years.
+        if (own == nullptr || (!is_shard(journal) && !is_short_of(journal))) continue;
         const Placement placement(topology_, journal);
-        const Holdings remembered = store_.find(journal)->remembered();
+        const Holdings remembered = own->remembered();
         Shortfall found{journal, {}, moment(journal)};
+        if (is_short_of(journal)) found.keepers.push_back(self_);
         for (std::size_t other = 0; other < placement.copies(); ++other) {
             const Peers::View& view = views[other];
             const Index has = extent(view.state.lineage.last, view.remembered[other] != 0);
-            if (found.since.reports[other] != 0 && has < std::max(view.owed, remembered[other])) {
-                found.others.push_back(placement.keeper(other));
+            if (found.since.reports[other] != 0 && !peers_.is_forgiven(placement.keeper(other)) &&
+                has < std::max(view.owed, remembered[other])) {
+                found.keepers.push_back(placement.keeper(other));
             }
         }
-        if (1 + found.others.size() >= majority_of(placement.copies())) return found;
+        if (found.keepers.size() >= majority_of(placement.copies())) return found;
     }
     return std::nullopt;
 }
@@ -120,6 +125,30 @@ void Losses::review() {
     told_ = std::move(text);
 }
 
+// An archiver can go back to where the keepers end, if they have anything of that journal.
+bool Losses::must_be_emptied(NodeId witness, JournalId journal) const {
+    if (!is_shard(journal)) return false;
+    const auto has_any = [](const Peers::View& view) { return view.state.lineage.last != 0; };
+    const Copy* own = store_.find(journal);
+    return witness.role != Role::archiver || ((own == nullptr || own->state.lineage.last == 0) &&
+                                              std::ranges::none_of(peers_.views(journal), has_any));
+}
+
+bool Losses::is_opposed(Instant now) const {
+    return std::ranges::any_of(contradictions_, [&](const Testimonies::value_type& each) {
+        return must_be_emptied(each.first.first, each.first.second) &&
+               now - each.second.heard_at < witness_gone_after;
+    });
+}
+
+// A promise would leave an incarnation's last entries undecided, if no shard knows to seal it.
+void Losses::fence_gateways() {
+    for (auto& [journal, copy] : store_.copies()) {
+        if (is_clients_session(journal)) store_.promise(copy, copy.state.promised + 1);
+        if (has_one_writer(journal)) given_up_.insert(journal);
+    }
+}
+
 void Losses::accept(Instant now) {
     const auto is_present = [&](const Testimonies::value_type& each) {
         return is_shard(each.first.second) && now - each.second.heard_at < witness_gone_after;
@@ -132,7 +161,9 @@ void Losses::accept(Instant now) {
     for (const auto& [key, testimony] : std::exchange(contradictions_, {})) {
         if (!is_shard(key.second)) given_up_.insert(key.second);
     }
-    peers_.forgive_own_loss();
+    peers_.forgive_losses();
+    fence_gateways();
+    was_accepted_ = true;
     host_.log(Severity::warning, "An operator has accepted the loss; going on with what is left");
     review();
 }
@@ -141,18 +172,20 @@ std::string Losses::describe() const {
     std::string cause;
     std::set<std::string> holders;
     if (shortfall_ && shortfall_->is_certain) {
-        cause = node_name(self_);
-        for (const NodeId other : shortfall_->others) cause += " and " + node_name(other);
+        for (const NodeId each : shortfall_->keepers)
+            cause += (cause.empty() ? "" : " and ") + node_name(each);
         cause += fmt::format(" have {} lost entries of {}",
-                             shortfall_->others.size() == 1 ? "both" : "all",
+                             shortfall_->keepers.size() == 2 ? "both" : "all",
                              journal_name(shortfall_->journal));
     }
     for (const auto& [key, testimony] : contradictions_) {
         const auto& [witness, journal] = key;
-        if (is_shard(journal)) holders.insert(node_name(witness));
+        const bool is_holder = must_be_emptied(witness, journal);
+        if (is_holder) holders.insert(node_name(witness));
         if (!cause.empty()) continue;
         cause = fmt::format("no keeper has entry {} of {}, which {} knows to be saved",
-                            testimony.stamp.index, journal_name(journal), node_name(witness));
+                            testimony.stamp.index, journal_name(journal),
+                            is_holder || !is_shard(journal) ? node_name(witness) : "the archive");
     }
     if (cause.empty()) return {};
     std::string first;

@@ -6,7 +6,7 @@
 // nothing had happened. There are two kinds of evidence:
 //
 //   - Keepers remember how much each peer has had on its disk. One that starts with less has lost
-//     data. It counts, and copies from its peers, only if those with less are a minority. A shard
+//     data. Any keeper counts, and copies, only if those with less are a minority. A shard
 //     gets no entry from a keeper until its peers have it on disk that this keeper has joined.
 //   - Other nodes attest entries that they know to be saved. No copy may lack all trace of one.
 //
@@ -32,7 +32,12 @@ public:
     void review();
     // The operator's consent. It has no effect while a ledger or an archiver holds what is lost,
     // as that node would go on from another history than the rest.
+    // It fences the gateways, whose writers would skip what is lost and leave a hole.
     void accept(Instant now);
+    // A node that the message names still holds what is lost.
+    [[nodiscard]] bool is_opposed(Instant now) const;
+    [[nodiscard]] bool has_given_up(JournalId journal) const { return given_up_.contains(journal); }
+    [[nodiscard]] bool was_accepted() const { return was_accepted_; }
 
     [[nodiscard]] bool bars_counting() const {
         return shortfall_ || !contradictions_.empty() || has_early_suspicion_;
@@ -53,7 +58,7 @@ private:
     };
     struct Shortfall {
         JournalId journal{};
-        std::vector<NodeId> others;  // Those that are short besides this keeper.
+        std::vector<NodeId> keepers;  // Those that are short.
         Moment since;
         bool is_certain = false;
     };
@@ -65,6 +70,8 @@ private:
     };
     using Testimonies = std::map<std::pair<NodeId, JournalId>, Testimony>;
 
+    [[nodiscard]] bool must_be_emptied(NodeId witness, JournalId journal) const;
+    void fence_gateways();
     [[nodiscard]] bool is_short_of(JournalId journal) const;
     [[nodiscard]] std::optional<Shortfall> find_shortfall() const;
     [[nodiscard]] bool is_held(JournalId journal, Stamp stamp) const;
@@ -84,6 +91,7 @@ private:
     Testimonies contradictions_;
     std::set<JournalId> given_up_;  // Gateways' journals, by the operator.
     std::string told_;
+    bool was_accepted_ = false;
 };
 
 }  // namespace headroom::journal

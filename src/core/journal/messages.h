@@ -45,6 +45,8 @@ struct Appended {
     Standing standing;
     Stamp received;
     std::uint64_t gap_in_pass = 0;  // Zero, unless the append did not follow on from `received`.
+    // Entries are missing since a loss was accepted, so the writer should make them needless.
+    std::uint64_t wants_rewrite = 0;
 };
 
 // Asks for a promise to refuse lower epochs or, with epoch zero, only looks.

@@ -73,10 +73,16 @@ std::array<std::uint64_t, copies_max> Peers::reports(JournalId journal) {
     return counts;
 }
 
-void Peers::forgive_own_loss() {
+void Peers::forgive_losses() {
     for (auto& [journal, views] : views_) {
-        if (const auto own = Placement(topology_, journal).copy_on(self_)) views[*own].owed = 0;
+        for (View& view : views) view.owed = 0;
     }
+    for (auto& [index, other] : peers_) other.forgiven = other.boot;
+}
+
+bool Peers::is_forgiven(NodeId keeper) const {
+    const Peer& other = peers_.at(keeper.index);
+    return other.forgiven == other.boot;
 }
 
 Boots Peers::known_boots(JournalId journal) {
@@ -144,6 +150,10 @@ Result<> Peers::vouch(Instant now) {
 
 void Peers::on_loaded() {
     loaded_ = true;
+    // Peers that have lost a shard's journal report nothing of it.
+    for (const auto& [journal, copy] : store_.copies()) {
+        if (is_shard(journal)) views_.try_emplace(journal);
+    }
     had_entries_ = std::ranges::any_of(
         store_.copies(), [](const auto& each) { return each.second.state.lineage.last != 0; });
 }

@@ -63,13 +63,16 @@ public:
     Views& views(JournalId journal) { return views_[journal]; }
     [[nodiscard]] const std::map<JournalId, Views>& all_views() const { return views_; }
     [[nodiscard]] Losses& losses() { return losses_; }
-    void forgive_own_loss();
+    // Those of this keeper, and of the others' present runs.
+    void forgive_losses();
+    [[nodiscard]] bool is_forgiven(NodeId keeper) const;
     // Takes in a peer's promise and saved mark.
     void learn(JournalId journal, std::size_t copy, CopyState state);
 
 private:
     struct Peer {
         Boot boot = 0;
+        Boot forgiven = 0;
         bool reported = false;
         bool is_sound = false;    // As its latest report said.
         bool is_excused = false;  // It has not reported, and need not.

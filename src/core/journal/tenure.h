@@ -50,6 +50,8 @@ public:
 
     // The rest are for use once it is held. They count only its own entries, from 1.
     [[nodiscard]] Duration unanswered_for() { return takeover_->appender().unanswered_for(); }
+    // The keepers have lost some of its entries.
+    [[nodiscard]] bool is_rewrite_wanted() { return takeover_->appender().is_rewrite_wanted(); }
     void append(Instant now, Bytes entry);
     [[nodiscard]] Index saved() const { return takeover_->saved() - inherited_; }
     // Its later entries, which must be saved, have made all before this one needless.

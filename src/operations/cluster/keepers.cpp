@@ -2,7 +2,9 @@
 
 #include <thread>
 
+#include "archive/archiver.h"
 #include "cluster/probes.h"
+#include "journal/messages.h"
 #include "runtime/clock.h"
 
 namespace headroom::cluster {
@@ -24,6 +26,60 @@ Result<> first_refusal(const Views& views) {
     return {};
 }
 
+// The copy of each shard's journal that ends last.
+Result<std::vector<journal::CopyState>> best_copies(runtime::Client& client,
+                                                    const Topology& topology) {
+    std::vector<journal::CopyState> best(topology.shards);
+    for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
+        const journal::Canvass look{shard, journal::journal_of_shard(shard)};
+        const journal::Placement placement(topology, look.journal);
+        for (std::size_t copy = 0; copy < placement.copies(); ++copy) {
+            const auto vote = client.ask<journal::Vote>(
+                {placement.keeper(copy)}, look, consent_patience,
+                [&](const journal::Vote& each) { return each.client == shard; });
+            if (!vote) return failure("{} no longer answers", node_name(placement.keeper(copy)));
+            if (vote->message.state.lineage.end() > best[shard].lineage.end())
+                best[shard] = vote->message.state;
+        }
+    }
+    return best;
+}
+
+// One that stayed with the lost history would stop the keepers again, or mix the two.
+Result<> rewind_archivers(runtime::Client& client, const config::ClusterFile& file) {
+    const std::vector<NodeId> archivers = file.nodes(Role::archiver);
+    if (archivers.empty()) return {};
+    const auto copies = best_copies(client, file.settings.topology);
+    if (!copies) return tl::unexpected(copies.error());
+    for (const std::uint8_t is_decided : {0, 1}) {
+        const auto answers = client.ask_each<archive::Rewound>(
+            archivers, archive::Rewind{*copies, is_decided}, consent_patience);
+        for (const NodeId each : archivers) {
+            if (!answers.contains(each))
+                return failure("{} does not answer; start every archiver first", node_name(each));
+        }
+        for (std::uint32_t shard = 0; shard < copies->size(); ++shard) {
+            const auto suffices = [&](const auto& each) {
+                return each.second.suffices.at(shard) != 0;
+            };
+            if (std::ranges::any_of(answers, suffices)) continue;
+            return failure(
+                "the books of shard {} can't be rebuilt from what is left, as no archiver has its "
+                "old records; put those packs back, or restore a backup",
+                shard);
+        }
+    }
+    return {};
+}
+
+Result<> prepare_witnesses(runtime::Client& client, const config::ClusterFile& file) {
+    return check_answering(client, file.nodes(Role::ledger))
+        .map_error([](const std::string& cause) {
+            return cause + "; start every ledger first, as it may hold what is lost";
+        })
+        .and_then([&] { return rewind_archivers(client, file); });
+}
+
 }  // namespace
 
 Views ask_keepers(runtime::Client& client, const config::ClusterFile& file) {
@@ -39,7 +95,7 @@ Result<bool> accept_loss(const config::ClusterFile& file) {
     if (!client) return tl::unexpected(client.error());
     const std::vector<NodeId> keepers = file.nodes(Role::keeper);
     bool has_refused = false;
-    for (const Instant deadline = runtime::now() + consent_patience;;) {
+    for (const Instant deadline = runtime::now() + 2 * consent_patience;;) {
         Views views = ask_keepers(*client, file);
         // One that is away may have all that seems to be lost.
         const auto unsure =
@@ -48,11 +104,19 @@ Result<bool> accept_loss(const config::ClusterFile& file) {
             return failure("{} does not answer; start every keeper first", node_name(*unsure));
         }
         Result<> outcome = first_refusal(views);
-        if (!outcome) {
-            has_refused = true;
+        const auto count = [&](std::uint8_t KeeperView::*flag) {
+            return std::ranges::count_if(views,
+                                         [&](const auto& at) { return at.second.*flag != 0; });
+        };
+        const bool is_sure = count(&KeeperView::is_sure) == std::ssize(views);
+        if (outcome && is_sure) return has_refused;
+        if (!outcome && (is_sure || has_refused) && count(&KeeperView::is_opposed) == 0) {
+            // Only once, as a keeper that has consented may soon hold a new history.
+            if (!std::exchange(has_refused, true)) {
+                if (auto ready = prepare_witnesses(*client, file); !ready)
+                    return tl::unexpected(ready.error());
+            }
             client->ask_each<KeeperView>(keepers, KeeperQuery{.accepts_loss = 1}, look_timeout);
-        } else if (std::ranges::all_of(views, [](const auto& at) { return at.second.is_sure; })) {
-            return has_refused;
         }
         if (runtime::now() >= deadline) {
             return failure(
