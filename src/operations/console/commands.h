@@ -24,6 +24,7 @@ public:
     HttpResponse show(const std::string& id);
     // Puts those that were rejected or have lapsed among the actions. False if some are left.
     bool note_dropped(operate::Session& session);
+    Result<> recall_proposals() { return proposals_.keep_in(file_.data_folder / "proposals"); }
     [[nodiscard]] std::vector<Proposal> proposals() { return proposals_.list(); }
 
 private:

@@ -60,6 +60,7 @@ public:
           repairer_([this](const std::stop_token& stop) { repair_until(stop); }) {}
 
     Result<> listen() {
+        if (auto recalled = commands_.recall_proposals(); !recalled) return recalled;
         const auto handle = [this](const HttpRequest& request) { return route(request); };
         const auto trust_in = [this](const std::string& token) {
             using enum HttpServer::Trust;

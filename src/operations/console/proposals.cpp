@@ -1,8 +1,73 @@
 #include "console/proposals.h"
 
+#include "base/wire.h"
+#include "config/files.h"
 #include "runtime/clock.h"
 
 namespace headroom::console {
+namespace {
+
+constexpr std::string_view format_mark = "headroom proposals 1\n";
+
+struct Kept {
+    std::uint64_t id = 0;
+    std::int64_t wall_ns = 0;  // When it was dropped, or zero.
+    std::string login;
+    std::string what;
+    std::string why;
+    std::string rejected_by;
+};
+
+Kept kept_of(const DroppedProposal& dropped) {
+    const Proposal& proposal = dropped.proposal;
+    const auto& fields = proposal.request.fields;
+    return {proposal.id,
+            dropped.wall_ns,
+            proposal.login,
+            proposal.what,
+            fields.contains("why") ? fields.at("why") : "",
+            dropped.rejected_by};
+}
+
+}  // namespace
+
+Result<> Proposals::keep_in(config::Path file) {
+    const std::lock_guard lock(mutex_);
+    file_ = std::move(file);
+    const auto is_present = config::is_present(file_);
+    if (is_present != true) return is_present.map([](bool) {});
+    const auto text = config::read_file(file_);
+    if (!text) return tl::unexpected(text.error());
+    const Buffer bytes(text->begin(), text->end());
+    const auto all = text->starts_with(format_mark)
+                         ? wire::decode<std::vector<Kept>>(Bytes(bytes).subspan(format_mark.size()))
+                         : std::nullopt;
+    if (!all)
+        return failure("{} is damaged; delete it, which leaves its proposals unrecorded",
+                       file_.string());
+    for (const auto& [id, wall_ns, login, what, why, rejected_by] : *all) {
+        dropped_.push_back(
+            {{.id = id, .login = login, .what = what, .request = {.fields = {{"why", why}}}},
+             rejected_by,
+             wall_ns != 0 ? wall_ns : runtime::wall_ns()});
+        used_ids_.insert(id);
+    }
+    std::ignore = save();
+    return {};
+}
+
+// One that is being approved may be in force, and then has its own record.
+Result<> Proposals::save() const {
+    if (file_.empty()) return {};
+    std::vector<Kept> all;
+    std::ranges::transform(dropped_, std::back_inserter(all), kept_of);
+    for (const Proposal& each : waiting_) {
+        if (each.approvals == 0) all.push_back(kept_of({each}));
+    }
+    const Buffer bytes = wire::encode(all);
+    return config::replace_file(file_, std::string(format_mark).append(bytes.begin(), bytes.end()),
+                                config::Readers::owner);
+}
 
 std::unique_lock<std::mutex> Proposals::lock_unexpired() {
     std::unique_lock lock(mutex_);
@@ -27,12 +92,16 @@ Result<> Proposals::add(Proposal proposal) {
         return failure("the id {:016x} has been proposed before", proposal.id);
     }
     waiting_.push_back(std::move(proposal));
-    return {};
+    return save().or_else([&](const std::string&) {
+        used_ids_.erase(waiting_.back().id);
+        waiting_.pop_back();
+    });
 }
 
 void Proposals::remove(std::uint64_t id) {
     const auto lock = lock_unexpired();
     std::erase_if(waiting_, [&](const Proposal& each) { return each.id == id; });
+    std::ignore = save();
 }
 
 Proposals::Rejection Proposals::reject(std::uint64_t id, const std::string& who) {
@@ -42,6 +111,7 @@ Proposals::Rejection Proposals::reject(std::uint64_t id, const std::string& who)
     if (found->approvals != 0) return Rejection::too_late;
     dropped_.push_back({std::move(*found), who, runtime::wall_ns()});
     waiting_.erase(found);
+    std::ignore = save();
     return Rejection::done;
 }
 
@@ -49,6 +119,7 @@ bool Proposals::begin_approval(std::uint64_t id) {
     const auto lock = lock_unexpired();
     const auto found = std::ranges::find(waiting_, id, &Proposal::id);
     if (found != waiting_.end()) ++found->approvals;
+    std::ignore = save();
     return found != waiting_.end();
 }
 
@@ -56,6 +127,7 @@ void Proposals::withdraw_approval(std::uint64_t id) {
     const auto lock = lock_unexpired();
     const auto found = std::ranges::find(waiting_, id, &Proposal::id);
     if (found != waiting_.end()) --found->approvals;
+    std::ignore = save();
 }
 
 std::optional<Proposal> Proposals::find(std::uint64_t id) {
@@ -77,6 +149,7 @@ std::vector<DroppedProposal> Proposals::dropped() {
 void Proposals::on_noted(std::uint64_t id) {
     const auto lock = lock_unexpired();
     std::erase_if(dropped_, [&](const DroppedProposal& each) { return each.proposal.id == id; });
+    std::ignore = save();
 }
 
 }  // namespace headroom::console

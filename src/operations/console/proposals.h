@@ -1,5 +1,5 @@
-// Commands that wait for a second operator. They have changed nothing yet, so they are kept only in
-// memory: a console that restarts drops them, which is the safe way to fail.
+// Commands that wait for a second operator. They have changed nothing yet, so they lapse when the
+// console restarts, which is the safe way to fail. A file keeps enough of each to record that.
 #pragma once
 
 #include <mutex>
@@ -34,6 +34,9 @@ public:
     static constexpr std::size_t count_max = 100;
     static constexpr Duration age_max = 3600s;
 
+    // Those in the file count as dropped, and it keeps all later ones.
+    Result<> keep_in(config::Path file);
+
     // A repeat changes nothing, and an id can't be given to anything else.
     Result<> add(Proposal proposal);
     void remove(std::uint64_t id);
@@ -50,7 +53,10 @@ public:
 
 private:
     std::unique_lock<std::mutex> lock_unexpired();
+    // Only a new proposal waits for it to succeed. Any other change is saved with the next.
+    Result<> save() const;
 
+    config::Path file_;
     std::mutex mutex_;
     std::vector<Proposal> waiting_;
     std::vector<DroppedProposal> dropped_;
