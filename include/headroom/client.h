@@ -95,7 +95,7 @@ public:
     // Asks, until it is known, what became of an order.
     void inquire(const OrderId& id, AccountId account);
     // For an order that an earlier process sent, with the reports that it had under that token. The
-    // rest come once its incarnation has ended. Give an amended order's versions oldest first.
+    // rest come from the records. Give an amended order's versions oldest first.
     void follow(const Order& order, const Answer& answer, std::span<const Report> heard = {});
 
     // Sends what is queued, waits up to `timeout` for input, and calls the listener, which may

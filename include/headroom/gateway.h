@@ -8,6 +8,7 @@
 // forked child has no such thread, so there it refuses every order and takes no other request.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -86,6 +87,8 @@ public:
     // For a caller that keeps no id, and looks up each order's names afresh. No look-up then waits.
     // While no order can be approved yet, it may give the id of a name's former holder.
     void look_up_at_once();
+    // It changes whenever a name or a desk may have.
+    [[nodiscard]] std::uint64_t names_version();
     // Empty for an unknown account. Valid until the next of these look-ups.
     [[nodiscard]] std::string_view desk_of(AccountId account);
     // The gateway that the account's orders are best sent to. Empty for an unknown account.
@@ -113,6 +116,16 @@ public:
 
     // Whether `headroom kill login` stands for this name. Close its connections while it does.
     [[nodiscard]] bool is_killed(std::string_view login) const;
+    // False until a ledger has been heard. Take no login before that.
+    [[nodiscard]] bool knows_kills() const;
+    // poll() asks `review` before it approves an order that has waited, and denies the order for
+    // any reason that it gives. Test there whether the order's login still holds.
+    void review_waiting(std::function<Reason(const Order&)> review);
+    // Why a trader's orders in this account can't be amended, or Reason::none. The check sees only
+    // an amend's own trader, so without this the amend is approved and then rejected. `trader` is
+    // from key_of_trader().
+    [[nodiscard]] Reason stop_of(std::uint64_t trader, AccountId account) const;
+    [[nodiscard]] static std::uint64_t key_of_trader(std::string_view name);
     // All the logins that you take. With them, `headroom kill login` can refuse a mistyped name.
     void list_logins(std::vector<std::string> logins);
 
@@ -182,8 +195,9 @@ public:
 
     // For an order of an incarnation that has ended, also an earlier process's, with the reports
     // that you have had under its token. The rest come through poll(), from the records. Give an
-    // amended order's versions oldest first. It allocates, and so does poll() from then on. The
-    // first call starts a thread, and throws std::runtime_error if it can't.
+    // amended order's versions oldest first. Its account may be any_account. It allocates, and so
+    // does poll() from then on. The first call starts a thread, and throws std::runtime_error if it
+    // can't.
     void follow(const Order& order, const Answer& answer, std::span<const Report> heard = {});
 
     // Delivers a bounded batch of events, and returns how many. It also keeps the check's data in

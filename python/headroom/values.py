@@ -6,7 +6,7 @@ from decimal import Decimal
 from enum import Enum
 
 
-class HeadroomError(Exception):
+class HeadroomError(RuntimeError):
     """The gateway or the feed can't start, or is closed."""
 
 

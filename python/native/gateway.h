@@ -82,7 +82,9 @@ public:
     }
 
     void follow(py::handle given, py::handle approval, const py::iterable& reports) {
-        headroom_order order = named(given);
+        // Its account's name may not be known yet, or may have changed hands since.
+        headroom_order order = values_.terms_in(given);
+        order.account = static_cast<std::uint32_t>(any_account);
         const headroom_answer answer = values_.approval_in(approval, order);
         std::vector<headroom_report> heard;
         for (const py::handle report : reports) heard.push_back(values_.report_in(report));

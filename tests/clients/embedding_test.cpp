@@ -1,6 +1,8 @@
 // A gateway in a process that forks, lacks its standard error, has no prices, or stops.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <sys/wait.h>
+
+#include <fstream>
 
 #include "clients/live_cluster.h"
 #include "headroom/gateway.h"
@@ -107,6 +109,18 @@ TEST_F(Embedding, AFormerNameIsNotFoundByARunningGatewayNorByOneThatStarts) {
     gateway.emplace(options());
     EXPECT_EQ(gateway->find_instrument(former), std::nullopt);
     EXPECT_EQ(gateway->find_instrument("RENAMED"), InstrumentId{0});
+}
+
+TEST(OwnConnection, IsRefusedAtOnceWhereNoOrderCouldBeApproved) {
+    const support::TemporaryFolder folder;
+    std::ofstream(folder / "cluster.toml")
+        << "version = 1\n[topology]\nexchanges = 1\n"
+           "[nodes.\"exchange:0\"]\nvenue_file = \"venue.toml\"\n";
+    const GatewayOptions options{.cluster_file = folder / "cluster.toml",
+                                 .own_exchange_connection = true};
+    EXPECT_THAT(
+        [&] { const Gateway gateway(options); },
+        testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("only FIX adapters")));
 }
 
 }  // namespace

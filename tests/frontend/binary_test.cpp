@@ -23,6 +23,12 @@ struct Site {
         service = make_binary_service(switchboard, permits);
         listen();
     }
+    void keep_few_reports() {
+        server.reset();
+        service.reset();
+        service = make_binary_service(switchboard, permits, 4);
+        listen();
+    }
     // Breaks every connection, as a network would. The gateway behind them lives on.
     void listen() {
         server.emplace(switchboard);
@@ -264,7 +270,6 @@ protected:
         ASSERT_TRUE(client->cancel(token));
         until([&] { return second.backend.cancelled.size() == 1; });
         second.backend.report({.token = token, .quantity = 7, .kind = ReportKind::cancelled});
-        EXPECT_THAT(next_events(1), ElementsAre(fmt::format("report {} 7", serial)));
     }
     void come_back() {
         first.backend.report(4, ReportKind::cancelled, 7);
@@ -277,12 +282,15 @@ TEST_F(BinaryAfterAmends, ACancelByAnEarlierTokenThroughAnotherGatewayIsReported
     first.backend.report(4, ReportKind::amended, 7);
     next_events(1);
     cancel_elsewhere(2);
+    EXPECT_THAT(next_events(1), ElementsAre("report 2 7"));
     come_back();
     EXPECT_THAT(next_events(1), ElementsAre("report 1 5"));
 }
 
-TEST_F(BinaryAfterAmends, ATokenThatComesIntoForceAfterTheCancelsReportStillGetsItsEnd) {
+TEST_F(BinaryAfterAmends, ACancelsAnswerDoesNotOvertakeAnAmends) {
     cancel_elsewhere(3);
+    run_for(20ms);
+    EXPECT_THAT(events, IsEmpty());
     first.backend.report(4, ReportKind::amended, 7);
     come_back();
     EXPECT_THAT(next_events(3), ElementsAre("report 4 7", "report 4 7", "report 1 5"));
@@ -544,6 +552,35 @@ TEST_F(Binary, OversizedAndSilentInputIsCutOffWhileOthersTrade) {
                 HasSubstr("oversized"));
     until([&] { return !silent.receive(); });
     EXPECT_TRUE(client->connected());
+}
+
+TEST_F(Binary, ReportsThatTheGatewayNoLongerHasComeFromTheRecords) {
+    second.server.reset();
+    first.keep_few_reports();
+    log_in();
+    const OrderId id = submit({.quantity = 50});
+    next_events(1);
+    first.backend.acknowledge();
+    next_events(1);
+    first.server.reset();
+    for (int fill = 0; fill < 6; ++fill) first.backend.report(1, ReportKind::fill, 2);
+    first.backend.report(1, ReportKind::cancelled, 38);
+    first.backend.records[id] = {.fate = Fate::approved, .reclaimed = true, .filled = 12};
+    first.switchboard.poll();
+    first.listen();
+    EXPECT_THAT(next_events(2), ElementsAre("report 1 12", "report 1 38"));
+}
+
+TEST_F(Binary, AnOrderInDoubtHoldsBackNoOthersFills) {
+    log_in();
+    const OrderId id = submit({.quantity = 5});
+    next_events(1);
+    first.backend.acknowledge();
+    next_events(1);
+    submit({.quantity = 5});
+    first.server.reset();
+    second.backend.records[id] = {.fate = Fate::approved, .reclaimed = true, .filled = 5};
+    EXPECT_THAT(next_events(1), ElementsAre("report 1 5"));
 }
 
 }  // namespace

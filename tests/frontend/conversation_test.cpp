@@ -53,7 +53,6 @@ TEST(Permits, ANameAllowsItsAccountAndNoOtherHolderOfThePlace) {
     EXPECT_TRUE(permit.allows(AccountId{1}));
     EXPECT_FALSE(permit.allows(successor));
     backend.generation = 1;
-    permit.review();
     EXPECT_TRUE(permit.allows(successor));
     EXPECT_FALSE(permit.allows(AccountId{1}));
 }
@@ -98,6 +97,30 @@ TEST_F(Conversations, AForgottenIdIsLeftToTheRecords) {
     EXPECT_EQ(fate_of(1), Fate::unknown);
     backend.records[{conversation.connection(), 1}] = {.fate = Fate::approved};
     EXPECT_EQ(fate_of(1), Fate::approved);
+}
+
+TEST_F(Conversations, AResumedConnectionIsToldWhatIsSaved) {
+    submit(1);
+    conversation.detach(*this, {});
+    backend.acknowledge();
+    switchboard.poll();
+    output.clear();
+    conversation.attach(*this, 0);
+    std::uint64_t saved = 0;
+    for (Bytes in = output; !in.empty();)
+        client::take_frame<client::Acknowledged>(in,
+                                                 [&](const auto& each) { saved = each.serial; });
+    EXPECT_EQ(saved, 1);
+}
+
+TEST(Permits, AListedNameMeansItsPresentHolder) {
+    ScriptedBackend backend{101};
+    Permit permit{{.accounts = {"A1"}}, backend};
+    EXPECT_TRUE(permit.allows(AccountId{1}));
+    backend.rename(1, "OTHER");
+    EXPECT_FALSE(permit.allows(AccountId{1}));
+    backend.rename(2, "A1");
+    EXPECT_TRUE(permit.allows(AccountId{2}));
 }
 
 }  // namespace

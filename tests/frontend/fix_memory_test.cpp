@@ -78,8 +78,10 @@ TEST_F(FixMemory, AnOrderIsForgottenOnceADayIsKnownToHavePassed) {
     trade("a");
     pass(10h);
     stop();
-    now += 10h;
+    now += 60h;  // Nobody holds the session meanwhile.
     start(102);
+    run();
+    pass(10h);
     EXPECT_TRUE(remembers("a"));
     reboot();
     now += 100h;  // Another machine's time since its boot says nothing.

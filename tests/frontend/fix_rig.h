@@ -51,12 +51,12 @@ public:
             {.gateway = gateway,
              .old_folder = folder.path(),
              .has_lost_no_file = boot_ == 1,
-             .boot = boot_,
              .wall_us = [this] { return wall_us; },
              .log = [this](Severity, const std::string& text) { logged += text + "\n"; },
              .reading = std::launch::deferred,
              .ended_orders_max = ended_orders_max});
     }
+    Permit& permit_of(std::size_t number) { return permits_.at(number); }
     void finish_syncs() {
         keepers.holds_syncs = false;
         keepers.save();

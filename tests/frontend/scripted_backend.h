@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "frontend/backend.h"
 #include "frontend/clients.h"
+#include "protocol/traders.h"
 
 namespace headroom::frontend {
 
@@ -31,9 +32,24 @@ public:
     [[nodiscard]] bool ready() const override { return is_ready; }
     [[nodiscard]] Incarnation incarnation() const override { return life; }
     [[nodiscard]] bool holds_answers() const override { return is_strict; }
+    [[nodiscard]] bool knows_kills() const override { return has_heard_rules; }
+    [[nodiscard]] bool is_killed(std::string_view login) const override {
+        return login == killed_login;
+    }
+    [[nodiscard]] Reason stop_of(std::uint64_t trader, AccountId /*account*/) const override {
+        return TraderKey{trader} == trader_key(killed_trader) ? Reason::kill_switch : Reason::none;
+    }
+    void review_waiting(std::function<Reason(const Order&)> review) override {
+        review_ = std::move(review);
+    }
+    std::uint64_t names_version() override { return generation + renames_; }
+    void rename(std::uint32_t account, const std::string& name) {
+        names_.at(account) = name;
+        ++renames_;
+    }
     std::optional<AccountId> find_account(std::string_view name) override {
         for (std::uint32_t id = 0; id < desks_.size(); ++id) {
-            if (name == "A" + std::to_string(id)) return full_id(AccountId{id}, generation);
+            if (name == names_[id]) return full_id(AccountId{id}, generation);
         }
         return std::nullopt;
     }
@@ -110,6 +126,9 @@ public:
     }
     lookup::Reply look_up(const lookup::Question& question) override {
         lookup::Reply reply{records[question.id]};
+        if (!question.sender.empty() && question.sender != sender &&
+            reply.outcome.fate != Fate::absent)
+            return {};
         if (question.with_amends) reply.amends = amends[question.id];
         if (!question.with_trades) return reply;
         reply.trades = trades[question.id];
@@ -117,7 +136,10 @@ public:
             reply.trades = {{question.token, reply.outcome.average_price,
                              static_cast<std::int32_t>(reply.outcome.filled)}};
         }
+        std::ranges::copy_if(question.earlier, std::back_inserter(reply.traded_earlier.emplace()),
+                             [&](std::uint64_t serial) { return !untraded.contains(serial); });
         reply.filled_before = filled_before;
+        reply.cause = cause;
         reply.late_answer = late_answers[question.id];
         return reply;
     }
@@ -134,8 +156,11 @@ public:
     }
     void answer_waiting() {
         for (const Order& order : std::exchange(waiting_, {})) {
-            events_.emplace_back(
-                [this, order](Listener& to) { to.on_answer(order, decide(order)); });
+            events_.emplace_back([this, order](Listener& to) {
+                const Reason reason = review_(order);
+                to.on_answer(order, reason == Reason::none ? decide(order)
+                                                           : Answer{verdict_of(reason), reason});
+            });
         }
     }
     void restart(std::uint64_t incarnation) {
@@ -145,6 +170,9 @@ public:
 
     Incarnation life;
     bool is_ready = true;
+    bool has_heard_rules = true;
+    std::string killed_login;
+    std::string killed_trader;
     bool is_strict = false;
     bool has_room = true;
     bool takes_cancels = true;
@@ -168,6 +196,9 @@ public:
     std::map<OrderId, Outcome> records;
     std::map<OrderId, std::vector<lookup::Amendment>> amends;
     std::map<OrderId, std::vector<Report>> trades;  // If none, its record's total is one fill.
+    std::string sender;                             // Of every recorded order.
+    CancelCause cause = CancelCause::unrecorded;
+    std::set<std::uint64_t> untraded;  // Serials.
     std::optional<Quantity> filled_before;
     std::map<OrderId, lookup::LateAnswer> late_answers;
 
@@ -182,6 +213,9 @@ private:
     }
 
     std::array<std::string_view, 4> desks_{"D0", "D1", "D2", "D3"};
+    std::array<std::string, 4> names_{"A0", "A1", "A2", "A3"};
+    std::uint64_t renames_ = 0;
+    std::function<Reason(const Order&)> review_;
     std::size_t connections_max_;
     std::uint32_t opened_ = 0;
     std::uint64_t serial_ = 0;

@@ -21,6 +21,10 @@ protected:
             heard.emplace_back(report.token.serial, report.kind);
             last_token = report.token;
         }
+        void on_answer(const Order& /*order*/, const Answer& answer) override {
+            last_reason = answer.reason;
+        }
+        std::optional<Reason> last_reason;
         Token last_token;
         std::vector<std::pair<std::uint64_t, ReportKind>> heard;
     };
@@ -247,6 +251,65 @@ TEST(EndedOrders, FindsJustThoseThatItWasGivenLast) {
             ASSERT_EQ(found ? found->unit_charge.micros : 0, age < capacity ? place + 1 : 0);
             ASSERT_EQ(ended.find(serials[place] + 1), nullptr);
         }
+    }
+}
+
+TEST_F(Switchboards, AnOrderThatWaitsDoesNotOutlastItsSendersRight) {
+    const Credentials& own = test_clients[0];
+    const std::vector<std::function<void()>> changes{
+        [] {}, [&] { backend.killed_login = own.name; }, [&] { permit.revoke(); },
+        [&] {
+            permit.restate({own.name, "another-secret-than-before", {"*"}});
+        },
+        [&] {
+            permit.restate({own.name, own.secret, {"A1"}});
+        }};
+    for (const auto& change : changes) {
+        switchboard.submit(permit, {.id = {owners, ++sequence}, .quantity = 10}, 1s);
+        change();
+        backend.answer_waiting();
+        switchboard.poll();
+        EXPECT_EQ(owner.last_reason, sequence == 1 ? Reason::none : Reason::not_permitted);
+        backend.killed_login.clear();
+        permit.restate(own);
+    }
+}
+
+TEST_F(Switchboards, AKilledTradersOrderIsNotAmendedUnderAnyName) {
+    const Labels padded{.trader = " TWAP\t  "};
+    const Labels another{.trader = "VWAP"};
+    switchboard.submit(permit, {.id = {owners, ++sequence}, .quantity = 10}, {}, &padded);
+    backend.killed_trader = "TWAP";
+    for (const Labels* labels : {&another, static_cast<const Labels*>(nullptr)}) {
+        switchboard.submit(
+            permit, {.id = {owners, ++sequence}, .quantity = 20, .replaces = {backend.token(1)}},
+            {}, labels);
+        EXPECT_EQ(owner.last_reason, Reason::kill_switch);
+    }
+}
+
+TEST_F(Switchboards, AnAmendKeepsItsOrdersMarkWhenTheLoginsSettingChanges) {
+    Credentials own = test_clients[0];
+    for (const bool was_set : {false, true}) {
+        submit();
+        own.cancel_on_disconnect = !was_set;
+        permit.restate(own);
+        submit(backend.token(sequence));
+        EXPECT_EQ(owner.last_reason, Reason::none);
+        EXPECT_EQ(backend.checked.back().handling.cancel_on_disconnect, was_set);
+    }
+}
+
+TEST_F(Switchboards, TheRecordsLetASenderCancelADeadGatewaysOrderWithoutItsAccount) {
+    const lookup::Heard order{.id = {{Incarnation{100}, 1}, 1}, .token = {Incarnation{100}, 9}};
+    backend.records[order.id] = {Fate::approved, true, {.token = order.token}, 10};
+    permit.restate({.name = "desk", .accounts = {"A1"}});
+    for (const char* sender : {"another", "desk"}) {
+        backend.sender = sender;
+        const bool is_own = backend.sender == "desk";
+        EXPECT_EQ(switchboard.follow(permit, order).is_known, is_own);
+        EXPECT_EQ(switchboard.cancel_foreign(permit, order.token, {}, owners),
+                  is_own ? Reason::none : Reason::not_permitted);
     }
 }
 

@@ -170,5 +170,14 @@ TEST_F(Caller, AFillThatCannotBeChargedEndsTheIncarnation) {
     approve(order(roomy, 10));
 }
 
+TEST_F(Caller, MayObjectToAnOrderThatHasWaited) {
+    start();
+    ASSERT_FALSE(checker().submit(order(tight, 100), 1s));
+    checker().review_waiting([](const Order&) { return Reason::not_permitted; });
+    for (int turn = 0; turn < 100; ++turn, run_for(1ms)) checker().poll(*this);
+    EXPECT_EQ(last.reason, Reason::not_permitted);
+    EXPECT_EQ(open_orders(), 0U);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -34,7 +34,9 @@ protected:
         std::string text;
         for (const Instant end = now + 5s; now < end; now += Follower::ask_every) {
             for (const Heard& heard : follower.questions(now, [&](auto) { return has_ended; })) {
-                const News news = news_in(records[heard.token.serial], heard);
+                Reply reply = records[heard.token.serial];
+                if (question_about(heard).with_amends) reply.amends = amends;
+                const News news = news_in(reply, heard);
                 for (const Report& each : follower.on_news(heard, news)) {
                     text += fmt::format("{} {} of #{};", kinds.at(raw(each.kind)), each.quantity,
                                         each.token.serial);
@@ -46,6 +48,7 @@ protected:
 
     Follower follower;
     std::map<std::uint64_t, Reply> records;
+    std::vector<Amendment> amends;
     Instant now{1s};
     bool has_ended = true;
 };
@@ -78,7 +81,7 @@ TEST_F(Following, AnEndThatACancelHasToldIsNotToldAgain) {
     approve(1, 10);
     record(1, 10);
     EXPECT_EQ(told(), "");
-    EXPECT_TRUE(follower.on_report(report(1, ReportKind::cancelled, 9)));
+    EXPECT_TRUE(follower.on_report(report(1, ReportKind::cancelled, 10)));
     record(1, 0, {fill(1, 1)});
     EXPECT_EQ(told(), "fill 1 of #1;");
 }
@@ -137,6 +140,38 @@ TEST_F(Following, ManyOrdersAndTradesAllGetTheirTurn) {
         record(serial, 80, std::vector(20, fill(serial, 1)));
     }
     EXPECT_EQ(std::ranges::count(told(), ';'), 20 * orders);
+}
+
+TEST_F(Following, ACancelFromElsewhereIsToldAfterWhatCameBeforeIt) {
+    approve(1, 10);
+    approve(2, 20, 1);
+    EXPECT_FALSE(follower.on_report(report(1, ReportKind::cancelled, 12), Connection{}));
+    record(1, 0);
+    record(2, 0, {fill(2, 8)});
+    EXPECT_EQ(told(), "amended 20 of #2;fill 8 of #2;cancelled 12 of #2;");
+}
+
+TEST_F(Following, AnEndedOrderIsKeptHoweverLongTheRecordsAreSilent) {
+    approve(1, 10);
+    ASSERT_TRUE(follower.on_report(fill(1, 10)));
+    EXPECT_EQ(told(), "");
+    now += 72h;
+    EXPECT_EQ(told(), "");
+    record(1, 0, {fill(1, 10), report(1, ReportKind::busted, 10)});
+    EXPECT_EQ(told(), "busted 10 of #1;");
+}
+
+TEST_F(Following, AmendsThatAnEarlierProcessNeverNotedAreFound) {
+    follower.resume({.id = {{life, 1}, 1}, .quantity = 10},
+                    {.verdict = Verdict::approve, .token = token(1)}, {});
+    record(1, 0);
+    std::string wanted;
+    for (std::uint64_t serial = 2; serial <= 12; ++serial) {
+        amends.push_back({.token = token(serial), .quantity = 20, .has_traded = true});
+        record(serial, serial == 12 ? 9 : 0, {fill(serial, 1)});
+        wanted += fmt::format("amended 20 of #{0};fill 1 of #{0};", serial);
+    }
+    EXPECT_EQ(told(), wanted);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/labels.h"
 #include "protocol/requests_end.h"
 
 namespace headroom::lookup {
@@ -101,10 +102,12 @@ protected:
     std::map<JournalId, std::vector<Buffer>> journals;
     std::map<JournalId, bool> stalled;
     Instant now;
-    Inquest inquest{
-        settings, dead, [this](JournalId journal, journal::Index first, const journal::Sieve&) {
-            return std::make_unique<ListReader>(journals[journal], first, stalled[journal]);
-        }};
+    Inquest inquest{settings, dead,
+                    [this](JournalId journal, journal::Index first, const journal::Sieve&) {
+                        return std::make_unique<ListReader>(journals[journal], first,
+                                                            stalled[journal]);
+                    },
+                    /*searches_max=*/8};
 };
 
 TEST_F(Inquests, ASavedAnswerIsGivenAtOnceButOnlyForItsAccount) {
@@ -384,6 +387,60 @@ TEST_F(Inquests, AnOlderJournalMayVoidAnApprovalThatItsHeaderCovers) {
     to_journal(dead, record(Kind::voided, 1), 1000);
     reclaim();
     EXPECT_EQ(ask(1).answer.reason, Reason::deadline_passed);
+}
+
+TEST_F(Inquests, AnsweredSearchesGiveWayToNewOnes) {
+    for (std::uint64_t serial = 1; serial <= 20; ++serial) to_journal(dead, Kind::approval, serial);
+    for (std::uint64_t turn = 0; turn < 40; ++turn)
+        EXPECT_EQ(ask(turn % 20 + 1).fate, Fate::approved);
+}
+
+TEST_F(Inquests, ASuccessorsSalvageNamesAnOrderThatOnlyItsVenueKnew) {
+    to_shard(records::Dropped{0,
+                              {{.token = token(7),
+                                .id = 7,
+                                .quantity = 10,
+                                .connection = unknown_connection,
+                                .kind = DropKind::unsaved}}});
+    drop(DropKind::fill, 7, 1, 10);
+    reclaim();
+    EXPECT_EQ(ask(8).fate, Fate::unknown);
+    to_shard(records::Joined{successor});
+    for (const std::uint64_t serial : {7, 8}) to_journal(successor, Kind::approval, serial);
+    EXPECT_EQ(ask(7).fate, Fate::approved);
+    EXPECT_EQ(ask(7).filled, 10);
+    EXPECT_EQ(ask(8).fate, Fate::absent);
+}
+
+TEST_F(Inquests, ALoginThatLacksTheAccountHearsOnlyOfWhatItSent) {
+    records::Record approval = record(Kind::approval, 1);
+    approval.labels = pack({.client = "desk"});
+    to_journal(dead, approval, 1);
+    drop(DropKind::fill, 1, 1, 4);
+    reclaim();
+    Question question{
+        .id = {{dead, 1}, 1}, .token = token(1), .with_trades = true, .sender = "desk"};
+    EXPECT_EQ(ask(question).outcome.filled, 4);
+    question.sender = "another";
+    EXPECT_EQ(ask(question).outcome.fate, Fate::unknown);
+}
+
+TEST_F(Inquests, AnOrderIsFollowedWithoutItsAccountThoughAnotherShardIsSilent) {
+    settings.topology.shards = 2;
+    to_journal(dead, Kind::approval, 1);
+    drop(DropKind::unsaved, 2, 2, 10);
+    drop(DropKind::fill, 2, 1, 4);
+    reclaim();
+    const auto follow = [&](std::uint64_t serial) {
+        return ask({.id = {{dead, 1}, serial},
+                    .account = any_account,
+                    .token = token(serial),
+                    .with_trades = true})
+            .outcome;
+    };
+    EXPECT_TRUE(follow(1).reclaimed);
+    EXPECT_EQ(follow(2).filled, 4);
+    EXPECT_EQ(follow(3).fate, Fate::unknown);
 }
 
 }  // namespace

@@ -184,19 +184,28 @@ private:
 
     // The listener must first have had the answers, which name the tokens.
     void follow(Instant now) {
-        Link* link = preferred_link();
-        if (link == nullptr) return;
-        const auto has_ended = [this](Incarnation incarnation) {
-            return link_to(incarnation) == nullptr && !orders.has_unsettled(incarnation);
-        };
-        for (const lookup::Heard& heard : orders.follower().questions(now, has_ended)) {
-            link->send(to_wire(heard));
+        Link* any = preferred_link();
+        if (any == nullptr) return;
+        const auto has_ended = [this](Incarnation each) { return link_to(each) == nullptr; };
+        for (const lookup::Heard& heard :
+             orders.follower().questions(now, has_ended, orders.tokens_in_doubt())) {
+            Link* own = link_to(heard.token.incarnation);
+            (own != nullptr ? own : any)->send(to_wire(heard));
+        }
+        // A venue may remember an order by its token alone.
+        for (const lookup::Heard& heard : orders.approvals_in_doubt()) {
+            if (has_ended(heard.token.incarnation)) any->send(to_wire(heard));
         }
     }
 
+    void on_hole(Connection connection) override {
+        orders.follower().on_hole({connection, sequence_});
+    }
+
     void on(Connection /*connection*/, const Followed& message) override {
-        for (const Report& report :
-             orders.follower().on_news(from_wire(message.follow), from_wire(message))) {
+        const lookup::Heard heard = from_wire(message.follow);
+        if (orders.account_of(heard.id)) return orders.on_news(heard, from_wire(message));
+        for (const Report& report : orders.follower().on_news(heard, from_wire(message))) {
             listener_.on_report(report);
         }
     }
@@ -256,12 +265,13 @@ private:
         if (report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected) {
             cancels_.on_outcome(report.token);
         }
+        if (orders.follower().is_early(report, connection)) return;
         if (report.kind == ReportKind::amended) {
             cancels_.on_amended(orders.first_token(report.token));
         } else if (report.kind == ReportKind::cancelled) {
             if (cancels_.is_told_already(orders.first_token(report.token))) return;
         }
-        if (orders.follower().on_report(report)) listener_.on_report(report);
+        if (orders.follower().on_report(report, connection)) listener_.on_report(report);
     }
     void on(Connection /*connection*/, const CancelRefused& message) override {
         cancels_.on_outcome(message.token);
@@ -355,6 +365,7 @@ void Client::inquire(const OrderId& id, AccountId account) { parts_->orders.inqu
 
 void Client::follow(const Order& order, const Answer& answer, std::span<const Report> heard) {
     parts_->orders.follower().resume(order, answer, heard);
+    parts_->orders.follower().on_hole(order.id);
 }
 
 std::size_t Client::poll(Duration timeout) { return parts_->poll(timeout); }

@@ -82,7 +82,9 @@ void Link::on(const Greeting& greeting) {
 void Link::on(const Welcome& welcome) {
     const Connection earlier =
         std::exchange(connection_, {welcome.incarnation, welcome.connection});
-    reports_ = welcome.reports;
+    const bool is_whole =
+        std::exchange(reports_, welcome.reports) == welcome.reports && earlier == connection_;
+    if (!is_whole && earlier.incarnation == connection_.incarnation) owner_.on_hole(earlier);
     up_ = true;
     runtime::widen_window(descriptor());
     if (earlier == connection_) owner_.on_resumed(*this);

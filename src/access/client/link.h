@@ -28,6 +28,8 @@ public:
         virtual void on(Connection connection, const Found& message) = 0;
         // It has taken up its old connection. No report has been passed on yet.
         virtual void on_resumed(Link& link) = 0;
+        // Its gateway lives, but no longer has all the reports that it missed.
+        virtual void on_hole(Connection /*connection*/) {}
         // The link closed, or was given up. `connection` is empty if it was not logged in.
         virtual void on_break(Connection connection, const std::string& cause) = 0;
     };

@@ -24,10 +24,25 @@ std::vector<Order> OrderTracker::unanswered(Connection connection) const {
     return orders;
 }
 
-bool OrderTracker::has_unsettled(Incarnation incarnation) const {
-    return std::ranges::any_of(orders_, [&](const auto& each) {
-        return each.second.order.id.connection.incarnation == incarnation;
-    });
+std::vector<Token> OrderTracker::tokens_in_doubt() const {
+    std::vector<Token> tokens;
+    if (doubts_.empty()) return tokens;
+    for (const auto& [sequence, tracked] : orders_) {
+        if (!is_in_doubt(tracked.order.id)) continue;
+        tokens.push_back(tracked.order.replaces.token);
+        if (tracked.approval) tokens.push_back(tracked.approval->token);
+    }
+    return tokens;
+}
+
+std::vector<lookup::Heard> OrderTracker::approvals_in_doubt() const {
+    std::vector<lookup::Heard> approvals;
+    for (const auto& [id, account] : doubts_) {
+        const auto found = orders_.find(id.sequence);
+        if (found != orders_.end() && found->second.order.id == id && found->second.approval)
+            approvals.push_back({id, account, found->second.approval->token});
+    }
+    return approvals;
 }
 
 void OrderTracker::on_answer(const OrderId& id, const Answer& answer) {
@@ -85,6 +100,25 @@ void OrderTracker::on_outcome(const OrderId& id, const Outcome& outcome, bool li
     if (last_word) doubts_.erase(id);
     if (const auto tracked = take(id)) settle(*tracked, outcome);
     if (last_word) listener_.on_outcome(id, outcome);
+}
+
+void OrderTracker::on_news(const lookup::Heard& heard, const lookup::News& news) {
+    const std::optional<Answer>& approval = orders_.at(heard.id.sequence).approval;
+    if (!news.is_approved || !approval) return;
+    Outcome outcome{.fate = Fate::approved,
+                    .reclaimed = !news.has_more,
+                    .answer = *approval,
+                    .resting = news.resting};
+    outcome.answer.repeated = true;
+    double value = 0;
+    for (const Report& trade : news.trades) {
+        if (trade.kind != ReportKind::fill) continue;
+        outcome.filled += trade.quantity;
+        value += trade.quantity * to_double(trade.price);
+    }
+    if (outcome.filled > 0)
+        outcome.average_price = price_near(value / static_cast<double>(outcome.filled));
+    on_outcome(heard.id, outcome, /*living=*/false);
 }
 
 void OrderTracker::settle(const Tracked& tracked, const Outcome& outcome) {

@@ -28,8 +28,10 @@ public:
         return first != doubts_.end() && first->first.connection.incarnation == incarnation;
     }
 
-    // Some order that was sent to it has yet to reach one of its three ends.
-    [[nodiscard]] bool has_unsettled(Incarnation incarnation) const;
+    // These two are about the orders and amends in doubt that have yet to reach one of their three
+    // ends. The tokens are their own, and those that they replace.
+    [[nodiscard]] std::vector<Token> tokens_in_doubt() const;
+    [[nodiscard]] std::vector<lookup::Heard> approvals_in_doubt() const;
     [[nodiscard]] lookup::Follower& follower() { return follower_; }
 
     [[nodiscard]] bool is_in_doubt(const OrderId& id) const { return doubts_.contains(id); }
@@ -50,6 +52,8 @@ public:
     void inquire(const OrderId& id, AccountId account) { doubts_[id] = account; }
     // `living` says that the outcome came from the order's own incarnation.
     void on_outcome(const OrderId& id, const Outcome& outcome, bool living);
+    // About one of approvals_in_doubt().
+    void on_news(const lookup::Heard& heard, const lookup::News& news);
 
 private:
     struct Tracked {

@@ -80,9 +80,9 @@ Finding to_wire(const Inquiry& inquiry, const Outcome& outcome) {
 }
 
 Follow to_wire(const lookup::Heard& heard) {
-    const auto& [id, account, token, lots_before, lots, undoings, open] = heard;
+    const auto& [id, account, token, lots_before, lots, undoings, open, amends_from] = heard;
     const Inquiry inquiry{id.connection.incarnation, id.sequence, id.connection.number, account};
-    return {inquiry, token, lots_before, lots, open, undoings};
+    return {inquiry, token, lots_before, lots, open, undoings, amends_from};
 }
 
 // The numbers are a client's, and are added up.
@@ -90,7 +90,7 @@ lookup::Heard from_wire(const Follow& message) {
     const auto bounded = [](Quantity lots) { return std::clamp<Quantity>(lots, 0, INT64_MAX / 4); };
     return {message.inquiry.id(),         message.inquiry.account, message.token,
             bounded(message.lots_before), bounded(message.lots),   message.undoings,
-            bounded(message.open)};
+            bounded(message.open),        message.amends_from};
 }
 
 Followed to_wire(const Follow& follow, lookup::News news) {

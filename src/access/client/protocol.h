@@ -145,7 +145,7 @@ struct Follow {
     Quantity lots = 0;
     Quantity open = 0;
     std::uint32_t undoings = 0;
-    std::uint32_t padding = 0;
+    std::uint32_t amends_from = 0;
 };
 
 // Names the person or algorithm behind the next order or amend on this socket.

@@ -1,6 +1,8 @@
 #include "client/socket.h"
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 namespace headroom::client {
@@ -37,6 +39,11 @@ std::size_t Socket::unacknowledged() const {
     // A record can't be read until all of it has come.
     constexpr std::size_t tls_record_bytes_max = 16 << 10;
     return bytes + (stream_.is_encrypted() ? tls_record_bytes_max : 0);
+}
+
+void Socket::set_cut_max(std::chrono::nanoseconds time) const {
+    const auto time_ms = static_cast<int>(time / std::chrono::milliseconds(1));
+    setsockopt(descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &time_ms, sizeof time_ms);
 }
 
 void Socket::close() {

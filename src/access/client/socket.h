@@ -1,6 +1,8 @@
 // A non-blocking TCP connection with its unread input, for both ends of a client protocol.
 #pragma once
 
+#include <chrono>
+
 #include "base/descriptor.h"
 #include "runtime/stream.h"
 
@@ -27,6 +29,8 @@ public:
     // No more than so many of the last bytes that were sent have yet to reach the peer's machine.
     // It stays right after a reset.
     [[nodiscard]] std::size_t unacknowledged() const;
+    // The kernel ends it once the peer has been out of reach for so long.
+    void set_cut_max(std::chrono::nanoseconds time) const;
     // Ends it at once. A TLS peer learns that nothing was cut off.
     void close();
 

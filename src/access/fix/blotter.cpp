@@ -11,7 +11,7 @@ namespace headroom::fix {
 namespace {
 
 constexpr std::size_t name_bytes_max = 64;
-constexpr std::size_t names_per_ticket_max = 256;
+constexpr std::size_t legs_max = 256;
 constexpr std::size_t events_per_turn = 24;
 constexpr std::size_t backlog_per_extra_event = 16;
 
@@ -120,6 +120,10 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
         record_denial(message, Reason::duplicate_order, "its ClOrdID is in use");
     if (ticket->status == Status::unanswered) {
         if (!is_repeat(message)) lifecycle_.send(business_reject(message, still_in_doubt));
+    } else if (is_repeat(message) && change && !ticket->is_order()) {
+        lifecycle_.owe(*ticket,
+                       cancel_reject(nullptr, *change, name, message.field(tag::orig_cl_ord_id),
+                                     Objection::unknown_order, ticket->text));
     } else if (is_repeat(message)) {
         lifecycle_.owe_report(*ticket, ExecType::status);
     } else if (change) {
@@ -208,9 +212,16 @@ void Blotter::on_change(const Incoming& message, Change change) {
     if (ticket == nullptr) store_.outbox().prove_tenure();
     const auto refuse = [&](Objection objection, std::string text) {
         record_denial(message, Reason::invalid_order, text);
-        const Outgoing reject =
-            cancel_reject(ticket, change, name, original, objection, std::move(text));
-        ticket != nullptr ? lifecycle_.owe(*ticket, reject) : lifecycle_.send(reject);
+        const Outgoing reject = cancel_reject(ticket, change, name, original, objection, text);
+        if (ticket == nullptr) {
+            return store_.is_full()
+                       ? lifecycle_.send(reject)
+                       : lifecycle_.owe(store_.spend_name(name, std::move(text)), reject);
+        }
+        store_.add_name(*ticket, name);
+        store_.set_name_aside(*ticket, name);
+        store_.save(*ticket);
+        lifecycle_.owe(*ticket, reject);
     };
     if (ticket == nullptr && store_.may_have_forgotten_any()) {
         return turn_away(message, Reason::id_too_old, maybe_forgotten);
@@ -238,7 +249,10 @@ Result<> Blotter::check_change(const Ticket& ticket, const Incoming& message) {
     const auto differs = [&](int tag, const std::string& value) {
         return !message.field(tag).empty() && message.field(tag) != value;
     };
-    if (differs(tag::account, ticket.account)) return failure("Account(1) is not the order's");
+    if (differs(tag::account, ticket.account) &&
+        switchboard_.backend().find_account(message.field(tag::account)) != ticket.account_id) {
+        return failure("Account(1) is not the order's");
+    }
     const bool has_other_symbol =
         differs(tag::symbol, ticket.symbol) && differs(tag::symbol, ticket.listed);
     if (has_other_symbol && !names_renamed(ticket, message)) {
@@ -310,7 +324,7 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
     if (message.field(tag::orig_cl_ord_id) != ticket.in_force().name) {
         return failure("OrigClOrdID(41) is not the one in force");
     }
-    if (ticket.names.size() >= names_per_ticket_max) return failure("too many replacements");
+    if (ticket.legs.size() >= legs_max) return failure("too many replacements");
     Instruction instruction;
     if (auto sound = read(message, instruction); !sound) return sound;
     if (!may_amend(ticket.handlings.empty() ? Handling{} : ticket.handlings.front(),
@@ -357,12 +371,9 @@ void Blotter::on_mass_cancel(const Incoming& message) {
     }
     if (answer_if_seen(message, std::nullopt)) return;
     const Result<std::size_t> orders = cancel_all(message);
-    Ticket* ticket = orders && !store_.is_full() ? &store_.add_ticket(name) : nullptr;
-    if (ticket != nullptr) {
-        ticket->status = Status::rejected;
-        ticket->text = "the ClOrdID is that of a mass cancel";
-        store_.save(*ticket);
-    }
+    Ticket* ticket = store_.is_full()
+                         ? nullptr
+                         : &store_.spend_name(name, "the ClOrdID is that of a mass cancel");
     Outgoing report = mass_cancel_report(message, ticket, orders);
     if (orders && store_.may_have_forgotten_any()) {
         report.fields.push_back({tag::text, "any order that this gateway has lost is left open"});
@@ -389,16 +400,20 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
     if (has_symbol && !instrument) {
         return failure("{}", text_of(Reason::unknown_instrument));
     }
-    if (!account.empty() && !permit_.find_account(account)) {
+    const auto id = account.empty() ? std::nullopt : switchboard_.backend().find_account(account);
+    // An account that has left the login may still have its orders.
+    if (!account.empty() && (!id || (!permit_.allows(*id) && open_.find({id}).empty()))) {
         return failure("{}", text_of(Reason::unknown_account));
     }
     const Labels labels = cancel_labels(message);
     std::size_t count = 0;
-    for (Ticket* found : open_.find({account, message.field(tag::side), instrument, *listed})) {
+    for (Ticket* found : open_.find({id, message.field(tag::side), instrument, *listed})) {
         Ticket& ticket = *found;
         if (ticket.ended() || !ticket.cancel_name.empty()) continue;
-        // One that has no token yet is cancelled once it has.
-        if (ticket.in_force().token != Token{} && send_cancel(ticket, labels) != Reason::none)
+        // One that has no token yet is cancelled once it has, and an orphan at its turn at the
+        // latest. Only one that has just ended is left out.
+        if (ticket.in_force().token != Token{} &&
+            send_cancel(ticket, labels) == Reason::invalid_order)
             continue;
         ticket.cancel_name = message.field(tag::cl_ord_id);
         store_.save(ticket);
@@ -434,7 +449,8 @@ void Blotter::check(Ticket& ticket, Instruction& instruction) {
                                    instruction.order, reason, instruction.labels);
         lifecycle_.answer(ticket, {.verdict = verdict_of(reason), .reason = reason});
     };
-    const auto account = permit_.find_account(ticket.account);
+    const auto account =
+        ticket.replacing ? ticket.account_id : permit_.find_account(ticket.account);
     if (!account) return deny(if_leased(Reason::unknown_account));
     const auto instrument = ticket.has_instrument
                                 ? ticket.instrument
@@ -588,7 +604,13 @@ void Blotter::cancel_expired(std::int64_t wall_us) {
                 send_cancel(*ticket, {.text = "its ExpireTime has passed"}) == Reason::none);
     };
     for (auto due = expiries_.begin(); due != expiries_.end() && due->first <= wall_us;) {
-        due = is_done(store_.find(due->second)) ? expiries_.erase(due) : std::next(due);
+        const bool is_sent = is_done(store_.find(due->second));
+        if (is_sent) expiring_.push_back(due->second);
+        due = is_sent ? expiries_.erase(due) : std::next(due);
+    }
+    for (; !expiring_.empty(); expiring_.pop_front()) {
+        const Ticket* ticket = store_.find(expiring_.front());
+        if (ticket != nullptr && !ticket->ended()) break;
     }
 }
 

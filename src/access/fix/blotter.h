@@ -34,6 +34,9 @@ public:
     void on_disconnect();
     // Whether the gateway's present incarnation has had any of its orders.
     [[nodiscard]] bool has_joined() const { return has_joined_; }
+    [[nodiscard]] bool has_orders_to_expire() const {
+        return !expiries_.empty() || !expiring_.empty();
+    }
 
 private:
     struct Event {
@@ -101,6 +104,8 @@ private:
     std::deque<Event> due_;
     OpenTickets open_;
     std::set<std::pair<std::int64_t, std::uint64_t>> expiries_;  // Tickets by ExpireTime.
+    std::deque<std::uint64_t>
+        expiring_;  // Those whose cancel has been sent, until they are seen to end.
 };
 
 }  // namespace headroom::fix

@@ -31,12 +31,19 @@ Counterparty::~Counterparty() {
 }
 
 Result<> Counterparty::attach(Instant now, frontend::Session& connection, const Incoming& logon) {
-    if (connection_ != nullptr) return failure("it is logged on already");
+    if (connection_ != nullptr) {
+        // The client may have given that connection up, and must not wait out its heartbeats.
+        connection_->cut_max = frontend::Session::usual_cut_max;
+        return failure("it is logged on already");
+    }
     begin_turn(now);
     if (auto checked = engine_.check_logon(logon); !checked) return checked;
     count_receipts();
     last_connection_ = connection_ = &connection;
     connection.wants_receipts = true;
+    // The engine's own patience, which is shorter, decides.
+    connection.cut_max =
+        std::max<Duration>(connection.cut_max, 3s * number_in(logon, tag::heart_bt_int));
     output_bytes_ = 0;
     store_->outbox().prove_tenure();  // The client may have been at another gateway meanwhile.
     engine_.log_on(now, logon);

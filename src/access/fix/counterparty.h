@@ -40,6 +40,7 @@ public:
 
     // Another gateway has taken the session over.
     [[nodiscard]] bool is_lost() const { return store_->is_lost(); }
+    [[nodiscard]] bool has_orders_to_expire() const { return blotter_.has_orders_to_expire(); }
     [[nodiscard]] bool has_joined() const { return blotter_.has_joined(); }
     void discard_if_spent() { store_->discard_if_spent(); }
     // For a gateway that stops, once no client is connected. True when all is saved.

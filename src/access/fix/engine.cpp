@@ -327,7 +327,8 @@ void Engine::send(std::string_view type, std::string_view fields, bool lasts) {
     text.clear();
     put_message(text, {own_name_, peer_name_, store_.next_outgoing, stamp_.of(wall_us)}, type,
                 fields);
-    if (!is_session_type(type)) {
+    // A Reject may be the only answer that a client's request gets.
+    if (!is_session_type(type) || (type == "3" && !initiates_)) {
         store_.keep(store_.next_outgoing, {type, fields, lasts}, wall_us, state_ == State::active);
     }
     const Sequence sequence = store_.next_outgoing;

@@ -5,6 +5,8 @@ namespace headroom::fix {
 using State = SessionJournal::State;
 
 constexpr Duration look_again_after = 5s;
+// After a start of the whole cluster, a session's own gateway should be the first to take it.
+constexpr Duration home_goes_first_by = 2s;
 // A client may have been removed by mistake.
 constexpr Duration leftover_kept_min = 1h;
 
@@ -16,10 +18,16 @@ void Holdings::claim_if_begun(frontend::Permit& permit) {
     const SessionName name{options_.gateway, permit.credentials().name};
     of_clients_.insert(name.journal());
     holdings_.erase({options_.gateway, {}, name.journal()});  // It is no leftover any more.
+    clients_.insert(&permit);
+    claim_if_begun(name, &permit);
+}
+
+void Holdings::claim_if_begun(const SessionName& name, frontend::Permit* permit) {
     if (holdings_.contains(name)) return;
     std::error_code error;
-    const bool has_file = std::filesystem::exists(old_file_of(name), error) || error;
-    holdings_[name] = {.permit = &permit, .journal = keepers_.take(name, has_file)};
+    const bool has_file = name.home == options_.gateway &&
+                          (std::filesystem::exists(old_file_of(name), error) || error);
+    holdings_[name] = {.permit = permit, .journal = keepers_.take(name, has_file)};
 }
 
 std::shared_ptr<const Holdings::Claim> Holdings::claim(Instant now, std::uint32_t home,
@@ -39,11 +47,22 @@ std::shared_ptr<const Holdings::Claim> Holdings::claim(Instant now, std::uint32_
 }
 
 // A removed client's orders must still expire, and its journal holds on to the keepers' segments.
+// So must the orders of a session that this gateway took over before it restarted.
 void Holdings::claim_leftovers(Instant now) {
     for (const journal::JournalId journal : listed_.get()) {
         const SessionName name{gateway_of(journal::incarnation_of(journal)), {}, journal};
-        if (name.home != options_.gateway || of_clients_.contains(journal) || name == name.annals())
+        if (of_clients_.contains(journal) || name == name.annals()) continue;
+        if (name.home != options_.gateway) {
+            const auto name_for = [&](const frontend::Permit* permit) {
+                return SessionName{name.home, permit->credentials().name};
+            };
+            const auto client = std::ranges::find(
+                clients_, journal, [&](const auto* each) { return name_for(each).journal(); });
+            frontend::Permit* permit = client != clients_.end() ? *client : nullptr;
+            elsewhere_[permit != nullptr ? name_for(permit) : name] = {permit,
+                                                                       now + home_goes_first_by};
             continue;
+        }
         holdings_[name] = {.discarded_from = now + leftover_kept_min,
                            .journal = keepers_.take(name, false)};
     }
@@ -85,7 +104,7 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
         std::optional<Beginning> beginning;
         if (is_home) beginning = {old_file_of(name), options_.has_lost_no_file};
         holding.store = std::async(options_.reading, Store::open, name, std::move(holding.journal),
-                                   beginning, Moment{now, options_.wall_us() * 1000, options_.boot},
+                                   beginning, Moment{now, options_.wall_us() * 1000},
                                    Annals::Options{[&keepers = keepers_, name] {
                                                        return keepers.take(name.annals(), true);
                                                    },
@@ -102,7 +121,7 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
 // Its client may be away when that gateway goes, and somebody must still expire its orders.
 void Holdings::note_held_elsewhere(Instant now, const SessionName& name, const Holding& holding) {
     if (name.home != options_.gateway || name.client.empty()) return;
-    elsewhere_[holding.permit] = now + look_again_after;
+    elsewhere_[name] = {holding.permit, now + look_again_after};
 }
 
 void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<Store> store) {
@@ -120,6 +139,13 @@ void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<
         std::move(store), options_);
 }
 
+// Another gateway's session, which nobody has asked for here, is kept only for its ExpireTimes.
+bool Holdings::can_give_up(const SessionName& name, const Holding& holding) const {
+    Counterparty* counterparty = holding.claim->counterparty.get();
+    return name.home != options_.gateway && !holding.is_awaited && counterparty != nullptr &&
+           !counterparty->has_orders_to_expire() && counterparty->wind_up();
+}
+
 bool Holdings::on_turn() {
     bool worked = false;
     for (const auto& [name, holding] : holdings_) {
@@ -132,12 +158,13 @@ void Holdings::on_tick(Instant now) {
     if (listed_.valid() && listed_.wait_for(0s) != std::future_status::timeout)
         claim_leftovers(now);
     std::erase_if(elsewhere_, [&](const auto& each) {
-        if (now >= each.second) claim_if_begun(*each.first);
-        return now >= each.second;
+        const auto [permit, due] = each.second;
+        if (now >= due) claim_if_begun(each.first, permit);
+        return now >= due;
     });
     for (auto next = holdings_.begin(); next != holdings_.end();) {
         auto& [name, holding] = *next;
-        if (!advance(now, name, holding)) {
+        if (!advance(now, name, holding) || can_give_up(name, holding)) {
             next = holdings_.erase(next);
             continue;
         }

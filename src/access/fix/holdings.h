@@ -38,6 +38,8 @@ private:
     };
 
     [[nodiscard]] std::filesystem::path old_file_of(const SessionName& name) const;
+    void claim_if_begun(const SessionName& name, frontend::Permit* permit);
+    [[nodiscard]] bool can_give_up(const SessionName& name, const Holding& holding) const;
     void claim_leftovers(Instant now);
     bool advance(Instant now, const SessionName& name, Holding& holding);
     Result<> take(Instant now, const SessionName& name, Holding& holding);
@@ -49,10 +51,11 @@ private:
     ServiceOptions options_;
     std::future<std::vector<journal::JournalId>> listed_ = keepers_.list();
     std::set<journal::JournalId> of_clients_;
+    std::set<frontend::Permit*> clients_;
     std::deque<frontend::Permit> removed_clients_;
     std::map<SessionName, Holding> holdings_;
-    // Its own that another gateway holds, and when it looks again whether that one has gone.
-    std::map<frontend::Permit*, Instant> elsewhere_;
+    // Those that another gateway holds or is to take, and when it looks whether that one has gone.
+    std::map<SessionName, std::pair<frontend::Permit*, Instant>> elsewhere_;
 };
 
 }  // namespace headroom::fix

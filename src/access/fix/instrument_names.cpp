@@ -187,26 +187,24 @@ Result<> check_security_id(const std::string& symbol, const Listing& listing,
     const std::string& id = naming.field(tag::security_id);
     const std::string& source = naming.field(tag::security_id_source);
     if (id.empty()) return {};
-    const std::map<std::string_view, std::string_view> ids{
-        {"", symbol},        {"1", listing.cusip}, {"2", listing.sedol},
-        {"4", listing.isin}, {"5", listing.ric},   {"8", symbol}};
-    const auto own = ids.find(source);
-    if (own == ids.end()) return failure("SecurityIDSource(22) must be 1, 2, 4, 5 or 8");
-    if (own->second.empty())
+    const auto own = source.empty() || source == "8" ? std::optional<std::string_view>(symbol)
+                                                     : listing.id_of(source);
+    if (!own) return failure("SecurityIDSource(22) must be 1, 2, 4, 5 or 8");
+    if (own->empty())
         return failure("{} has no listed id of SecurityIDSource(22) {}", symbol, source);
-    if (own->second == id) return {};
-    return failure("SecurityID(48) is {}, but {} has {}", id, symbol, own->second);
+    if (own == id) return {};
+    return failure("SecurityID(48) is {}, but {} has {}", id, symbol, *own);
 }
 
 Result<> check_listing(const std::string& symbol, const Incoming& naming, Backend& backend) {
-    if (!backend.find_instrument(symbol)) return {};
+    const auto instrument = backend.find_instrument(symbol);
+    if (!instrument) return {};
     const frontend::Listings& all = backend.listings();
     const std::string& currency = naming.field(tag::currency);
-    if (!currency.empty() && !boost::iequals(currency, all.currency)) {
+    if (!currency.empty() && !frontend::is_same_currency(currency, all.currency)) {
         return failure("Currency(15) is {}, but {} is in {}", currency, symbol, all.currency);
     }
-    const auto found = all.by_symbol.find(symbol);
-    const Listing listing = found != all.by_symbol.end() ? found->second : Listing{};
+    const Listing listing = all.of(*instrument, symbol);
     const std::string places = boost::trim_copy(listing.mic + " " + listing.exchange);
     for (const auto& [field, name] : {std::pair{tag::ex_destination, "ExDestination"},
                                       {tag::security_exchange, "SecurityExchange"}}) {

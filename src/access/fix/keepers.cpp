@@ -14,6 +14,7 @@ namespace {
 using State = SessionJournal::State;
 
 constexpr Duration tick_every = 5ms;
+constexpr Duration ask_holder_every = 100ms;
 // Waking a thread takes the check's as long as an order does. So for a while after each entry this
 // one looks for the next by itself.
 constexpr Duration look_every = 60us;
@@ -115,6 +116,9 @@ public:
 private:
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (lister_ && lister_->on_message(now, from, frame)) return;
+        for (auto& [journal, ballot] : ballots_) {
+            if (ballot.on_message(now, from, frame)) return;
+        }
         for (const auto& session : sessions_) {
             if (session->tenure && session->tenure->on_message(now, from, frame)) return;
         }
@@ -126,11 +130,31 @@ private:
     void advance_list(Instant now) {
         lister_->on_tick(now);
         if (!lister_->done()) return;
-        std::vector<journal::JournalId> journals;
         for (const journal::JournalInfo& info : std::exchange(lister_, nullptr)->sessions()) {
-            if (info.last > info.dropped) journals.push_back(info.journal);
+            const SessionName name{
+                gateway_of(journal::incarnation_of(info.journal)), {}, info.journal};
+            if (info.last <= info.dropped || name == name.annals()) continue;
+            if (name.home == gateway_) {
+                found_.push_back(info.journal);
+            } else {
+                ballots_.try_emplace(info.journal, *loop_, settings_.topology, info.journal,
+                                     ask_holder_every);
+            }
         }
-        listed_.set_value(std::move(journals));
+        if (ballots_.empty()) listed_.set_value(std::move(found_));
+    }
+
+    void ask_last_holders(Instant now) {
+        for (auto next = ballots_.begin(); next != ballots_.end();) {
+            auto& [journal, ballot] = *next;
+            ballot.on_tick(now);
+            const bool is_known =
+                ballot.best_of_quorum([](const auto&) { return true; }).has_value();
+            if (is_known && journal::holder_in(ballot.highest_promise()) == gateway_)
+                found_.push_back(journal);
+            next = is_known ? ballots_.erase(next) : std::next(next);
+        }
+        if (ballots_.empty()) listed_.set_value(std::move(found_));
     }
 
     // True if it is to look again soon.
@@ -146,6 +170,7 @@ private:
 
     Instant on_tick(Instant now) override {
         if (lister_) advance_list(now);
+        if (!ballots_.empty()) ask_last_holders(now);
         std::erase_if(sessions_, [](const auto& session) { return !session->tenure; });
         Duration pause = tick_every;
         for (const auto& session : sessions_) {
@@ -161,7 +186,9 @@ private:
         }
         for (const auto& sealer : sealers_) sealer->on_tick(now);
         std::erase_if(sealers_, [](const auto& sealer) { return sealer->done(); });
-        return sessions_.empty() && sealers_.empty() && !lister_ ? Instant::max() : now + pause;
+        return sessions_.empty() && sealers_.empty() && !lister_ && ballots_.empty()
+                   ? Instant::max()
+                   : now + pause;
     }
 
     const Settings settings_;
@@ -170,6 +197,8 @@ private:
     std::vector<std::shared_ptr<Shared>> sessions_;
     std::vector<std::unique_ptr<journal::Sealer>> sealers_;
     std::unique_ptr<journal::Lister> lister_;
+    std::map<journal::JournalId, journal::Ballot> ballots_;  // About other gateways' sessions.
+    std::vector<journal::JournalId> found_;
     std::promise<std::vector<journal::JournalId>> listed_;
     std::thread thread_;
 };

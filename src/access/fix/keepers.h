@@ -43,7 +43,7 @@ public:
                                                   runtime::LoopOptions options);
     virtual ~Keepers() = default;
     virtual std::unique_ptr<SessionJournal> take(const SessionName& name, bool may_begin) = 0;
-    // Those that have any entry. Ask only once.
+    // Those that have any entry, and are this gateway's own or were last held by it. Ask only once.
     virtual std::future<std::vector<journal::JournalId>> list() = 0;
     // Ends one of this gateway's incarnations, so that the cluster reclaims its orders.
     virtual void seal(Incarnation incarnation) = 0;

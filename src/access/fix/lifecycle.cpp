@@ -57,6 +57,25 @@ std::size_t undoings_known(const Ticket& ticket, const std::vector<Report>& reco
     }
 }
 
+// Takes out the executions that make up a fill. It may have been told in parts: those that a
+// gateway and the records each brought, or those within and beyond the lots that were charged.
+std::vector<Execution> take_parts(std::vector<Execution>& executions, const Report& fill) {
+    std::span<Execution> best;
+    for (auto first = executions.begin(); first != executions.end(); ++first) {
+        auto end = first;
+        Quantity lots = 0;
+        while (end != executions.end() && end->price == fill.price && lots < fill.quantity)
+            lots += (end++)->quantity;
+        if (lots == fill.quantity && (best.empty() || end - first <= std::ssize(best)))
+            best = {first, end};
+    }
+    if (best.empty()) return {{.quantity = fill.quantity, .price = fill.price}};
+    std::vector<Execution> parts(best.begin(), best.end());
+    const auto first = executions.begin() + (best.data() - executions.data());
+    executions.erase(first, first + std::ssize(best));
+    return parts;
+}
+
 }  // namespace
 
 Lifecycle::Lifecycle(Store& store, const Pulse& pulse, Send send, bool holds_answers,
@@ -253,7 +272,8 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
         store_.save_whole(ticket);
     }
     accept_orphan(ticket);
-    if (apply_missed(ticket, legs) && !ticket.ended() && !has_resting(legs)) cancel(ticket);
+    if (apply_missed(ticket, legs) && !ticket.ended() && !has_resting(legs))
+        cancel(ticket, std::ranges::min_element(legs, {}, &lookup::Reply::cause)->cause);
 }
 
 // False if a fill that the client has not had is in packs that have been moved away.
@@ -305,24 +325,15 @@ void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {
 
 // Fills of equal terms can't be told apart, and it makes no difference which of them is undone.
 void Lifecycle::undo(Ticket& ticket, const Report& report) {
-    ticket.undone += report.quantity;
-    ticket.undone_value += value_of(report.quantity, report.price);
-    Execution undone{.quantity = report.quantity, .price = report.price};
-    auto& executions = ticket.executions;
-    const auto found = std::find_if(executions.rbegin(), executions.rend(), [&](const auto& each) {
-        return each.quantity == undone.quantity && each.price == undone.price;
-    });
-    if (found != executions.rend()) {
-        undone = *found;
-        executions.erase(std::next(found).base());
+    const std::vector<Execution> parts = take_parts(ticket.executions, report);
+    for (const Execution& part : parts) {
+        ticket.undone += part.quantity;
+        ticket.undone_value += value_of(part.quantity, part.price);
+        if (report.continues != 0 && &part == &parts.back())
+            return ticket.executions.push_back({.exec_id = part.exec_id});
+        ticket.executions.push_back(part);
+        announce_trade(ticket, ExecType::trade_cancel);
     }
-    if (report.continues != 0) return executions.push_back({.exec_id = undone.exec_id});
-    executions.push_back(undone);
-    if (ticket.filled == ticket.undone && ticket.status == Status::partly_filled) {
-        ticket.status = Status::open;
-    }
-    if (ticket.status == Status::filled) ticket.status = Status::cancelled;
-    announce_trade(ticket, ExecType::trade_cancel);
 }
 
 // The last execution gathers the parts of the correction.
@@ -361,7 +372,7 @@ void Lifecycle::replace(Ticket& ticket) {
     if (ticket.filled < ticket.in_force().quantity) {
         if (ticket.status == Status::filled) ticket.status = Status::partly_filled;
     } else if (!ticket.ended()) {
-        ticket.status = ticket.undone == 0 ? Status::filled : Status::cancelled;
+        ticket.status = Status::filled;
     }
     ticket.terms.clear();
     announce(ticket, ExecType::replaced);
@@ -373,6 +384,7 @@ void Lifecycle::refuse_replace(Ticket& ticket, Objection objection, std::string 
     ticket.legs.pop_back();
     if (!ticket.handlings.empty()) ticket.handlings.resize(1);
     if (!ticket.worst_prices.empty()) ticket.worst_prices.resize(1);
+    store_.set_name_aside(ticket, name);
     store_.save(ticket);
     warn_of_denial('G', name, text, news);
     tell(ticket,

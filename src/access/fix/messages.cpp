@@ -24,10 +24,15 @@ std::optional<std::uint64_t> optional_number(const std::string& text) {
 
 // FIX ranks a pending change above the order's own status.
 Status status_of(const Ticket& ticket) {
+    // Lots that a bust or a correction has undone don't trade again.
+    const Quantity traded = ticket.filled - ticket.undone;
+    if (ticket.status == Status::filled && traded < ticket.in_force().quantity)
+        return Status::cancelled;
     if (ticket.ended()) return ticket.status;
     if (!ticket.cancel_name.empty()) return Status::pending_cancel;
     const bool approved = ticket.replacing && ticket.legs.back().token != Token{};
-    return approved ? Status::pending_replace : ticket.status;
+    if (approved) return Status::pending_replace;
+    return ticket.status == Status::partly_filled && traded == 0 ? Status::open : ticket.status;
 }
 
 // The ClOrdID and the OrigClOrdID.

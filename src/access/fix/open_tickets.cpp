@@ -7,9 +7,10 @@ namespace {
 
 std::uint64_t key_of(std::string_view name, bool buys) { return fingerprint_of(name) * 2 + buys; }
 std::uint64_t key_of(InstrumentId id, bool buys) { return std::uint64_t{raw(id)} * 2 + buys; }
+std::uint64_t key_of(AccountId id, bool buys) { return std::uint64_t{raw(id)} * 2 + buys; }
 
 bool is_chosen(const Ticket& ticket, const OpenTickets::Choice& choice) {
-    return (choice.account.empty() || ticket.account == choice.account) &&
+    return (!choice.account || ticket.account_id == choice.account) &&
            is_cancelled_by(ticket.side, choice.side) &&
            (!choice.instrument ||
             (ticket.has_instrument ? ticket.instrument == choice.instrument
@@ -31,7 +32,7 @@ bool is_cancelled_by(const std::string& own_side, const std::string& side) {
 void OpenTickets::add(Ticket& ticket) {
     if (ticket.of_account.is_linked()) return;
     const bool buys = ticket.side.starts_with('1');
-    by_account_[key_of(ticket.account, buys)].push_back(ticket);
+    by_account_[key_of(ticket.account_id, buys)].push_back(ticket);
     by_instrument_[ticket.has_instrument ? key_of(ticket.instrument, buys)
                                          : key_of(ticket.listed_symbol(), buys)]
         .push_back(ticket);
@@ -43,15 +44,14 @@ void OpenTickets::gather(const Choice& choice, bool buys, std::vector<Ticket*>& 
             if (is_chosen(ticket, choice)) found.push_back(&ticket);
         }
     };
-    auto& of_account = by_account_[key_of(choice.account, buys)];
+    auto& of_account = by_account_[key_of(choice.account.value_or(any_account), buys)];
     if (choice.instrument) {
         auto& of_instrument = by_instrument_[key_of(*choice.instrument, buys)];
-        if (!choice.account.empty() && is_shorter(of_account, of_instrument))
-            return take(of_account);
+        if (choice.account && is_shorter(of_account, of_instrument)) return take(of_account);
         take(of_instrument);
         return take(by_instrument_[key_of(choice.symbol, buys)]);
     }
-    if (!choice.account.empty()) return take(of_account);
+    if (choice.account) return take(of_account);
     for (auto& [key, list] : by_account_) {
         if (key % 2 == std::uint64_t{buys}) take(list);
     }

@@ -11,9 +11,9 @@ namespace headroom::fix {
 
 class OpenTickets {
 public:
-    // What a mass cancel names. An empty text stands for any.
+    // What a mass cancel names. What is empty stands for any.
     struct Choice {
-        std::string account;
+        std::optional<AccountId> account;
         std::string side;
         std::optional<InstrumentId> instrument;
         std::string symbol;  // The instrument's. A ticket from an earlier release has only that.

@@ -55,11 +55,15 @@ Orphans::Round* Orphans::round_for(const StoredTicket& ticket) {
     return store_.age_of(ticket) <= late_fills_within ? &unfilled_ : nullptr;
 }
 
+// None is dropped before the records have spoken of it.
 void Orphans::queue(const Orphan& orphan, const Ticket& ticket) {
     Round* round = round_for(ticket);
+    if (round == nullptr && !orphan.was_settled && ticket.status != Status::rejected)
+        round = &unfilled_;
     if (round == nullptr) return;
     round->waiting.push_back(orphan);
-    if (round->waiting.size() > round->orphans_max) round->waiting.pop_front();
+    if (round->waiting.size() > round->orphans_max && round->waiting.front().was_settled)
+        round->waiting.pop_front();
 }
 
 Reason Orphans::cancel(const Ticket& ticket, const Labels& labels) {
@@ -67,37 +71,62 @@ Reason Orphans::cancel(const Ticket& ticket, const Labels& labels) {
                                        std::nullopt, labels);
 }
 
-// True once it is up to date.
+lookup::Reply Orphans::ask_about(const Ticket& ticket, std::size_t place, bool with_amends) {
+    const Leg& leg = ticket.legs[place];
+    lookup::Question question{.id = leg.id,
+                              .account = ticket.account_id,
+                              .with_amends = with_amends,
+                              .token = leg.token,
+                              .with_trades = true,
+                              .rested = rested_under(ticket, leg)};
+    if (&leg == &ticket.in_force()) {
+        for (const Leg& former : std::span(ticket.legs).first(place))
+            question.earlier.push_back(former.token.serial);
+    }
+    return switchboard_.look_up(permit_, std::move(question));
+}
+
+// True once it is up to date. The reply for the leg in force says which former ones need asking
+// about.
 bool Orphans::follow(Turn& turn, Ticket& ticket) {
     std::vector<lookup::Reply>& replies = turn.replies;
-    for (std::size_t place = 0; place < ticket.legs.size(); ++place) {
-        if (place == replies.size()) replies.emplace_back();
-        if (is_settled(replies[place])) continue;
-        const Leg& leg = ticket.legs[place];
-        const bool with_amends = place == 0 && !ticket.closed();
-        replies[place] = switchboard_.look_up(permit_, {.id = leg.id,
-                                                        .account = ticket.account_id,
-                                                        .with_amends = with_amends,
-                                                        .token = leg.token,
-                                                        .with_trades = true,
-                                                        .rested = rested_under(ticket, leg)});
+    replies.resize(ticket.legs.size());
+    std::size_t questions = 0;
+    const auto settle = [&](std::size_t place, bool with_amends = false) {
+        ++questions;
+        if (is_settled(replies[place])) return;
+        replies[place] = ask_about(ticket, place, with_amends);
+        if (is_settled(replies[place])) turn.ticks = 0;
         if (with_amends) lifecycle_.recall_replacements(ticket, replies[place]);
+        replies.resize(ticket.legs.size());
+    };
+    settle(0, !ticket.closed() && !turn.orphan.was_settled);
+    const std::size_t in_force = &ticket.in_force() - ticket.legs.data();
+    for (std::size_t place = std::max<std::size_t>(in_force, 1); place < replies.size(); ++place)
+        settle(place);
+    for (std::size_t place = 1; place < in_force && is_settled(replies[in_force]); ++place) {
+        const auto& traded = replies[in_force].traded_earlier;
+        if (!traded || std::ranges::binary_search(*traded, ticket.legs[place].token.serial)) {
+            settle(place);
+        } else {
+            replies[place].outcome = {.fate = Fate::approved, .reclaimed = true};
+        }
     }
+    turn.orphan.questions = std::max(turn.orphan.questions, questions);
     if (!std::ranges::all_of(replies, is_settled)) return false;
+    turn.orphan.was_settled = true;
     lifecycle_.reconcile(ticket, replies);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
-    if (ticket.cancel_name.empty() || std::exchange(turn.orphan.cancel_repeated, true)) return true;
-    const Reason reason = cancel(ticket, {.cl_ord_id = ticket.cancel_name});
-    if (reason != Reason::none) lifecycle_.refuse_cancel(ticket, Objection::other, text_of(reason));
+    if (ticket.cancel_name.empty() || turn.orphan.cancel_repeated) return true;
+    turn.orphan.cancel_repeated = cancel(ticket, {.cl_ord_id = ticket.cancel_name}) == Reason::none;
     return true;
 }
 
 void Orphans::advance(Round& round) {
     std::size_t legs = 0;
-    for (const Turn& turn : round.turns) legs += turn.replies.size();
+    for (const Turn& turn : round.turns) legs += turn.orphan.questions;
     for (; legs < round.legs_max && !round.waiting.empty(); round.waiting.pop_front()) {
-        const Ticket* ticket = store_.find(round.waiting.front().ticket);
-        legs += ticket != nullptr ? ticket->legs.size() : 1;
+        legs += round.waiting.front().questions;
         round.turns.push_back({round.waiting.front()});
     }
     for (Turn& turn : std::exchange(round.turns, {})) {

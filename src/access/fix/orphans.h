@@ -28,8 +28,11 @@ private:
     struct Orphan {
         std::uint64_t ticket = 0;
         bool cancel_repeated = false;
+        bool was_settled = false;
+        std::size_t questions = 1;  // In its last turn.
     };
-    // One orphan's turn, which lasts until the records have replied for each of its legs.
+    // One orphan's turn, which lasts until the records have replied for each leg that may have
+    // traded.
     struct Turn {
         Orphan orphan;
         int ticks = 0;
@@ -47,6 +50,7 @@ private:
     void adopt_some_ended();
     Round* round_for(const StoredTicket& ticket);
     void advance(Round& round);
+    lookup::Reply ask_about(const Ticket& ticket, std::size_t place, bool with_amends);
     bool follow(Turn& turn, Ticket& ticket);
     void queue(const Orphan& orphan, const Ticket& ticket);
 

@@ -175,7 +175,8 @@ void Outbox::reset() {
     std::vector<Kept> untold;
     for (const Kept* kept = first_from(0); kept != nullptr;
          kept = first_from(kept->head.sequence + 1)) {
-        if (kept->head.receipt != Receipt::told)
+        // A Reject names its request by a number, which would now be another's.
+        if (kept->head.receipt != Receipt::told && kept->head.type != '3')
             untold.push_back({kept->head, flagged(kept->fields)});
     }
     for (auto again = untold.rbegin(); again != untold.rend(); ++again) {

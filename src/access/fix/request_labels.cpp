@@ -1,5 +1,6 @@
 #include "fix/request_labels.h"
 
+#include "base/parse.h"
 #include "fix/tag_set.h"
 #include "fix_codec/tags.h"
 #include "protocol/passed_fields.h"
@@ -17,7 +18,9 @@ void read_sender(const Incoming& request, Labels& labels) {
         std::string_view party;
         for (const Field& field : request.fields) {
             if (field.tag == tag::party_id) party = field.value;
-            if (field.tag != tag::party_role || field.value != role) continue;
+            if (field.tag != tag::party_role ||
+                parse_number<int>(field.value) != parse_number<int>(role))
+                continue;
             labels.trader = party;
             labels.trader_role = role;
             return;

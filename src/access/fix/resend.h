@@ -1,5 +1,5 @@
 // The answer to one ResendRequest, a message at a time. What the store doesn't have, and the
-// session layer's own messages, are gap-filled.
+// session layer's own messages but for a Reject, are gap-filled.
 #pragma once
 
 #include "fix/numbering.h"

@@ -1,9 +1,5 @@
 #include "fix/service.h"
 
-#include <xxhash.h>
-
-#include <fstream>
-
 #include "base/parse.h"
 #include "config/secrets.h"
 #include "fix/holdings.h"
@@ -35,7 +31,8 @@ class FixService final : public Service {
 public:
     FixService(Switchboard& switchboard, std::span<Permit> permits, Keepers& keepers,
                ServiceOptions options)
-        : is_shadow_(switchboard.backend().is_shadow()),
+        : backend_(switchboard.backend()),
+          is_shadow_(switchboard.backend().is_shadow()),
           own_name_(comp_id_of(options.gateway, is_shadow_)),
           holdings_(switchboard, keepers, std::move(options)) {
         for (Permit& permit : permits) add_client(permit);
@@ -49,6 +46,7 @@ public:
         return *clients_.at(client);
     }
 
+    [[nodiscard]] bool knows_kills() const { return backend_.knows_kills(); }
     std::unique_ptr<Session> accept(Instant now) override;
     bool on_turn() override { return holdings_.on_turn(); }
     void on_tick(Instant now) override { holdings_.on_tick(now); }
@@ -72,6 +70,7 @@ public:
     }
 
 private:
+    const frontend::Backend& backend_;
     bool is_shadow_;
     std::string own_name_;
     Holdings holdings_;
@@ -89,6 +88,8 @@ public:
 
     bool on_input(Instant now, Bytes& in) override {
         end_if_revoked(now);
+        // A Logon waits until the gateway can tell whether its login is killed.
+        if (!claim_ && !service_.knows_kills()) return !ended && !in.empty();
         if (claim_ && !logon_ && !ended) claim_->counterparty->begin_turn(now);
         for (int count = 0; count < steps_per_turn_max && !ended; ++count) {
             if (logon_ && !log_on(now)) break;
@@ -184,12 +185,6 @@ std::unique_ptr<Session> FixService::accept(Instant /*now*/) {
 
 std::string comp_id_of(std::uint32_t gateway, bool is_shadow) {
     return fmt::format("{}{}", comp_id_stem(is_shadow), gateway);
-}
-
-std::uint64_t this_boot() {
-    std::string id;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-    return id.empty() ? 0 : XXH3_64bits(id.data(), id.size());
 }
 
 std::unique_ptr<Service> make_service(Switchboard& switchboard, std::span<Permit> permits,

@@ -14,14 +14,11 @@ namespace headroom::fix {
 
 // A shadow cluster has others, so that no client can log on to the wrong kind.
 std::string comp_id_of(std::uint32_t gateway, bool is_shadow);
-// Names this boot of this machine. Zero if the kernel won't say.
-std::uint64_t this_boot();
 
 struct ServiceOptions {
     std::uint32_t gateway = 0;
     std::filesystem::path old_folder;  // Where earlier releases kept the sessions.
     bool has_lost_no_file = false;     // That folder is as old as the cluster.
-    std::uint64_t boot = 0;
     Duration lease_term = Settings{}.lease_term;
     WallClock wall_us;
     std::function<void(Severity, const std::string&)> log;

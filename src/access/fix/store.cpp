@@ -14,6 +14,7 @@ constexpr SessionLog::Position rewritten_per_turn = 4 << 10;
 constexpr SessionLog::Position rewrite_unsaved_max = 128 << 10;
 constexpr std::size_t moved_per_turn = 16;
 constexpr std::size_t open_max = 2'000'000;
+constexpr std::size_t refused_names_per_ticket_max = 64;
 constexpr std::size_t name_spans_max = 16'000'000;
 // More than a holder can give out beyond what it has saved.
 constexpr std::uint64_t ids_skipped = 1ULL << 32;
@@ -79,7 +80,7 @@ void Store::replay(Kind kind, Bytes record) {
 }
 
 void Store::resume(const SessionName& name, Moment moment) {
-    owner_ = {owner_ ? owner_->client : name.client, moment.boot};
+    owner_ = {owner_ ? owner_->client : name.client};
     // The wall clock keeps them clear of the ids of a session that is forgotten.
     const std::uint64_t skipped = was_taken_over_ ? ids_skipped : 0;
     const std::uint64_t last = replayed_.empty() ? 0 : replayed_.rbegin()->first;
@@ -115,8 +116,6 @@ void Store::start_clock(Moment moment) {
         for (auto& [number, ticket] : replayed_) {
             ticket.changed_ns = std::min(ticket.changed_ns, counters_.clock_ns);
         }
-    } else if (owner_ && moment.boot != 0 && owner_->boot == moment.boot) {
-        counters_.clock_ns = std::max(counters_.clock_ns, elapsed_ns + counters_.clock_offset_ns);
     }
     counters_.clock_offset_ns = counters_.clock_ns - elapsed_ns;
 }
@@ -132,7 +131,28 @@ Ticket* Store::find(std::uint64_t number) {
 
 Ticket* Store::find(const std::string& name) {
     Ticket* ticket = tickets_.find(name);
-    return ticket != nullptr ? ticket : recall(annals_.find(name));
+    if (ticket == nullptr) ticket = recall(annals_.find(name));
+    Ticket* meant =
+        ticket != nullptr && ticket->stands_for != 0 ? find(ticket->stands_for) : nullptr;
+    return meant != nullptr ? meant : ticket;
+}
+
+// So no number of refusals makes a ticket large.
+void Store::set_name_aside(Ticket& ticket, const std::string& name) {
+    if (ticket.names.size() <= ticket.legs.size() + refused_names_per_ticket_max) return;
+    std::erase(ticket.names, name);
+    Ticket& stand_in = add_ticket(name);
+    stand_in.stands_for = ticket.number;
+    stand_in.status = Status::rejected;
+    save(stand_in);
+}
+
+Ticket& Store::spend_name(const std::string& name, std::string text) {
+    Ticket& ticket = add_ticket(name);
+    ticket.status = Status::rejected;
+    ticket.text = std::move(text);
+    save(ticket);
+    return ticket;
 }
 
 Ticket* Store::recall(Bytes record) {
@@ -151,7 +171,9 @@ bool Store::can_find(std::uint64_t number) const {
 }
 
 bool Store::can_find(const std::string& name) const {
-    return annals_.is_ready() || tickets_.find(name) != nullptr || !names_.may_have(name);
+    if (annals_.is_ready()) return true;
+    const Ticket* ticket = tickets_.find(name);
+    return ticket != nullptr ? can_find(ticket->stands_for) : !names_.may_have(name);
 }
 
 bool Store::may_have_had(const std::string& name) const {

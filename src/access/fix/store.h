@@ -4,7 +4,7 @@
 //
 // To forget an order early is to let it trade twice, and the wall clock can step by any amount. So
 // the store keeps a clock of its own, of time that is known to have passed. It stands still from
-// one holder's last write until the next takes over, unless both ran in one boot of one machine.
+// one holder's last write until the next takes over.
 #pragma once
 
 #include "fix/old_file.h"
@@ -17,7 +17,6 @@ namespace headroom::fix {
 struct Moment {
     Instant now;
     std::int64_t wall_ns = 0;
-    std::uint64_t boot = 0;  // Names this boot of this machine. Zero if that is not known.
 };
 
 // What a session begins from, if its journal is empty.
@@ -55,6 +54,10 @@ public:
     [[nodiscard]] bool is_full() const;
     Ticket& add_ticket(const std::string& name) { return tickets_.add(++counters_.order_id, name); }
     void add_name(Ticket& ticket, const std::string& name) { tickets_.add_name(ticket, name); }
+    // For one of its last two names, whose request has been refused. Save the ticket afterwards.
+    void set_name_aside(Ticket& ticket, const std::string& name);
+    // A ClOrdID that has had its answer, and is no order's.
+    Ticket& spend_name(const std::string& name, std::string text);
     // A closed one is good only until flush().
     [[nodiscard]] Ticket* find(std::uint64_t number);
     [[nodiscard]] Ticket* find(const std::string& name);

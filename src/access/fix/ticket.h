@@ -74,6 +74,8 @@ struct StoredTicket {
     Token former_token;  // Its exchange still has it under this, after a late answer to an amend.
     // Set aside at its approval, so that New needs no save of its own.
     std::uint64_t new_exec_id = 0;
+    // If not zero, it only keeps the ClOrdID of a refused request about the ticket of that number.
+    std::uint64_t stands_for = 0;
 
     [[nodiscard]] const Token& resting_token() const {
         return former_token != Token{} ? former_token : in_force().token;
@@ -86,6 +88,8 @@ struct StoredTicket {
         return status == Status::filled || status == Status::cancelled ||
                status == Status::rejected;
     }
+    // Otherwise it only keeps a ClOrdID.
+    [[nodiscard]] bool is_order() const { return !side.empty(); }
     // Nothing more will be said about it.
     [[nodiscard]] bool closed() const { return ended() && !replacing; }
 };

@@ -27,9 +27,9 @@ auto usual_of(auto& ticket) {
                     ticket.new_exec_id);
 }
 
-// These come last, unless they are all empty or zero.
+// These come next, unless they are all empty or zero. Last is `stands_for`, unless that is zero.
 auto others_of(auto& ticket) {
-    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 28);
+    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 29);
     return std::tie(ticket.filled, ticket.value, ticket.executions, ticket.replacing,
                     ticket.cancel_name, ticket.text, ticket.listed, ticket.naming, ticket.handlings,
                     ticket.undone, ticket.undone_value, ticket.expires_us, ticket.undoing_count,
@@ -58,6 +58,7 @@ std::optional<StoredTicket> unpack_ticket(Bytes record, Unchanged& unchanged) {
     take(unchanged);
     visit_each(usual_of(ticket), take);
     if (!take.rest.empty()) visit_each(others_of(ticket), take);
+    if (!take.rest.empty()) take(ticket.stands_for);
     if (!take.is_sound || ticket.legs.empty()) return std::nullopt;
     return ticket;
 }
@@ -84,7 +85,9 @@ void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>&
     packer(unchanged);
     visit_each(usual_of(ticket), packer);
     const auto are_blank = [](const auto&... each) { return (is_blank(each) && ...); };
-    if (!std::apply(are_blank, others_of(ticket))) visit_each(others_of(ticket), packer);
+    if (ticket.stands_for != 0 || !std::apply(are_blank, others_of(ticket)))
+        visit_each(others_of(ticket), packer);
+    if (ticket.stands_for != 0) packer(ticket.stands_for);
     return packer.bytes();
 }
 

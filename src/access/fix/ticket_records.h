@@ -13,7 +13,7 @@ using Tickets = std::map<std::uint64_t, StoredTicket>;
 // Whose session a journal is. Each holder appends it.
 struct Owner {
     std::string client;
-    std::uint64_t boot = 0;  // The holder's.
+    std::uint64_t unused = 0;  // Earlier releases named the holder's boot here.
 };
 
 // Unless it is to be whole, it lacks the legs and names before the last two. Or the journal would

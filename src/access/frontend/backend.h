@@ -17,6 +17,7 @@ public:
     // Whether one of the stricter answer settings is in force.
     [[nodiscard]] virtual bool holds_answers() const = 0;
     [[nodiscard]] virtual bool is_shadow() const { return false; }
+    virtual std::uint64_t names_version() = 0;
     virtual std::optional<AccountId> find_account(std::string_view name) = 0;
     virtual std::optional<InstrumentId> find_instrument(std::string_view symbol) = 0;
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
@@ -30,6 +31,9 @@ public:
     virtual void close_connection(Connection connection) = 0;
     virtual bool label(const OrderId& id, const Labels& labels) = 0;
     [[nodiscard]] virtual bool is_killed(std::string_view /*login*/) const { return false; }
+    [[nodiscard]] virtual bool knows_kills() const = 0;
+    [[nodiscard]] virtual Reason stop_of(std::uint64_t trader, AccountId account) const = 0;
+    virtual void review_waiting(std::function<Reason(const Order&)> review) = 0;
     // A cancel never waits for its labels: if the gateway's queue is nearly full, they are lost.
     virtual void label_cancel(const Token& token, const Labels& labels) = 0;
     virtual void label_cancel_all(AccountId account, InstrumentId instrument,

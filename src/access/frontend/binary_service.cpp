@@ -6,7 +6,6 @@
 #include <map>
 
 #include "base/invariant.h"
-#include "frontend/conversation.h"
 
 namespace headroom::frontend {
 namespace {
@@ -23,7 +22,8 @@ constexpr Duration idle_kept_for = 60s;
 
 class BinaryService final : public Service {
 public:
-    BinaryService(Switchboard& switchboard, std::span<Permit> permits) : switchboard(switchboard) {
+    BinaryService(Switchboard& switchboard, std::span<Permit> permits, std::size_t reports_kept)
+        : switchboard(switchboard), reports_kept_(reports_kept) {
         for (Permit& permit : permits) add_client(permit);
         INVARIANT(sodium_init() >= 0);
         switchboard.make_room = [this] { return drop_idle_conversation(0, Instant::max()); };
@@ -53,7 +53,7 @@ public:
     }
 
     std::shared_ptr<Conversation> new_conversation(Permit& permit) {
-        auto conversation = std::make_shared<Conversation>(switchboard, permit);
+        auto conversation = std::make_shared<Conversation>(switchboard, permit, reports_kept_);
         if (!conversation->join()) return nullptr;
         if (conversation->void_now() &&
             conversations_.size() >= switchboard.backend().connections_max())
@@ -68,13 +68,12 @@ public:
         }
         // A conversation of this incarnation is dropped only when all its approvals are saved.
         const bool vouched = switchboard.has_left(id.connection);
-        const Outcome outcome = switchboard.look_up(permit, {id, inquiry.account, vouched}).outcome;
-        if (permit.allows(inquiry.account)) return outcome;
-        // An order for another's account must be settled too, with nothing told of that account.
-        const bool is_dead =
-            outcome.fate == Fate::absent ||
-            (outcome.fate == Fate::denied && outcome.answer.reason == Reason::not_permitted);
-        return {.fate = is_dead ? Fate::absent : Fate::unknown};
+        return switchboard
+            .look_up(permit, {.id = id,
+                              .account = inquiry.account,
+                              .vouched = vouched,
+                              .sender = permit.sender_for(inquiry.account)})
+            .outcome;
     }
 
     Switchboard& switchboard;
@@ -102,6 +101,7 @@ private:
         return conversations_.erase(most->second.oldest.second) != 0;
     }
 
+    std::size_t reports_kept_;
     std::map<std::string, Permit*> permits_;
     std::map<Connection, std::shared_ptr<Conversation>> conversations_;
 };
@@ -230,10 +230,7 @@ private:
     }
 
     void on(const Follow& follow) {
-        const lookup::Heard heard = from_wire(follow);
-        if (!permit_->allows(heard.account)) return;
-        lookup::News news = lookup::news_in(
-            service_.switchboard.look_up(*permit_, lookup::question_about(heard)), heard);
+        lookup::News news = service_.switchboard.follow(*permit_, from_wire(follow));
         if (news.is_known) put_frame(output, to_wire(follow, std::move(news)));
     }
 
@@ -267,8 +264,9 @@ std::unique_ptr<Session> BinaryService::accept(Instant now) {
 
 }  // namespace
 
-std::unique_ptr<Service> make_binary_service(Switchboard& switchboard, std::span<Permit> permits) {
-    return std::make_unique<BinaryService>(switchboard, permits);
+std::unique_ptr<Service> make_binary_service(Switchboard& switchboard, std::span<Permit> permits,
+                                             std::size_t reports_kept) {
+    return std::make_unique<BinaryService>(switchboard, permits, reports_kept);
 }
 
 }  // namespace headroom::frontend

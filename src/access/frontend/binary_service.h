@@ -3,12 +3,12 @@
 
 #include <span>
 
-#include "frontend/service.h"
-#include "frontend/switchboard.h"
+#include "frontend/conversation.h"
 
 namespace headroom::frontend {
 
 // The switchboard and the permits must outlive it, and it must outlive its sessions.
-std::unique_ptr<Service> make_binary_service(Switchboard& switchboard, std::span<Permit> permits);
+std::unique_ptr<Service> make_binary_service(Switchboard& switchboard, std::span<Permit> permits,
+                                             std::size_t reports_kept = Conversation::reports_max);
 
 }  // namespace headroom::frontend

@@ -34,6 +34,7 @@ void Conversation::attach(Session& session, std::uint64_t reports_seen) {
     for (std::size_t at = first - oldest; at < reports_.size(); ++at) {
         send(client::Reported{reports_[at]});
     }
+    if (serial_approved_ != 0 && serial_saved_ != 0) send(client::Acknowledged{serial_saved_});
     if (void_) send_heartbeat();
 }
 
@@ -79,6 +80,8 @@ void Conversation::submit(const Order& order, Duration patience, const Labels* l
             client::Answered again = first->answer;
             again.repeated = 1;
             send(again);
+            if (again.reason == Reason::none && again.token.serial <= serial_saved_)
+                send(client::Acknowledged{serial_saved_});
         }
         return;
     }

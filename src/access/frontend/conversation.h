@@ -17,10 +17,11 @@ namespace headroom::frontend {
 class Conversation final : public Listener {
 public:
     static constexpr std::size_t answers_max = 1 << 14;
-    static constexpr std::size_t reports_max = 1 << 14;
+    // More than a connection can have unread. A client that has missed more follows its orders.
+    static constexpr std::size_t reports_max = 1 << 19;
 
-    Conversation(Switchboard& switchboard, Permit& permit)
-        : switchboard_(switchboard), permit_(permit) {}
+    Conversation(Switchboard& switchboard, Permit& permit, std::size_t reports_kept = reports_max)
+        : switchboard_(switchboard), permit_(permit), reports_(reports_kept) {}
     ~Conversation() override;
     Conversation(const Conversation&) = delete;
     Conversation& operator=(const Conversation&) = delete;
@@ -80,7 +81,7 @@ private:
     std::uint64_t serial_forgotten_ = 0;  // The highest among the forgotten answers.
     std::uint64_t reports_sent_ = 0;
     boost::circular_buffer<Memory> answers_{answers_max};  // By ascending sequence.
-    boost::circular_buffer<Report> reports_{reports_max};
+    boost::circular_buffer<Report> reports_;
 };
 
 }  // namespace headroom::frontend

@@ -1,8 +1,10 @@
 #include "frontend/listings.h"
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/pfr/core.hpp>
 
 #include "config/files.h"
+#include "config/founding.h"
 #include "csv/reader.h"
 
 namespace headroom::frontend {
@@ -41,10 +43,66 @@ Result<> read_listings(const std::filesystem::path& file, csv::Scrutiny scrutiny
     return reader.status();
 }
 
+void overlay(Listing& listing, const Listing& above) {
+    boost::pfr::for_each_field(above,
+                               [&]<std::size_t Index>(const std::string& field,
+                                                      std::integral_constant<std::size_t, Index>) {
+                                   if (!field.empty()) boost::pfr::get<Index>(listing) = field;
+                               });
+}
+
+bool is_minor_unit(std::string_view currency) {
+    const auto is_lower = [](char letter) { return letter >= 'a' && letter <= 'z'; };
+    return !currency.empty() && !is_lower(currency[currency.size() / 2]) &&
+           is_lower(currency.back());
+}
+
 }  // namespace
 
+std::optional<std::string_view> Listing::id_of(std::string_view source) const {
+    if (source == "1") return cusip;
+    if (source == "2") return sedol;
+    if (source == "4") return isin;
+    if (source == "5") return ric;
+    return std::nullopt;
+}
+
+Listing Listings::of(InstrumentId id, std::string_view symbol) const {
+    const auto bound = by_id.find(id);
+    Listing listing = bound != by_id.end() ? bound->second : Listing{};
+    if (const auto named = by_symbol.find(symbol); named != by_symbol.end())
+        overlay(listing, named->second);
+    return listing;
+}
+
+void Listings::bind(const FindInstrument& find) {
+    std::erase_if(by_symbol, [&](const auto& named) {
+        const auto id = find(named.first);
+        if (id) overlay(by_id[*id], named.second);
+        return id.has_value();
+    });
+}
+
+bool is_same_currency(std::string_view one, std::string_view other) {
+    return boost::iequals(one, other) && is_minor_unit(one) == is_minor_unit(other);
+}
+
+Result<Listings> load_listings(const config::ClusterFile& file) {
+    std::optional<Result<Reference>> founding;  // It is read only if its file lists anything.
+    auto listings = load_listings(
+        file.reference_folder, file.path.parent_path() / "listings.csv",
+        [&](std::string_view symbol) {
+            if (!founding)
+                founding.emplace(config::founding_reference(file, config::Positions::unneeded));
+            return *founding ? (*founding)->find_instrument(symbol) : std::nullopt;
+        });
+    if (founding && !*founding) return tl::unexpected(founding->error());
+    return listings;
+}
+
 Result<Listings> load_listings(const std::filesystem::path& reference_folder,
-                               const std::filesystem::path& own_file) {
+                               const std::filesystem::path& own_file,
+                               const FindInstrument& find_founding) {
     Listings listings;
     std::string currency;
     // The founding files can't be mended, so a fault in columns that were skipped stops nothing.
@@ -53,6 +111,7 @@ Result<Listings> load_listings(const std::filesystem::path& reference_folder,
         listings = {};
         currency.clear();
     }
+    if (find_founding) listings.bind(find_founding);
     const auto has_own = config::is_present(own_file);
     if (!has_own) return tl::unexpected(has_own.error());
     if (*has_own) {

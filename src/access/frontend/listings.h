@@ -1,12 +1,19 @@
 // What the market calls each instrument, beside the firm's symbol. No charge depends on it, so it
-// is no part of the reference data, and only a standalone gateway reads it. See docs/fix.md.
+// is no part of the reference data, and only standalone gateways and adapters read it. See
+// docs/fix.md.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 
 #include "base/result.h"
+#include "headroom/types.h"
+
+namespace headroom::config {
+struct ClusterFile;
+}
 
 namespace headroom::frontend {
 
@@ -18,15 +25,31 @@ struct Listing {
     std::string sedol;
     std::string isin;
     std::string ric;
+
+    // By FIX's SecurityIDSource. There is none for a source that no file can give.
+    [[nodiscard]] std::optional<std::string_view> id_of(std::string_view source) const;
 };
 
+using FindInstrument = std::function<std::optional<InstrumentId>(std::string_view)>;
+
+// A symbol can change hands, so a listing is kept by its instrument's id as soon as that is known.
 struct Listings {
     std::string currency = "USD";  // The whole cluster has one.
-    std::map<std::string, Listing> by_symbol;
+    std::map<InstrumentId, Listing> by_id;
+    std::map<std::string, Listing, std::less<>> by_symbol;  // These take precedence.
+
+    [[nodiscard]] Listing of(InstrumentId id, std::string_view symbol) const;
+    void bind(const FindInstrument& find);
 };
 
-// From the founding instruments file, and then from `own_file`, if that exists.
+// "usd" is USD, but GBp is pence and not GBP.
+bool is_same_currency(std::string_view one, std::string_view other);
+
+// From the founding instruments file, whose ids `find_founding` gives, and then from `own_file`, if
+// that exists.
 Result<Listings> load_listings(const std::filesystem::path& reference_folder,
-                               const std::filesystem::path& own_file);
+                               const std::filesystem::path& own_file,
+                               const FindInstrument& find_founding = {});
+Result<Listings> load_listings(const config::ClusterFile& file);
 
 }  // namespace headroom::frontend

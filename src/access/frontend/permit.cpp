@@ -5,8 +5,8 @@
 namespace headroom::frontend {
 
 Permit::Permit(Credentials credentials, Backend& backend)
-    : credentials_(std::move(credentials)), backend_(&backend), unmatched_(credentials_.accounts) {
-    all_ = std::find(unmatched_.begin(), unmatched_.end(), "*") != unmatched_.end();
+    : credentials_(std::move(credentials)), backend_(&backend) {
+    all_ = std::ranges::count(credentials_.accounts, "*") != 0;
 }
 
 std::optional<AccountId> Permit::find_account(std::string_view name) {
@@ -14,9 +14,11 @@ std::optional<AccountId> Permit::find_account(std::string_view name) {
     return account && allows(*account) ? account : std::nullopt;
 }
 
-void Permit::review() {
+void Permit::forget_matches() {
+    names_version_ = backend_->names_version();
+    allowed_.clear();
     on_its_desks_.clear();
-    rematches_ = true;
+    has_matched_names_ = false;
 }
 
 void Permit::restate(const Credentials& credentials) {
@@ -36,12 +38,10 @@ bool Permit::match(AccountId account) {
         add(on_its_desks_, account);
         return true;
     }
-    if (std::exchange(rematches_, false)) unmatched_ = credentials_.accounts;
-    std::erase_if(unmatched_, [&](const std::string& name) {
-        const auto listed = backend_->find_account(name);
-        if (listed) add(allowed_, *listed);
-        return listed.has_value();
-    });
+    if (std::exchange(has_matched_names_, true)) return false;
+    for (const std::string& name : credentials_.accounts) {
+        if (const auto listed = backend_->find_account(name)) add(allowed_, *listed);
+    }
     return has(allowed_, account);
 }
 

@@ -30,10 +30,6 @@ void Roster::update(const std::vector<Credentials>& clients, Switchboard& switch
     if (permits_.size() > 1) switchboard.begin_sharing();
 }
 
-void Roster::review() {
-    for (auto& [name, permit] : permits_) permit.review();
-}
-
 std::optional<Result<std::vector<Credentials>>> ClientsText::look() {
     const std::optional<Result<std::string>> text(config::read_private_file(path_));
     if (std::exchange(seen_, text) != text || std::exchange(taken_, text) == text)

@@ -16,8 +16,6 @@ class Roster {
 public:
     void update(const std::vector<Credentials>& clients, Switchboard& switchboard,
                 std::initializer_list<Service*> services);
-    // See Permit::review().
-    void review();
 
 private:
     std::map<std::string, Permit> permits_;

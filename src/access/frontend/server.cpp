@@ -177,6 +177,8 @@ void Server::tick(Instant now) {
             if (peer.session->logged_in() && !std::exchange(peer.widened, true)) {
                 runtime::widen_window(peer.socket.descriptor());
             }
+            if (std::exchange(peer.cut_max, peer.session->cut_max) != peer.session->cut_max)
+                peer.socket.set_cut_max(peer.cut_max);
             peer.session->on_tick(now);
         }
     }

@@ -58,7 +58,8 @@ private:
         std::size_t discarded = 0;  // Output that it was too late for.
         bool backlog = false;       // Its input holds more whole messages.
         bool is_gone = false;       // It ends once that backlog has been served.
-        bool widened = false;       // Its TCP window, which a stranger doesn't get.
+        Duration cut_max = Session::usual_cut_max;
+        bool widened = false;  // Its TCP window, which a stranger doesn't get.
     };
 
     Peer* watch(client::Socket socket, Service& service);

@@ -34,6 +34,9 @@ public:
     // server lowers it only if the session wants receipts.
     std::size_t unconfirmed = 0;
     bool wants_receipts = false;
+    // The connection ends once the client's machine has been out of reach for so long.
+    static constexpr Duration usual_cut_max = 10s;
+    Duration cut_max = usual_cut_max;
     bool lingers = false;  // Once it has ended, the server waits a moment for the last receipts.
 };
 

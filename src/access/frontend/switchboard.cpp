@@ -5,6 +5,7 @@
 #include <boost/range/iterator_range_core.hpp>
 
 #include "protocol/exchange.h"
+#include "protocol/trader_name.h"
 
 namespace headroom::frontend {
 namespace {
@@ -29,7 +30,9 @@ Switchboard::Switchboard(Backend& backend, std::size_t clients)
       ended_unfilled_(ended_orders_max),
       ended_filled_(ended_orders_max),
       mass_shares_(mass_cancels_max, clients > 1),
-      foreign_shares_(foreign_cancels_max, clients > 1) {}
+      foreign_shares_(foreign_cancels_max, clients > 1) {
+    backend_.review_waiting([this](const Order& order) { return review(order); });
+}
 
 bool Switchboard::takes_orders() {
     // Until on_restart is delivered, the gateway may be an incarnation ahead of the switchboard.
@@ -79,8 +82,12 @@ void Switchboard::leave(Connection connection) {
 }
 
 void Switchboard::submit(Permit& permit, Order order, Duration patience, const Labels* labels) {
-    if (permit.credentials().cancel_on_disconnect && !order.handling.outlives_the_day()) {
-        order.handling.cancel_on_disconnect = true;
+    Origin origin{.sender = &permit, .issue = permit.issue()};
+    if (labels != nullptr && !labels->trader.empty())
+        origin.trader = trader_key(trader_name(labels->trader));
+    if (permit.credentials().cancel_on_disconnect && !order.handling.outlives_the_day() &&
+        order.replaces.token == Token{}) {
+        order.handling.cancel_on_disconnect = origin.is_marked_by_login = true;
     }
     Reason reason = Reason::none;
     Standing replaced;
@@ -91,18 +98,28 @@ void Switchboard::submit(Permit& permit, Order order, Duration patience, const L
     } else if (!denials_.flush() || !label(order.id, labels) || !backend_.can_record()) {
         reason = Reason::journal_behind;
     } else if (order.replaces.token != Token{}) {
-        reason = prepare_amend(order, replaced);
+        reason = prepare_amend(order, replaced, origin);
     }
     if (order.closes) patience = std::max(patience, reduce_only_patience);
     if (reason != Reason::none) {
         record_denial(permit, order, reason, labels != nullptr ? *labels : Labels{});
         answer(order, {.verdict = verdict_of(reason), .reason = reason});
     } else if (const auto first = backend_.submit(order, patience, replaced)) {
-        settle(order, *first, false);
+        settle(order, *first, origin, false);
     } else {
         unanswered_[{order.id.connection.number, order.id.sequence}] = {
-            order.account, order.instrument, order.handling.cancel_on_disconnect};
+            order.account, order.instrument, origin, order.handling.cancel_on_disconnect};
     }
+}
+
+// An order that waits must not outlast its sender's right to send it.
+Reason Switchboard::review(const Order& waiting) {
+    const auto found = unanswered_.find({waiting.id.connection.number, waiting.id.sequence});
+    if (found == unanswered_.end()) return Reason::none;
+    const Origin& origin = found->second.origin;
+    const bool holds =
+        origin.sender->holds(origin.issue) && origin.sender->allows(found->second.account);
+    return holds ? Reason::none : Reason::not_permitted;
 }
 
 void Switchboard::record_denial(const Permit& permit, const Order& order, Reason reason,
@@ -137,7 +154,7 @@ bool Switchboard::label(const OrderId& id, const Labels* labels) {
 }
 
 // The charge of an amend rests on the old order, so nothing about that is taken from the client.
-Reason Switchboard::prepare_amend(Order& amend, Standing& replaced) {
+Reason Switchboard::prepare_amend(Order& amend, Standing& replaced, Origin& origin) {
     if (amend.replaces.token.incarnation != incarnation_) return Reason::stale_connection;
     OpenOrder* old = find(amend.replaces.token);
     if (old == nullptr || old->connection != amend.id.connection.number) {
@@ -146,11 +163,21 @@ Reason Switchboard::prepare_amend(Order& amend, Standing& replaced) {
     const Handling handling = old->is_handled
                                   ? handlings_.at({old->connection, amend.replaces.token.serial})
                                   : Handling{};
+    // The login's setting may have changed since the order was sent.
+    origin.is_marked_by_login =
+        old->origin.is_marked_by_login ||
+        (handling.cancel_on_disconnect && origin.sender->credentials().cancel_on_disconnect);
+    if (origin.is_marked_by_login) amend.handling.cancel_on_disconnect = true;
     const bool same = may_amend(handling, amend.handling) && old->account == amend.account &&
                       old->instrument == amend.instrument && old->side == amend.side &&
                       (old->closes || !amend.closes);
     if (!same || old->amending || old->cancelling || old->replaces != 0) {
         return Reason::invalid_order;
+    }
+    if (old->origin.trader != TraderKey{} && origin.trader != old->origin.trader) {
+        const Reason stop = backend_.stop_of(raw(old->origin.trader), amend.account);
+        if (stop != Reason::none) return stop;
+        if (origin.trader == TraderKey{}) origin.trader = old->origin.trader;
     }
     old->amending = true;
     amend.replaces.quantity = old->quantity;
@@ -159,15 +186,19 @@ Reason Switchboard::prepare_amend(Order& amend, Standing& replaced) {
     return Reason::none;
 }
 
+std::uint64_t Switchboard::serial_in_force(std::uint64_t serial) {
+    const auto amended = by_first_serial_.find(serial);
+    return amended != by_first_serial_.end() ? amended->second : successors_.latest(serial);
+}
+
 Reason Switchboard::cancel(Permit& permit, const Token& token, Labels labels,
                            std::optional<Connection> asker) {
     if (is_foreign(token)) return Reason::stale_connection;
-    const auto amended = by_first_serial_.find(token.serial);
-    const std::uint64_t serial =
-        amended != by_first_serial_.end() ? amended->second : successors_.latest(token.serial);
+    const std::uint64_t serial = serial_in_force(token.serial);
     OpenOrder* order = serial == token.serial ? find(token) : find(serial);
     if (order == nullptr) return Reason::invalid_order;
-    if (!permit.allows(order->account)) return Reason::not_permitted;
+    if (order->origin.sender != &permit && !permit.allows(order->account))
+        return Reason::not_permitted;
     labels.client = permit.credentials().name;
     cancel(serial, *order, labels);
     if (!asker || asker->number == order->connection) return Reason::none;
@@ -236,7 +267,9 @@ void Switchboard::on_disconnect(Connection connection) {
 
 Reason Switchboard::cancel_foreign(Permit& permit, const Token& token, AccountId account,
                                    std::optional<Connection> asker, Labels labels) {
-    if (!permit.allows(account)) return Reason::not_permitted;
+    const auto proved = proved_senders_.find(token);
+    const bool is_sender = !asker || (proved != proved_senders_.end() && proved->second == &permit);
+    if (!is_sender && !permit.allows(account)) return Reason::not_permitted;
     if (!foreign_shares_.take(&permit)) return Reason::too_many_orders;
     labels.client = permit.credentials().name;
     if (token.serial != 0) backend_.label_cancel(token, labels);
@@ -254,7 +287,31 @@ void Switchboard::add_foreign_cancel(const ForeignCancel& cancel) {
 
 lookup::Reply Switchboard::look_up(const Permit& permit, lookup::Question question) {
     question.asker = &permit;
-    return backend_.look_up(question);
+    lookup::Reply reply = backend_.look_up(question);
+    if (!question.sender.empty() && reply.outcome.resting > 0)
+        proved_senders_[reply.outcome.answer.token] = &permit;
+    return reply;
+}
+
+// The records have the trades, and this has the order's state. It is told as ended only once they
+// have all of its fills, and nothing is told while an amend could come between the two.
+lookup::News Switchboard::follow(Permit& permit, const lookup::Heard& heard) {
+    lookup::Question question = lookup::question_about(heard);
+    question.sender = permit.sender_for(heard.account);
+    if (is_foreign(heard.token)) return lookup::news_in(look_up(permit, question), heard);
+    const OpenOrder* open = find(heard.token.serial);
+    if (open != nullptr &&
+        (open->amending || open->replaces != 0 || open->account != heard.account))
+        return {};
+    // Only the sealed journal has the terms of all its amends.
+    if (question.with_amends && serial_in_force(heard.token.serial) != heard.token.serial)
+        return {};
+    question.vouched = true;
+    lookup::Reply reply = look_up(permit, question);
+    reply.outcome.resting = open != nullptr ? open->quantity - open->filled : 0;
+    const EndedOrder* ended = open == nullptr ? ended_filled_.find(heard.token.serial) : nullptr;
+    if (ended != nullptr && heard.lots_before + reply.outcome.filled < ended->filled) return {};
+    return lookup::news_in(reply, heard);
 }
 
 bool Switchboard::send_cancels() {
@@ -298,10 +355,12 @@ void Switchboard::answer(const Order& order, const Answer& answer) {
 
 void Switchboard::on_answer(const Order& order, const Answer& given) {
     const auto waited = unanswered_.extract({order.id.connection.number, order.id.sequence});
-    settle(order, given, waited && waited.mapped().cancelling);
+    const Unanswered known = waited ? waited.mapped() : Unanswered{};
+    settle(order, given, known.origin, known.cancelling);
 }
 
-void Switchboard::settle(const Order& order, const Answer& given, bool cancelling) {
+void Switchboard::settle(const Order& order, const Answer& given, const Origin& origin,
+                         bool cancelling) {
     const bool approved = given.verdict == Verdict::approve;
     if (OpenOrder* old = find(order.replaces.token)) {
         old->amending = approved;
@@ -309,7 +368,8 @@ void Switchboard::settle(const Order& order, const Answer& given, bool cancellin
         cancelling = cancelling || old->cancelling;
     }
     if (approved && given.token.incarnation == incarnation_) {
-        find_or_add(given.token.serial) = {.unit_charge = given.token.unit_charge,
+        find_or_add(given.token.serial) = {.origin = origin,
+                                           .unit_charge = given.token.unit_charge,
                                            .worst_price = given.worst_price,
                                            .replaces = order.replaces.token.serial,
                                            .quantity = order.quantity,
@@ -409,11 +469,11 @@ void Switchboard::end(std::uint64_t serial) {
     const SerialMap::Place place = order_places_->find(serial);
     if (place == SerialMap::none) return;
     const auto trader = traders_.find(orders_[place].connection);
-    if (trader != traders_.end()) {
-        auto& ended = orders_[place].filled != 0 ? ended_filled_ : ended_unfilled_;
-        ended.add({serial, trader->second.listener, orders_[place].note, trader->first});
-        ended.update_index();
-    }
+    auto& ended = orders_[place].filled != 0 ? ended_filled_ : ended_unfilled_;
+    ended.add({serial, trader != traders_.end() ? trader->second.listener : nullptr,
+               orders_[place].note, orders_[place].connection,
+               static_cast<std::uint32_t>(orders_[place].filled)});
+    ended.update_index();
     if (orders_[place].is_handled) handlings_.erase({orders_[place].connection, serial});
     if (orders_[place].first != 0) by_first_serial_.erase(orders_[place].first);
     orders_.remove(place);
@@ -449,6 +509,7 @@ void Switchboard::settle_amend(const Report& report, OpenOrder amend) {
     if (report.kind == ReportKind::amend_rejected) {
         if (old != nullptr) old->amending = false, old->successor = 0;
         if (old != nullptr) successors_.add(report.token.serial, amend.replaces);
+        find(report.token.serial)->filled = 0;  // Nothing has traded under it.
         return end(report.token.serial);
     }
     if (old != nullptr) {

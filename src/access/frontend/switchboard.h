@@ -16,6 +16,7 @@
 #include "frontend/permit.h"
 #include "gateway/orders/ended_orders.h"
 #include "gateway/orders/successors.h"
+#include "protocol/traders.h"
 
 namespace headroom::frontend {
 
@@ -23,6 +24,9 @@ class Switchboard final : private Listener {
 public:
     // `clients` is how many names may log in.
     Switchboard(Backend& backend, std::size_t clients);
+    ~Switchboard() override { backend_.review_waiting({}); }
+    Switchboard(const Switchboard&) = delete;
+    Switchboard& operator=(const Switchboard&) = delete;
     // There is now more than one.
     void begin_sharing() {
         for (lookup::Shares* each : {&places_, &mass_shares_, &foreign_shares_})
@@ -59,11 +63,13 @@ public:
     // The same, for one that has only the names that its client gave. They need not exist.
     void record_denial(const Permit& permit, std::string_view account, std::string_view symbol,
                        Order order, Reason reason, Labels labels = {});
-    // Reason::none if the request is on its way. Any client of the account may cancel, under any
-    // token that the order has had. An `asker` that did not send the order gets one report too.
+    // Reason::none if the request is on its way. Its sender and any client of its account may
+    // cancel, under any token that the order has had. An `asker` that did not send the order gets
+    // one report too.
     Reason cancel(Permit& permit, const Token& token, Labels labels = {},
                   std::optional<Connection> asker = {});
-    // For a token of another incarnation. Unless it is refused here, `asker` gets one report.
+    // For a token of another incarnation. Unless it is refused here, `asker` gets one report. With
+    // no asker, the caller vouches that the client sent the order.
     Reason cancel_foreign(Permit& permit, const Token& token, AccountId account,
                           std::optional<Connection> asker, Labels labels = {});
     // Unless it is refused here, `asker` gets one report, under the request's token.
@@ -74,6 +80,8 @@ public:
         return token.incarnation != incarnation_;
     }
     lookup::Reply look_up(const Permit& permit, lookup::Question question);
+    // Also for an order of this incarnation, whose client has lost some of its reports.
+    lookup::News follow(Permit& permit, const lookup::Heard& heard);
     // A fill may follow its order's end, and so the closing of its connection. `heir` gets those of
     // the connections that it has joined, and hears of restarts, until it is disinherited.
     void name_heir(Listener& heir) { heirs_.insert(&heir); }
@@ -91,7 +99,14 @@ public:
     std::function<bool()> make_room;
 
 private:
+    struct Origin {
+        Permit* sender = nullptr;
+        TraderKey trader{};
+        std::uint32_t issue = 0;          // The sender's.
+        bool is_marked_by_login = false;  // With `cancel_on_disconnect`.
+    };
     struct OpenOrder {
+        Origin origin;
         Money unit_charge;
         Price worst_price;
         std::uint64_t replaces = 0;   // For a pending amend: the serial in force.
@@ -113,6 +128,7 @@ private:
     struct Unanswered {
         AccountId account{};
         InstrumentId instrument{};
+        Origin origin;
         bool cancel_on_disconnect = false;
         bool cancelling = false;
     };
@@ -129,6 +145,7 @@ private:
         Listener* trader = nullptr;  // It may be gone.
         std::uint64_t note = 0;
         std::uint32_t connection = 0;
+        std::uint32_t filled = 0;  // Under this serial and the order's earlier ones.
     };
     struct Cancel {
         Token token;
@@ -160,11 +177,13 @@ private:
     OpenOrder* find(std::uint64_t serial);
     OpenOrder& find_or_add(std::uint64_t serial);
     OpenOrder* find(const Token& token);
-    Reason prepare_amend(Order& amend, Standing& replaced);
+    std::uint64_t serial_in_force(std::uint64_t serial);
+    Reason prepare_amend(Order& amend, Standing& replaced, Origin& origin);
+    Reason review(const Order& waiting);
     bool label(const OrderId& id, const Labels* labels);
     void cancel(std::uint64_t serial, const OpenOrder& order, const Labels& labels);
     void answer(const Order& order, const Answer& answer);
-    void settle(const Order& order, const Answer& answer, bool cancelling);
+    void settle(const Order& order, const Answer& answer, const Origin& origin, bool cancelling);
     void end(std::uint64_t serial);
     void tell_cancellers(const Report& report, std::uint64_t replaces);
     const EndedOrder* find_ended(std::uint64_t serial);
@@ -216,6 +235,8 @@ private:
     // wait for it, but a report names only the token. An exchange just repeats its unit charge, so
     // a second request for an order goes under a made-up one.
     std::map<Token, ForeignCancel> foreign_cancels_;
+    // Of other incarnations' orders whose accounts have left their logins, as the records show.
+    std::map<Token, const Permit*> proved_senders_;
     std::int64_t made_up_charges_ = 0;
 };
 

@@ -21,6 +21,7 @@
 #include "protocol/home.h"
 #include "protocol/labels.h"
 #include "protocol/passed_fields.h"
+#include "protocol/trader_name.h"
 #include "runtime/clock.h"
 #include "runtime/datagrams.h"
 #include "runtime/standard_streams.h"
@@ -46,6 +47,14 @@ bool wait_until(Duration timeout, Condition&& holds) {
     return holds();
 }
 
+// It knows no token of an order that it has not sent, and can't stop a closed login's.
+bool has_only_fix_adapters(const config::ClusterFile& file) {
+    return std::ranges::all_of(file.nodes(Role::exchange), [&](NodeId exchange) {
+        const auto own = file.placements.find(node_name(exchange));
+        return own != file.placements.end() && !own->second.venue_file.empty();
+    });
+}
+
 config::ClusterFile load_for(const GatewayOptions& options) {
     runtime::fill_standard_streams();
     config::ClusterFile file = or_throw(config::load(options.cluster_file));
@@ -58,6 +67,12 @@ config::ClusterFile load_for(const GatewayOptions& options) {
             "{} is of {}", options.cluster_file,
             options.shadow ? "a live cluster, which would trade the copies of a shadow gateway"
                            : "a shadow cluster, which sends no order on; open it with `shadow`"));
+    }
+    if (options.own_exchange_connection && has_only_fix_adapters(file)) {
+        throw std::runtime_error(
+            fmt::format("own_exchange_connection needs an exchange node that sees that connection, "
+                        "but {} has only FIX adapters, so no order could be approved",
+                        options.cluster_file));
     }
     file.acts_as = NodeId{Role::gateway, options.index};
     const auto fits =
@@ -114,12 +129,18 @@ struct Gateway::Parts {
         auto fields = arrange(labels.fields);
         if (!fields) return false;
         labels.fields = std::move(*fields);
+        if (!labels.trader.empty()) {
+            labels.trader = trader_name(labels.trader);
+            core.logins().note_trader(trader_key(labels.trader));
+        }
         return !is_forked() && core.checker().label(about, pack(labels));
     }
 
     // It is good until the next call.
     const Reference& latest_reference() {
-        if (!core.is_latest(*reference)) reference = core.reference();
+        if (core.is_latest(*reference)) return *reference;
+        reference = core.reference();
+        ++names_version;
         return *reference;
     }
 
@@ -146,6 +167,7 @@ struct Gateway::Parts {
     gateway::Core core;
     std::shared_ptr<const Reference> reference;
     std::bitset<shards_max> unheard = std::bitset<shards_max>().set();
+    std::uint64_t names_version = 0;
     Duration names_wait = 30s;
     library::OptionChains options_by_terms;
     std::unique_ptr<library::Orphans> orphans;
@@ -180,6 +202,10 @@ bool Gateway::wait_until_ready(Duration timeout) const {
 }
 Incarnation Gateway::incarnation() const { return parts_->core.board().incarnation.load(); }
 
+std::uint64_t Gateway::names_version() {
+    parts_->latest_reference();
+    return parts_->names_version;
+}
 void Gateway::look_up_at_once() { parts_->unheard.reset(); }
 std::optional<AccountId> Gateway::find_account(std::string_view name) {
     parts_->await_names();
@@ -234,6 +260,21 @@ void Gateway::list_logins(std::vector<std::string> logins) {
 
 bool Gateway::is_killed(std::string_view login) const {
     return parts_->core.checker().is_killed(login);
+}
+
+bool Gateway::knows_kills() const { return parts_->core.board().traders.is_told(); }
+void Gateway::review_waiting(std::function<Reason(const Order&)> review) {
+    parts_->core.checker().review_waiting(std::move(review));
+}
+Reason Gateway::stop_of(std::uint64_t trader, AccountId account) const {
+    const std::uint32_t shard =
+        parts_->cluster_file.settings.topology.shard_of(without_generation(account));
+    const auto word = parts_->core.board().traders.word_on(TraderKey{trader}, shard);
+    if (word.is_killed) return Reason::kill_switch;
+    return word.is_latched ? Reason::execution_limit : Reason::none;
+}
+std::uint64_t Gateway::key_of_trader(std::string_view name) {
+    return raw(trader_key(trader_name(name)));
 }
 
 bool Gateway::label(const OrderId& id, const Labels& labels) {

@@ -13,6 +13,7 @@ Orphans::Orphans(const config::ClusterFile& file)
 
 std::size_t Orphans::poll(gateway::Checker& checker, Incarnation present, Listener& listener) {
     listener_ = &listener;
+    present_ = present;
     std::size_t events = checker.poll(*this);
     const Instant now = runtime::now();
     if (now < ask_at_) return events;

@@ -26,12 +26,16 @@ private:
     void on_acknowledged(std::uint64_t serial) override { listener_->on_acknowledged(serial); }
     void on_restart(Incarnation incarnation) override { listener_->on_restart(incarnation); }
     void on_report(const Report& report) override {
-        if (follower_.on_report(report)) listener_->on_report(report);
+        // Of an ended incarnation's order, only the answer to a cancel comes this way.
+        const auto from =
+            report.token.incarnation == present_ ? std::nullopt : std::optional(Connection{});
+        if (follower_.on_report(report, from)) listener_->on_report(report);
     }
 
     std::unique_ptr<lookup::Lookup> lookup_;
     lookup::Follower follower_;
     Listener* listener_ = nullptr;
+    Incarnation present_{};
     Instant ask_at_;
 };
 

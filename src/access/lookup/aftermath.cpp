@@ -24,6 +24,11 @@ Result<> Aftermath::apply(Bytes entry) {
     });
 }
 
+Aftermath::Trading& Aftermath::trading_of(const DropEvent& event) {
+    const Trading fresh{without_generation(event.account), event.instrument};
+    return trading_.try_emplace(event.token.serial, fresh).first->second;
+}
+
 void Aftermath::on_joined(Incarnation incarnation) {
     if (incarnation == incarnation_) {
         whole_ = whole_ || !joined_;
@@ -52,13 +57,14 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
         unsaved_[id] = event;
         if (event.replaces != 0) unsaved_amends_.emplace(event.replaces, id);
     } else if (event.kind == DropKind::resting) {
-        trading_[event.token.serial].resting = event.quantity;
-        trading_[event.token.serial].rests_at = exchange;
+        trading_of(event).resting = event.quantity;
+        trading_of(event).rests_at = exchange;
     } else if (event.kind == DropKind::released) {
         // A late fill may follow. The order has not ended until that is counted too.
-        Trading& trading = trading_[event.token.serial];
+        Trading& trading = trading_of(event);
         trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
         trading.is_released = true;
+        trading.cause = event.cause();
     } else if (event.kind == DropKind::fill && fills_seen_.emplace(exchange, event.id).second) {
         on_fill(event);
     } else if (event.kind >= DropKind::busted && event.kind <= DropKind::corrected) {
@@ -73,7 +79,7 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
 }
 
 void Aftermath::on_fill(const DropEvent& fill) {
-    Trading& trading = trading_[fill.token.serial];
+    Trading& trading = trading_of(fill);
     if (!fill.is_surplus())
         trading.resting = std::max<Quantity>(0, trading.resting - fill.quantity);
     if (trading.filled == 0 || fill.filled_before() < trading.filled_before) {
@@ -86,7 +92,7 @@ void Aftermath::on_fill(const DropEvent& fill) {
 }
 
 void Aftermath::on_undoing(const DropEvent& event) {
-    Trading& trading = trading_[event.token.serial];
+    Trading& trading = trading_of(event);
     trading.is_correcting = event.kind == DropKind::superseded;
     trading.trades.push_back(
         {event.token, event.price, event.quantity,
@@ -107,6 +113,18 @@ std::vector<records::Record> Aftermath::unsaved_amends_of(std::uint64_t serial) 
     return amends;
 }
 
+bool Aftermath::has_reclaimed(std::uint64_t serial, AccountId account) const {
+    const auto found = trading_.find(serial);
+    return found != trading_.end() && reclaimed(found->second.instrument) &&
+           may_be_of(serial, account);
+}
+
+bool Aftermath::may_be_of(std::uint64_t serial, AccountId account) const {
+    const auto found = trading_.find(serial);
+    return found == trading_.end() || account == any_account ||
+           found->second.place == without_generation(account);
+}
+
 void Aftermath::add_trading(Outcome& outcome) const {
     const auto found = trading_.find(outcome.answer.token.serial);
     if (found == trading_.end()) return;
@@ -116,12 +134,15 @@ void Aftermath::add_trading(Outcome& outcome) const {
     if (trading.filled > 0) outcome.average_price = price_near(trading.value / trading.filled);
 }
 
-void Aftermath::list_trades(Reply& reply) const {
+void Aftermath::list_trades(const Question& question, Reply& reply) const {
+    std::ranges::copy_if(question.earlier, std::back_inserter(reply.traded_earlier.emplace()),
+                         [this](std::uint64_t serial) { return has_traded(serial); });
     const auto late = late_answers_.find(reply.outcome.answer.token.serial);
     if (late != late_answers_.end()) reply.late_answer = late->second;
     const auto found = trading_.find(reply.outcome.answer.token.serial);
     if (found == trading_.end()) return;
     reply.trades = found->second.trades;
+    reply.cause = found->second.cause;
     if (whole_ || found->second.filled == 0) return;
     reply.filled_before = found->second.filled_before.value_or(INT64_MAX);
 }
@@ -130,8 +151,13 @@ const DropEvent* Aftermath::nameless(const Token& token) const {
     return unsaved({{token.incarnation, unknown_connection}, token.serial});
 }
 
-bool Aftermath::has_nameless() const {
-    return unsaved_.lower_bound({{incarnation_, unknown_connection}, 0}) != unsaved_.end();
+std::vector<std::uint64_t> Aftermath::nameless_serials() const {
+    std::vector<std::uint64_t> serials;
+    for (auto each = unsaved_.lower_bound({{incarnation_, unknown_connection}, 0});
+         each != unsaved_.end(); ++each) {
+        serials.push_back(each->second.token.serial);
+    }
+    return serials;
 }
 
 bool Aftermath::is_released(std::uint64_t serial) const {

@@ -43,18 +43,24 @@ public:
     [[nodiscard]] const DropEvent* unsaved(const OrderId& id) const;
     // The same, if only its venue remembered it. Nothing then has its id.
     [[nodiscard]] const DropEvent* nameless(const Token& token) const;
-    [[nodiscard]] bool has_nameless() const;
+    [[nodiscard]] std::vector<std::uint64_t> nameless_serials() const;
     // Those of them that amend this serial.
     [[nodiscard]] std::vector<records::Record> unsaved_amends_of(std::uint64_t serial) const;
     // Something has filled under the serial, or rested when its login was closed.
     [[nodiscard]] bool has_traded(std::uint64_t serial) const { return trading_.contains(serial); }
+    // The same, and its exchange has listed its orders. `account` may be any_account.
+    [[nodiscard]] bool has_reclaimed(std::uint64_t serial, AccountId account) const;
+    // Nothing under the serial is another account's.
+    [[nodiscard]] bool may_be_of(std::uint64_t serial, AccountId account) const;
     // Sets what rests and what has filled under the token of the outcome's answer.
     void add_trading(Outcome& outcome) const;
-    void list_trades(Reply& reply) const;
+    void list_trades(const Question& question, Reply& reply) const;
     [[nodiscard]] bool is_released(std::uint64_t serial) const;
 
 private:
     struct Trading {
+        AccountId place{};
+        InstrumentId instrument{};
         Quantity resting = 0;
         Quantity filled = 0;
         double value = 0;  // The sum of quantity x price.
@@ -63,8 +69,10 @@ private:
         std::optional<std::uint32_t> rests_at;
         bool is_correcting = false;
         bool is_released = false;
+        CancelCause cause = CancelCause::unrecorded;
     };
 
+    Trading& trading_of(const DropEvent& event);
     void on_joined(Incarnation incarnation);
     void on_retired(std::uint32_t exchange);
     void on_event(std::uint32_t exchange, const DropEvent& event);

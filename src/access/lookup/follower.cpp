@@ -1,6 +1,7 @@
 #include "lookup/follower.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace headroom::lookup {
@@ -32,8 +33,9 @@ void Follower::on_approved(const Order& order, const Answer& answer) {
     if (followed == nullptr || find(answer.token) != nullptr) return;
     Life& life = lives_[answer.token.incarnation];
     life.orders[answer.token.serial] = followed;
-    life.has_new = true;
     followed->account = order.account;
+    if (!amends) followed->first_id = order.id;
+    life.has_new |= life.has_ended || is_cut_off(*followed);
     followed->legs.push_back({order.id, answer.token, order.quantity, answer.worst_price});
     followed->serials.push_back(answer.token.serial);
     if (followed->serials.size() <= serials_max + followed->legs.size()) return;
@@ -44,7 +46,10 @@ void Follower::on_approved(const Order& order, const Answer& answer) {
 void Follower::resume(const Order& order, const Answer& answer, std::span<const Report> heard) {
     if (answer.verdict != Verdict::approve || find(answer.token) != nullptr) return;
     on_approved(order, answer);
-    for (const Report& report : heard) std::ignore = on_report(report);
+    if (const auto followed = find(answer.token)) followed->may_lack_amends = true;
+    for (const Report& report : heard) {
+        if (const auto followed = find(report.token)) count(followed, report);
+    }
 }
 
 void Follower::on_lost(const Token& token) {
@@ -60,10 +65,26 @@ void Follower::forget(const Followed& order) {
     if (life->second.orders.empty()) lives_.erase(life);
 }
 
-void Follower::end(const std::shared_ptr<Followed>& order) {
-    if (std::exchange(order->has_ended, true)) return;
+void Follower::on_hole(const OrderId& last) {
+    std::uint64_t& sequence = holes_[last.connection];
+    sequence = std::max(sequence, last.sequence);
+    const auto life = lives_.find(last.connection.incarnation);
+    if (life != lives_.end()) life->second.has_new = true;
+}
+
+bool Follower::is_cut_off(const Followed& order) const {
+    const auto hole = holes_.find(order.first_id.connection);
+    return hole != holes_.end() && order.first_id.sequence <= hole->second;
+}
+
+bool Follower::is_orphan(const Followed& order) const {
+    return lives_.at(order.legs.front().token.incarnation).has_ended || is_cut_off(order);
+}
+
+void Follower::note_heard_out(const std::shared_ptr<Followed>& order) {
+    if (!order->has_ended || std::exchange(order->is_heard_out, true)) return;
     ended_.push_back(order);
-    if (ended_.size() <= ended_max) return;
+    if (ended_.size() <= ended_kept_) return;
     if (const auto oldest = ended_.front().lock()) forget(*oldest);
     ended_.pop_front();
 }
@@ -75,7 +96,7 @@ void Follower::count(const std::shared_ptr<Followed>& order, const Report& repor
     const bool is_amend = leg != legs.end() && leg != legs.begin();
     if (report.kind == ReportKind::fill) {
         (leg == legs.end() ? order->lots_before : order->lots) += report.quantity;
-        if (order->lots_before + order->lots >= legs.front().quantity) end(order);
+        if (order->lots_before + order->lots >= legs.front().quantity) order->has_ended = true;
     } else if (report.is_trade()) {
         ++order->undoings;
     } else if (report.kind == ReportKind::amended && is_amend) {
@@ -83,21 +104,32 @@ void Follower::count(const std::shared_ptr<Followed>& order, const Report& repor
         order->lots_before += std::exchange(order->lots, 0);
         order->undoings = 0;
         order->next_leg = 0;
-        if (order->lots_before >= legs.front().quantity) end(order);
+        if (order->lots_before >= legs.front().quantity) order->has_ended = true;
     } else if (report.kind == ReportKind::amend_rejected && is_amend) {
         legs.erase(leg);
         order->next_leg = 0;
     } else if (report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected) {
-        end(order);
+        order->has_ended = true;
     }
 }
 
-bool Follower::on_report(const Report& report) {
+bool Follower::is_early(const Report& report, std::optional<Connection> from) const {
+    const auto order = report.kind == ReportKind::cancelled ? find(report.token) : nullptr;
+    if (order == nullptr || order->has_ended) return false;
+    const bool is_own = !from || from == order->first_id.connection;
+    if (is_own && !order->is_adopted && !is_cut_off(*order)) return false;
+    const Quantity open = order->legs.front().quantity - order->lots_before - order->lots;
+    return order->legs.size() > 1 || report.quantity != open;
+}
+
+bool Follower::on_report(const Report& report, std::optional<Connection> from) {
     const auto order = report.kind == ReportKind::mass_cancelled ? nullptr : find(report.token);
     if (order == nullptr || report.kind == ReportKind::cancel_rejected) return true;
     const bool ends = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
-    if (order->is_adopted && (!ends || order->has_ended)) return false;
+    const bool is_adopted = order->is_adopted || is_cut_off(*order);
+    if ((is_adopted && (!ends || order->has_ended)) || is_early(report, from)) return false;
     count(order, report);
+    if (!is_adopted && (!from || from == order->first_id.connection)) note_heard_out(order);
     return true;
 }
 
@@ -106,27 +138,29 @@ Heard Follower::heard_of(const Followed& order) {
     const Quantity filled = order.lots_before + order.lots;
     if (order.next_leg != 0) return {leg.id, order.account, leg.token, filled};
     const Quantity open = order.has_ended ? 0 : leg.quantity - filled;
-    return {leg.id, order.account, leg.token, order.lots_before, order.lots, order.undoings, open};
+    return {leg.id,     order.account,  leg.token, order.lots_before,
+            order.lots, order.undoings, open,      order.amends_from};
 }
 
 void Follower::schedule(Instant now, Life& life) {
-    if (!life.ended_at) life.ended_at = now;
     if (!std::exchange(life.has_new, false)) return;
     for (const auto& [serial, order] : life.orders) {
         // Open orders go first.
-        if (!std::exchange(order->is_scheduled, true))
+        if (is_orphan(*order) && !std::exchange(order->is_scheduled, true))
             due_.emplace(order->has_ended ? now : Instant{}, order);
     }
 }
 
 void Follower::put_back(Instant now, const std::shared_ptr<Followed>& order) {
-    Life& life = lives_.at(order->legs.front().token.incarnation);
-    if (!life.ended_at) {
+    if (!is_orphan(*order)) {
         order->is_scheduled = false;
-        life.has_new = true;
-    } else if (!order->has_ended) {
+        return;
+    }
+    if (order->is_heard_out && order->is_adopted && !order->followed_until)
+        order->followed_until = now + ended_followed_for;
+    if (!order->is_heard_out) {
         due_.emplace(now, order);
-    } else if (now - *life.ended_at < ended_followed_for) {
+    } else if (now < order->followed_until.value_or(Instant::max())) {
         due_.emplace(now + ended_asked_every, order);
     } else {
         forget(*order);
@@ -134,9 +168,12 @@ void Follower::put_back(Instant now, const std::shared_ptr<Followed>& order) {
 }
 
 std::vector<Heard> Follower::questions(Instant now,
-                                       const std::function<bool(Incarnation)>& has_ended) {
+                                       const std::function<bool(Incarnation)>& has_ended,
+                                       std::span<const Token> unsettled) {
     for (auto& [incarnation, life] : lives_) {
-        has_ended(incarnation) ? schedule(now, life) : life.ended_at.reset();
+        const bool had_ended = std::exchange(life.has_ended, has_ended(incarnation));
+        life.has_new |= life.has_ended && !had_ended;
+        schedule(now, life);
     }
     std::erase_if(asking_, [&](const std::weak_ptr<Followed>& each) {
         const auto order = each.lock();
@@ -150,10 +187,12 @@ std::vector<Heard> Follower::questions(Instant now,
         order->askings_left = askings_per_turn;
         asking_.push_back(order);
     }
+    std::set<std::shared_ptr<Followed>> waiting;
+    for (const Token& token : unsettled) waiting.insert(find(token));
     std::vector<Heard> questions;
     for (const std::weak_ptr<Followed>& each : asking_) {
         const auto order = each.lock();
-        const bool is_gone = lives_.at(order->legs.front().token.incarnation).ended_at.has_value();
+        const bool is_gone = is_orphan(*order) && !waiting.contains(order);
         order->askings_left = is_gone ? order->askings_left - 1 : 0;
         if (is_gone) questions.push_back(heard_of(*order));
     }
@@ -179,13 +218,27 @@ std::vector<Report> Follower::on_news(const Heard& heard, const News& news) {
     } else {
         if (!news.is_approved && !order->has_ended)
             tell(order, report_on(order->legs.front(), ReportKind::rejected), reports);
-        for (const Report& trade : news.trades) tell(order, trade, reports);
+        for (const Report& each : news.trades) {
+            each.kind == ReportKind::amended ? add_amend(order, each) : tell(order, each, reports);
+        }
         if (news.has_more) return reports;
+        order->amends_from = 0;
         order->resting = news.resting;
         ++order->next_leg;
     }
     if (order->next_leg == order->legs.size()) conclude(order, reports);
     return reports;
+}
+
+// It is then settled like any other. The records find it by its token alone.
+void Follower::add_amend(const std::shared_ptr<Followed>& order, const Report& amended) {
+    ++order->amends_from;
+    on_approved({.id = order->first_id,
+                 .account = order->account,
+                 .quantity = amended.quantity,
+                 .replaces = {order->legs.front().token}},
+                {.token = amended.token, .worst_price = amended.price});
+    std::ranges::sort(order->legs, {}, [](const Leg& leg) { return leg.token.serial; });
 }
 
 // An answer starts the look afresh, with the leg that is then in force.
@@ -212,11 +265,15 @@ void Follower::settle_amend(const std::shared_ptr<Followed>& order, const News& 
 void Follower::conclude(const std::shared_ptr<Followed>& order, std::vector<Report>& reports) {
     order->next_leg = 0;
     order->askings_left = 0;
-    if (order->has_ended || order->resting > 0) return;
-    Report cancelled = report_on(order->legs.front(), ReportKind::cancelled);
-    cancelled.quantity -= static_cast<std::int32_t>(order->lots_before + order->lots);
-    cancelled.cause_number = raw(CancelCause::unrecorded);
-    tell(order, cancelled, reports);
+    if (!order->has_ended && order->resting == 0) {
+        order->amends_from = std::exchange(order->may_lack_amends, false) ? 1 : 0;
+        if (order->amends_from != 0) return;
+        Report cancelled = report_on(order->legs.front(), ReportKind::cancelled);
+        cancelled.quantity -= static_cast<std::int32_t>(order->lots_before + order->lots);
+        cancelled.cause_number = raw(CancelCause::unrecorded);
+        tell(order, cancelled, reports);
+    }
+    note_heard_out(order);
 }
 
 }  // namespace headroom::lookup

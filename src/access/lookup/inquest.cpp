@@ -1,6 +1,7 @@
 #include "lookup/inquest.h"
 
 #include "archive/topics.h"
+#include "protocol/labels.h"
 
 namespace headroom::lookup {
 namespace {
@@ -17,49 +18,154 @@ Answer answer_of(const records::Record& record) {
             .worst_price = record.price};
 }
 
+journal::Mark trades_of(const Question& question) {
+    const Token& token = question.token;
+    const std::uint64_t first = question.earlier.empty() ? token.serial : question.earlier.front();
+    return archive::about_serials(token.incarnation, first, token.serial);
+}
+
+Reply trading_in(const Aftermath& aftermath, const Question& question) {
+    Reply reply{{.fate = Fate::approved,
+                 .reclaimed = true,
+                 .answer = answer_of({.token = question.token})}};
+    aftermath.add_trading(reply.outcome);
+    aftermath.list_trades(question, reply);
+    return reply;
+}
+
 }  // namespace
 
 Reply Inquest::ask(const Question& question) {
-    const std::uint32_t number = settings_.topology.shard_of(without_generation(question.account));
-    if (!searches_.contains(question.id) && !ids_.take(question.asker)) return {};
-    Search& search = searches_[question.id];
-    search.shards.set(number);
-    search.vouched = search.vouched || question.vouched;
-    const bool has_token = question.token.incarnation == incarnation_;
-    if (has_token) amends_.try_emplace(question.token.serial);
-    if (question.with_amends && !std::exchange(search.with_amends, true)) {
-        // Earlier scans sifted the amends out.
-        search.next = 1;
-        search.scanned.sealed.reset();
-    }
-    if (!shards_.contains(number)) {
-        shards_.emplace(number, Shard{open_pass(number, {archive::about_life(incarnation_),
-                                                         archive::about_retirements()})});
-    }
+    if (question.account == any_account) return ask_any_shard(question);
+    return ask(question, settings_.topology.shard_of(without_generation(question.account)));
+}
 
-    const Pass& shard = shards_.at(number).pass;
-    const bool has_every_trade = shard.aftermath.has_every_trade();
-    if (!has_every_trade && !shard.aftermath.sealed() && has_token && question.rested) {
-        return follow_without_list(question, shards_.at(number));
+// Without its record, every shard must speak, and the one that knows most of it is its own.
+Reply Inquest::ask_any_shard(const Question& question) {
+    const auto found = searches_.find(question.id);
+    if (found != searches_.end() && found->second.record) {
+        return ask(question,
+                   settings_.topology.shard_of(without_generation(found->second.record->account)));
     }
+    std::vector<Reply> replies;
+    for (std::uint32_t number = 0; number < settings_.topology.shards; ++number) {
+        replies.push_back(ask(question, number));
+    }
+    return std::ranges::max(replies, {}, [](const Reply& reply) {
+        const Outcome& outcome = reply.outcome;
+        return std::tuple(!reply.trades.empty(), outcome.resting > 0, outcome.fate == Fate::unknown,
+                          outcome.fate != Fate::absent);
+    });
+}
+
+Inquest::Shard& Inquest::shard_at(std::uint32_t number) {
+    if (const auto found = shards_.find(number); found != shards_.end()) return found->second;
+    Pass pass = open_pass(number, {archive::about_life(incarnation_), archive::about_retirements(),
+                                   archive::about_joinings(gateway_of(incarnation_))});
+    return shards_.emplace(number, Shard{std::move(pass), Salvage(incarnation_)}).first->second;
+}
+
+Reply Inquest::ask(const Question& question, std::uint32_t number) {
+    Shard& shard = shard_at(number);
+    const bool has_token = question.token.incarnation == incarnation_;
+    if (has_token && question.sender.empty()) {
+        if (auto reply = follow(question, shard)) return std::move(*reply);
+    }
+    Search* search = search_for(question);
+    if (search == nullptr) return {};
+    search->shards.set(number);
+    search->vouched = search->vouched || (question.vouched && !question.with_trades);
+    if (question.with_amends && !std::exchange(search->with_amends, true)) {
+        // Earlier scans sifted the amends out.
+        search->next = 1;
+        search->scanned.sealed.reset();
+    }
+    if (question.with_amends && has_token) amends_.try_emplace(question.token.serial);
+    if (search->needs_scan()) unfinished_.insert(question.id);
+    Reply reply = reply_from(*search, question, number);
+    std::list<OrderId>& own = by_asker_[search->asker];
+    if (reply.outcome.fate != Fate::unknown) own.splice(own.begin(), own, search->place);
+    return reply;
+}
+
+Inquest::Search* Inquest::search_for(const Question& question) {
+    if (const auto found = searches_.find(question.id); found != searches_.end())
+        return &found->second;
+    std::list<OrderId>& own = by_asker_[question.asker];
+    while (!ids_.take(question.asker)) {
+        if (own.empty()) return nullptr;
+        if (searches_.at(own.front()).needs_scan()) {
+            own.splice(own.end(), own, own.begin());
+            return nullptr;
+        }
+        drop_search(own.front());
+    }
+    return &(searches_[question.id] = {.asker = question.asker,
+                                       .place = own.insert(own.end(), question.id)});
+}
+
+// A fate never changes, so it can be found again.
+void Inquest::drop_search(const OrderId& id) {
+    const auto dropped = searches_.extract(id);
+    const Search& search = dropped.mapped();
+    if (search.record && search.record->kind == records::Kind::approval) {
+        const std::uint64_t serial = search.record->token.serial;
+        approvals_.erase(serial);
+        if (search.record->replaces == 0) amends_.erase(serial);
+    }
+    unfinished_.erase(id);
+    ids_.give_back(search.asker);
+    by_asker_.at(search.asker).erase(search.place);
+}
+
+std::optional<Reply> Inquest::follow(const Question& question, Shard& shard) {
+    const Aftermath& aftermath = shard.pass.aftermath;
+    const bool lacks_list = !aftermath.has_every_trade() && !aftermath.sealed();
+    if ((lacks_list && question.rested) || (question.vouched && question.with_trades))
+        return follow_without_list(question, shard);
+    if (!question.with_trades || question.with_amends) return std::nullopt;
+    if (!shard.pass.sealed() || !shard.knows(trades_of(question))) return Reply{};
+    if (!aftermath.has_reclaimed(question.token.serial, question.account)) return std::nullopt;
+    return trading_in(aftermath, question);
+}
+
+Reply Inquest::reply_from(const Search& search, const Question& question, std::uint32_t number) {
+    const Pass& shard = shards_.at(number).pass;
+    const Salvage& salvage = shards_.at(number).salvage;
+    const bool has_token = question.token.incarnation == incarnation_;
+    const bool has_every_trade = shard.aftermath.has_every_trade();
     const DropEvent* listed = shard.aftermath.unsaved(question.id);
     std::optional<records::Record> record = search.record;
-    if (listed == nullptr)
-        listed = shard.aftermath.nameless(record ? record->token : question.token);
-    if (!record && listed == nullptr && !has_token && shard.aftermath.has_nameless()) return {};
+    const Token token = record      ? record->token
+                        : has_token ? question.token
+                                    : salvage.token_of(question.id);
+    if (listed == nullptr) listed = shard.aftermath.nameless(token);
+    if (!record && listed == nullptr && !has_token && !salvage.names_all(shard.aftermath))
+        return {};
     if (!record && listed != nullptr) record = approval_of(*listed);
     // An exchange knows only the account's place.
-    if (record && record->account !=
-                      (search.record ? question.account : without_generation(question.account)))
+    const AccountId account =
+        search.record ? question.account : without_generation(question.account);
+    if (record && question.account != any_account && record->account != account) return {};
+    if (has_token && record && record->reason == Reason::none &&
+        record->token.serial != question.token.serial)
         return {};
+    if (!question.sender.empty()) {
+        if (record ? unpack_labels(record->labels).client != question.sender : lost_) return {};
+        if (question.vouched && question.with_trades) {
+            return record && token == question.token
+                       ? follow_without_list(question, shards_.at(number))
+                       : Reply{};
+        }
+    }
     const bool is_deleted =
         !record && has_token && lost_ && search.scanned.sealed[number] && shard.reclaimed();
     if (is_deleted) record = records::Record{.token = question.token};
     if (record && record->reason == Reason::none && shard.sealed()) {
         const std::uint64_t serial = record->token.serial;
         const std::uint64_t last = question.with_amends ? UINT64_MAX : serial;
-        if (!shards_.at(number).knows(archive::about_serials(incarnation_, serial, last)))
-            return {};
+        const std::uint64_t first = question.earlier.empty() ? serial : question.earlier.front();
+        if (!shards_.at(number).knows(archive::about_serials(incarnation_, first, last))) return {};
     }
     const Fate fate = is_deleted ? Fate::approved : fate_of(search, listed != nullptr, number);
     if (fate == Fate::unknown) return {};
@@ -69,7 +175,8 @@ Reply Inquest::ask(const Question& question) {
     if (fate != Fate::approved) return reply;
     if (!has_every_trade && !question.with_trades) reply.outcome.reclaimed = false;
     if (reply.outcome.reclaimed) shard.aftermath.add_trading(reply.outcome);
-    if (reply.outcome.reclaimed && question.with_trades) shard.aftermath.list_trades(reply);
+    if (reply.outcome.reclaimed && question.with_trades)
+        shard.aftermath.list_trades(question, reply);
     if (!question.with_amends) return reply;
     if (!search.scanned.sealed[number] || !reply.outcome.reclaimed) return {};
     reply.amends = amends_of(reply.outcome.answer.token.serial, shard.aftermath);
@@ -79,12 +186,13 @@ Reply Inquest::ask(const Question& question) {
 // The seal is among the missing entries, or is still to come. What there is to read holds either
 // way.
 Reply Inquest::follow_without_list(const Question& question, Shard& shard) {
-    if (!shard.pass.caught_up || !shard.knows(archive::about_token(question.token))) return {};
     const Aftermath& aftermath = shard.pass.aftermath;
-    Reply reply{{.fate = Fate::approved, .reclaimed = true, .answer = {.token = question.token}}};
-    aftermath.add_trading(reply.outcome);
-    aftermath.list_trades(reply);
-    reply.outcome.resting = aftermath.is_released(question.token.serial) ? 0 : *question.rested;
+    const std::uint64_t serial = question.token.serial;
+    if (!shard.pass.caught_up || !shard.knows(trades_of(question)) ||
+        !aftermath.may_be_of(serial, question.account))
+        return {};
+    Reply reply = trading_in(aftermath, question);
+    reply.outcome.resting = aftermath.is_released(serial) ? 0 : question.rested.value_or(0);
     return reply;
 }
 
@@ -122,12 +230,15 @@ Result<std::size_t> Inquest::advance(Instant now, std::uint32_t number, std::siz
         shard.wanted.insert(shard.wanted.end(), shard.pass.sieve.begin(), shard.pass.sieve.end());
         shard.wider = open_pass(number, std::exchange(shard.wanted, {}));
     }
-    auto read = shard.pass.advance(now, entries_max);
+    auto read = shard.salvage.on_tick(now, shard.pass.aftermath, open_, entries_max).and_then([&] {
+        return shard.pass.advance(now, entries_max);
+    });
     if (!read || !shard.wider) return read;
     const auto more = shard.wider->advance(now, entries_max);
-    const bool lacks_entries = shard.wider->caught_up && !shard.wider->aftermath.has_every_trade();
-    if (more && (lacks_entries || (shard.wider->sealed() &&
-                                   (shard.wider->reclaimed() || !shard.pass.reclaimed())))) {
+    const bool awaits_no_seal = shard.wider->caught_up &&
+                                (!shard.wider->aftermath.has_every_trade() || !shard.pass.sealed());
+    if (more && (awaits_no_seal || (shard.wider->sealed() &&
+                                    (shard.wider->reclaimed() || !shard.pass.reclaimed())))) {
         shard.pass = std::move(*shard.wider);
         shard.wider.reset();
     }
@@ -167,7 +278,8 @@ std::vector<Amendment> Inquest::amends_of(std::uint64_t serial, const Aftermath&
     for (std::uint64_t at = last->first; at != serial; at = family.at(at).replaces) {
         const records::Record& amend = family.at(at);
         amends.push_back({order_id_of(amend), amend.token, amend.quantity,
-                          amend.is_market ? market_price : amend.price, amend.handling});
+                          amend.is_market ? market_price : amend.price, amend.handling,
+                          aftermath.has_traded(at)});
     }
     std::reverse(amends.begin(), amends.end());
     return amends;
@@ -182,6 +294,7 @@ bool Inquest::Search::needs_scan() const {
 bool Inquest::on_message(Instant now, NodeId from, Frame frame) {
     for (auto& [number, shard] : shards_) {
         if (shard.pass.reader->on_message(now, from, frame)) return true;
+        if (shard.salvage.on_message(now, from, frame)) return true;
         if (shard.wider && shard.wider->reader->on_message(now, from, frame)) return true;
     }
     return scan_ && scan_->on_message(now, from, frame);
@@ -206,8 +319,10 @@ void Inquest::start_scan(Instant now) {
     for (const auto& [number, shard] : shards_) sealed[number] = shard.pass.sealed();
     journal::Sieve sieve{archive::about_voidings(incarnation_)};
     std::optional<journal::Index> first;
-    for (auto& [id, search] : searches_) {
-        if (!search.needs_scan()) continue;
+    std::erase_if(unfinished_,
+                  [this](const OrderId& id) { return !searches_.at(id).needs_scan(); });
+    for (const OrderId& id : unfinished_) {
+        Search& search = searches_.at(id);
         search.scanning = {search.vouched, sealed, search.with_amends};
         sieve.push_back(archive::about_order(id));
         if (search.with_amends) sieve.push_back(archive::about_amends(incarnation_));
@@ -236,7 +351,8 @@ Result<std::size_t> Inquest::continue_scan(std::size_t entries_max) {
 
 void Inquest::end_scan() {
     scan_.reset();
-    for (auto& [id, search] : searches_) {
+    for (const OrderId& id : unfinished_) {
+        Search& search = searches_.at(id);
         if (!search.scanning) continue;
         const Proof proof = *search.scanning;
         search.scanning.reset();

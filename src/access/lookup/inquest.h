@@ -7,24 +7,22 @@
 //
 // A fate must never change, so it rests only on what can't: the incarnation's own journal and the
 // exchanges' lists. What a later incarnation salvages from the ring may be saved at any time, and
-// had reached no exchange unless one listed it, so it is left out.
+// had reached no exchange unless one listed it, so it serves only to name what one has listed.
+//
+// An order that has traded or rested is followed by its token in its shard's journal, with no
+// search.
 //
 // Every reading has a sieve, so that its cost does not grow with the history. A shard is first read
 // for the incarnation's life alone, and again once it is known whose trades are wanted.
 #pragma once
 
 #include <bitset>
-#include <functional>
+#include <list>
 
-#include "journal/reader.h"
-#include "lookup/aftermath.h"
-#include "lookup/question.h"
+#include "lookup/salvage.h"
 #include "records/codec.h"
 
 namespace headroom::lookup {
-
-using OpenReader = std::function<std::unique_ptr<journal::Reader>(
-    journal::JournalId, journal::Index first, journal::Sieve)>;
 
 // A part of a node, like the readers that it owns.
 class Inquest {
@@ -32,8 +30,12 @@ public:
     static constexpr std::size_t ids_max = 1 << 20;
     static constexpr std::size_t entries_per_tick_max = 256;
 
-    Inquest(const Settings& settings, Incarnation incarnation, OpenReader open)
-        : settings_(settings), incarnation_(incarnation), open_(std::move(open)) {}
+    Inquest(const Settings& settings, Incarnation incarnation, OpenReader open,
+            std::size_t searches_max = ids_max)
+        : settings_(settings),
+          incarnation_(incarnation),
+          open_(std::move(open)),
+          ids_(searches_max) {}
 
     // What is known so far. The first call for an id starts the search for it.
     Reply ask(const Question& question);
@@ -61,6 +63,8 @@ private:
         Shards shards;  // Of the accounts that it was asked for.
         std::optional<Proof> scanning;
         Proof scanned;
+        Asker asker = nullptr;
+        std::list<OrderId>::iterator place;  // Among its asker's.
 
         [[nodiscard]] bool needs_scan() const;
     };
@@ -81,6 +85,7 @@ private:
     };
     struct Shard {
         Pass pass;
+        Salvage salvage;
         std::optional<Pass> wider;  // It takes over once it has caught up.
         journal::Sieve wanted;
 
@@ -88,6 +93,15 @@ private:
         bool knows(const journal::Mark& trades);
     };
 
+    Reply ask_any_shard(const Question& question);
+    Reply ask(const Question& question, std::uint32_t number);
+    Shard& shard_at(std::uint32_t number);
+    // Empty if only a search can tell.
+    static std::optional<Reply> follow(const Question& question, Shard& shard);
+    Reply reply_from(const Search& search, const Question& question, std::uint32_t number);
+    // Null if its asker has too many that are under way.
+    Search* search_for(const Question& question);
+    void drop_search(const OrderId& id);
     static Reply follow_without_list(const Question& question, Shard& shard);
     [[nodiscard]] Pass open_pass(std::uint32_t shard, journal::Sieve sieve) const;
     Result<std::size_t> advance(Instant now, std::uint32_t number, std::size_t entries_max);
@@ -103,7 +117,10 @@ private:
     Incarnation incarnation_;
     OpenReader open_;
     std::map<OrderId, Search> searches_;
-    Shares ids_{ids_max};
+    std::set<OrderId> unfinished_;  // Those that may need a scan.
+    Shares ids_;
+    // Those that have been answered are first, and then the oldest. They give way in that order.
+    std::map<Asker, std::list<OrderId>> by_asker_;
     std::map<std::uint64_t, OrderId> approvals_;  // Those found, by serial.
     // For each of those, and for each amend in here: its own amends, by serial.
     std::map<std::uint64_t, std::map<std::uint64_t, records::Record>> amends_;

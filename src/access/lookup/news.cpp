@@ -7,6 +7,7 @@ namespace headroom::lookup {
 Question question_about(const Heard& heard) {
     return {.id = heard.id,
             .account = heard.account,
+            .with_amends = heard.amends_from != 0,
             .token = heard.token,
             .with_trades = true,
             .rested = heard.open};
@@ -43,6 +44,14 @@ News news_in(const Reply& reply, const Heard& heard) {
         if (news.has_more) break;
         trade.token = heard.token;
         news.trades.push_back(trade);
+    }
+    std::uint32_t number = 0;
+    for (const Amendment& amend : reply.amends) {
+        if (!amend.has_traded || ++number < heard.amends_from) continue;
+        news.has_more = news.trades.size() == News::trades_max;
+        if (news.has_more) break;
+        news.trades.push_back({amend.token, amend.price, static_cast<std::int32_t>(amend.quantity),
+                               ReportKind::amended});
     }
     return news;
 }

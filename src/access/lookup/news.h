@@ -14,6 +14,8 @@ struct Heard {
     Quantity lots = 0;           // Of fills under this one. Busts take nothing off either.
     std::uint32_t undoings = 0;  // `busted` and `corrected` reports.
     Quantity open = 0;           // What should still rest under it.
+    // If not zero, the order's later amends are wanted too, from this one on. They count from 1.
+    std::uint32_t amends_from = 0;
 
     friend bool operator==(const Heard&, const Heard&) = default;
 };
@@ -26,7 +28,7 @@ struct News {
     bool has_more = false;  // Trades.
     LateAnswer late_answer = LateAnswer::none;
     Quantity resting = 0;
-    std::vector<Report> trades;
+    std::vector<Report> trades;  // And then any amends, as `amended`.
 };
 
 Question question_about(const Heard& heard);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "headroom/outcome.h"
@@ -11,9 +12,10 @@ namespace headroom::lookup {
 // Asks what became of an order id.
 struct Question {
     OrderId id;
-    AccountId account{};  // An order of any other account is never disclosed.
+    AccountId account{};  // Unless it is any_account, an order of another is never disclosed.
     // Only the order's own living incarnation may set this. It vouches that the id can no longer
-    // be checked, and that any approval of it has been acknowledged.
+    // be checked, and that any approval of it has been acknowledged. With a token and `with_trades`
+    // it vouches for the approval instead, and gets the trades that are booked so far.
     bool vouched = false;
     // Also find its amends. An approved order is then unknown until its incarnation is reclaimed.
     bool with_amends = false;
@@ -27,6 +29,9 @@ struct Question {
     // What the asker last knew to rest under the token. If the exchange's list has been moved away
     // too, this stands until the records show the order's end.
     std::optional<Quantity> rested;
+    // The serials that the order had before the token's, ascending. See Reply::traded_earlier.
+    std::vector<std::uint64_t> earlier;
+    std::string sender;  // If it names a login, no order of another is disclosed.
 
     friend auto operator<=>(const Question&, const Question&) = default;
 };
@@ -38,7 +43,8 @@ struct Amendment {
     Token token;
     Quantity quantity = 0;
     Price price = market_price;
-    Handling handling;  // Plain too if only an exchange knew of it.
+    Handling handling;        // Plain too if only an exchange knew of it.
+    bool has_traded = false;  // Or rested, under its own token.
 };
 
 // What a real venue has said of an amend that it had not answered when the login was closed. The
@@ -54,6 +60,9 @@ struct Reply {
     // The largest number stands for one that an earlier release didn't record.
     std::optional<Quantity> filled_before;
     LateAnswer late_answer = LateAnswer::none;
+    CancelCause cause = CancelCause::unrecorded;  // Known if it was cancelled after the reclaim.
+    // Those of Question::earlier that have any trade, if that is known.
+    std::optional<std::vector<std::uint64_t>> traded_earlier;
 };
 
 }  // namespace headroom::lookup

@@ -34,6 +34,7 @@ public:
     [[nodiscard]] bool holds_answers() const override { return holds_answers_; }
     [[nodiscard]] bool is_shadow() const override { return is_shadow_; }
     [[nodiscard]] std::size_t connections_max() const override { return connections_max_; }
+    std::uint64_t names_version() override { return gateway_.names_version(); }
     std::optional<AccountId> find_account(std::string_view name) override {
         return gateway_.find_account(name);
     }
@@ -49,7 +50,16 @@ public:
     }
     [[nodiscard]] const Listings& listings() const override { return listings_; }
     void spin_agent(int cpu) { gateway_.spin_agent(cpu); }
-    void set_listings(Listings listings) { listings_ = std::move(listings); }
+    void set_listings(Listings listings) {
+        listings_ = std::move(listings);
+        bound_at_.reset();
+    }
+    // Call it often, so that a listing stays with its instrument when that is renamed.
+    void bind_listings() {
+        if (!gateway_.has_leases() || std::exchange(bound_at_, names_version()) == names_version())
+            return;
+        listings_.bind([this](std::string_view symbol) { return find_instrument(symbol); });
+    }
     std::optional<std::chrono::sys_days> business_date() override {
         return gateway_.business_date();
     }
@@ -59,6 +69,13 @@ public:
     }
     [[nodiscard]] bool is_killed(std::string_view login) const override {
         return gateway_.is_killed(login);
+    }
+    [[nodiscard]] bool knows_kills() const override { return gateway_.knows_kills(); }
+    [[nodiscard]] Reason stop_of(std::uint64_t trader, AccountId account) const override {
+        return gateway_.stop_of(trader, account);
+    }
+    void review_waiting(std::function<Reason(const Order&)> review) override {
+        gateway_.review_waiting(std::move(review));
     }
     void list_logins(const std::vector<frontend::Credentials>& clients) {
         std::vector<std::string> names;
@@ -120,6 +137,7 @@ private:
     Witness* witness_;
     const Instant prices_due_ = runtime::now() + first_prices_wait;
     Listings listings_;
+    std::optional<std::uint64_t> bound_at_;  // A names_version().
     bool holds_answers_;
     bool is_shadow_;
     std::size_t connections_max_;

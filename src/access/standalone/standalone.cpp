@@ -95,7 +95,6 @@ fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t i
     return {.gateway = index,
             .old_folder = file.disk_folder(NodeId{Role::gateway, index}) / "fix",
             .has_lost_no_file = std::filesystem::exists(file.founding_mark(index), ignored),
-            .boot = fix::this_boot(),
             .lease_term = file.settings.lease_term,
             .wall_us = wall_us,
             .log = [](Severity severity, const std::string& text) {
@@ -136,8 +135,7 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const
     ClusterBackend backend(file, index, std::move(*lookup), trial.witness);
     if (agent_cpu) backend.spin_agent(*agent_cpu);
     // It can take seconds, and the binary protocol need not wait for it.
-    auto listing = std::async(std::launch::async, frontend::load_listings, file.reference_folder,
-                              file.path.parent_path() / "listings.csv");
+    auto listing = std::async(std::launch::async, [&] { return frontend::load_listings(file); });
     if (file.gateway_spin || !cpus.empty()) runtime::warm_heap(warm_heap_bytes);
     frontend::Switchboard switchboard(backend, clients->size());
     frontend::Roster logins;
@@ -156,17 +154,11 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const
         if (renewed && *renewed) server.set_tls(std::move(**renewed));
         if (!renewed) runtime::Log("clients").write(Severity::alert, renewed.error());
     });
-    auto follow_logins = [&, due = Instant{}]() mutable {
-        if (const auto all = watch.take()) admit(*all);
-        if (const Instant now = runtime::now(); now >= due) {
-            due = now + 1s;
-            logins.review();
-        }
-    };
     // False if it is to stop first.
     const auto serve_until = [&](const std::function<bool()>& done) {
         const auto is_over = [&] {
-            follow_logins();
+            if (const auto all = watch.take()) admit(*all);
+            backend.bind_listings();
             return backend.is_revoked() || done();
         };
         if (!serve(server, file.gateway_spin, stop, is_over)) return false;

@@ -442,6 +442,11 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     if (!traders_.empty()) set_trader(waiting.trader, order.id.connection);
     Reason reason = judge_.price(order, waiting.replaced, waiting.generation, answer);
     judge_.set_loan(waiting.loan);
+    if (reason == Reason::none && review_) {
+        Order as_sent = order;
+        as_sent.account = full_id(order.account, waiting.generation);
+        reason = review_(as_sent);
+    }
     if (reason == Reason::none) reason = try_to_spend(order, answer);
     if (reason != Reason::none && judge_.credit().is_short() &&
         waiting.deadline < waiting.came_at + credit_patience_) {

@@ -41,6 +41,7 @@ public:
     [[nodiscard]] std::optional<Money> room_left(const Order& order, const Answer& answer) const;
     [[nodiscard]] std::string limit_named(const Order& order, const Answer& answer) const;
     void set_credit_patience(Duration patience) { credit_patience_ = patience; }
+    void review_waiting(std::function<Reason(const Order&)> review) { review_ = std::move(review); }
     // `about` is of Entry::labels or cancel_labels.
     [[nodiscard]] bool label(const RingRecord& about, std::string_view packed);
     [[nodiscard]] bool is_killed(std::string_view login) const {
@@ -140,6 +141,7 @@ private:
     std::atomic<std::uint64_t> saved_at_end_{0};  // By that incarnation itself, once it has ended.
     Incarnation noted_;
     std::uint64_t last_inherited_ = 0;  // No approval up to this serial is of that incarnation.
+    std::function<Reason(const Order&)> review_;
 };
 
 }  // namespace headroom::gateway

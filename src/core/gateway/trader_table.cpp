@@ -54,6 +54,7 @@ void TraderTable::set(std::uint32_t shard, std::span<const TraderRule> rules) {
         tell(slots_[place], {});
         if (!slots_[place].is_free()) taken_.push_back(place);
     }
+    is_told_ = true;
 }
 
 }  // namespace headroom::gateway

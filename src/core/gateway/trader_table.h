@@ -28,6 +28,7 @@ public:
     [[nodiscard]] bool is_killed_on_any_shard(TraderKey key) const {
         return word_of(key, UINT32_MAX).is_killed;
     }
+    [[nodiscard]] bool is_told() const { return is_told_; }  // By any shard, ever.
 
     // For the agent. They replace all that this shard has said before.
     void set(std::uint32_t shard, std::span<const TraderRule> rules);
@@ -52,6 +53,7 @@ private:
     std::vector<Slot> slots_ = std::vector<Slot>(slot_count);
     std::atomic<std::size_t> steps_{0};  // No trader has ever been further from its hash.
     std::vector<std::size_t> taken_;
+    std::atomic<bool> is_told_{false};
 };
 
 }  // namespace headroom::gateway

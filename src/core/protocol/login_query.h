@@ -1,4 +1,5 @@
-// From a tool to a gateway, so that the kill of a mistyped login is not taken for a success.
+// From a tool to a gateway, so that the kill of a mistyped login or trader is not taken for a
+// success.
 #pragma once
 
 #include <string>
@@ -10,6 +11,7 @@ namespace headroom {
 struct LoginQuery {
     static constexpr MessageType type = 674;
     std::string name;
+    std::uint8_t is_trader = 0;  // One is present once an order has named it, and unlisted before.
 };
 struct LoginView {
     static constexpr MessageType type = 675;

@@ -17,16 +17,6 @@ std::string ungrouped(const std::string& number) {
     return is_grouped ? std::regex_replace(number, mark, "") : number;
 }
 
-std::string trimmed(std::string_view text) {
-    for (std::size_t before = 0; std::exchange(before, text.size()) != text.size();) {
-        for (const std::string_view space : {" ", "\t", "\u00A0"}) {
-            if (text.starts_with(space)) text.remove_prefix(space.size());
-            if (text.ends_with(space)) text.remove_suffix(space.size());
-        }
-    }
-    return std::string(text);
-}
-
 Fields::Fields(std::map<std::string, std::string> fields) : fields_(std::move(fields)) {
     for (auto& [name, value] : fields_) value = trimmed(value);
 }

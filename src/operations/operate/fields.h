@@ -3,13 +3,14 @@
 
 #include <map>
 
+#include "base/trimmed.h"
 #include "protocol/names.h"
 #include "protocol/reference.h"
 
 namespace headroom::operate {
 
-// Without the spaces around it, as come with a name that is pasted.
-std::string trimmed(std::string_view text);
+// Spaces come with a name that is pasted.
+using headroom::trimmed;
 
 // Without the marks between its thousands. Only whole groups of three are taken, so that a decimal
 // comma, as in 2,50 or 0,125, stays and is an error.

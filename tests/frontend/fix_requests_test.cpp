@@ -1,0 +1,175 @@
+// A refused request changes nothing but the use of its ClOrdID, and a session's orders stay its
+// own.
+#include <gmock/gmock.h>
+
+#include "frontend/fix_rig.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+const std::string terms = "55=XYZ|54=1|40=2|44=99.5|38=10|";
+
+class FixRequests : public testing::Test, public FixRig {
+protected:
+    FixRequests() {
+        log_on();
+        send('D', "11=a|1=A0|" + terms);
+        backend->acknowledge();
+        replies();
+    }
+    void replace(const std::string& name, const std::string& original,
+                 const std::string& account = "A0") {
+        send('G', fmt::format("11={}|41={}|1={}|{}", name, original, account, terms));
+        backend->acknowledge();
+        backend->report(++serial, ReportKind::amended);
+        EXPECT_THAT(replies({150}), ElementsAre("8 E", "8 5"));
+    }
+    void correct(std::int32_t lots, std::int32_t to_lots) {
+        backend->report({backend->token(1), Price{100'000'000}, lots, ReportKind::busted, 1});
+        backend->report(1, ReportKind::corrected, to_lots);
+    }
+
+    std::uint64_t serial = 1;
+};
+
+TEST_F(FixRequests, OneThatWasRefusedDoesNotActWhenItIsRepeated) {
+    const std::vector<std::pair<char, std::string>> early{{'G', "11=g|41=b|1=A0|" + terms},
+                                                          {'F', "11=f|41=b|"},
+                                                          {'q', "11=q|530=7|1=NEW|"},
+                                                          {'G', "11=h|41=a|1=NEW|" + terms},
+                                                          {'F', "11=i|41=a|1=NEW|"}};
+    for (const auto& [type, fields] : early) send(type, fields);
+    EXPECT_THAT(replies({531}), ElementsAre("9", "9", "r 0", "9", "9"));
+    send('D', "11=b|1=A0|" + terms);
+    for (const std::size_t checks : {2, 0}) {
+        backend->rename(0, "NEW");
+        replies();
+        for (const auto& [type, fields] : early) send(type, "97=Y|" + fields);
+        EXPECT_THAT(replies({150, 531}), ElementsAre("9", "9", "r 0", "8 I", "8 I"));
+        EXPECT_THAT(backend->checked, SizeIs(checks));
+        EXPECT_THAT(backend->cancelled, IsEmpty());
+        start(raw(backend->life) + 1);
+        log_on();
+    }
+}
+
+TEST_F(FixRequests, RefusedReplacesUseNothingUpAndAreAllRemembered) {
+    for (int count = 0; count < 300; ++count)
+        send('G', fmt::format("11=r{}|41=a|1=A0|55=XYZ|54=1|40=2|44=99.5|38=5000|", count));
+    EXPECT_EQ(std::ranges::count(replies({}), "9"), 300);
+    replace("b", "a");
+    start(102);
+    log_on();
+    for (const std::string name : {"r0", "r299", "b"}) send('H', "11=" + name + "|");
+    EXPECT_THAT(replies({11, 39}), ElementsAre("A", "8 b 0", "8 b 0", "8 b 0"));
+}
+
+TEST_F(FixRequests, AnOrderIsReachedUnderItsAccountsNewName) {
+    backend->rename(0, "NEW");
+    backend->rename(1, "A0");
+    replace("b", "a", "NEW");
+    EXPECT_EQ(backend->checked.back().account, AccountId{0});
+    send('q', "11=namesake|530=7|1=A0|");
+    send('q', "11=own|530=7|1=NEW|");
+    EXPECT_THAT(replies({533}), ElementsAre("r 0", "r 1"));
+}
+
+TEST_F(FixRequests, OrdersExpireAndAreCancelledOnceTheirAccountHasLeftTheLogin) {
+    const Token orphan = backend->token(1);
+    start(102);
+    log_on();
+    send('D', "11=b|1=A0|59=6|126=20270115-12:00:08|" + terms);
+    permit_of(0).restate({client.name, client.secret, {"A1"}});
+    pass(9s);
+    send('q', "11=all|530=7|1=A0|");
+    run();
+    EXPECT_THAT(backend->cancelled, ElementsAre(backend->token(1), orphan));
+}
+
+TEST_F(FixRequests, AStandInThatRestartsStillExpiresTheSessionsOrders) {
+    start(102, 1);
+    log_on();
+    send('D', "11=b|1=A0|59=6|126=20270115-12:00:08|" + terms);
+    const Token token = backend->token(1);
+    start(103, 1);
+    for (int second = 0; second < 10; ++second) pass(1s);
+    EXPECT_THAT(backend->cancelled, ElementsAre(token));
+}
+
+TEST_F(FixRequests, ALogonWaitsUntilTheGatewayKnowsWhoIsKilled) {
+    start(102);
+    backend->has_heard_rules = false;
+    log_on();
+    EXPECT_THAT(replies(), IsEmpty());
+    backend->has_heard_rules = true;
+    feed("");
+    EXPECT_THAT(replies(), ElementsAre("A"));
+}
+
+TEST_F(FixRequests, ACutMayLastAsLongAsTheHeartbeatsAllowUnlessTheClientCallsAgain) {
+    EXPECT_GT(session->cut_max, 72s);
+    const std::unique_ptr<Session> first = std::move(session);
+    log_on();
+    EXPECT_EQ(first->cut_max, Session::usual_cut_max);
+}
+
+TEST_F(FixRequests, ARejectIsResent) {
+    send('F', "11=c|41=a|60=noon|");
+    EXPECT_THAT(replies({34}), ElementsAre("3 4"));
+    send('2', "7=4|16=0|");
+    EXPECT_THAT(replies({34, 43}), ElementsAre("3 4 Y"));
+}
+
+TEST_F(FixRequests, AnOrphanIsSettledWithNoQuestionAboutVersionsThatNeverTraded) {
+    for (char name = 'b'; name <= 'f'; ++name) replace({name}, {static_cast<char>(name - 1)});
+    const std::vector<Order> legs = backend->checked;
+    start(102);
+    backend->untraded = {1, 2, 4, 5};
+    for (const std::size_t place : {0, 2, 5})
+        backend->records[legs[place].id] = {Fate::approved, true};
+    backend->records[legs[2].id].filled = 3;
+    log_on();
+    EXPECT_THAT(replies({150, 14}), ElementsAre("A", "8 F 3", "8 4 3"));
+}
+
+TEST_F(FixRequests, AnOrderIsFilledOnlyWhileNoLotsAreMissing) {
+    backend->report(1, ReportKind::fill, 10);
+    correct(10, 6);
+    correct(6, 10);
+    EXPECT_THAT(replies({150, 39, 14}), ElementsAre("8 F 2 10", "8 G 4 6", "8 G 2 10"));
+}
+
+TEST_F(FixRequests, ACorrectionReachesEachPartOfAFillThatWasToldInTwo) {
+    backend->report(1, ReportKind::fill, 5);
+    backend->report(1, ReportKind::fill, 3);
+    std::vector<Message> parts = received();
+    correct(8, 7);
+    EXPECT_THAT(replies({150, 19, 14}),
+                ElementsAre("8 H " + parts.at(0)[17] + " 3", "8 G " + parts.at(1)[17] + " 7"));
+}
+
+TEST_F(FixRequests, AListingStaysWithItsInstrumentAndPenceAreNotPounds) {
+    backend->listed = {.currency = "GBP", .by_symbol = {{"XYZ", {.isin = "GB1"}}}};
+    backend->listed.bind([&](std::string_view symbol) { return backend->find_instrument(symbol); });
+    backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
+    for (const char* fields :
+         {"55=XYZ|48=GB1|22=4", "55=NEW|48=GB1|22=4", "55=NEW|15=GBp", "55=NEW|15=gbp"})
+        send('D', fmt::format("11=n{}|1=A0|54=1|40=1|38=1|{}|", sequence, fields));
+    EXPECT_THAT(replies({150}), ElementsAre("8 8", "8 A", "8 8", "8 A"));
+}
+
+TEST_F(FixRequests, AnOrphansCancelHasItsCause) {
+    const OrderId id = backend->checked.at(0).id;
+    start(102);
+    backend->records[id] = {Fate::approved, true};
+    backend->cause = CancelCause::deficit;
+    log_on();
+    EXPECT_THAT(replies({58}), ElementsAre("A", "8 cancelled: deficit"));
+}
+
+}  // namespace
+}  // namespace headroom::frontend
