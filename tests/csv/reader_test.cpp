@@ -1,5 +1,6 @@
 #include "csv/reader.h"
 
+#include "csv/dates.h"
 #include "csv/folder.h"
 #include "csv/writer.h"
 
@@ -14,7 +15,7 @@ protected:
     std::string read(std::string_view bytes) { return read_file(put("t.csv", bytes)); }
 
     static std::string read_file(const std::filesystem::path& file) {
-        Reader reader(file, {{"name"}, {"unit_price"}, {"note", false}});
+        Reader reader(file, {{"name"}, {"unit_price", true, Holds::number}, {"note", false}});
         std::string rows;
         while (reader.next()) rows += fmt::format("{}={} ", reader.text(0), reader.micros(1));
         return reader.ok() ? rows : reader.status().error();
@@ -161,7 +162,10 @@ TEST_F(Table, ANumberThatRunsIntoTheNextColumnIsRefused) {
 TEST_F(Table, ARowAboveTheHeaderIsRefusedWhicheverColumnsItFills) {
     const auto error = [&](const std::string& above) {
         const Reader reader(put("t.csv", above + "\nsymbol;kind;scan_range;strike\nZ;stock;1;\n"),
-                            {{"symbol"}, {"kind"}, {"scan_range"}, {"strike", false}});
+                            {{"symbol", true, Holds::key},
+                             {"kind"},
+                             {"scan_range", true, Holds::number},
+                             {"strike", false, Holds::number}});
         return reader.ok() ? "" : reader.status().error();
     };
     for (const char* row : {"A;stock;50%;", "A;call;;100", "A;;0,5;", "A;b;c;d"})
@@ -222,6 +226,23 @@ TEST_F(Table, TextIsGuardedFromSpreadsheetsAndReadsBackUnchanged) {
 
 TEST_F(Table, AFailedWriteIsReported) {
     EXPECT_THAT(Writer(folder_ / "no/t.csv", {"a"}).finish().error(), HasSubstr("can't write it"));
+}
+
+TEST_F(Table, ANameSaysNothingOfTheDecimalMark) {
+    for (const std::string name : {"B", "1001.01", "123.456.789", "1,5"}) {
+        EXPECT_EQ(read("name;unit_price\nA;0,5\n" + name + ";1.234\n"),
+                  "A=500000 " + name + "=1234000000 ");
+        EXPECT_THAT(read("name;unit_price\n" + name + ";1.234\n"), HasSubstr("ambiguous"));
+    }
+}
+
+TEST(Dates, AreReadAsSpreadsheetsWriteThem) {
+    const Date day = parse_date("2027-10-08").value_or(Date{});
+    for (const char* text : {"10/8/2027", "08.10.27", "8-Oct-27", "08OCT2027", "October 8, 2027",
+                             "2027-Oct-08", "10/8/27 16:00", "2027-10-08T16:00"}) {
+        EXPECT_THAT(readings_of(text), testing::Contains(day)) << text;
+    }
+    EXPECT_THAT(readings_of("today"), testing::IsEmpty());
 }
 
 }  // namespace

@@ -80,7 +80,10 @@ std::string_view name_of(Action action) {
 
 Result<std::vector<Fault>> read_faults(const std::filesystem::path& file, bool has_adapters) {
     enum : std::size_t { time_us, action, node, amount };
-    csv::Reader rows(file, {{"time_us"}, {"action"}, {"node"}, {"amount", false}});
+    csv::Reader rows(file, {{"time_us", true, csv::Holds::number},
+                            {"action"},
+                            {"node"},
+                            {"amount", false, csv::Holds::number}});
     std::vector<Fault> faults;
     std::int64_t last_us = 0;
     while (rows.next()) {

@@ -67,13 +67,13 @@ Result<std::string> read_orders(const std::filesystem::path& folder, const Refer
                                 const OrderSink& sink) {
     const auto file = csv::find_table(folder, "orders");
     if (!file) return failure("{} has no orders.csv", folder.string());
-    csv::Reader rows(*file, {{"time_us"},
+    csv::Reader rows(*file, {{"time_us", true, csv::Holds::number},
                              {"gateway"},
                              {"account"},
                              {"symbol"},
                              {"side"},
-                             {"quantity"},
-                             {"price"},
+                             {"quantity", true, csv::Holds::number},
+                             {"price", true, csv::Holds::number},
                              {"life_us"},
                              {"fill_quantity"},
                              {"retries", false},
@@ -104,7 +104,10 @@ Result<> read_ticks(const std::filesystem::path& folder, const Reference& refere
     const auto file = csv::find_table(folder, "ticks");
     if (!file) return {};
     enum : std::size_t { time, symbol, price, volatility };
-    csv::Reader rows(*file, {{"time_us"}, {"symbol"}, {"price"}, {"volatility", false}});
+    csv::Reader rows(*file, {{"time_us", true, csv::Holds::number},
+                             {"symbol"},
+                             {"price", true, csv::Holds::number},
+                             {"volatility", false, csv::Holds::number}});
     std::int64_t last_us = 0;
     while (rows.next()) {
         const auto underlying = reference.find_instrument(rows.text(symbol));

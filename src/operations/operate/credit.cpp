@@ -32,28 +32,23 @@ std::string title_of(const CreditRow& row) { return name_of(CreditNode{row.name,
 // Every column is required, as a misspelt one would otherwise lift its limits.
 Result<std::vector<CreditRow>> read_credit_file(const config::Path& file,
                                                 const Reference& reference) {
-    enum { name, level, parent, group, desk, first_limit };
-    csv::Reader reader(file, {{"name"},
-                              {"level"},
-                              {"parent"},
-                              {"group", false},
-                              {"desk", false},
-                              {"margin"},
-                              {"daily_value"}});
+    enum { name, level, parent, first_limit };
+    csv::Reader reader(file,
+                       {{"name", true, csv::Holds::key},
+                        {"level", true, csv::Holds::text, {"account", "group", "desk", "firm"}},
+                        {"parent"},
+                        {"margin", true, csv::Holds::money},
+                        {"daily_value", true, csv::Holds::money}});
+    reader.need_whole_rows();
+    reader.refuse_remarks(std::array<std::string_view, 2>{"group", "desk"},
+                          "only parent says what a row is under");
     std::vector<CreditRow> rows;
     std::vector<std::uint64_t> lines;
     while (rows.size() <= credit_rows_max && reader.next()) {
-        CreditRow& row = rows.emplace_back(CreditRow{
-            std::string(reader.text(name)),
-            static_cast<CreditLevel>(reader.choice(level, {"account", "group", "desk", "firm"})),
-            std::string(reader.text(parent))});
+        CreditRow& row = rows.emplace_back(CreditRow{std::string(reader.text(name)),
+                                                     static_cast<CreditLevel>(reader.choice(level)),
+                                                     std::string(reader.text(parent))});
         lines.push_back(reader.line());
-        for (const std::size_t column : {group, desk}) {
-            if (!reader.empty(column))
-                reader.fail(column,
-                            "only parent says what a row is under; if this is a remark, begin its "
-                            "name with #");
-        }
         for (const CreditKind kind : credit_kinds) {
             const std::size_t column = first_limit + raw(kind);
             if (!reader.empty(column)) row.limits[kind] = {reader.rounded_micros(column)};

@@ -5,7 +5,9 @@
 
 #include "csv/dates.h"
 #include "csv/reader.h"
+#include "operate/calendar.h"
 #include "operate/words.h"
+#include "runtime/clock.h"
 
 namespace headroom::operate {
 namespace {
@@ -24,20 +26,32 @@ Result<LocateRow> row_for(const Reference& reference, std::string_view account,
     return LocateRow{reference.full_id_at(*place), *stock, shares};
 }
 
-// A later date passes, as the next day's locates may come before its load.
-Result<> check_dates(const csv::Reader& reader, Date today) {
+// The next day's may come before its load. With no business date the clock stands in, and at
+// midnight in UTC America has yet to end its day.
+Result<> check_dates(const csv::Reader& reader, Date business_date) {
+    constexpr std::int32_t night_days_max = 5;
+    constexpr std::int64_t west_of_utc_ns = std::chrono::hours(6) / 1ns;
+    const bool is_dated = business_date != Date::unknown;
+    const Date today = is_dated ? business_date : date_at(runtime::wall_ns() - west_of_utc_ns);
+    const auto fits = [&](Date date) {
+        return date - today >= 0 && date - today <= night_days_max;
+    };
     for (const std::string& text : reader.other_dates()) {
         const std::vector<Date> readings = csv::readings_of(text);
-        if (!readings.empty() && std::ranges::max(readings) < today)
-            return failure("the locates are dated {}, and the business date is {}", text,
-                           date_text(today));
+        if (readings.empty())
+            return failure("the locates are dated '{}'; write that like 2027-03-19", text);
+        if (std::ranges::none_of(readings, fits))
+            return failure("the locates are dated {}, and {} is {}", text,
+                           is_dated ? "the business date" : "today", date_text(today));
     }
     return {};
 }
 
 Result<std::vector<LocateRow>> read_file(const config::Path& path, const Reference& reference) {
     enum Column : std::uint8_t { account, symbol, quantity };
-    csv::Reader reader(path, {{"account"}, {"symbol"}, {"quantity"}});
+    csv::Reader reader(path, {{"account", true, csv::Holds::key},
+                              {"symbol", true, csv::Holds::key},
+                              {"quantity", true, csv::Holds::number}});
     std::vector<LocateRow> rows;
     std::set<std::pair<AccountId, InstrumentId>> seen;
     while (reader.next()) {

@@ -16,9 +16,11 @@ enum Column : std::uint8_t { level, name, product, kind, symbol, first_term };
 
 // Other files may have these as remarks. Skipped here, they would make a row bind more than it
 // says.
-constexpr std::array<std::string_view, 12> misleading{
-    "account", "client",     "customer", "desk",   "group",    "trader",
-    "ticker",  "instrument", "security", "sector", "exchange", "market"};
+constexpr auto misleading = std::to_array<std::string_view>(
+    {"account",  "client", "customer", "counterparty", "portfolio", "book",   "desk",
+     "group",    "branch", "trader",   "strategy",     "symbol",    "ticker", "instrument",
+     "security", "isin",   "cusip",    "sedol",        "figi",      "ric",    "bloomberg",
+     "issuer",   "sector", "industry", "exchange",     "market",    "venue",  "mic"});
 
 std::vector<std::string_view> column_names() {
     std::vector<std::string_view> names{"level", "name", "product", "kind", "symbol"};
@@ -29,7 +31,10 @@ std::vector<std::string_view> column_names() {
 std::vector<csv::Column> columns() {
     std::vector<csv::Column> all;
     for (const std::string_view each : column_names()) all.push_back({each, all.size() <= name});
-    for (const std::string_view each : misleading) all.push_back({each, false});
+    all[level].words = {"firm", "desk", "account"};
+    for (csv::Column& each : std::span(all).subspan(first_term)) each.holds = csv::Holds::number;
+    for (const Term each : {Term::value_max, Term::daily_loss_max})
+        all[first_term + raw(each)].holds = csv::Holds::money;
     return all;
 }
 
@@ -40,7 +45,11 @@ bool is_of_file(const TermsRow& row) {
 class TermsReader {
 public:
     TermsReader(const config::Path& file, const Reference& reference)
-        : reader_(file, columns()), reference_(reference) {}
+        : reader_(file, columns()), reference_(reference) {
+        reader_.need_whole_rows();
+        reader_.refuse_remarks(misleading,
+                               "only level, name, product, kind and symbol say what a row is for");
+    }
 
     Result<TermsList> read() {
         std::vector<std::pair<TermsKey, std::uint64_t>> lines;
@@ -48,13 +57,6 @@ public:
             TermsRow row{.values = TermValues::each(term::unset)};
             read_owner(row.key);
             read_reach(row.key);
-            for (std::size_t each = 0; each < misleading.size(); ++each) {
-                if (const std::size_t column = first_term + filed_terms + each;
-                    !reader_.empty(column))
-                    reader_.fail(column,
-                                 "only level, name, product, kind and symbol say what a row is "
-                                 "for; if this is a remark, begin its name with #");
-            }
             for (std::uint8_t each = 0; each < filed_terms; ++each) {
                 if (!reader_.empty(first_term + each))
                     row.values.all[each] = read_value(Term{each});
@@ -82,7 +84,7 @@ public:
 private:
     void read_owner(TermsKey& key) {
         constexpr std::array scopes{Scope::firm, Scope::desk, Scope::account};
-        key.scope = scopes.at(reader_.choice(level, {"firm", "desk", "account"}));
+        key.scope = scopes.at(reader_.choice(level));
         const std::string_view text = reader_.text(name);
         if (key.scope == Scope::firm && !text.empty())
             reader_.fail(name, "the firm's row is for all accounts, so it has no name");

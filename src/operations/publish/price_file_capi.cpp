@@ -9,9 +9,12 @@ struct headroom_price_file {
 };
 
 headroom_price_file* headroom_price_file_open(const char* path) {
-    return new headroom_price_file{
-        {path != nullptr ? path : "",
-         {{"seconds"}, {"symbol"}, {"price", false}, {"volatility", false}}}};
+    using enum headroom::csv::Holds;
+    return new headroom_price_file{{path != nullptr ? path : "",
+                                    {{"seconds", true, number},
+                                     {"symbol", true, key},
+                                     {"price", false, number},
+                                     {"volatility", false, number}}}};
 }
 
 void headroom_price_file_close(headroom_price_file* file) { delete file; }

@@ -6,8 +6,8 @@
 
 namespace headroom::csv {
 
-// An account called 1001.01 says nothing of how numbers are written.
-bool holds_names(const Column& column);
+// Whatever its letter case. The number of words if it is none of them.
+std::size_t place_among(std::span<const std::string_view> words, std::string_view text);
 
 // For a row above the header, which may as well be a title.
 bool looks_like_data(const Splitter& splitter, const Splitter::Row& row, const Header& header,
@@ -15,5 +15,7 @@ bool looks_like_data(const Splitter& splitter, const Splitter::Row& row, const H
 
 // Whether the comma between two fields may be a thousands mark or a decimal one.
 bool may_be_one_number(std::string_view first, std::string_view second);
+// Whether they are as 150,000 would leave them.
+bool may_be_thousands(std::string_view first, std::string_view second);
 
 }  // namespace headroom::csv

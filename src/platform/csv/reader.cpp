@@ -1,7 +1,6 @@
 #include "csv/reader.h"
 
 #include <fmt/format.h>
-#include <strings.h>
 
 #include <algorithm>
 #include <boost/locale/utf.hpp>
@@ -50,13 +49,16 @@ struct Reader::State {
         std::size_t field = 0;
         OtherColumn kind = OtherColumn::unknown;
         std::string first_value;
+        std::string cause =
+            "Headroom does not read this column, and it may change what the row means";
     };
 
     State(const std::filesystem::path& path, std::vector<Column> wanted, Scrutiny scrutiny,
           Currency* currency)
         : name(path.string()),
           columns(std::move(wanted)),
-          is_strict(scrutiny == Scrutiny::full),
+          is_strict(scrutiny != Scrutiny::waived),
+          founds(scrutiny == Scrutiny::founding),
           currency(currency),
           file(path) {}
 
@@ -66,7 +68,10 @@ struct Reader::State {
     void check_title_rows();
     void check_padding();
     void check_notes();
+    void check_thousands();
     void list_others();
+    void list_neighbours();
+    std::size_t choice(std::size_t column, std::span<const std::string_view> words);
     void check_row();
     void check_other(Other& other);
     void fail(std::uint64_t line, std::string_view cause);
@@ -82,12 +87,15 @@ struct Reader::State {
     std::string name;
     std::vector<Column> columns;
     bool is_strict;
+    bool founds;
     Currency* currency;
     InputFile file;
     std::string block;
     Header header;
     std::vector<Other> others;
     std::vector<std::size_t> notes;  // Fields of free text that follow one which may be a number.
+    std::vector<std::size_t> before_numbers;  // Columns of numbers whose next field has one too.
+    std::size_t width_min = 0;
     std::unique_ptr<Splitter> splitter;
     DecimalMark mark = DecimalMark::unknown;
     std::size_t next_row = 0;
@@ -112,9 +120,10 @@ void Reader::State::open() {
     check_title_rows();
     check_padding();
     list_others();
+    list_neighbours();
     if (const DecimalMark shown = mark_of_first_rows(false); shown != mark) {
         const bool agree = shown == DecimalMark::likely_point && mark == DecimalMark::point;
-        mark = agree ? shown : DecimalMark::unknown;
+        mark = agree || !founds ? shown : DecimalMark::unknown;
     }
 }
 
@@ -166,6 +175,29 @@ void Reader::State::check_notes() {
     }
 }
 
+// The row's width is right if its last field was empty, and has been left out.
+void Reader::State::check_thousands() {
+    for (const std::size_t column : before_numbers) {
+        const std::string_view after = splitter->field(row, header.field_of[column] + 1);
+        if (!may_be_thousands(field(column), after) ||
+            (columns[column].holds != Holds::money && !after.starts_with('0'))) {
+            continue;
+        }
+        fail_field(column, fmt::format("{0},{1} may be one number that has run into the next "
+                                       "column; write {0}{1}, or {0}.0 if they are two",
+                                       field(column), after));
+    }
+}
+
+void Reader::State::list_neighbours() {
+    for (std::size_t column = 0; column < columns.size() && header.separator == ','; ++column) {
+        if (!columns[column].has_numbers() || header.field_of[column] == absent) continue;
+        const auto next = std::ranges::find(header.field_of, header.field_of[column] + 1);
+        if (next != header.field_of.end() && columns[next - header.field_of.begin()].has_numbers())
+            before_numbers.push_back(column);
+    }
+}
+
 void Reader::State::list_others() {
     for (std::size_t index = 0; index < header.names.size(); ++index) {
         if (std::ranges::count(header.field_of, index) != 0) continue;
@@ -177,7 +209,7 @@ void Reader::State::list_others() {
         const auto before = std::ranges::find(header.field_of, index - 1);
         if (index > 0 && header.separator == ',' && is_free_text(header.names[index]) &&
             before != header.field_of.end() &&
-            !holds_names(columns[before - header.field_of.begin()])) {
+            columns[before - header.field_of.begin()].has_numbers()) {
             notes.push_back(index);
         }
     }
@@ -194,7 +226,7 @@ DecimalMark Reader::State::mark_of_first_rows(bool with_names) const {
     bool comma = false;
     for (const Splitter::Row& each : splitter->rows()) {
         for (std::size_t column = 0; column < columns.size(); ++column) {
-            if (!with_names && holds_names(columns[column])) continue;
+            if (!with_names && !columns[column].has_numbers()) continue;
             const DecimalMark shown = mark_shown_by(splitter->field(each, header.field_of[column]));
             point |= shown == DecimalMark::point;
             comma |= shown == DecimalMark::comma;
@@ -234,11 +266,17 @@ void Reader::State::check_row() {
                                    "the separator",
                                    row.width, width == padded_width ? named : padded_width));
     }
+    if (row.width < width_min) {
+        fail(row.line, fmt::format("the row has {} fields, not {}; is it cut short? Keep the "
+                                   "separators of empty fields",
+                                   row.width, named));
+    }
     for (std::size_t column = 0; !row.ascii && column < columns.size(); ++column) {
         if (is_utf8(field(column))) continue;
         fail_field(column, "this is not UTF-8 text; save the file as \"CSV UTF-8\"");
     }
     check_notes();
+    check_thousands();
     for (Other& other : others) check_other(other);
 }
 
@@ -246,7 +284,7 @@ void Reader::State::check_other(Other& other) {
     const std::string_view value = splitter->field(row, other.field);
     if (value.empty()) return;
     if (other.kind == OtherColumn::row_number && parse_number<std::uint64_t>(value)) return;
-    std::string cause = "Headroom does not read this column, and it may change what the row means";
+    std::string cause = other.cause;
     if (other.kind == OtherColumn::date || other.kind == OtherColumn::currency) {
         const bool is_date = other.kind == OtherColumn::date;
         std::string& wanted = is_date ? other.first_value : currency->name;
@@ -307,6 +345,26 @@ Reader::Reader(const std::filesystem::path& file, std::vector<Column> columns, S
 }
 
 Reader::~Reader() = default;
+
+void Reader::need_whole_rows() {
+    for (const std::size_t field : state_->header.field_of) {
+        if (field != absent) state_->width_min = std::max(state_->width_min, field + 1);
+    }
+}
+
+void Reader::refuse_remarks(std::span<const std::string_view> words, std::string_view cause) {
+    const Header& header = state_->header;
+    for (std::size_t field = 0; field < header.names.size(); ++field) {
+        const std::string& title = header.names[field];
+        const std::vector<std::string> own = words_of(title);
+        if (std::ranges::count(header.field_of, field) != 0 || title.starts_with('#') ||
+            std::ranges::find_first_of(own, words) == own.end() || is_free_text(title) ||
+            own.back() == "name") {
+            continue;
+        }
+        state_->others.push_back({.field = field, .cause = std::string(cause)});
+    }
+}
 
 bool Reader::next() { return ok() && state_->advance(); }
 bool Reader::ok() const { return state_->error.empty(); }
@@ -386,16 +444,20 @@ double Reader::fraction(std::size_t column) {
     return state_->real(column, trimmed(field.substr(0, field.size() - 1)), "e-2");
 }
 
-std::size_t Reader::choice(std::size_t column, std::initializer_list<std::string_view> words) {
-    const std::string_view field = state_->field(column);
-    for (const std::string_view& word : words) {
-        if (word.size() == field.size() &&
-            strncasecmp(word.data(), field.data(), word.size()) == 0) {
-            return &word - words.begin();
-        }
-    }
-    fail(column, fmt::format("'{}' is not one of {}", field.substr(0, 64), fmt::join(words, ", ")));
+std::size_t Reader::State::choice(std::size_t column, std::span<const std::string_view> words) {
+    if (const std::size_t place = place_among(words, field(column)); place < words.size())
+        return place;
+    fail_field(column, fmt::format("'{}' is not one of {}", field(column).substr(0, 64),
+                                   fmt::join(words, ", ")));
     return 0;
+}
+
+std::size_t Reader::choice(std::size_t column, std::initializer_list<std::string_view> words) {
+    return state_->choice(column, words);
+}
+
+std::size_t Reader::choice(std::size_t column) {
+    return state_->choice(column, state_->columns[column].words);
 }
 
 }  // namespace headroom::csv

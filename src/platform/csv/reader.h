@@ -13,6 +13,7 @@
 #include <initializer_list>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,15 +22,28 @@
 
 namespace headroom::csv {
 
+enum class Holds : std::uint8_t {
+    text,  // An account called 1001.01 says nothing of how numbers are written.
+    key,   // Text that no row lacks.
+    number,
+    money,  // A number that is seldom under a thousand.
+};
+
 struct Column {
     std::string_view name;  // In lower case, with underscores.
     bool required = true;   // A column that is left out reads as empty.
+    Holds holds = Holds::text;
+    std::vector<std::string_view> words;  // If any, every row has one of them. See choice().
+
+    [[nodiscard]] bool has_numbers() const { return holds >= Holds::number; }
 };
 
 enum class Scrutiny : std::uint8_t {
     full,
+    // Also, a number is refused if it would read otherwise with scrutiny waived.
+    founding,
     // For the files that a cluster was founded on, which can't be mended any more. Other columns
-    // are skipped and prices rounded. What passes full scrutiny reads the same this way.
+    // are skipped and prices rounded. What passes at a founding reads the same this way.
     waived,
 };
 
@@ -48,6 +62,12 @@ public:
     Reader(const std::filesystem::path& file, std::vector<Column> columns,
            Scrutiny scrutiny = Scrutiny::full, Currency* currency = nullptr);
     ~Reader();
+
+    // Call these before next(), for a file in which an empty field lifts or widens a limit. Each
+    // row must then have every field that is read,
+    void need_whole_rows();
+    // and a column that would be skipped must be empty if its name has one of these words.
+    void refuse_remarks(std::span<const std::string_view> words, std::string_view cause);
 
     // Moves to the next row. False at the end, or after an error.
     [[nodiscard]] bool next();
@@ -78,6 +98,7 @@ public:
     double fraction(std::size_t column);
     // The position of the field among `words`, whatever its letter case.
     std::size_t choice(std::size_t column, std::initializer_list<std::string_view> words);
+    std::size_t choice(std::size_t column);  // Among the column's own.
 
     // Records the caller's own objection to a field, or to a whole row.
     void fail(std::size_t column, std::string_view cause);

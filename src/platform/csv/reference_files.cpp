@@ -28,7 +28,7 @@ struct Reading {
     bool founds = false;
     Statement* statement = nullptr;
 
-    [[nodiscard]] bool is_strict() const { return scrutiny == Scrutiny::full; }
+    [[nodiscard]] bool is_strict() const { return scrutiny != Scrutiny::waived; }
     // Release 4b40c14 skipped every column that it didn't know, whatever that held.
     [[nodiscard]] bool has_later_terms() const { return numbering != Numbering::by_row; }
     void note_dates(const Reader& reader) const {
@@ -102,7 +102,8 @@ std::optional<Date> date_in(std::string_view text, Reading reading) {
 
 // An earlier release skipped both dates, so in files that it accepted only the days count. A
 // statement may be dated before the day that it starts, and may still list what expired between.
-void read_expiry(Reader& reader, Contract& contract, Date today, Reading reading) {
+void read_expiry(Reader& reader, Instrument& instrument, Date today, Reading reading) {
+    Contract& contract = instrument.contract;
     const bool has_days = contract.is_option() && !reader.empty(days_column);
     const Date dated =
         reading.statement != nullptr ? read_date(reader.text(today_column)).value_or(today) : today;
@@ -124,6 +125,9 @@ void read_expiry(Reader& reader, Contract& contract, Date today, Reading reading
         }
         contract.expiry_days = expiry.value_or(today) - today;
     }
+    const double days_then = contract.expiry_days + (today - dated);
+    if (today - dated > 0 && days_then >= 0 && contract.is_option() && reading.statement != nullptr)
+        reading.statement->days_when_cut[instrument.symbol] = days_then;
     if (contract.expiry_days >= 0) return;
     contract.expiry_days = 0;
     contract.retired = 1;
@@ -227,7 +231,7 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
                       std::string(reader.text(underlying)),
                       !reader.empty(scan_range)};
     Contract& contract = row.instrument.contract;
-    contract.kind = static_cast<InstrumentKind>(reader.choice(kind, instrument_kinds));
+    contract.kind = static_cast<InstrumentKind>(reader.choice(kind));
     contract.exchange_number = read_exchange_number(reader, reading);
     contract.multiplier = reader.number(multiplier);
     if (!contract.is_option() || row.has_scan_range)
@@ -238,7 +242,7 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
     }
     if (contract.is_option()) {
         contract.strike = reader.number(strike);
-        read_expiry(reader, contract, today, reading);
+        read_expiry(reader, row.instrument, today, reading);
         contract.volatility = reader.fraction(vol);
         if (reading.statement != nullptr && !is_blank(reader.text(price))) {
             reading.statement->marks[row.instrument.symbol] = Price{reader.rounded_micros(price)};
@@ -253,7 +257,7 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
     const bool has_expiry = !is_blank(reader.text(expiry_column));
     if (has_expiry && contract.kind == InstrumentKind::future && reading.has_later_terms()) {
         contract.has_last_day = true;
-        read_expiry(reader, contract, today, reading);
+        read_expiry(reader, row.instrument, today, reading);
     }
     if (!reading.is_strict()) return row;
     if (has_expiry && contract.kind == InstrumentKind::stock) {
@@ -287,23 +291,23 @@ Result<InstrumentId> add_instrument(Reference& reference, InstrumentRow row) {
 
 Result<> read_instruments(Reference& reference, const fs::path& file, Reading reading) {
     Reader reader(file,
-                  {{"symbol"},
-                   {"kind"},
-                   {"multiplier"},
-                   {"price"},
-                   {"scan_range"},
+                  {{"symbol", true, Holds::key},
+                   {"kind", true, Holds::text, instrument_kinds},
+                   {"multiplier", true, Holds::number},
+                   {"price", true, Holds::number},
+                   {"scan_range", true, Holds::number},
                    {"sector"},
                    {"underlying", false},
-                   {"strike", false},
-                   {"expiry_days", false},
-                   {"volatility", false},
+                   {"strike", false, Holds::number},
+                   {"expiry_days", false, Holds::number},
+                   {"volatility", false, Holds::number},
                    {"expiry", false},
                    {"business_date", false},
                    {"founding_order", false},
                    {"exchange_node", false},
                    {"settlement", false},
                    {"root", false},
-                   {"deliverable", false},
+                   {"deliverable", false, Holds::number},
                    {"contract_month", false},
                    {"settlement_time", false},
                    {"former_symbol", false}},
@@ -347,10 +351,10 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
 Result<Reference> read_accounts(Reference reference, const fs::path& file, Reading reading) {
     enum { name, desk, kind, equity, cancel, rank, former };
     Reader reader(file,
-                  {{"account"},
+                  {{"account", true, Holds::key},
                    {"desk"},
-                   {"kind"},
-                   {"equity"},
+                   {"kind", true, Holds::text, account_kinds},
+                   {"equity", true, Holds::money},
                    {"cancel_on_deficit", false},
                    {"founding_order", false},
                    {"former_account", false}},
@@ -358,7 +362,7 @@ Result<Reference> read_accounts(Reference reference, const fs::path& file, Readi
     std::deque<AccountRow> rows;
     while (reader.next()) {
         Account account{std::string(reader.text(name)), std::string(reader.text(desk))};
-        account.kind = static_cast<AccountKind>(reader.choice(kind, account_kinds));
+        account.kind = static_cast<AccountKind>(reader.choice(kind));
         account.equity = Money{reader.rounded_micros(equity)};
         account.cancel_on_deficit =
             reader.empty(cancel) ||
@@ -418,7 +422,9 @@ Quantity& total_in(std::vector<Position>& positions, PositionPlaces::key_type ke
 Result<> read_positions(const Reference& names, std::vector<Account>& added, const fs::path& file,
                         Reading reading) {
     enum { name, symbol, quantity, side };
-    std::vector<Column> columns{{"account"}, {"symbol"}, {"quantity"}};
+    std::vector<Column> columns{{"account", true, Holds::key},
+                                {"symbol", true, Holds::key},
+                                {"quantity", true, Holds::number}};
     if (reading.is_strict()) columns.push_back({"side", false});
     Reader reader(file, std::move(columns), reading.scrutiny, reading.currency);
     const std::size_t first_added = names.accounts().size() - added.size();
@@ -490,7 +496,13 @@ void write_ending(Writer& writer, const Contract& contract) {
     writer.text(contract.settles_at_open ? "open" : contract.settles_at_close ? "close" : "");
 }
 
-Result<> write_instruments(const Reference& reference, const fs::path& file, bool ranked) {
+void write_mark(Writer& writer, const std::string& symbol, const Marks& marks) {
+    const auto mark = marks.find(symbol);
+    mark != marks.end() ? writer.micros(mark->second.micros) : writer.blank();
+}
+
+Result<> write_instruments(const Reference& reference, const fs::path& file, bool ranked,
+                           const Marks& marks) {
     std::vector<std::string_view> names{"symbol",      "underlying", "sector",     "kind",
                                         "multiplier",  "price",      "scan_range", "strike",
                                         "expiry_days", "volatility"};
@@ -522,8 +534,8 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
             .text(word_for(contract.kind))
             .number(contract.multiplier);
         if (contract.is_option()) {
-            writer.blank().number(contract.scan_range);
-            writer.number(contract.strike);
+            write_mark(writer, instrument.symbol, marks);
+            writer.number(contract.scan_range).number(contract.strike);
             has_ended ? writer.blank() : writer.number(contract.expiry_days);
             writer.number(contract.volatility);
         } else {
@@ -650,19 +662,20 @@ bool has_compact_date(const fs::path& folder) {
 Result<Reference> load_new_reference(const fs::path& folder) {
     Currency currency;
     return check_reference_folder(folder).and_then(
-        [&] { return load(folder, {.currency = &currency}); });
+        [&] { return load(folder, {.scrutiny = Scrutiny::founding, .currency = &currency}); });
 }
 
 Result<Reference> load_reference(const fs::path& folder, Numbering numbering) {
     return load(folder, {.scrutiny = Scrutiny::waived, .numbering = numbering});
 }
 
-Result<> write_reference(const Reference& reference, const fs::path& folder, bool keeps_ids) {
+Result<> write_reference(const Reference& reference, const fs::path& folder, bool keeps_ids,
+                         const Marks& marks) {
     std::error_code error;
     fs::create_directories(folder, error);
     if (error) return failure("{}: can't create it: {}", folder.string(), error.message());
     return write_instruments(reference, folder / "instruments.csv",
-                             keeps_ids && !is_by_name(reference.instruments()))
+                             keeps_ids && !is_by_name(reference.instruments()), marks)
         .and_then([&] {
             return write_accounts(reference, folder / "accounts.csv",
                                   keeps_ids && !is_by_name(reference.accounts()));

@@ -40,10 +40,15 @@ struct ReferenceFiles {
 Result<Reference> extend_reference(Reference base, const ReferenceFiles& files,
                                    const std::filesystem::path& founding_folder = {});
 
+using Marks = std::map<std::string, Price>;  // Of options, by symbol.
+
 // A clearer's three files, for the start of a day.
 struct Statement {
-    Reference firm;                      // What has expired by that day is retired.
-    std::map<std::string, Price> marks;  // Of options, by symbol.
+    Reference firm;  // What has expired by that day is retired.
+    Marks marks;
+    // The options that traded on the files' business date, if that is earlier, with their days
+    // then.
+    std::map<std::string, double> days_when_cut;
     // The symbols whose rows fill in these columns. The others leave the term as it is.
     std::set<std::string> with_settlement;
     std::set<std::string> with_deliverable;
@@ -61,7 +66,7 @@ Result<Statement> read_statement(const std::filesystem::path& folder, Date day,
 // load_reference gives the same values back. With `keeps_ids` it gives the same ids too, by a
 // `founding_order` column where the names alone would not.
 Result<> write_reference(const Reference& reference, const std::filesystem::path& folder,
-                         bool keeps_ids = true);
+                         bool keeps_ids = true, const Marks& marks = {});
 
 // As the instruments file has it.
 std::string_view word_for(InstrumentKind kind);
