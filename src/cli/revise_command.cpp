@@ -59,11 +59,13 @@ Result<int> write_snapshot(const Arguments& arguments) {
         return failure("{} exists, and is not an empty folder", arguments.path);
     }
     return Planner(*session, arguments.timeout_s * 1s).snapshot().and_then([&](const auto& stated) {
-        return csv::write_reference(stated, arguments.path, /*keeps_ids=*/false).map([&] {
-            fmt::print("wrote {} instruments and {} accounts to {}\n", stated.instruments().size(),
-                       stated.accounts().size(), arguments.path);
-            return 0;
-        });
+        return csv::write_reference(stated, arguments.path, /*keeps_ids=*/false,
+                                    operate::marks_of_last_day(stated))
+            .map([&] {
+                fmt::print("wrote {} instruments and {} accounts to {}\n",
+                           stated.instruments().size(), stated.accounts().size(), arguments.path);
+                return 0;
+            });
     });
 }
 

@@ -139,10 +139,69 @@ TEST_F(TwoOperators, OneAloneCannotHurryThroughTheDays) {
     order("open-day --date 2027-03-19 --id 1");
     order("open-day --date 2027-03-19 --id 1");
     order("close-day");
-    for (const std::string date : {"", " --date 2027-03-22"}) {
+    for (const std::string date : {"", " --date 2027-03-22", " --date 2027-03-19"}) {
         EXPECT_THAT(refusal("open-day" + date), HasSubstr("second operator"));
     }
-    order("open-day --date 2027-03-19");
+}
+
+TEST_F(TwoOperators, OneAloneCannotMakeARaiseLastAndAnApprovalDoesWhatItShowed) {
+    const auto by_two = [](const char* action, std::map<std::string, std::string> fields) {
+        fields.insert({{"who", "tester"}, {"why", "a drill"}});
+        return Request{action, std::move(fields), true};
+    };
+    order("cap A005 10000");
+    must(perform(*session_,
+                 by_two("cap", {{"account", "A005"}, {"amount", "500000"}, {"until", "close"}}),
+                 30s));
+    for (const std::string amount : {"500000", "10001"})
+        EXPECT_THAT(refusal("cap A005 " + amount), HasSubstr("second operator"));
+    order("cap A005 200000 --until close");
+    order("cap A005 9000");
+
+    Request collar = by_two("controls", {{"price_collar", "0.9"}, {"id", "c0"}});
+    collar.proposed = std::make_shared<Command>(must(command_of(*session_, collar, 30s)));
+    order("controls --quantity-max 7");
+    EXPECT_THAT(error_of(perform(*session_, collar, 30s)), HasSubstr("propose it again"));
+}
+
+TEST_F(Decisions, ACommandReachesThePresentHolderOfItsName) {
+    const AccountId former = account("A005").row.account;
+    const double had = cash("A005");
+    act("close-day");
+    must(session_->refresh(30s));
+    const Reference& names = *session_->reference();
+    const Revision renaming{.extent = names.extent(),
+                            .edition = names.edition(),
+                            .restated = {{former, 0, "d", AccountKind::client, true, "X-7"}}};
+    give_only(0, signed_as(1, {.kind = CommandKind::revise, .revision = {renaming}}));
+    order("deposit X-7 3");
+    write("new.csv", "account,desk,kind,equity\nA005,d,client,0\n");
+    order("import --accounts new.csv");
+    order("deposit A005 500");
+    for (const char* words : {"kill account X-7", "kill account A005", "revive account A005"})
+        order(words);
+    EXPECT_EQ(cash("A005"), 500);
+    EXPECT_NEAR(cash("X-7"), had + 3, 1e-3);
+    order("open-day");
+    EXPECT_EQ(account("A005").row.killed, 0);
+    EXPECT_EQ(account("X-7").row.killed, 1);
+
+    const Command late =
+        signed_as(2, {.kind = CommandKind::transfer, .target = raw(former), .amount = Money{1}});
+    EXPECT_TRUE(session_->submit({.command = late, .account = "A005"}, 30s).is_overtaken);
+}
+
+TEST_F(Decisions, ATermIsNotSaidToBeLiftedWhileItBinds) {
+    for (const std::string verb : {"set-terms", "controls"}) {
+        order(verb + " --account A002 --quantity-max 100");
+        EXPECT_THAT(refusal(verb + " --account A002 --quantity-max 0 --until close"),
+                    HasSubstr("can't take quantity_max away"));
+        order(verb + " --account A002 --value-max 100 --until close");
+        order(verb + " --account A002 --value-max 0 --until close");
+    }
+    order("set-terms --account A002 --trading close-only");
+    order("close-only A002");
+    EXPECT_THAT(order("close-only A002 --lift"), HasSubstr("stay blocked by the account's terms"));
 }
 
 TEST_F(Decisions, ControlsFromAnEarlierReleaseCanBeRepeatedButNotChanged) {

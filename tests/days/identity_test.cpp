@@ -120,24 +120,33 @@ TEST_F(Night, AFormerSymbolMayGoToAnotherCompanyButOnlyOnce) {
     EXPECT_THAT(load(files).objections, Contains(HasSubstr("loaded already")));
 }
 
-TEST(ChangeInParts, IsWholeOnlyWithItsOwnLastPart) {
-    const Command first{.id = 1,
-                        .kind = CommandKind::revise,
-                        .desk = "load the start of 2027-03-22",
-                        .why = "x (more parts follow)"};
-    Command last{.kind = CommandKind::revise,
-                 .desk = "part 2 of 2: set scan ranges and volatilities",
-                 .why = "x"};
-    const std::array actions{&first, &std::as_const(last)};
-    EXPECT_TRUE(lacks_parts(actions, first.id));
-    EXPECT_FALSE(check_load_is_whole(recent_changes(actions, {})));
-    last.desk = "part 2 of 2: " + first.desk;
-    EXPECT_FALSE(lacks_parts(actions, first.id));
-    EXPECT_TRUE(check_load_is_whole(recent_changes(actions, {})));
-    last.desk = first.desk;
-    EXPECT_TRUE(lacks_parts(actions, first.id));
-    EXPECT_TRUE(check_load_is_whole(recent_changes(actions, {})))
-        << "another load lets the day open";
+TEST_F(Night, ARenameThatWasAGuessLeavesTheOldSymbolRestricted) {
+    ruled_ = barred_ = {InstrumentId{}};
+    for (const bool is_guess : {true, false}) {
+        found({});
+        books_->apply(Command{.kind = CommandKind::restrict, .flag = raw(Restriction::all)});
+        load({.instruments = is_guess ? other : new_from + "ACME", .positions = "A,NEW,1000\n"});
+        trade_a_day();
+        const Buffer checkpoint = ledger::checkpoint_of(*books_);
+        must((books_ = new_books())->restore(checkpoint));
+        load({.instruments = acme + other, .positions = "A,NEW,1000\n"}, monday + 1);
+        EXPECT_THAT(books_->standing().restricted, Contains(id_of("NEW")));
+        EXPECT_THAT(books_->standing().restricted, Contains(id_of("ACME")).Times(is_guess ? 1 : 0));
+    }
+}
+
+TEST_F(Night, ACreditLimitTakesItsAccountsNewNameAndKeepsItsCounts) {
+    found({acme, zeros, ""});
+    CreditRow row{"0042", CreditLevel::account, {}, no_limits, AccountId{}};
+    row.limits.margin = Money{5};
+    books_->apply(Command{.kind = CommandKind::set_credit, .body = wire::encode(std::vector{row})});
+    const CreditTree before = books_->credit().tree;
+    load({acme, "X,d,client,100000,0042\n0043,d,client,50000\n", ""});
+    const CreditTree& after = books_->credit().tree;
+    EXPECT_EQ(books_->credit().rows.at(0).name, "X");
+    EXPECT_EQ(after.nodes.at(1).name, "X");
+    EXPECT_EQ(after.nodes.at(1).born, before.nodes.at(1).born);
+    EXPECT_GT(after.edition, before.edition);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // What a new day may not guess: its date, a settlement price, or that a source has had a trade.
 #include "days/night.h"
 #include "ledger/revisited_prices.h"
+#include "ledger/unsettled_alert.h"
 #include "operate/calendar.h"
 #include "operate/morning.h"
 
@@ -189,6 +190,15 @@ TEST(Recent, OpeningAnOpenDayCountsNoDay) {
     const Command close{.kind = CommandKind::close_day};
     const Recent recent = recent_changes(std::array{&import, &open, &close, &open, &open}, {});
     EXPECT_EQ(recent.imports.at(0).counted_to, monday + 1);
+}
+
+TEST(DateAlert, ComesBeforeTheNextDaysMarketsOpenButNotInADrill) {
+    EXPECT_TRUE(ledger::is_behind_clock(monday, wall_at(monday, 19), wall_at(monday + 1, 7)));
+    EXPECT_FALSE(ledger::is_behind_clock(monday, wall_at(monday, 13), wall_at(monday + 1, 1)));
+    for (const int days : {-100, 100}) {
+        EXPECT_FALSE(
+            ledger::is_behind_clock(monday, wall_at(monday + days, 0), wall_at(monday + 101, 0)));
+    }
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include "ledger/checkpoint.h"
 #include "model/run.h"
 #include "operate/instalments.h"
-#include "operate/recent.h"
 #include "operate/request.h"
 #include "operate/statement.h"
 #include "publish/inbox.h"
@@ -22,6 +21,12 @@ using testing::IsEmpty;
 inline const std::string acme = "ACME,,tech,stock,1,100,0.12\n";
 inline const Date friday = parse_date("2027-03-19").value_or(Date{});
 inline const Date monday = friday + 3;
+
+inline Recent recent_changes(std::span<const Command* const> heads, const Reference& reference) {
+    Recent recent;
+    for (const Command* head : heads) recent.note(*head, reference);
+    return recent;
+}
 
 struct Files {
     std::string instruments = acme;
@@ -81,7 +86,8 @@ protected:
             details.push_back({.row = {.account = AccountId{id},
                                        .cash = book.cash,
                                        .cap = book.cap,
-                                       .closed = book.closed},
+                                       .closed = book.closed,
+                                       .is_dvp = dvp_.contains(AccountId{id})},
                                .positions = book.positions()});
             const auto& nights = books_->standing().nights;
             if (nights.contains(AccountId{id})) details.back().night = nights.at(AccountId{id});
@@ -89,8 +95,7 @@ protected:
         return details;
     }
 
-    // It is applied even against objections.
-    Plan load(const Files& files, Date day = monday) {
+    Plan plan_of(const Files& files, Date day = monday) {
         const std::vector<AccountDetail> books = details();
         feed_.outlived = books_->noted_figures().live_stocks();
         const std::int32_t days = ours().date() == Date::unknown ? 1 : day - ours().date();
@@ -110,12 +115,20 @@ protected:
             firm.night_days =
                 recent_changes(std::array{&std::as_const(last_load_)}, ours()).night_days;
         firm.files = digest_of(files.instruments + files.accounts + files.positions);
+        if (const Recent& kept = books_->standing().recent; !kept.unfinished.empty())
+            firm.take(kept);
         must(plan_load(plan, firm, read(files, day)));
         last_load_ = {.kind = CommandKind::revise,
                       .flag = plan.night_days,
                       .target = plan.stated_positions,
                       .desk = "load the start of " + date_text(day),
                       .amount = firm.files};
+        return plan;
+    }
+
+    // It is applied even against objections.
+    Plan load(const Files& files, Date day = monday) {
+        Plan plan = plan_of(files, day);
         const Buffer by_instalments = gist_of(with_instalments(*books_, plan.revision));
         books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
         EXPECT_EQ(by_instalments, gist_of(*books_));
@@ -159,7 +172,8 @@ protected:
     Reference founding_;
     std::unique_ptr<ledger::Books> books_;
     ShardView feed_;
-    std::set<std::string> split_;
+    std::vector<std::string> split_;
+    std::set<AccountId> dvp_;
     std::set<std::string> killed_;
     std::set<std::string> controlled_;
     std::set<InstrumentId> ruled_;

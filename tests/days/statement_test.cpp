@@ -273,7 +273,7 @@ TEST_F(Night, FilesFromBeforeARenameNeedConfirmingAndAddNoStock) {
         const std::array actions{&commands[0], &commands[1]};
         const Recent recent = recent_changes(std::span(actions).last(has_split ? 2 : 1), ours());
         split_ = recent.split_tonight;
-        renamed_ = recent.renamed;
+        renamed_ = {recent.renamed.begin(), recent.renamed.end()};
         const Plan plan = load({});
         EXPECT_THAT(plan.revision.instruments, IsEmpty());
         EXPECT_THAT(plan.objections, testing::Contains(HasSubstr("before it was renamed")));

@@ -310,8 +310,11 @@ Result<> Commands::check_one(Instant now, const Command& command) const {
             return check_controls(command);
         case CommandKind::revise:
             if (command.revision.empty()) return failure("the command changes nothing");
-            [[fallthrough]];
+            return check_revision(command.revision.front());
         case CommandKind::open_day:
+            if (auto whole = check_load_is_whole(books.standing().recent);
+                !whole && office_.shard == 0)
+                return whole;
             return command.revision.empty() ? Result<>{} : check_revision(command.revision.front());
         case CommandKind::set_own_controls:
         case CommandKind::set_terms:
@@ -367,7 +370,9 @@ bool Commands::is_overtaken(const CommandRequest& request) const {
                (office_.shard == 0 &&
                 each.commands_seen < office_.books.standing().corrections.commands);
     };
-    return std::ranges::any_of(request.command.revision, is_outdated) ||
+    const bool is_renamed = !request.account.empty() &&
+                            reference.find_account(request.account) != account_in(request.command);
+    return is_renamed || std::ranges::any_of(request.command.revision, is_outdated) ||
            office_.books.commands().has_rival(request.command, request.commands_seen);
 }
 

@@ -90,6 +90,8 @@ void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const
         view.edition = reference.revised_since(view.query.edition);
         view.restated = reference.restated_since(view.query.edition);
     }
+    if (view.query.with_recent != 0) view.recent = office_.books.standing().recent;
+    if (view.query.with_marks != 0) view.in_doubt = in_doubt();
     view.outlived = office_.books.noted_figures().live_stocks();
     view.doubted_closes = office_.books.noted_figures().doubted_closes;
     if (view.query.with_market == 0) return;
@@ -103,6 +105,19 @@ void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const
         view.at_close.push_back({id, 0, figure});
     }
     view.before_jumps = before_jumps(now);
+}
+
+std::vector<InstrumentId> Revisions::in_doubt() const {
+    const Books& books = office_.books;
+    const Doubts& doubts = budgets_.marks().doubts;
+    std::vector<InstrumentSpan> spans;
+    if (doubts.has_any(Grade::jump)) doubts.list_spans(0, SIZE_MAX, Grade::jump, spans);
+    std::vector<InstrumentId> all;
+    for (const InstrumentSpan& each : spans) {
+        if (books.reference().is_listed(each.instrument) && !books.is_awaited(each.instrument))
+            all.push_back(each.instrument);
+    }
+    return all;
 }
 
 // What had lasted of a stock that waits may be in other shares.

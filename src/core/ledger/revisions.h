@@ -24,6 +24,7 @@ private:
     bool old_fills_are_booked();
     bool end_waits(Instant now, bool for_first_prices);
     [[nodiscard]] bool is_at_rest() const;
+    [[nodiscard]] std::vector<InstrumentId> in_doubt() const;
     [[nodiscard]] std::vector<UnderlyingPrice> before_jumps(Instant now) const;
 
     Office& office_;

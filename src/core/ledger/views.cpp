@@ -326,6 +326,7 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
         view.named = {reference.full_id_at(*id)};
     if (const auto id = reference.find_instrument(query.symbol); id && !query.symbol.empty())
         view.symbol_named = {*id};
+    view.edition = reference.edition();
     const std::vector<HolderRow> holders = empty_holders(now);
     const std::map<AccountId, Night>& nights = office_.books.standing().nights;
     std::size_t positions = 0;

@@ -95,6 +95,11 @@ struct TermsKey {
     }
 };
 
+// Nobody knows whether the day will close before a time or after it.
+inline bool lasts_as_long(Until one, Until other) {
+    return one == Until::close ? other == Until::close : one >= other;
+}
+
 struct TermsRow {
     TermsKey key;
     TermValues values = TermValues::each(term::unchanged);

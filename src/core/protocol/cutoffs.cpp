@@ -38,17 +38,11 @@ void Cutoffs::on_revision(const Revision& revision, const Reference& after, bool
             return !std::ranges::binary_search(split_tonight, each.first);
         });
     }
-    const auto note_split = [&](InstrumentId underlying) {
+    for (const InstrumentId underlying : revision.split_underlyings(after)) {
         entry_for(splits, underlying) = now;
         const auto place = std::ranges::lower_bound(split_tonight, underlying);
         if (place == split_tonight.end() || *place != underlying)
             split_tonight.insert(place, underlying);
-    };
-    for (const Split& each : revision.splits)
-        note_split(after.contract(each.instrument).underlying);
-    // A statement may bring a split of its own.
-    for (const AwaitedPrice& each : revision.awaited) {
-        if (!each.is_first()) note_split(each.underlying);
     }
     if (is_load) return;
     for (const Reassignment& each : revision.reassignments) {

@@ -12,6 +12,7 @@
 #include "protocol/locates.h"
 #include "protocol/node.h"
 #include "protocol/price_cause.h"
+#include "protocol/recent.h"
 #include "protocol/revision.h"
 #include "protocol/rules.h"
 
@@ -159,6 +160,8 @@ struct CommandRequest {
     std::uint64_t commands_seen = UINT64_MAX;
     std::uint8_t is_trial =
         0;  // It is only checked. Any state but `rejected` means that it passed.
+    // The name by which the operator gave its one account. It is refused if that has another now.
+    std::string account;
 };
 
 enum class CommandState : std::uint8_t {
@@ -253,7 +256,8 @@ struct ShardQuery {
     std::uint64_t first_command = 0;  // Leave out so many of the oldest.
     Extent known;                     // The additions start here.
     std::uint32_t edition = 0;        // With the last of them come the contracts revised since.
-    std::uint16_t with_market = 0;
+    std::uint8_t with_market = 0;
+    std::uint8_t with_recent = 0;
     std::uint8_t with_marks = 0;
     std::uint8_t with_locates = 0;
     std::uint32_t page = 0;  // One pass covers only so many accounts.
@@ -312,6 +316,8 @@ struct ShardView {
     Cutoffs cutoffs;                      // Only with_additions.
     std::uint32_t retired_exchanges = 0;  // One bit for each.
     std::uint8_t has_next_page = 0;
+    Recent recent;                       // Only with_recent.
+    std::vector<InstrumentId> in_doubt;  // Only with_marks: they have jumped, and are not believed.
 };
 
 // Answered for each of the accounts that belongs to the shard, or for the first if they are large.
@@ -353,6 +359,7 @@ struct AccountView {
     std::vector<AccountDetail> accounts;
     std::vector<AccountId> named;  // The full id for the query's name, if there is such an account.
     std::vector<InstrumentId> symbol_named;  // Likewise.
+    std::uint32_t edition = 0;               // Of the names. A shard may lag.
 };
 
 // Sent to a gateway. The counts cover its process's life.

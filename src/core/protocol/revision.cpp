@@ -161,10 +161,20 @@ AwaitedPrice awaiting(InstrumentId stock, Price before, Price after) {
 
 bool Revision::is_correction() const {
     const std::size_t count = adjustments.size() + closed.size() + reopened.size();
-    return era == Era::v4 && count != 0 && count <= corrected_max && !changes_terms() &&
+    return era >= Era::v4 && count != 0 && count <= corrected_max && !changes_terms() &&
            labels.empty() && instruments.empty() && accounts.empty() && splits.empty() &&
            settlements.empty() && awaited.empty() && departures.empty() && days == 0 &&
            date == Date::unknown;
+}
+
+std::vector<InstrumentId> Revision::split_underlyings(const Reference& after) const {
+    std::vector<InstrumentId> all;
+    all.reserve(splits.size() + awaited.size());
+    for (const Split& each : splits) all.push_back(after.contract(each.instrument).underlying);
+    for (const AwaitedPrice& each : awaited) {
+        if (!each.is_first()) all.push_back(each.underlying);
+    }
+    return all;
 }
 
 std::vector<AccountId> Revision::corrected() const {

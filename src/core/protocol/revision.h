@@ -96,9 +96,15 @@ struct Revision {
     // Old entries must still give the books that old checkpoints have. Version 2 let an option on a
     // future lapse unless it was a cent in the money, paid out departed holdings at their opening
     // prices, and made no edition for a change of books alone. Version 3 made one for a correction.
-    enum class Era : std::uint8_t { v3, v2, v4 };
-    Era era = Era::v4;
+    // Version 4 kept the locates of a stock that a load split.
+    enum class Era : std::uint8_t { v3, v2, v4, v5 };
+    Era era = Era::v5;
+    // Restricted stocks whose labels are only a guess. Their old symbols stay restricted too.
+    std::vector<InstrumentId> renamed_unasked;
 
+    [[nodiscard]] std::size_t fields_stored() const { return era >= Era::v5 ? SIZE_MAX : 20; }
+    // The underlyings that an operator splits, or that a statement has in other shares.
+    [[nodiscard]] std::vector<InstrumentId> split_underlyings(const Reference& after) const;
     [[nodiscard]] bool is_v2() const { return era == Era::v2; }
     // It changes a few accounts' books, and nothing else. See corrections.h.
     [[nodiscard]] bool is_correction() const;

@@ -43,11 +43,6 @@ TermValues& values_at(std::vector<TermsRow>& rows, const TermsKey& key) {
     return (row != rows.end() && row->key == key ? row : rows.insert(row, blank))->values;
 }
 
-// Nobody knows whether the day will close before a time or after it.
-bool lasts_as_long(Until one, Until other) {
-    return one == Until::close ? other == Until::close : one >= other;
-}
-
 // Takes the owners of one order in turn, from the account to the firm.
 class Resolution {
 public:

@@ -115,7 +115,10 @@ HttpResponse Commands::act(operate::Session& session, Proposal asked, Instant as
                 ? session.has_taken(asked.id, command_timeout, session.deciding_shard(*command))
                 : false;
         if (!is_repeat) return error_response(503, is_repeat.error());
-        if (*needs && !*is_repeat) return propose(std::move(asked));
+        if (*needs && !*is_repeat) {
+            request.proposed = std::make_shared<Command>(*command);
+            return propose(std::move(asked));
+        }
         request.seconded = *is_repeat;
     }
     const auto receipt = perform(session, request, command_timeout);

@@ -23,9 +23,8 @@ Result<> check_unnamed_day(Date today, Date next, const Recent& recent, std::int
         }
         return {};
     }
-    const std::optional<std::int64_t> dated = recent.dated_wall_ns;
-    if (!dated || std::abs(date_at(*dated) - today) > in_step_days ||
-        Duration{wall_ns - *dated} < days(1) ||
+    const std::int64_t dated = recent.dated_wall_ns;
+    if (std::abs(date_at(dated) - today) > in_step_days || Duration{wall_ns - dated} < days(1) ||
         Duration{wall_ns} < days(next - Date{}) + last_opening) {
         return {};
     }

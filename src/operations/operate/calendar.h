@@ -4,7 +4,7 @@
 // that the obvious one has passed, and with it options and orders would trade a day late.
 #pragma once
 
-#include "operate/recent.h"
+#include "protocol/recent.h"
 
 namespace headroom::operate {
 

@@ -8,7 +8,6 @@
 #include "operate/instalments.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
-#include "operate/recent.h"
 #include "operate/terms_file.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
@@ -163,12 +162,18 @@ const std::map<std::string_view, Change (*)(Given&)> revisions{
     {"reopen-account", set_closed<false>}};
 
 // Call it after planning. Shard 0 rejects the plan if there has been any change since.
-Result<> check_once_a_night(const Session& session, const Change& change) {
-    if (change.splits.empty() || !recent_changes(session.shared_actions(), *session.reference())
-                                      .split_tonight.contains(change.splits)) {
-        return {};
-    }
+Result<> check_once_a_night(const Recent& recent, const Change& change) {
+    if (std::ranges::count(recent.split_tonight, change.splits) == 0) return {};
     return failure("a split of '{}' has been done since the day was closed", change.splits);
+}
+
+void check_none_is_abandoned(Plan& plan, const Recent& recent, const Command& command) {
+    const Unfinished* last = recent.unfinished_like(command.desk);
+    if (last == nullptr || (last->words == command.desk && last->files == command.amount)) return;
+    plan.objections.push_back(fmt::format(
+        "\"{}\" has stopped part of the way, with other files; give that again first, or the rest "
+        "of it is dropped",
+        last->words));
 }
 
 // A confirmation covers only the checks that were shown. Their amounts move with prices.
@@ -206,10 +211,11 @@ public:
         command_.kind = CommandKind::revise;
         report_.what = command_.desk = change.words;
         const bool has_id = request_.fields.contains("id");
-        const auto is_repeat = given_.finish().and_then(
+        auto is_repeat = given_.finish().and_then(
             [&] { return has_id ? session_.has_taken(command_.id, timeout_) : false; });
-        if (!is_repeat) return tl::unexpected(is_repeat.error());
         command_.amount = digest_of_files(change);
+        if (is_repeat && *is_repeat) is_repeat = is_finished();
+        if (!is_repeat) return tl::unexpected(is_repeat.error());
         if (!*is_repeat) {
             if (auto planned = plan(change); !planned) return tl::unexpected(planned.error());
         } else {
@@ -219,9 +225,6 @@ public:
             }
             if (!applies_) report_.stage = Stage::shown;
         }
-        if (*is_repeat && lacks_parts(session_.shared_actions(), command_.id))
-            return failure(
-                "it has stopped part of the way, or is still running; give it again, with no --id");
         return send_instalments(finish({.command = command_}, has_id));
     }
 
@@ -304,6 +307,21 @@ private:
         return found == all.end() ? nullptr : *found;
     }
 
+    // Of a command that the ledger has. If it lacks parts, it goes on under a new id.
+    Result<bool> is_finished() {
+        const auto reply = session_.look({.brief = 1, .with_recent = 1}, timeout_);
+        if (!reply) return tl::unexpected(reply.error());
+        const Recent& recent = reply->message.recent;
+        if (std::ranges::count(recent.abandoned, command_.id) != 0)
+            return failure("it stopped part of the way, and other files have taken its place");
+        const Unfinished* own = recent.unfinished_like(command_.desk);
+        if (own == nullptr || std::ranges::count(own->ids, command_.id) == 0) return true;
+        if (own->words != command_.desk || own->files != command_.amount)
+            return failure("the id {} belongs to another command", id_text(command_.id));
+        command_.id = session_.client().loop().random();
+        return false;
+    }
+
     // The files of a repeat may be gone.
     [[nodiscard]] Money digest_of_files(const Change& change) const {
         if (change.files) return digest_of(*change.files);
@@ -312,13 +330,11 @@ private:
     }
 
     Result<> plan(const Change& change) {
-        if (!change.splits.empty()) {
-            if (auto known = session_.refresh_every_shard(timeout_); !known) return known;
-        }
         Planner planner(session_, timeout_);
         auto plan = change.plan(planner);
-        if (auto once = check_once_a_night(session_, change); !once) return once;
+        if (auto once = check_once_a_night(planner.recent(), change); !once) return once;
         if (!plan) return tl::unexpected(plan.error());
+        check_none_is_abandoned(*plan, planner.recent(), command_);
         const bool is_needless = plan->differences.empty() && plan->revision.starts_day == 0;
         report_.lines = std::move(plan->differences);
         if (report_.lines.empty()) report_.lines = {"no differences"};
@@ -327,6 +343,7 @@ private:
         report_.stage = is_needless ? Stage::needless : stage_of(!plan->objections.empty());
         if (report_.stage != Stage::sent) return {};
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
+        if (command_.why.ends_with(more_follows)) command_.why += '.';
         command_.target = plan->stated_positions;
         command_.flag = plan->night_days;
         command_.revision = {std::move(plan->revision)};
@@ -337,11 +354,14 @@ private:
         return planner.end_outdated_orders(command_, plan->repriced);
     }
 
-    // The receipt has the first command's id, and the last one's state.
-    Result<ChangeReport> send_instalments(ChangeReport report) {
+    // The receipt has the first command's id, and the last one's state. It has no state if only
+    // some parts are saved, as neither a rejection nor a success would be true.
+    ChangeReport send_instalments(ChangeReport report) {
         const Receipt first = report.receipt;
-        if (!first.state && !instalments_.empty())
-            return failure("shard 0 did not answer its first part; give it again, with no --id");
+        if (!first.state && !instalments_.empty()) {
+            report.receipt.error = "shard 0 did not answer its first part; give it again";
+            return report;
+        }
         if (first.state == CommandState::rejected) return report;
         const Instant began = runtime::now();
         const std::size_t parts = instalments_.size() + 1;
@@ -357,11 +377,14 @@ private:
             report.receipt =
                 session_.submit({.command = std::move(next)}, timeout_, /*may_be_old=*/false);
             if (!report.receipt.state || report.receipt.state == CommandState::rejected) {
-                return failure(
-                    "only {} of its {} parts are known to be saved ({}); give it again, with no "
-                    "--id",
-                    done, parts,
-                    report.receipt.state ? report.receipt.error : "shard 0 did not answer");
+                report.receipt = {
+                    .id = first.id,
+                    .error = fmt::format(
+                        "only {} of its {} parts are known to be saved ({}); give it again", done,
+                        parts,
+                        report.receipt.state ? report.receipt.error : "shard 0 did not answer"),
+                    .is_overtaken = report.receipt.is_overtaken};
+                return report;
             }
             report.receipt.id = first.id;
             report.receipt.elapsed = first.elapsed + (runtime::now() - began);
@@ -410,12 +433,19 @@ bool is_change(std::string_view action) {
 }
 
 Result<ChangeReport> perform_change(Session& session, const Request& request, Duration timeout) {
+    std::optional<ChangeReport> half_done;
     for (const Instant deadline = runtime::now() + timeout;;) {
         Errand errand(session, request, timeout);
         auto report = request.action == "import"  ? errand.import()
                       : request.action == "terms" ? errand.load_terms()
                                                   : errand.revise();
-        if (!report || !report->receipt.is_overtaken || runtime::now() >= deadline) return report;
+        if (report && report->receipt.is_overtaken && runtime::now() < deadline) {
+            if (!report->receipt.state) half_done = std::move(*report);
+            continue;
+        }
+        const bool has_changed = report && report->stage == Stage::sent &&
+                                 report->receipt.state != CommandState::rejected;
+        return half_done && !has_changed ? std::move(*half_done) : std::move(report);
     }
 }
 

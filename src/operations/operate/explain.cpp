@@ -269,7 +269,8 @@ std::string describe_room(Session& session, const Record& answer) {
 }
 
 std::string describe_controls(const Session& session, Record answer) {
-    std::vector<Blocker> blockers = controls_behind(session, answer);
+    std::vector<Blocker> blockers;
+    if (answer.blocker.control == Control::none) blockers = controls_behind(session, answer);
     if (blockers.empty()) blockers.push_back(answer.blocker);
     std::string text;
     for (const Blocker& blocker : blockers) {

@@ -1,6 +1,7 @@
 #include "operate/instalments.h"
 
 #include "journal/journal.h"
+#include "model/run.h"
 
 namespace headroom::operate {
 namespace {
@@ -10,6 +11,30 @@ bool changes_only_risk_terms(const Contract& before, Contract after) {
     after.scan_range = before.scan_range;
     after.kept_floor = before.kept_floor;
     return before.is_option() && after == before;
+}
+
+// Leaves those underlyings at their old ranges, and gives their contracts with the new.
+std::vector<Revised> take_scan_ranges(Revision& first, const Reference& before,
+                                      const Reference& after,
+                                      const std::vector<bool>& has_later_options) {
+    std::vector<Revised> taken;
+    for (auto& [id, padding, contract] : first.contracts) {
+        if (!has_later_options[index_of(id)] ||
+            contract.scan_range == before.contract(id).scan_range)
+            continue;
+        contract.scan_range = before.contract(id).scan_range;
+        taken.push_back({.instrument = id, .contract = after.contract(id)});
+    }
+    return taken;
+}
+
+// A shard turns a new account's equity into cash before it takes the next part.
+Result<> restate_new_accounts(Revision& first, const Reference& before, const Reference& after) {
+    if (first.accounts.empty()) return {};
+    return revise(before, first).map([&](const Reference& between) {
+        for (Account& each : first.accounts)
+            each.equity += model::opening_cash(after, each) - model::opening_cash(between, each);
+    });
 }
 
 }  // namespace
@@ -35,13 +60,19 @@ Result<std::vector<Revision>> take_instalments(Revision& revision, const Referen
 
     std::vector<std::uint8_t> mentions(after->extent().instruments);
     for (const Revised& each : revision.contracts) ++mentions[index_of(each.instrument)];
+    std::vector<bool> has_later_options(mentions.size());
     for (const Revised& each : std::exchange(revision.contracts, {})) {
         const InstrumentId id = each.instrument;
         const bool can_wait =
             mentions[index_of(id)] == 1 && before.is_listed(id) && trades(each) &&
             changes_only_risk_terms(aged(before.contract(id), revision.days), each.contract);
         (can_wait ? with_room_for(sizeof each) : revision).contracts.push_back(each);
+        if (can_wait) has_later_options[index_of(each.contract.underlying)] = true;
     }
+    for (const Revised& each : take_scan_ranges(revision, before, *after, has_later_options))
+        with_room_for(sizeof each).contracts.push_back(each);
+    if (auto done = restate_new_accounts(revision, before, *after); !done)
+        return tl::unexpected(done.error());
     for (Adjustment& each : std::exchange(revision.adjustments, {})) {
         const bool can_wait =
             revision.starts_day != 0 && std::ranges::all_of(each.positions, trades);

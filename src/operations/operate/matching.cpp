@@ -119,11 +119,13 @@ private:
 
     // Holders of our stock that have as many of a stated one, with no trade that we know of.
     void count_moves(const Account& account, const AccountDetail& book, Moves& moves) const {
+        // Its shares may have been delivered, so it never counts against a new symbol.
+        const bool is_dvp = book.row.is_dvp != 0;
         std::map<InstrumentId, Quantity> lost;
         for (const auto& [own, padding, lots] : book.positions) {
             if (ours_.contract(own).kind != InstrumentKind::stock) continue;
             lost[own] = lots;
-            ++moves.holders[own];
+            if (!is_dvp) ++moves.holders[own];
         }
         std::multimap<Quantity, InstrumentId> gained;
         for (const auto& [id, padding, lots] : account.positions) {
@@ -136,7 +138,9 @@ private:
         }
         for (const auto& [own, lots] : lost) {
             for (auto [each, end] = gained.equal_range(lots); each != end; ++each) {
-                if (is_priced_alike(each->second, own)) ++moves.alike[{each->second, own}];
+                if (!is_priced_alike(each->second, own)) continue;
+                ++moves.alike[{each->second, own}];
+                if (is_dvp) ++moves.holders[own];
             }
         }
     }
@@ -223,6 +227,7 @@ private:
             pair(id, own);
             if (count == moves.holders.at(own) && is_barred_and_unchanged(id, own)) {
                 plan_.repriced.insert(own);
+                plan_.revision.renamed_unasked.push_back(own);
             } else {
                 doubt_symbol(id, own, "would take over its rules and orders");
             }
@@ -290,8 +295,9 @@ private:
                 if (!matches_[index_of(each.instrument)])
                     unmatched.emplace(each.quantity, each.instrument);
             }
-            for (const auto& [own, padding, lots] : firm_.books[raw(*known)].positions) {
-                if (!is_free(own)) continue;
+            const AccountDetail& book = firm_.books[raw(*known)];
+            for (const auto& [own, padding, lots] : book.positions) {
+                if (!is_free(own) || (book.row.is_dvp != 0 && !unmatched.contains(lots))) continue;
                 ++holders[own];
                 for (auto [each, end] = unmatched.equal_range(lots); each != end; ++each) {
                     if (fits(each->second, own)) ++votes[{each->second, own}];

@@ -39,6 +39,7 @@ Market::Market(const Reference& reference, const ShardView& view)
         if (heard[index] == openings[index]) believed[index] = closes[index];
     }
     for (const AwaitedPrice& each : view.awaited) {
+        awaited.insert(each.underlying);
         const Price close = closes.at(index_of(each.underlying));
         believed[index_of(each.underlying)] = close;
         if (each.is_met_by(close) || close <= Price{}) continue;
@@ -59,6 +60,17 @@ Market Market::without_jumps() && {
 double Market::value_of_lot(InstrumentId id, const Contract& contract) const {
     return lot_value(model::at_tick(contract, heard[index_of(id)]),
                      believed[index_of(contract.underlying)]);
+}
+
+void Firm::take(const Recent& recent) {
+    split_tonight = recent.split_tonight;
+    renamed = {recent.renamed.begin(), recent.renamed.end()};
+    night_days = recent.night_days;
+    had_undated_load = recent.had_undated_load;
+    traded_since = recent.traded_since;
+    resumes = std::ranges::any_of(recent.unfinished, [&](const Unfinished& each) {
+        return each.is_load() && each.files == files && each.is_undisturbed != 0;
+    });
 }
 
 void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, const Contract& before,
@@ -155,10 +167,10 @@ void age_by_own_days(Plan& plan, const Reference& reference) {
 }
 
 void mark_split_settlements(Revision& revision, const Reference& reference,
-                            const std::set<std::string>& split_tonight) {
+                            const std::vector<std::string>& split_tonight) {
     for (UnderlyingPrice& each : revision.settlements) {
         if (reference.is_listed(each.underlying) &&
-            split_tonight.contains(reference.instrument(each.underlying).symbol)) {
+            std::ranges::count(split_tonight, reference.symbol(each.underlying)) != 0) {
             each.padding = Revision::has_split;
         }
     }

@@ -35,12 +35,6 @@ struct Plan {
     std::map<InstrumentId, std::uint32_t> own_days;
 };
 
-// Digests of what a load was given.
-struct LoadedFiles {
-    Money whole;
-    std::uint32_t positions = 0;
-};
-
 // The underlyings' prices, by index.
 struct Market {
     // From an answer with_market.
@@ -64,6 +58,7 @@ struct Market {
     // Those whose close no leader saw. `closes` has an older price, or the feed's first since.
     std::set<InstrumentId> unseen_closes;
     std::set<InstrumentId> outlived;  // Those that have traded away from their superseded prices.
+    std::set<InstrumentId> awaited;   // The feed may still quote them in other shares.
     std::vector<UnderlyingPrice> before_jumps;
     bool is_fresh = false;
     bool has_closes = false;  // They are of the day that is now closed.
@@ -74,7 +69,7 @@ struct Firm {
     const Reference& reference;
     std::span<const AccountDetail> books;  // By account.
     const Market& market;
-    std::set<std::string> split_tonight;  // Symbols.
+    std::vector<std::string> split_tonight;  // Symbols.
     std::set<std::string> killed_desks;
     bool has_own_feed = true;
     bool day_is_dated = false;                   // No day has been opened since the last load.
@@ -87,6 +82,10 @@ struct Firm {
     std::set<AccountId> ruled_accounts;  // They are killed, or have controls of their own.
     std::set<InstrumentId> ruled;        // They are restricted, or have controls of their own.
     std::set<InstrumentId> barred;       // An operator has restricted every order in them.
+    bool resumes = false;  // The books have the first parts of a load of these very files.
+
+    // Call it once `files` is set.
+    void take(const Recent& recent);
 };
 
 // Adds the line that tells how a contract changes, and the change itself, if there is any.
@@ -107,7 +106,7 @@ void age_by_own_days(Plan& plan, const Reference& reference);
 
 // On the night of a split, an option is exercised by a cent of the old shares.
 void mark_split_settlements(Revision& revision, const Reference& reference,
-                            const std::set<std::string>& split_tonight);
+                            const std::vector<std::string>& split_tonight);
 
 // A source repeats its last close until there is a trade, for however many days. So a stated price
 // goes on replacing that until it is outlived.

@@ -32,10 +32,10 @@ Result<> check_price(const std::string& symbol, const Contract& contract, Price 
 }
 
 // For a cluster's first date. An import's that is far from it was a slip, or this one is.
-std::map<InstrumentId, std::uint32_t> days_of_imports(const Session& session,
+std::map<InstrumentId, std::uint32_t> days_of_imports(const Recent& recent,
                                                       const Reference& reference, Date date) {
     std::map<InstrumentId, std::uint32_t> all;
-    for (const DatedImport& each : recent_changes(session.shared_actions(), reference).imports) {
+    for (const DatedImport& each : recent.imports) {
         const std::int32_t days = date - each.counted_to;
         if (std::abs(days) > days_between_max) continue;
         const std::vector<InstrumentId> ids = reference.ids_beyond(each.after);
@@ -54,10 +54,11 @@ std::map<InstrumentId, std::uint32_t> days_of_imports(const Session& session,
 }  // namespace
 
 Result<Plan> Planner::begin() {
-    const auto reply = session_.look({.brief = 1}, timeout_);
+    const auto reply = session_.look({.brief = 1, .with_recent = 1}, timeout_);
     if (!reply) return tl::unexpected(reply.error());
     reference_ = session_.reference();
     day_closed_ = reply->message.day_closed != 0;
+    recent_ = reply->message.recent;
     halts_ = reply->message.halts;
     day_is_dated_ = reply->message.day_is_dated != 0;
     // The view lists a symbol once for an operator's restriction, and once for a wait.
@@ -126,7 +127,7 @@ Result<> Planner::begin_day(Plan& plan, std::optional<Date> date) {
     if (today == Date::unknown) {
         revision.date = date.value_or(Date::unknown);
         revision.days = day_is_dated_ ? 0 : 1;
-        if (date) plan.own_days = days_of_imports(session_, *reference_, *date);
+        if (date) plan.own_days = days_of_imports(recent_, *reference_, *date);
         return {};
     }
     revision.date = date.value_or(next_weekday(today));
@@ -154,8 +155,7 @@ Result<> Planner::begin_loaded_day(Plan& plan, Date date) {
     plan.revision.starts_day = 1;
     plan.revision.date = date;
     // A date that was right when it was given is no slip: the cluster has been idle since.
-    const auto dated = recent_changes(session_.shared_actions(), *reference_).dated_wall_ns;
-    if (date - today > 0 && dated && is_close(today, date_at(*dated))) {
+    if (date - today > 0 && is_close(today, date_at(recent_.dated_wall_ns))) {
         plan.revision.days = static_cast<std::uint32_t>(date - today);
         plan.objections.push_back(
             fmt::format("the business date would go from {} to {}, and all would age by {} days",
@@ -219,8 +219,7 @@ Result<Plan> Planner::next_day(std::optional<Date> date) {
         .and_then([&] { return market(day_is_dated_ ? nullptr : &Market::has_closes); })
         .and_then([&](const Market& prices) {
             expire(*plan, *reference_, *after, prices.closes);
-            const Recent recent = recent_changes(session_.shared_actions(), *reference_);
-            mark_split_settlements(plan->revision, *reference_, recent.split_tonight);
+            mark_split_settlements(plan->revision, *reference_, recent_.split_tonight);
             return check_settlements(*plan, *reference_, prices).and_then([&] {
                 return check_holders_closes(*plan, *after, prices);
             });
@@ -246,9 +245,7 @@ Result<> Planner::check_holders_closes(Plan& plan, const Reference& after, const
 }
 
 Result<> Planner::check_unnamed_day(Date next) const {
-    return operate::check_unnamed_day(reference_->date(), next,
-                                      recent_changes(session_.shared_actions(), *reference_),
-                                      runtime::wall_ns());
+    return operate::check_unnamed_day(reference_->date(), next, recent_, runtime::wall_ns());
 }
 
 // The feed hears of a load within a poll. One that is off hears of it before its first price.
@@ -272,10 +269,7 @@ Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> d
                       Duration timeout, Rest rest) {
     Planner planner(session, timeout, rest);
     if (auto begun = planner.begin(); !begun) return tl::unexpected(begun.error());
-    if (auto whole =
-            check_load_is_whole(recent_changes(session.shared_actions(), *planner.reference_));
-        !whole)
-        return whole;
+    if (auto whole = check_load_is_whole(planner.recent_); !whole) return whole;
     if (planner.day_is_dated_) planner.wait_for_superseded_prices();
     const bool is_today = !date || *date == planner.reference_->date();
     if (!date && planner.day_closed_) {
@@ -299,7 +293,9 @@ Result<Plan> Planner::risk_terms(const config::Path& file) {
     const auto prices = plan.and_then([&](const Plan&) { return market(); });
     if (!prices) return tl::unexpected(prices.error());
     enum { symbol, scan_range, volatility };
-    csv::Reader reader(file, {{"symbol"}, {"scan_range", false}, {"volatility", false}});
+    csv::Reader reader(file, {{"symbol", true, csv::Holds::key},
+                              {"scan_range", false, csv::Holds::number},
+                              {"volatility", false, csv::Holds::number}});
     std::map<InstrumentId, Contract> changed;
     std::set<InstrumentId> has_range;
     while (reader.next()) {

@@ -50,6 +50,9 @@ public:
     // plan retires, splits or reprices, and those whose last day it passes.
     Result<> end_outdated_orders(const Command& command, std::set<InstrumentId> repriced = {});
 
+    // As the last plan found it.
+    [[nodiscard]] const Recent& recent() const { return recent_; }
+
 private:
     Result<Plan> begin();
     Result<> begin_day(Plan& plan, std::optional<Date> date);
@@ -86,12 +89,16 @@ private:
     std::set<InstrumentId> restricted_;  // By an operator,
     std::set<InstrumentId> closable_;    // and those of them that may still be closed.
     std::set<InstrumentId> outlived_;    // See Market.
+    Recent recent_;
     bool day_closed_ = false;
     bool day_is_dated_ = false;
     bool has_no_order_on_its_way_ = false;
 
     friend Result<> add_next_day(Session&, Command&, std::optional<Date>, Duration, Rest);
 };
+
+// For a snapshot. A later load would take an option on its last day to have had no time value.
+std::map<std::string, Price> marks_of_last_day(const Reference& snapshot);
 
 // Gives an open_day its revision, unless the day is open or a load has dated it.
 Result<> add_next_day(Session& session, Command& open_day, std::optional<Date> date,

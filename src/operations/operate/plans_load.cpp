@@ -5,7 +5,6 @@
 #include "operate/credit.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
-#include "operate/recent.h"
 #include "operate/request.h"
 #include "operate/statement.h"
 #include "operate/terms_file.h"
@@ -78,20 +77,17 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
         });
     const auto ours = prices.and_then([&](const Market&) { return books(); });
     if (!ours) return tl::unexpected(ours.error());
-    Recent recent = recent_changes(session_.shared_actions(), *reference_);
-    Firm firm{*reference_, *ours, *prices, std::move(recent.split_tonight)};
-    firm.night_days = recent.night_days;
-    firm.had_undated_load = recent.had_undated_load;
-    firm.traded_since = std::move(recent.traded_since);
+    Firm firm{*reference_, *ours, *prices};
     if (const auto digests = config::digest_reference(folder))
         firm.files = digest_of(digests->of_all);
-    firm.renamed = std::move(recent.renamed);
+    firm.take(recent_);
+    firm.resumes = firm.resumes && date == reference_->date();
     firm.has_own_feed = session_.file().feeds == 0;
     firm.day_is_dated = day_is_dated_;
     if (auto known = add_rules(firm); !known) return tl::unexpected(known.error());
     return plan_load(*plan, firm, *statement)
         .and_then(
-            [&] { return find_places(session_, plan->revision, *ours, statement->firm, timeout_); })
+            [&] { return find_places(session_, plan->revision, *ours, statement->firm, recent_); })
         .map([&] {
             for (const Reassignment& each : plan->revision.reassignments) {
                 std::erase(plan->differences, left_out_line(each.former_name));
@@ -140,13 +136,13 @@ Result<Revision> Planner::replace_closed(Revision import) {
     const auto ours = plan.and_then([&](const Plan&) { return books(); });
     if (!ours) return tl::unexpected(ours.error());
     import.commands_seen = plan->revision.commands_seen;
-    return find_places(session_, import, *ours, {}, timeout_).map([&] {
-        return std::move(import);
-    });
+    return find_places(session_, import, *ours, {}, recent_).map([&] { return std::move(import); });
 }
 
 Result<Reference> Planner::snapshot() {
-    const auto prices = begin().and_then([&](const Plan&) { return market(&Market::is_fresh); });
+    const auto prices = begin()
+                            .and_then([&](const Plan&) { return market(&Market::is_fresh); })
+                            .map([](Market found) { return std::move(found).without_jumps(); });
     const auto ours = prices.and_then([&](const auto&) { return books(); });
     if (!ours) return tl::unexpected(ours.error());
     if (session_.reference() != reference_) {
@@ -183,6 +179,20 @@ Result<Reference> Planner::snapshot() {
         if (auto added = stated.add(account); !added) return tl::unexpected(added.error());
     }
     return stated;
+}
+
+std::map<std::string, Price> marks_of_last_day(const Reference& snapshot) {
+    std::map<std::string, Price> marks;
+    for (const Account& account : snapshot.accounts()) {
+        for (const Position& each : account.positions) {
+            const Contract& contract = snapshot.contract(each.instrument);
+            if (!contract.is_option() || contract.retired != 0 || contract.expiry_days != 0)
+                continue;
+            marks.emplace(snapshot.symbol(each.instrument),
+                          price_near(model::value_of(contract, contract.opening_price)));
+        }
+    }
+    return marks;
 }
 
 }  // namespace headroom::operate

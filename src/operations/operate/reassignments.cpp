@@ -7,16 +7,6 @@
 namespace headroom::operate {
 namespace {
 
-// A day's close gives the last reports about an account a night to arrive.
-std::set<std::string> closed_since_last_close(const Session& session) {
-    std::set<std::string> names;
-    for (const Command* each : session.shared_actions()) {
-        if (each->kind == CommandKind::close_day) names.clear();
-        if (const auto name = account_closed_by(*each)) names.insert(*name);
-    }
-    return names;
-}
-
 bool has_ended(const AccountDetail& book) {
     constexpr Money rounding{5'000};
     const AccountRow& row = book.row;
@@ -31,16 +21,17 @@ std::size_t unused_places(const Session& session) {
     return places - std::min(places, session.reference()->accounts().size());
 }
 
-Result<> find_places(Session& session, Revision& revision, std::span<const AccountDetail> books,
-                     const Reference& stated, Duration timeout) {
+Result<> find_places(const Session& session, Revision& revision,
+                     std::span<const AccountDetail> books, const Reference& stated,
+                     const Recent& recent) {
     const std::size_t unused = unused_places(session);
     if (revision.accounts.size() <= unused) return {};
-    if (auto known = session.refresh_every_shard(timeout); !known) return known;
     const Reference& reference = *session.reference();
     const auto after = revise(reference, revision);
     if (!after) return tl::unexpected(after.error());
 
-    const std::set<std::string> too_recent = closed_since_last_close(session);
+    // A day's close gives the last reports about an account a night to arrive.
+    const std::set too_recent(recent.closed_accounts.begin(), recent.closed_accounts.end());
     std::vector<Reassignment> open;
     for (const AccountDetail& book : books) {
         const std::string name(reference.account_name(book.row.account));

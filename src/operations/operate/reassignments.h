@@ -13,8 +13,9 @@ std::size_t unused_places(const Session& session);
 
 // Turns the revision's new accounts beyond those into reassignments. `books` are by place, and were
 // read after `revision.commands_seen`. No account that is in `stated` leaves.
-Result<> find_places(Session& session, Revision& revision, std::span<const AccountDetail> books,
-                     const Reference& stated, Duration timeout);
+Result<> find_places(const Session& session, Revision& revision,
+                     std::span<const AccountDetail> books, const Reference& stated,
+                     const Recent& recent);
 
 std::string describe(const Reassignment& reassignment);
 

@@ -36,6 +36,8 @@ public:
           in_force_(for_old_books_) {
         std::ranges::copy(believed_, in_force_.begin());
         for (std::uint32_t account = 0; account < firm.books.size(); ++account) {
+            // Its trades are settled overnight, so neither its shares nor its cash show anything.
+            if (firm.books[account].row.is_dvp != 0) continue;
             const bool is_stated = !is_left_out(account);
             std::map<InstrumentId, double> next;
             for (const Position& each : loaded.books[account].positions) {
@@ -108,6 +110,23 @@ public:
             if (plan_.objections.size() == objections) check_old_shares(account);
         }
         return stop_left_out_options();
+    }
+
+    // The first part had all that follows from prices, and has left the books between two states.
+    void resume() && {
+        for (std::uint32_t account = 0; account < firm_.books.size(); ++account) {
+            const auto equity_of = [&](const AccountDetail& book) {
+                const auto value = [&](InstrumentId id) {
+                    const Contract& contract = loaded_.reference.contract(id);
+                    if (firm_.market.awaited.contains(contract.underlying)) return 0.0;
+                    return lot_value(contract, loaded_.prices[index_of(contract.underlying)]);
+                };
+                return worth_of(book.row.cash, book.positions, value).equity;
+            };
+            const double change =
+                equity_of(loaded_.books[account]) - equity_of(firm_.books[account]);
+            check_transfers(account, change, change);
+        }
     }
 
 private:
@@ -334,7 +353,7 @@ private:
 
     // A small split is no different from a day's move, but tonight's has only just set the price.
     void check_tonights_split(InstrumentId id, bool has_split) {
-        if (!firm_.split_tonight.contains(firm_.reference.instrument(id).symbol)) return;
+        if (std::ranges::count(firm_.split_tonight, firm_.reference.symbol(id)) == 0) return;
         const double moved = stated(id) / to_double(firm_.reference.contract(id).opening_price);
         const bool is_in_step =
             std::abs(moved * usual_ratio(id, holders_[id]) - 1) < std::abs(moved - 1) / 2;
@@ -443,7 +462,9 @@ private:
 }  // namespace
 
 Result<> reprice(Plan& plan, const Firm& firm, const Loaded& loaded) {
-    return Repricing(plan, firm, loaded).plan();
+    if (!firm.resumes) return Repricing(plan, firm, loaded).plan();
+    Repricing(plan, firm, loaded).resume();
+    return {};
 }
 
 }  // namespace headroom::operate

@@ -11,7 +11,6 @@
 #include "operate/locates.h"
 #include "operate/plans.h"
 #include "operate/reassignments.h"
-#include "operate/recent.h"
 #include "operate/terms_request.h"
 #include "operate/words.h"
 #include "protocol/client_terms.h"
@@ -43,7 +42,9 @@ std::uint64_t read_id(Fields& fields) {
 // The field that names the account, if the request is for that one's shard alone.
 std::optional<std::string> account_field(const Request& request) {
     const std::string& action = request.action;
-    if (action == "deposit" || action == "withdraw" || action == "cap") return "account";
+    if (action == "deposit" || action == "withdraw" || action == "cap" ||
+        (is_about_terms(request) && request.fields.contains("account")))
+        return "account";
     if (Fields(request.fields).take_if("scope", "account")) return "target";
     return std::nullopt;
 }
@@ -234,8 +235,7 @@ std::string wider_stop(Session& session, const Command& undo, std::uint32_t shar
 
 std::string wider_stop(Session& session, const Command& undo) {
     if (names_one_account(undo)) {
-        if (!session.reference()->is_current(AccountId{undo.target}))
-            std::ignore = session.refresh(1s);
+        std::ignore = session.refresh(1s);  // For its present desk.
         return wider_stop(session, undo,
                           session.file().settings.topology.shard_of(account_in(undo)));
     }
@@ -281,20 +281,35 @@ Result<bool> is_wholly_restricted(Session& session, InstrumentId id, Duration ti
     });
 }
 
-Result<bool> hurries_the_calendar(Session& session, const Request& request, const Command& open_day,
-                                  Duration timeout) {
-    return session.look({.brief = 1}, timeout).map([&](const auto& reply) {
+// Opening a date again would start its limits again.
+Result<bool> bends_the_calendar(Session& session, const Request& request, const Command& open_day,
+                                Duration timeout) {
+    return session.look({.brief = 1, .with_recent = 1}, timeout).map([&](const auto& reply) {
+        const ShardView& view = reply.message;
         const Date today = session.reference()->date();
         const std::optional<Date> date = date_in(request);
         if (date && today != Date::unknown && *date - today > long_weekend_days) return true;
-        const bool moves_on =
-            date ? *date != today
-                 : reply.message.day_closed != 0 && reply.message.day_is_dated == 0;
-        return moves_on && std::ranges::any_of(session.shared_actions(), [&](const Command* each) {
-                   return each->kind == CommandKind::open_day && each->id != open_day.id &&
-                          Duration{open_day.wall_ns - each->wall_ns} < day_length_min;
-               });
+        const bool needs_date = view.day_closed != 0 && view.day_is_dated == 0;
+        if (date == today) return needs_date;
+        return (date || needs_date) &&
+               Duration{open_day.wall_ns - view.recent.opened_wall_ns} < day_length_min;
     });
+}
+
+// Its names may have changed hands, its time may have passed, or it may rest on other controls.
+Result<> check_is_as_proposed(Session& session, const Command& proposed, Command& command,
+                              Duration timeout) {
+    const auto meaning_of = [](const Command& each) {
+        return std::tuple(each.target, each.until, each.body, describe(each.controls));
+    };
+    if (meaning_of(command) == meaning_of(proposed)) return {};
+    return session.has_taken(proposed.id, timeout, session.deciding_shard(proposed))
+        .and_then([&](bool is_repeat) -> Result<> {
+            if (!is_repeat)
+                return failure("it would no longer do what was shown; propose it again");
+            command = proposed;
+            return {};
+        });
 }
 
 // A repeat gets no revision, so that it cancels no order.
@@ -345,9 +360,14 @@ void check_cancels(Session& session, const Command& command, Receipt& receipt) {
 Result<Receipt> give(Session& session, const Request& request, Command command, Duration timeout) {
     std::uint64_t seen =
         command.kind == CommandKind::set_controls ? session.commands_seen(0) : UINT64_MAX;
+    if (request.proposed) {
+        const auto same = check_is_as_proposed(session, *request.proposed, command, timeout);
+        if (!same) return tl::unexpected(same.error());
+    }
     if (!request.seconded && session.file().second_operator) {
         if (command.kind == CommandKind::cap_limit || allows_closing(command) ||
-            sets_terms(command)) {
+            sets_terms(command) || command.kind == CommandKind::open_day ||
+            command.kind == CommandKind::limit_executions) {
             const auto reply =
                 session.look({.shard = session.deciding_shard(command), .brief = 1}, timeout);
             if (!reply) return tl::unexpected(reply.error());
@@ -367,22 +387,20 @@ Result<Receipt> give(Session& session, const Request& request, Command command, 
         if (!finished) return tl::unexpected(finished.error());
     }
     if (auto known = check_gateway(session, command); !known) return tl::unexpected(known.error());
-    Receipt receipt = session.submit({.command = command, .commands_seen = seen}, timeout,
-                                     request.fields.contains("id"));
-    // The id may be that of a namesake who has left.
-    if (receipt.state == CommandState::rejected && names_one_account(command) &&
-        !sets_terms(command)) {
-        const auto holder = session.find_account(account_named_in(request), timeout);
-        if (holder && raw(*holder) != command.target) {
-            command.target = raw(*holder);
-            return give(session, request, std::move(command), timeout);
-        }
-    }
+    CommandRequest asked{.command = command, .commands_seen = seen};
+    // A kill must not wait until its shard has heard of a new name.
+    if (names_one_account(command) && command.kind != CommandKind::kill)
+        asked.account = account_named_in(request);
+    Receipt receipt = session.submit(asked, timeout, request.fields.contains("id"));
+    if (receipt.is_overtaken && !asked.account.empty()) session.repair();
     check_cancels(session, command, receipt);
     const bool undoes =
         command.kind == CommandKind::revive || command.kind == CommandKind::open_day;
     if (undoes && receipt.state == CommandState::in_force)
         receipt.still_stopped_by = wider_stop(session, command);
+    if (request.action == "close-only" && Fields(request.fields).flag("lift") &&
+        receipt.state == CommandState::in_force)
+        receipt.still_stopped_by = closing_terms_of(session, account_in(command));
     return receipt;
 }
 
@@ -447,12 +465,9 @@ Result<Command> command_of(Session& session, const Request& request, Duration ti
     }
     auto command = parse(request, session, timeout);
     if (command && names_one_account(*command) && !sets_terms(*command)) {
-        const std::string name = account_named_in(request);
-        const Reference& reference = *session.reference();
-        const auto known = reference.find_account(name);
-        const auto id = known ? reference.full_id_at(*known) : session.find_account(name, timeout);
+        const auto id = session.find_account(account_named_in(request), timeout);
         // A proposal is described by the account's name.
-        if (id && !known && session.file().second_operator && command->kind != CommandKind::kill)
+        if (id && session.file().second_operator && command->kind != CommandKind::kill)
             std::ignore = session.refresh(1s);
         return id.map([&](AccountId found) {
             command->target = raw(found);
@@ -468,8 +483,12 @@ Result<bool> needs_second_operator(Session& session, const Request& request, con
     if (command.kind == CommandKind::set_controls)
         return loosens(session.controls(), command.controls);
     if (sets_terms(command)) return may_loosen_terms(session, command, timeout);
+    if (command.kind == CommandKind::cap_limit) {
+        auto is_above_timed = may_loosen_timed_cap(session, command, timeout);
+        if (!is_above_timed || *is_above_timed) return is_above_timed;
+    }
     if (command.kind == CommandKind::open_day) {
-        return hurries_the_calendar(session, request, command, timeout);
+        return bends_the_calendar(session, request, command, timeout);
     }
     if (command.kind == CommandKind::limit_executions) {
         return session.look({.brief = 1}, timeout).map([&](const auto& reply) {

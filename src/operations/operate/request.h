@@ -18,6 +18,8 @@ struct Request {
     std::map<std::string, config::Path> paths;
     // For a change that is seconded: the lines that both operators saw.
     std::shared_ptr<const std::vector<std::string>> lines_seen;
+    // For any other request that is seconded: what its words came to when it was proposed.
+    std::shared_ptr<const Command> proposed;
 };
 
 inline constexpr std::string_view unseconded_refusal =

@@ -301,32 +301,41 @@ std::optional<CommandReply> Session::try_to_send(const CommandRequest& request) 
     return attempt(request.shard, [&](Duration timeout) { return send(request, timeout); });
 }
 
-// Only shard 0 is sure to have every import.
+std::optional<AccountView> Session::ask_name(const AccountQuery& query, Duration timeout) {
+    auto reply = client_.ask<AccountView>(
+        file_.nodes(Role::ledger), query, timeout,
+        [&](const AccountView& view) { return view.shard == query.shard; });
+    cut_off_ = !reply;
+    return reply ? std::optional(std::move(reply->message)) : std::nullopt;
+}
+
+// Only shard 0 is sure to have every import and every new name.
 Result<AccountId> Session::find_account(const std::string& name, Duration timeout) {
-    const Instant deadline = runtime::now() + timeout;
-    for (std::uint32_t shard = 0; shard != 0 || runtime::now() < deadline;
-         shard = (shard + 1) % shards()) {
-        const auto reply = attempt(shard, [&](Duration patience) {
-            return client_.ask<AccountView>(
-                file_.nodes(Role::ledger), AccountQuery{.shard = shard, .name = name}, patience,
-                [&](const AccountView& view) { return view.shard == shard; });
-        });
-        cut_off_ = !reply;
-        if (reply && !reply->message.named.empty()) return reply->message.named.front();
-        if (reply && shard == 0) return failure("there is no account '{}'", name);
+    for (const Instant deadline = runtime::now() + timeout; runtime::now() < deadline;) {
+        AccountView latest;
+        for (std::uint32_t shard = 0; shard < shards(); ++shard) {
+            const auto view = attempt(shard, [&](Duration patience) {
+                return ask_name({.shard = shard, .name = name}, patience);
+            });
+            if (!view) continue;
+            if (shard == 0 && view->named.empty()) return failure("there is no account '{}'", name);
+            if (shard == 0) return view->named.front();
+            if (std::pair(view->edition, view->named.size()) >
+                std::pair(latest.edition, latest.named.size()))
+                latest = *view;
+        }
+        cut_off_ = latest.named.empty();
+        if (!cut_off_) return latest.named.front();
     }
     cut_off_ = true;
     return failure("shard 0 has no leader, and no other knows an account '{}'", name);
 }
 
 Result<InstrumentId> Session::find_instrument(const std::string& symbol, Duration timeout) {
-    const auto reply =
-        client_.ask<AccountView>(file_.replicas(0), AccountQuery{.symbol = symbol}, timeout,
-                                 [](const AccountView& view) { return view.shard == 0; });
-    cut_off_ = !reply;
-    if (!reply) return failure("shard 0 has no leader; is the cluster up?");
-    if (reply->message.symbol_named.empty()) return failure("there is no symbol '{}'", symbol);
-    return reply->message.symbol_named.front();
+    const auto view = ask_name({.symbol = symbol}, timeout);
+    if (!view) return failure("shard 0 has no leader; is the cluster up?");
+    if (view->symbol_named.empty()) return failure("there is no symbol '{}'", symbol);
+    return view->symbol_named.front();
 }
 
 Result<bool> Session::try_out(Command command, Duration timeout) {

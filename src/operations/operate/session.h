@@ -28,7 +28,7 @@ struct Receipt {
     std::uint64_t id = 0;
     // Empty if the deciding shard never answered: the command may or may not have been saved.
     std::optional<CommandState> state;
-    std::string error;                          // Why it was rejected.
+    std::string error;                          // Why it was rejected, or how far it got.
     std::vector<std::uint32_t> shards_waiting;  // Where a saved command is not yet in force.
     std::set<std::uint32_t> shards_stopped;     // Where a stopgap is in force.
     Duration elapsed{};  // Whoever shows it makes it the whole time since the operator asked.
@@ -69,7 +69,7 @@ public:
     Result<> learn_every_name();
     Result<std::vector<AccountDetail>> details(std::uint32_t shard, std::vector<AccountId> accounts,
                                                Duration timeout);
-    // Its full id, from whichever shard answers.
+    // Its full id, from shard 0, or else from the shard with the latest names that answers.
     Result<AccountId> find_account(const std::string& name, Duration timeout);
     // From shard 0.
     Result<InstrumentId> find_instrument(const std::string& symbol, Duration timeout);
@@ -120,6 +120,7 @@ private:
     Session(const config::ClusterFile& file, runtime::Client client,
             std::shared_ptr<const Reference> founding);
     Result<runtime::Reply<ShardView>> ask(ShardQuery query, Duration timeout);
+    std::optional<AccountView> ask_name(const AccountQuery& query, Duration timeout);
     Result<> learn(ShardView& view);
     Result<> learn_ids(std::uint32_t shard, std::uint64_t id, Duration timeout);
     Result<> fill_gaps(std::uint32_t shard);

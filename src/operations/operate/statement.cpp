@@ -149,7 +149,7 @@ public:
         check_new_accounts(plan_, firm_, statement_);
         check_day_is_new();
         check_files_are_new();
-        check_positions_are_whole(*after);
+        if (!firm_.resumes) check_positions_are_whole(*after);
         std::vector<Price> prices = after->opening_prices();
         std::ranges::copy(firm_.market.believed, prices.begin());
         std::vector<Price> closes = prices;
@@ -249,7 +249,9 @@ private:
         std::size_t flattened = 0;
         for (const Account& account : stated_.accounts()) {
             const auto id = ours_.find_account(account.name);
-            if (!id || std::ranges::none_of(firm_.books[raw(*id)].positions, is_live)) continue;
+            if (!id || firm_.books[raw(*id)].row.is_dvp != 0 ||
+                std::ranges::none_of(firm_.books[raw(*id)].positions, is_live))
+                continue;
             ++holders;
             flattened += account.positions.empty() ? 1 : 0;
         }
@@ -489,11 +491,30 @@ private:
         return {};
     }
 
+    // What a lot counts for in the files' equities, which are of their own business date.
+    [[nodiscard]] double stated_value(InstrumentId id, const Contract& ours, Price price) const {
+        Contract when_cut = ours;
+        const auto days = statement_.days_when_cut.find(stated_.instrument(id).symbol);
+        if (ours.is_option() && days != statement_.days_when_cut.end()) {
+            when_cut.volatility = stated_.contract(id).volatility;
+            when_cut.expiry_days = days->second;
+            when_cut.retired = 0;
+        }
+        const auto mark = mark_of(id);
+        // At the close of its last day, an option has no time left.
+        if (!mark) return lot_value(when_cut.expiry_days > 0 ? when_cut : ours, price);
+        // A snapshot's mark is the model's value, rounded.
+        const double modelled = lot_value(when_cut, price);
+        return price_near(modelled / ours.multiplier) == *mark && when_cut.expiry_days == 0
+                   ? modelled
+                   : ours.multiplier * to_double(*mark);
+    }
+
     // Gives the account its positions by our ids. Its cash is its equity less the clearer's marks.
     Money translate(Account& account, const Reference& after) const {
         double beyond_model = 0;
         for (Position& each : account.positions) {
-            const auto mark = mark_of(each.instrument);
+            const InstrumentId id = each.instrument;
             const Contract& stated = stated_.contract(each.instrument);
             each.instrument = ids_[index_of(each.instrument)].value_or(InstrumentId{});
             const Contract& contract = after.contract(each.instrument);
@@ -504,8 +525,7 @@ private:
                                     : market.at_close()[index_of(contract.underlying)];
             const double modelled =
                 contract.multiplier * model::value_of(contract, contract.opening_price);
-            const double value =
-                mark ? contract.multiplier * to_double(*mark) : lot_value(contract, price);
+            const double value = stated_value(id, contract, price);
             beyond_model += static_cast<double>(each.quantity) * (value - modelled);
         }
         account.equity = account.equity - money_below(beyond_model);
@@ -636,6 +656,11 @@ std::string left_out_line(const std::string& account) {
 }
 
 Result<> plan_load(Plan& plan, const Firm& firm, csv::Statement statement) {
+    if (firm.resumes) {
+        // Its first part has given the new names, and an old one may be another's by now.
+        for (auto& [symbol, former] : statement.former_symbols) former = symbol;
+        for (auto& [name, former] : statement.former_accounts) former = name;
+    }
     const auto names = take_former_accounts(firm, statement);
     if (!names) return tl::unexpected(names.error());
     if (firm.reference.date() != Date::unknown) {

@@ -2,6 +2,7 @@
 
 #include "operate/terms_file.h"
 #include "operate/terms_words.h"
+#include "operate/words.h"
 
 namespace headroom::operate {
 namespace {
@@ -91,6 +92,19 @@ void read_close_only(Fields& fields, Session& session, Command& command, Duratio
     command.body = wire::encode(both);
 }
 
+// Rows are in force from the last one back, so it replaces those up to one that outlasts it.
+bool may_loosen(const TermsRow& change, const std::vector<TermsRow>& rows) {
+    for (std::size_t each = 0; each < term_count; ++each) {
+        const std::int64_t next = change.values.all[each];
+        for (auto row = rows.rbegin(); row != rows.rend(); ++row) {
+            if (row->values.all[each] < 0) continue;
+            if (next == term::unset || next > row->values.all[each]) return true;
+            if (lasts_as_long(row->key.until, change.key.until)) break;
+        }
+    }
+    return false;
+}
+
 }  // namespace
 
 bool is_about_terms(const Request& request) {
@@ -132,17 +146,29 @@ Result<bool> may_loosen_terms(Session& session, const Command& command, Duration
     const TermsList list = terms_in(command).value_or(TermsChange{}).list;
     if (list.rows.size() != 1 || list.rows[0].key.layer == Layer::file) return true;
     const TermsRow& change = list.rows[0];
-    const auto loosens = [&](const TermsRow& before) {
-        for (std::size_t each = 0; each < term_count; ++each) {
-            const std::int64_t next = change.values.all[each];
-            if (before.values.all[each] >= 0 &&
-                (next == term::unset || next > before.values.all[each]))
-                return true;
-        }
-        return false;
-    };
     return fetch_rows(session, change.key, list.desks.empty() ? "" : list.desks[0], timeout)
-        .map([&](const auto& rows) { return std::ranges::any_of(rows, loosens); });
+        .map([&](const auto& rows) { return may_loosen(change, rows); });
+}
+
+Result<bool> may_loosen_timed_cap(Session& session, const Command& cap, Duration timeout) {
+    TermsRow change{{.scope = Scope::account,
+                     .layer = Layer::by_hand,
+                     .owner = cap.target,
+                     .until = cap.until}};
+    change.values[Term::cap] = cap.amount.micros;
+    return fetch_rows(session, change.key, {}, timeout).map([&](const auto& rows) {
+        return may_loosen(change, rows);
+    });
+}
+
+std::string closing_terms_of(Session& session, AccountId id) {
+    const auto details = session.details(session.file().settings.topology.shard_of(id), {id}, 1s);
+    const auto terms =
+        details ? wire::decode<AccountTermsView>(details->front().terms) : std::nullopt;
+    if (!terms || terms->general[Term::trading] > term::close_only) return {};
+    return fmt::format("the {}'s terms, in which trading is {}",
+                       scope_names.at(raw(terms->general.set_by[raw(Term::trading)])),
+                       value_text(Term::trading, terms->general[Term::trading]));
 }
 
 }  // namespace headroom::operate

@@ -13,5 +13,9 @@ void read_terms(const std::string& action, Fields& fields, Session& session, Com
                 Duration timeout);
 // Whether such a command may let any order pass that was blocked.
 Result<bool> may_loosen_terms(Session& session, const Command& command, Duration timeout);
+// Whether it is above a cap that would hold before it ends. False if the account's is not timed.
+Result<bool> may_loosen_timed_cap(Session& session, const Command& cap, Duration timeout);
+// What keeps the account from opening positions. Empty if nothing, or if its shard does not say.
+std::string closing_terms_of(Session& session, AccountId id);
 
 }  // namespace headroom::operate

@@ -114,12 +114,12 @@ Result<model::Outcome> outcome_of(Session& session, AccountId account,
                                model::names_of(*session.reference(), account, portfolio), timeout);
 }
 
-Figures figures_of(const model::Outcome& outcome, ledger::Outlook& outlook, Money cap) {
+Figures figures_of(const model::Outcome& outcome, ledger::Outlook& outlook, AccountRow row) {
+    row.equity = outcome.equity;
     const ledger::Left room = outlook.room_after(outcome);
     const double bound = 2 * to_double(money_max);
     return {outcome.equity, ledger::margin_of(outcome),
-            money_below(std::clamp(room.min, -bound, bound)),
-            usage_of(to_double(std::min(outcome.equity, cap)), room.max)};
+            money_below(std::clamp(room.min, -bound, bound)), usage_of(backing_of(row), room.max)};
 }
 
 }  // namespace
@@ -153,7 +153,7 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
     std::vector<Price> ticks = prices.ticks(reference);
     std::optional<ledger::Outlook> outlook(std::in_place, reference, model, ticks, held->room,
                                            held->gateways);
-    WhatIf answer{.now = figures_of(*before, *outlook, row.cap),
+    WhatIf answer{.now = figures_of(*before, *outlook, row),
                   .prices_fresh = prices.are_fresh(),
                   .unlisted = money_above(std::ranges::max(held->room.unlisted)),
                   .stop = held->room.stop,
@@ -178,7 +178,7 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
     }
     return outcome_of(session, row.account, portfolio, timeout)
         .map([&](const model::Outcome& after) {
-            answer.then = figures_of(after, *outlook, row.cap);
+            answer.then = figures_of(after, *outlook, row);
             return answer;
         });
 }

@@ -255,6 +255,7 @@ std::string describe(const Receipt& receipt) {
             "in force only on shard {}, as shard 0 gave no answer; repeat it with the id {}",
             fmt::join(receipt.shards_stopped, ", "), id_text(receipt.id));
     }
+    if (!receipt.state && !receipt.error.empty()) return receipt.error;
     if (!receipt.state) {
         return fmt::format("no answer, so it may or may not be saved; repeat it with the id {}",
                            id_text(receipt.id));

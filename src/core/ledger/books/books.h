@@ -100,6 +100,9 @@ struct Standing {
     Cutoffs cutoffs;
     Corrections corrections;
     std::uint32_t retired_exchanges = 0;  // One bit for each.
+    Recent recent;
+    // The old symbols of Revision::renamed_unasked, until something is listed under them.
+    std::vector<std::pair<std::string, InstrumentId>> doubtful_renames;
 };
 
 class Books {
@@ -298,6 +301,8 @@ private:
     void add_cash(AccountId id, WideMicros amount);
     void apply_standing(const Command& command);
     void set_restriction(InstrumentId id, std::uint8_t restriction);
+    void note_doubtful_renames(const Revision& revision);
+    void restrict_old_symbols();
     void change_terms(const std::function<void()>& change);
     void set_halt(Scope scope, std::uint32_t target, const std::string& desk, Halt halt);
     void note_night_fill(AccountId id, InstrumentId instrument, Quantity lots);

@@ -92,6 +92,19 @@ struct Since4 {
     std::vector<Absentee> absentees;
 };
 
+// Version 4 ended before this.
+struct Since5 {
+    Recent recent;
+    Pairs<std::string, InstrumentId> doubtful_renames;
+};
+
+// As far as the log goes back. If commands are gone, the day may have been closed by one of them.
+Recent recent_in(const CommandLog& log, const Reference& reference) {
+    Recent recent{.is_closed = log.span.shared_from != 0};
+    for (const Command& head : log.for_all) recent.note(head, reference);
+    return recent;
+}
+
 struct FillTotalsV2 {
     Seat seat = 0;
     std::uint32_t exchange = 0;
@@ -200,6 +213,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                           standing_.retired_exchanges,
                           absentees_});
     wire::put(out, terms_.stored());
+    wire::put(out, Since5{standing_.recent, standing_.doubtful_renames});
     return true;
 }
 
@@ -226,6 +240,8 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
     Since4 since_4;
     KeptTerms::Stored terms;
     if (!bytes.empty() && !(wire::take(bytes, since_4) && wire::take(bytes, terms))) return false;
+    Since5 since_5;
+    if (format >= 5 && !wire::take(bytes, since_5)) return false;
     if (!bytes.empty() || !terms_.restore(std::move(terms))) return false;
     for (const OwnControls& each : rest.own_controls) {
         if (const auto change = as_terms(each)) terms_.take(*change, shard_, shards_);
@@ -272,7 +288,9 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
                  .killed_logins = {since_4.killed_logins.begin(), since_4.killed_logins.end()},
                  .cutoffs = since_4.cutoffs,
                  .corrections = since_4.corrections,
-                 .retired_exchanges = since_4.retired_exchanges};
+                 .retired_exchanges = since_4.retired_exchanges,
+                 .recent = std::move(since_5.recent),
+                 .doubtful_renames = std::move(since_5.doubtful_renames)};
     absentees_ = std::move(since_4.absentees);
     if (rest.additions.first != founding_ || !reference_.add(rest.additions)) return false;
     for (const Revised& each : rest.edition.contracts) {
@@ -296,6 +314,7 @@ Result<> Books::restore(Bytes checkpoint) {
     }
     if (format <= records::v2::format && (standing_.day > 1 || standing_.day_closed))
         forget_closing_figures();
+    if (format < 5) standing_.recent = recent_in(state_.commands, reference_);
     for (Seat seat = 0; seat < state_.holders.size(); ++seat) {
         if (state_.holders[seat].stage != Stage::vacant) {
             seats_[state_.holders[seat].incarnation] = seat;

@@ -53,6 +53,7 @@ void Books::apply(const Command& command) {
     for (const Revision& revision : command.revision) {
         bool is_dated = standing_.turnover.day_is_dated != 0;
         const auto holders = symbols_taken_over(revision, reference_);
+        note_doubtful_renames(revision);
         revision.is_correction() ? apply_correction(revision) : apply_revision(revision);
         const bool is_load = command.kind == CommandKind::revise && revision.starts_day != 0;
         is_dated = is_dated || revision.days != 0;
@@ -69,12 +70,35 @@ void Books::apply(const Command& command) {
     }
     const std::uint32_t day = standing_.day;
     apply_standing(command);
+    restrict_old_symbols();
+    if (!names_one_account(command))
+        standing_.recent.note(state_.commands.for_all.back(), reference_);
     const bool is_new_day = standing_.day != day;
     if (is_new_day) credit_.traded.clear();
     if (is_new_day || !command.revision.empty() || command.kind == CommandKind::add_accounts ||
         command.kind == CommandKind::set_credit) {
-        credit_.regrow(reference_, is_new_day);
+        const bool follows_names =
+            !command.revision.empty() && command.revision.front().era >= Revision::Era::v5;
+        const bool has_new_names = follows_names && credit_.follow_names(reference_);
+        credit_.regrow(reference_, is_new_day || has_new_names);
     }
+}
+
+void Books::note_doubtful_renames(const Revision& revision) {
+    for (const InstrumentId id : revision.renamed_unasked) {
+        if (reference_.is_listed(id))
+            standing_.doubtful_renames.emplace_back(reference_.symbol(id), id);
+    }
+}
+
+// A symbol that is listed again may never have changed.
+void Books::restrict_old_symbols() {
+    std::erase_if(standing_.doubtful_renames, [&](const auto& each) {
+        if (std::ranges::count(standing_.restricted, each.second) == 0) return true;
+        const auto holder = reference_.find_instrument(each.first);
+        if (holder && *holder != each.second) set_restriction(*holder, raw(Restriction::all));
+        return holder.has_value();
+    });
 }
 
 void Books::set_restriction(InstrumentId id, std::uint8_t restriction) {

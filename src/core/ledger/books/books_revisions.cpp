@@ -365,7 +365,10 @@ void Books::apply_revision(const Revision& revision) {
         }
         for (const Split& each : revision.splits) split(id, each);
     }
-    for (const Split& each : revision.splits) standing_.locates.forget(each.instrument);
+    if (!revision.splits.empty() || revision.era >= Revision::Era::v5) {
+        for (const InstrumentId id : revision.split_underlyings(reference_))
+            standing_.locates.forget(id);
+    }
     for (const Reassignment& each : revision.reassignments) reassign(each);
     apply_adjustments(revision);
     if (!revision.settlements.empty()) settle_all(revision);

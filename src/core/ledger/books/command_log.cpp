@@ -78,7 +78,9 @@ bool CommandLog::has_rival(const Command& command, std::uint64_t number) const {
     const bool is_for_one = names_one_account(command);
     if (number < (is_for_one ? span.all_from : span.shared_from)) return true;
     return std::ranges::any_of(is_for_one ? for_one : for_all, [&](const Command& each) {
-        const bool is_alike = each.kind == command.kind || (is_halt(each) && is_halt(command));
+        const bool is_alike =
+            each.kind == command.kind || (is_halt(each) && is_halt(command)) ||
+            (each.kind == CommandKind::close_day && command.kind == CommandKind::open_day);
         return each.number >= number && is_alike &&
                (sets_terms(each) ? each.target == command.target : has_same_subject(each, command));
     });

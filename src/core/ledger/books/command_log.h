@@ -29,7 +29,7 @@ struct CommandLog {
     [[nodiscard]] bool has(const Command& command) const;
     // See is_stopgap().
     [[nodiscard]] bool has_stopgap_outlasting(const Command& revive) const;
-    // Whether any from this number on has set the same cap, controls or kill, or may have.
+    // Whether any from this number on has set the same cap, controls, kill or day, or may have.
     [[nodiscard]] bool has_rival(const Command& command, std::uint64_t number) const;
     // Oldest first.
     [[nodiscard]] std::vector<Command> kept_from(std::uint64_t number) const;

@@ -1,18 +1,43 @@
 #include "ledger/books/credit_book.h"
 
+#include <map>
+#include <set>
+
+#include "protocol/reference.h"
+
 namespace headroom::ledger {
 
 // A new day has an edition of its own, which ends every block that rests on the last day's trades.
-void CreditBook::regrow(const Reference& reference, bool is_new_day) {
+void CreditBook::regrow(const Reference& reference, bool needs_edition) {
     CreditTree next = grow_tree(tree, rows, reference);
     const bool is_same = next.nodes == tree.nodes && next.paths == tree.paths &&
                          next.path_by_account == tree.path_by_account;
-    if (is_same && (!is_new_day || tree.empty())) return;
+    if (is_same && (!needs_edition || tree.empty())) return;
     tree.for_each_key([&](CreditKey key) {
         if (!next.has_since(key, tree.edition)) claims[key.place()].clear();
     });
     tree = std::move(next);
     claims.resize(tree.keys());
+}
+
+bool CreditBook::follow_names(const Reference& reference) {
+    std::set<std::string> taken;  // By the rows of accounts that have left.
+    for (const CreditRow& row : rows) {
+        if (row.level == CreditLevel::account && !reference.is_current(row.account))
+            taken.insert(row.name);
+    }
+    std::map<std::string, std::string> renames;
+    for (CreditRow& row : rows) {
+        if (row.level != CreditLevel::account || !reference.is_current(row.account)) continue;
+        const std::string name(reference.account_name(without_generation(row.account)));
+        if (name != row.name && !taken.contains(name))
+            renames.emplace(std::exchange(row.name, name), name);
+    }
+    for (CreditNode& node : tree.nodes) {
+        const auto found = renames.find(node.name);
+        if (node.level == CreditLevel::account && found != renames.end()) node.name = found->second;
+    }
+    return !renames.empty();
 }
 
 void CreditBook::add_trade(std::size_t place, Money value) {

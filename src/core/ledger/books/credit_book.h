@@ -23,7 +23,9 @@ struct CreditBook {
     std::vector<std::vector<Money>> claims;  // By key, and then by holder. Zeros may be left off.
 
     // The rows, the accounts, their desks or the day may have changed.
-    void regrow(const Reference& reference, bool is_new_day = false);
+    void regrow(const Reference& reference, bool needs_edition = false);
+    // Gives the accounts' rows their present names. False if all have them.
+    bool follow_names(const Reference& reference);
     void add_trade(std::size_t place, Money value);
     void seat(std::size_t seat, Incarnation incarnation, std::size_t exchanges);
     // Unless it `is_whole`, an exchange is away, and the gateway's own list stands in.

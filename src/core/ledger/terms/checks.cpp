@@ -22,6 +22,26 @@ Result<> check_empty_desk(const TermsBook& book, const std::string& desk, const 
     return failure("there is no desk '{}' any more; its old rules can only be lifted", desk);
 }
 
+// A timed row can only hide a longer one by a value of its own.
+Result<> check_timed_lift(const TermsBook& book, const TermsList& list, TermsRow row) {
+    const std::uint32_t lifted = row.values.named() & ~row.values.given();
+    if (row.key.until == Until::changed || lifted == 0) return {};
+    TermsBook trial = book;
+    std::uint32_t& owner = row.key.owner;
+    if (row.key.scope == Scope::desk) owner = trial.number_desk(list.desks[owner]);
+    if (row.key.scope == Scope::account) owner = raw(without_generation(AccountId{owner}));
+    trial.change(row);
+    for (const TermsRow& left : trial.rows_of(row.key.scope, owner)) {
+        const std::uint32_t kept = left.values.given() & lifted;
+        if (left.key.untimed() != row.key.untimed() || kept == 0) continue;
+        return failure(
+            "0 can't take {} away until a time, as it is set for longer; give the value that is to "
+            "hold until then",
+            term_names.at(std::countr_zero(kept)));
+    }
+    return {};
+}
+
 Result<> check_names(const Reference& reference, const TermsKey& key) {
     if (key.scope == Scope::account && !reference.is_current(AccountId{key.owner}))
         return failure("there is no account {}", key.owner);
@@ -70,6 +90,7 @@ Result<> check_terms(const Office& office, const Command& command) {
         auto valid = check_row(row).and_then([&] { return check_names(books.reference(), key); });
         if (valid && key.scope == Scope::desk && is_empty[key.owner])
             valid = check_empty_desk(books.terms().book, desks[key.owner], row);
+        if (valid && decides) valid = check_timed_lift(books.terms().book, change->list, row);
         if (!valid) return valid;
     }
     return change->file != 0 ? check_part(books.terms().upload, *change) : Result<>{};
