@@ -136,7 +136,10 @@ TEST_F(TwoOperators, OfTwoRacingCapsTheLowerStands) {
 
 TEST_F(TwoOperators, OneAloneCannotHurryThroughTheDays) {
     order("close-day");
-    order("open-day --date 2027-03-19 --id 1");
+    EXPECT_THAT(refusal("open-day --date 2027-03-19"), HasSubstr("second operator"));
+    const Request by_two{
+        "open-day", {{"date", "2027-03-19"}, {"id", "1"}, {"who", "a"}, {"why", "b"}}, true};
+    ASSERT_EQ(must(perform(*session_, by_two, 30s)).state, CommandState::in_force);
     order("open-day --date 2027-03-19 --id 1");
     order("close-day");
     for (const std::string date : {"", " --date 2027-03-22", " --date 2027-03-19"}) {

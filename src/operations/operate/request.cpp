@@ -281,7 +281,7 @@ Result<bool> is_wholly_restricted(Session& session, InstrumentId id, Duration ti
     });
 }
 
-// Opening a date again would start its limits again.
+// Opening a date again would start its limits again, and a cluster's first date may be such a one.
 Result<bool> bends_the_calendar(Session& session, const Request& request, const Command& open_day,
                                 Duration timeout) {
     return session.look({.brief = 1, .with_recent = 1}, timeout).map([&](const auto& reply) {
@@ -290,6 +290,7 @@ Result<bool> bends_the_calendar(Session& session, const Request& request, const 
         const std::optional<Date> date = date_in(request);
         if (date && today != Date::unknown && *date - today > long_weekend_days) return true;
         const bool needs_date = view.day_closed != 0 && view.day_is_dated == 0;
+        if (date && today == Date::unknown && needs_date) return true;
         if (date == today) return needs_date;
         return (date || needs_date) &&
                Duration{open_day.wall_ns - view.recent.opened_wall_ns} < day_length_min;
