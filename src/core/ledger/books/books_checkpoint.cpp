@@ -153,6 +153,16 @@ struct OlderState {
     }
 };
 
+bool amend(Reference& reference, const Appendix& rest, const Sequel& sequel) {
+    if (!reference.add(rest.additions)) return false;
+    for (const Revised& each : rest.edition.contracts) {
+        if (index_of(each.instrument) >= reference.instruments().size()) return false;
+    }
+    reference.take(sequel.restated);
+    if (rest.edition.number != 0) reference.take(rest.edition);
+    return true;
+}
+
 std::optional<TermsChange> as_terms(const OwnControls& own) {
     if (own.target == OwnControls::nobody) return std::nullopt;
     return terms_in({.kind = CommandKind::set_own_controls,
@@ -292,13 +302,8 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
                  .recent = std::move(since_5.recent),
                  .doubtful_renames = std::move(since_5.doubtful_renames)};
     absentees_ = std::move(since_4.absentees);
-    if (rest.additions.first != founding_ || !reference_.add(rest.additions)) return false;
-    for (const Revised& each : rest.edition.contracts) {
-        if (index_of(each.instrument) >= reference_.instruments().size()) return false;
-    }
-    reference_.take(sequel.restated);
-    if (rest.edition.number != 0) reference_.take(rest.edition);
-    return reference_.take_packed(since_4.edition);
+    return rest.additions.first == founding_ && amend(reference_, rest, sequel) &&
+           reference_.take_packed(since_4.edition);
 }
 
 Result<> Books::restore(Bytes checkpoint) {
