@@ -24,7 +24,8 @@ struct Security {
     // 2027-03, if its symbol is like ESH27. An event may name a future by its day, or add the day
     // on which its month matures, as in "2027-04 2027-03-22".
     std::string expiry;
-    std::string month;  // The one that an option is named for, like 2027-05.
+    std::string month;             // The one that an option is named for, like 2027-05.
+    bool is_stated_stock = false;  // Otherwise a `stock` in an event is whatever has its symbol.
 };
 
 enum class Ask : std::uint8_t {
@@ -83,7 +84,7 @@ enum class News : std::uint8_t {
 constexpr bool is_open(News news) { return news == News::accepted || news == News::described; }
 constexpr bool is_trade(News news) { return news >= News::fill && news <= News::unreadable; }
 
-// A spread is booked by its legs. Its summary is held until one of them has come.
+// A spread is booked by its legs. Its summary is held until they have all come.
 enum class Part : std::uint8_t { whole, leg, summary };
 
 // Any event may be reported more than once. Zero or empty means that the venue doesn't say.

@@ -1,11 +1,12 @@
 #include <CLI/CLI.hpp>
 
-#include "broker/control.h"
 #include "cli/command.h"
+#include "cli/receipt.h"
 #include "cli/signature.h"
 #include "cluster/node_lock.h"
 #include "fix_venue/sweep.h"
 #include "operate/adapters.h"
+#include "runtime/ping.h"
 
 namespace headroom::cli {
 namespace {
@@ -28,15 +29,15 @@ Result<int> run(Arguments arguments, const std::string& action) {
         return failure("{}", operate::unseconded_refusal);
     }
     for (const std::string& line : done->lines) fmt::print("{}\n", line);
-    return 0;
+    return done->receipt.state ? 0 : report(done->receipt);
 }
 
-// A second Logon with a reset would take the session from an adapter that runs.
+// A second Logon with a reset would take the session from an adapter that runs. Any key may send a
+// Ping, and its answer waits for no save.
 Result<> check_is_down(const config::ClusterFile& file, NodeId node) {
     auto client = cluster::connect(file);
-    const bool is_up =
-        cluster::LockHolder::find(file.lock_file(node_name(node))) ||
-        (client && client->ask<broker::VenueAnswer>({node}, broker::VenueCommand{}, 1s));
+    const bool is_up = cluster::LockHolder::find(file.lock_file(node_name(node))) ||
+                       (client && client->ask<runtime::Pong>({node}, runtime::Ping{}, 1s));
     if (!is_up) return {};
     return failure("{} is running; use `headroom kill --cancel`, or stop it first",
                    node_name(node));
@@ -90,7 +91,7 @@ void add_venue_commands(Commands& commands) {
         add_cluster_option(command, arguments->cluster);
         command.add_option("--node", fields["node"], "Such as exchange:0, if there are several");
         if (name == "list") return command;
-        command.add_option("--why", fields["why"], "For the node's log")->required();
+        command.add_option("--why", fields["why"], "For the record of actions")->required();
         command.add_option("--who", fields["who"], "By default your login name");
         return command;
     };

@@ -73,8 +73,8 @@ TEST_F(BrokerTest, ACancelFollowsTheAnswerToAnAmend) {
 TEST_F(BrokerTest, WhatTheVenueTakesAfterItWasGivenUpIsCancelled) {
     ask(order(1, 10));
     ask(amend(2, 1, 20));
-    fill("1", "a", 10);
     ask(order(3, 10));
+    fill("1", "a", 10);
     hear({News::accepted, "1-1"});
     hear({News::rejected, "2"});
     hear({News::accepted, "2"});

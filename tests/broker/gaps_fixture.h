@@ -74,7 +74,7 @@ protected:
         next("5");
         say(next_++, {'5'});
         ASSERT_TRUE(poll_until([&] { return !session_->is_leaving(); }));
-        listener().save_places();
+        listener().begin_saving();
         restart();
     }
 

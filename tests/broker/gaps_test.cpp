@@ -16,7 +16,7 @@ TEST_F(DropCopyGaps, OneThatNothingExplainsIsALoss) {
 TEST_F(DropCopyGaps, ACrashBeforeItIsInStepDoesNotHideTheLoss) {
     reconnect(1);
     ASSERT_TRUE(poll_until([&] { return session_->place().next_incoming == next_; }));
-    listener().save_places();
+    listener().begin_saving();
     restart();
     reconnect(1);  // The answer to the TestRequest that followed its Logon.
     settle();
@@ -111,7 +111,7 @@ TEST_F(DropCopyGaps, AnOrderlyStopThatKeepsItsNumbersIsNoLoss) {
 TEST_F(DropCopyGaps, ALogoutThatGotNoAnswerExplainsNothing) {
     session_->log_out();
     next("5");
-    listener().save_places();
+    listener().begin_saving();
     restart();
     reconnect(1);
     settle();

@@ -119,8 +119,11 @@ TEST_F(Ahead, ReportsWaitForASlowGatewayThroughAnotherLoss) {
     lose_adapter();
     venue_tells_of_order_7();
     set_up();
-    EXPECT_EQ(new_requests(), Lines{"cancel 7-1 7"});
     EXPECT_EQ(new_drops(), Lines{"doubted 0 x0"});
+    now_ += settings_.lease_term, pass();
+    EXPECT_EQ(new_requests(), Lines{"status 1"});
+    now_ += 300ms, pass();
+    EXPECT_EQ(new_requests(), Lines{"cancel 7-1 7"});
     lose_adapter();
     kept_->let_gateway_repeat(now_), pass();
     EXPECT_EQ(new_reports(), Lines{"fill 7 x4"});

@@ -60,6 +60,7 @@ TEST_F(Late, ANightWithNoLoadHoldsNothing) {
     outside("17=a|32=5");
     find_rest();
     open_day("2027-01-22");
+    link(ReferenceHeard{});
     outside("32=8|60=20270121-09:59:59");
     outside("19=a|150=H|60=20270121-09:59:59");
     EXPECT_EQ(position(), 8);

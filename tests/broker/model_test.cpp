@@ -23,6 +23,7 @@ public:
 
     void TestBody() override {
         for (int day = 0; day < 2 && !HasFailure(); ++day) {
+            const Quantity uncounted = venue_.lots_traded - lots_counted();
             for (int turn = 0; turn < 80; ++turn) play();
             settle();
             if (is_stopped()) {
@@ -33,6 +34,7 @@ public:
             expect_true_reports();
             EXPECT_THAT(dismiss_held(), testing::IsEmpty());
             EXPECT_EQ(booked(), venue_.position());
+            EXPECT_EQ(lots_counted() + uncounted, venue_.lots_traded);
             if (!HasFailure()) pass_the_night();
         }
         if (HasFailure()) std::cerr << story_;
@@ -294,6 +296,15 @@ private:
         Quantity sum = by_hand_;
         for (const DropEvent& each : drops_[0]) {
             if (each.kind == DropKind::fill) sum += signed_quantity(each.side, each.quantity);
+        }
+        return sum;
+    }
+
+    // Towards the value of the day.
+    Quantity lots_counted() {
+        Quantity sum = 0;
+        for (const DropEvent& each : drops_[0]) {
+            if (each.kind == DropKind::fill && each.new_parts() != 0) sum += each.quantity;
         }
         return sum;
     }

@@ -80,6 +80,7 @@ public:
         Order& order = orders[index];
         order.filled += lots;
         order.open -= lots;
+        lots_traded += lots;
         trades.push_back({index, next_id("E"), lots});
         tell_trade(order, "F", trades.back().exec_id, "", lots);
     }
@@ -115,6 +116,7 @@ public:
     const bool leaves_price_out;  // Of trades.
     bool gives_times;
     std::int64_t time_s = 1'800'000'000;
+    Quantity lots_traded = 0;  // No bust takes them back.
     std::vector<Order> orders;
     std::vector<Trade> trades;
     std::deque<fix::Incoming> session;

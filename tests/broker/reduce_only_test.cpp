@@ -209,5 +209,15 @@ TEST_F(ReduceOnlyAtAVenue, APositionThatIsOldOrOvertakenCancelsNothing) {
     EXPECT_EQ(new_requests(), Lines{});
 }
 
+TEST_F(ReduceOnlyAtAVenue, TheLastPositionStandsWhileItsShardIsSilent) {
+    step();
+    hold(100);
+    rest(close(1, 102));
+    run_for(2 * positions_believed_for);
+    sell_nameless("W");
+    run_for(5ms);
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+}
+
 }  // namespace
 }  // namespace headroom::broker

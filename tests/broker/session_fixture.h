@@ -90,17 +90,24 @@ protected:
                               .hours = {.reset = Moment::parse("08:00")}};
     std::optional<Session> session_;
     std::int64_t wall_s_ = reset_s - 10;
+    bool can_save_ = true;
     int reports_ = 0;
+    fix::Incoming last_report_;
     int socket_ = -1;  // The session's.
     std::string losses_;
     std::vector<Gap> gaps_;
     std::pair<Place, GapNotes> saved_;
 
 private:
-    void on_message(const Session& /*from*/, const fix::Incoming& /*message*/) override {
+    void on_message(const Session& /*from*/, const fix::Incoming& message) override {
+        last_report_ = message;
         ++reports_;
     }
-    void save_places() override { saved_ = {session_->place(), session_->gap_notes()}; }
+    std::uint64_t begin_saving() override {
+        if (can_save_) saved_ = {session_->place(), session_->gap_notes()};
+        return 0;
+    }
+    bool is_saved(std::uint64_t /*begun*/) override { return can_save_; }
     void on_gap(Gap gap) override { losses_ += gap.cause, gaps_.push_back(gap); }
     void watch(int descriptor) override { socket_ = descriptor; }
     void log(adapter::Level /*level*/, std::string_view /*text*/) override {}

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "broker/session_fixture.h"
+#include "fix/messages.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -160,6 +161,40 @@ TEST_F(VenueSession, ARejectAfterAResetNamesNoRequestFromBeforeIt) {
     EXPECT_EQ(session_->refused_by(reject).id, "");
     answer_test(2);
     EXPECT_TRUE(poll_until([&] { return session_->is_prompt(); }));
+}
+
+TEST_F(VenueSession, SendsItsCancelsWhileNothingIsSavedButNoUnsavedNumber) {
+    constexpr int cancels = 600;
+    get_in_step();
+    session_->keep_spare_numbers(cancels);
+    session_->poll();
+    session_->poll();
+    can_save_ = false;
+    const fix::Sequence end = saved_.first.unused_from;
+    ASSERT_GT(end, 50 + cancels);
+    for (int count = 0; count < 2 * cancels; ++count) session_->send({'F'}, false);
+    while (fix::sequence_in(next("F"), tag::msg_seq_num) < end - 1) continue;
+    session_->poll();
+    EXPECT_FALSE(take_message());
+    can_save_ = true;
+    EXPECT_EQ(fix::sequence_in(next("F"), tag::msg_seq_num), end);
+}
+
+TEST_F(VenueSession, ReadsALongReportWhole) {
+    get_in_step();
+    say(52, {'8', {{tag::text, std::string(9000, 'x')}, {tag::strike_price, "75"}}});
+    ASSERT_TRUE(poll_until([&] { return reports_ == 1; }));
+    EXPECT_EQ(last_report_.field(tag::strike_price), "75");
+}
+
+TEST_F(VenueSession, KnowsHowFarTheVenuesClockIsAhead) {
+    get_in_step();
+    EXPECT_EQ(session_->clock_lead_s(), 0);
+    wall_s_ += 60;
+    say(52, {'8'});
+    wall_s_ -= 60;
+    ASSERT_TRUE(poll_until([&] { return reports_ == 1; }));
+    EXPECT_EQ(session_->clock_lead_s(), 60);
 }
 
 }  // namespace

@@ -231,6 +231,10 @@ TEST_F(VenueTest, AGapThatNothingExplainsStopsEveryAccountUntilItIsDismissed) {
     }
     restart_adapter();
     EXPECT_TRUE(command("dismiss 1 --why compared"));
+    EXPECT_TRUE(wait([&] {
+        return session.learn_every_action(30s) &&
+               std::ranges::count(session.actions(), "compared", &Command::why) == 1;
+    }));
     expect_agreement();
 }
 

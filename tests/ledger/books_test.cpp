@@ -60,6 +60,25 @@ TEST_F(Shard, AFillCountsOnceInWhateverOrderItComes) {
     EXPECT_TRUE(books.cursor(0).fills_ahead.empty());
 }
 
+TEST_F(Shard, OnlyWhatAFillAddsCountsForTheDaysValue) {
+    std::uint64_t id = 0;
+    const auto value_after = [&](DropKind kind, FillRole role, std::uint16_t new_parts = 0) {
+        DropEvent event{.price = price_near(100), .id = ++id, .quantity = 3, .kind = kind};
+        event.set_role(role);
+        event.set_new_parts(new_parts);
+        books.apply(Dropped{0, {event}});
+        return to_double(books.credit().traded_by(0));
+    };
+    EXPECT_EQ(value_after(DropKind::fill, FillRole::trade), 300);
+    for (const FillRole role : {FillRole::reversal, FillRole::rebooking, FillRole::transfer})
+        EXPECT_EQ(value_after(DropKind::fill, role), 300);
+    EXPECT_EQ(value_after(DropKind::busted, FillRole::reversal), 300);
+    EXPECT_EQ(value_after(DropKind::fill, FillRole::rebooking, DropEvent::value_parts / 3), 400);
+    EXPECT_EQ(value_after(DropKind::counted, FillRole::trade), 700);
+    EXPECT_EQ(book().positions().at(0).quantity, 15);
+    EXPECT_EQ(value_after(DropKind::busted, FillRole::trade), 400);  // An earlier release's.
+}
+
 TEST_F(Shard, ASurplusFillFreesNoOrderOfItsLogin) {
     drop(DropKind::resting, 10);
     for (const std::uint32_t exchange : {0, 1}) drop(DropKind::login_closed, 0, 0, exchange);

@@ -74,7 +74,7 @@ public:
         : signals_(options.stops_on_signals ? runtime::catch_stop_signals() : Descriptor{}),
           file_(std::move(file)),
           self_{Role::exchange, options.index},
-          drop_copy_(options.drop_copy) {
+          siblings_{siblings_of(file_, self_), options.drop_copy} {
         if (!watched_) throw std::runtime_error("no event loop: " + last_error());
         if (options.shadow) {
             mirror_.emplace(options.has_only_trades,
@@ -154,6 +154,7 @@ public:
                     tell(broker::CutoffsStated{view.cutoffs});
                 if (!is_known()) tell(broker::Learned{view.additions, view.edition, view.restated});
             }
+            hear_of_retired(view.retired_exchanges);
             if (!is_known()) return;
             reference_heard_at_ = now;
             hear_of_reference({.is_current = true, .day_closed = view.day_closed != 0});
@@ -177,6 +178,7 @@ public:
         if (is_due && !broker().awaits_gateways(now)) {
             is_readable_ = false;
             polled_at_ = now;
+            if (quick_ != nullptr) quick_->note_open_orders(broker().open_orders());
             link_->poll();
         }
         if (now - reference_heard_at_ > broker::reference_silence_max) {
@@ -226,7 +228,7 @@ private:
         is_open_ = true;
         tell(broker::Restarted{});
         tell(broker::StateChanged{State::down});
-        tell(broker::Siblings{siblings_of(file_, self_), drop_copy_});
+        tell(siblings_);
         save();
         books_.on_first_save();
         log(Severity::info, "has the books of " + node_name(self_));
@@ -300,6 +302,13 @@ private:
         }
     }
 
+    void hear_of_retired(std::uint32_t exchanges) {
+        exchanges |= retired_.value_or(0);
+        if (std::exchange(retired_, exchanges) == exchanges) return;
+        tell(broker::Siblings{siblings_.adapters & ~exchanges, siblings_.drop_copy,
+                              /*lacks_retired=*/true});
+    }
+
     void hear_of_reference(broker::ReferenceHeard heard) {
         if (heard != broker().reference_heard()) tell(heard);
     }
@@ -314,7 +323,8 @@ private:
     Descriptor watched_{epoll_create1(EPOLL_CLOEXEC)};
     config::ClusterFile file_;
     NodeId self_;
-    DropCopy drop_copy_;
+    broker::Siblings siblings_;  // By the cluster file.
+    std::optional<std::uint32_t> retired_;
     bool is_standby_ = file_.acts_as != self_;
     runtime::Log log_{node_name({is_standby_ ? Role::standby : Role::exchange, self_.index})};
     std::unique_ptr<directory::Member> member_;

@@ -45,9 +45,9 @@ void drop_garbage(std::string_view& in) {
 
 }  // namespace
 
-std::optional<std::size_t> message_size(std::string_view in) {
+std::optional<std::size_t> message_size(std::string_view in, std::size_t body_max) {
     const auto sizes = announced(in);
-    if (!sizes || sizes->body > body_bytes_max) return std::nullopt;
+    if (!sizes || sizes->body > body_max) return std::nullopt;
     const std::size_t end = sizes->prefix + sizes->body;
     if (sizes->prefix == 0 || in.size() < end + trailer_bytes) return 0;
     if (in[end - 1] != separator || !checksum_in(in.substr(end))) return std::nullopt;
@@ -56,7 +56,7 @@ std::optional<std::size_t> message_size(std::string_view in) {
 
 Framer::Cut Framer::take(std::string_view& in) {
     if (!head_.empty()) return skip(in);
-    if (const auto size = message_size(in)) {
+    if (const auto size = message_size(in, body_max_)) {
         if (*size == 0) return {};
         const std::string_view text = in.substr(0, *size);
         in.remove_prefix(*size);
@@ -65,7 +65,7 @@ Framer::Cut Framer::take(std::string_view& in) {
         return {true, parser_.parse(text)};
     }
     const auto sizes = announced(in);
-    if (!sizes || sizes->body <= body_bytes_max) {
+    if (!sizes || sizes->body <= body_max_) {
         // What was announced as a body is not searched, since a data field may quote a message.
         if (sizes) in.remove_prefix(sizes->prefix + sizes->body - 1);
         drop_garbage(in);

@@ -5,6 +5,7 @@
 #include "adapter/quick_link.h"
 #include "fix_codec/tags.h"
 #include "fix_venue/bookmark.h"
+#include "fix_venue/order_list.h"
 #include "fix_venue/reports.h"
 #include "fix_venue/requests.h"
 #include "runtime/clock.h"
@@ -16,6 +17,12 @@ using adapter::Level;
 using adapter::News;
 using adapter::State;
 namespace tag = fix::tag;
+
+// While nothing can be saved, heartbeats go on, and an order may need a cancel under each of its
+// names, and repeats.
+constexpr fix::Sequence spare_numbers = 8192;
+constexpr fix::Sequence numbers_per_order = 4;
+constexpr Duration list_patience = 2s;
 
 std::string text_of(const fix::Incoming& message) {
     std::string text;
@@ -45,6 +52,7 @@ public:
                    runtime::now()) {
         // These books may be a backup's. The venue's list shows the orders that they lack.
         if (file.asks_for_open_orders) orders_.begin_with(mass_status_request(runtime::wall_ns()));
+        if (places.orders.logon_s != 0) list_due_ = Instant::max();
     }
 
     void send(const adapter::Request& request) override {
@@ -67,6 +75,11 @@ public:
 
     [[nodiscard]] bool sends_ahead() const override { return sends_ahead_; }
 
+    void note_open_orders(std::uint64_t count) override {
+        orders_.keep_spare_numbers(spare_numbers +
+                                   numbers_per_order * static_cast<fix::Sequence>(count));
+    }
+
     void poll() override {
         if (!is_shadow_) orders_.poll();
         drop_copy_.set_venue_open(is_shadow_ || orders_.is_logged_on());
@@ -75,6 +88,7 @@ public:
         for (Session* session : {&orders_, &drop_copy_}) {
             if (session->take_suspicion()) adapter_.suspect_loss();
         }
+        watch_list();
         mark_places();
         tell_state();
     }
@@ -87,6 +101,7 @@ public:
              (orders_.is_leaving() || drop_copy_.is_leaving()) && runtime::now() < until;) {
             std::this_thread::sleep_for(1ms);
             for (Session* session : {&orders_, &drop_copy_}) {
+                if (session->waits_for_save()) save_places();
                 if (session->is_leaving()) session->poll();
             }
         }
@@ -106,13 +121,27 @@ private:
         if (std::exchange(is_logged_out_, is_out) != is_out && is_out) adapter_.note_logout();
     }
 
+    // With a reset, the venue resends no report of such an order either.
+    void watch_list() {
+        if (!list_due_ || !orders_.is_in_step()) return;
+        if (!orders_.has_been_reset() || (list_.has_begun() && !list_.is_partial()))
+            return list_due_.reset();
+        list_due_ = std::min(*list_due_, runtime::now() + list_patience);
+        if (runtime::now() < *list_due_) return;
+        list_due_.reset();
+        adapter_.log(Level::alert,
+                     "orders: the numbers were reset, and the venue has given no list of open "
+                     "orders; if the cluster "
+                     "has been restored, have the venue cancel those from after the backup");
+    }
+
     void mark_places() {
         const Bookmark places{orders_.place(), drop_copy_.place(), drop_copy_.gap_notes(),
                               inquiry_.notes(), founding_};
         adapter_.set_bookmark(places.text());
     }
 
-    void save_places() override {
+    void save_places() {
         mark_places();
         adapter_.save();
     }
@@ -123,7 +152,7 @@ private:
     void on_gap(Gap gap) override { inquiry_.on_gap(runtime::now(), std::move(gap)); }
     void report(const adapter::Event& event) override { adapter_.report(event); }
     void ask(const fix::Outgoing& question) override {
-        save_places();
+        drop_copy_.save_before_sending();
         drop_copy_.send(question, /*is_order=*/false);
     }
 
@@ -135,13 +164,15 @@ private:
     void on_message(const Session& from, const fix::Incoming& message) override {
         const std::string& type = message.field(tag::msg_type);
         const bool is_refusal = type == "9" || message.field(tag::exec_type) == "8";
+        if (list_due_ && &from == &orders_) list_.on_message(message);
         if (is_refusal && &from == &orders_) note_refusal(message);
         for (adapter::Event& event : &from == &orders_ || is_shadow_
                                          ? events_in(message, from.refused_by(message))
                                          : events_in_copy(message)) {
             read_units(message, currency_, event);
+            event.clock_lead_s = from.clock_lead_s();
             if (is_trade(event.news) && !place_after_founding(message, event)) continue;
-            if (event.news == News::unreadable && type == "8") {
+            if (event.news == News::missed || (event.news == News::unreadable && type != "AE")) {
                 adapter_.log(Level::alert,
                              fmt::format("{}: can't book {:?}", from.name(), text_of(message)));
             }
@@ -188,6 +219,8 @@ private:
     Session orders_;
     Session drop_copy_;
     GapInquiry inquiry_;
+    OrderList list_;
+    std::optional<Instant> list_due_;  // Empty once this start needs none.
     fix::Body body_;
     fix::Stamp stamp_;
     Instant quiet_until_;

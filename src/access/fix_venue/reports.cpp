@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "broker/tickets.h"
 #include "client/names.h"
+#include "fix_codec/dictionary.h"
 #include "fix_codec/tags.h"
 
 namespace headroom::fix_venue {
@@ -32,6 +33,7 @@ constexpr int multi_leg_reporting_type = 442;
 constexpr int quantity_type = 465;
 constexpr int trade_report_trans_type = 487;
 constexpr int no_sides = 552;
+constexpr int no_legs = 555;
 constexpr int trade_request_id = 568;
 constexpr int trade_report_id = 571;
 constexpr int mass_status_req_id = 584;
@@ -84,7 +86,10 @@ adapter::Security stock_in(const fix::Incoming& message) {
     constexpr std::array<std::string_view, 8> types{"", "CS", "PS", "MF", "ETF", "EQ", "NONE", "?"};
     const bool is_stock =
         std::ranges::find(types, type) != types.end() && (code.empty() || is_among(code[0], "ECX"));
-    return {is_stock ? std::move(symbol) : fmt::format("{} ({}{})", symbol, type, code)};
+    const bool is_stated =
+        (!type.empty() && type != "NONE" && type != "?") || (!code.empty() && code[0] != 'X');
+    return {.symbol = is_stock ? std::move(symbol) : fmt::format("{} ({}{})", symbol, type, code),
+            .is_stated_stock = is_stated};
 }
 
 std::string dashed(const std::string& date) {
@@ -142,7 +147,11 @@ Event order_in(const fix::Incoming& message, News news) {
             .side = side == '1' || side == '3' ? Side::buy : Side::sell,
             .open = quantity_in(message, tag::leaves_qty).value_or(0),
             .is_verbatim = is_among(side, "123456"),
-            .replaces = message.field(tag::orig_cl_ord_id)};
+            .part = part_in(message),
+            .replaces = message.field(tag::orig_cl_ord_id),
+            .short_sale = side == '5'   ? ShortSale::short_sale
+                          : side == '6' ? ShortSale::exempt
+                                        : ShortSale::none};
 }
 
 Result<> read_trade(const fix::Incoming& message, Event& trade) {
@@ -207,7 +216,7 @@ Event trade_in(const fix::Incoming& message, News news) {
         name && message.field(tag::ord_status) == "E") {
         trade.id = broker::RequestName{name->books, name->number}.text();
     }
-    trade.part = part_in(message);
+    trade.legs = parse_number<std::uint16_t>(message.field(tag::no_legs)).value_or(0);
     trade.filled = quantity_in(message, tag::cum_qty).value_or(0);
     trade.day = parse_number<std::int32_t>(message.field(tag::trade_date)).value_or(0);
     // A venue that sends a trade again may give it the time of that.
@@ -235,7 +244,6 @@ Event trade_in(const fix::Incoming& message, News news) {
 std::optional<News> trade_news_in(const fix::Incoming& message, char type) {
     const std::string& transaction = message.field(tag::exec_trans_type);
     if (type == 'I') return std::nullopt;
-    if (type == 0 && message.oversized) return News::unreadable;
     if (type == 'H' || transaction == "1") return News::bust;
     if (type == 'G' || transaction == "2") return News::correction;
     if (is_among(type, "F12"))
@@ -402,6 +410,39 @@ std::vector<Event> events_in_reject(const fix::Incoming& message, const Sent& re
     return {{News::unknown, type == 'F' ? refused.replaces : refused.id}};
 }
 
+// FIX 4.4's types that neither tell of a trade nor change one: advertisements, news, lists' states,
+// quotes, market and reference data, position reports, and the answers to mass cancels, lists of
+// trades and users' requests.
+bool is_harmless(std::string_view type) {
+    constexpr std::string_view types =
+        " 6 7 B C N R S W X Y Z b d f h r w y AA AG AH AI AO AP AQ BD BF ";
+    return fix::is_session_type(type) ||
+           types.find(fmt::format(" {} ", type)) != std::string_view::npos;
+}
+
+// With no one Account, any account's trade may be in it. A minute's such messages are held as one.
+Event event_in_unknown(const fix::Incoming& message) {
+    const std::string& type = message.field(tag::msg_type);
+    const std::string what =
+        message.oversized ? "too long to be read" : fmt::format("of the unknown type {:?}", type);
+    const auto names_another = [&](const fix::Field& each) {
+        return each.tag == tag::account && each.value != message.field(tag::account);
+    };
+    if (message.oversized || message.field(tag::account).empty() ||
+        std::ranges::any_of(message.fields, names_another)) {
+        const std::string minute =
+            message.field(tag::sending_time).substr(0, std::string_view("20270319-12:00").size());
+        return {.news = News::missed,
+                .trade = "unread/" + minute,
+                .cause = fmt::format("the log has the venue's messages of {:?} that are {}", minute,
+                                     what)};
+    }
+    Event trade = trade_in(message, News::unreadable);
+    trade.trade += fmt::format("/{}#{}", type, message.field(tag::msg_seq_num));
+    trade.cause = "it is " + what;
+    return trade;
+}
+
 }  // namespace
 
 std::vector<Event> events_in_copy(const fix::Incoming& message) {
@@ -409,7 +450,8 @@ std::vector<Event> events_in_copy(const fix::Incoming& message) {
     for (Event& event : events_in(message)) {
         const bool has_changed =
             is_among(letter_in(message, tag::exec_type), "5D") && adapter::is_open(event.news);
-        const bool is_state = !is_trade(event.news) && event.news != News::completed;
+        const bool is_state =
+            !is_trade(event.news) && event.news != News::completed && event.news != News::missed;
         if (is_state) {
             if (!has_changed && event.news != News::ended) continue;
             event.news = News::rumour;
@@ -439,11 +481,13 @@ Price stop_price_in(const fix::Incoming& message) {
 
 std::vector<Event> events_in(const fix::Incoming& message, const Sent& refused) {
     const std::string& type = message.field(tag::msg_type);
+    if (message.oversized && !is_harmless(type)) return {event_in_unknown(message)};
     if (type == "8") return events_in_execution(message);
     if (type == "9") return events_in_cancel_reject(message);
     if (type == "3" || type == "j") return events_in_reject(message, refused);
     if (type == "AE") return events_in_capture(message);
-    return {};
+    if (is_harmless(type)) return {};
+    return {event_in_unknown(message)};
 }
 
 }  // namespace headroom::fix_venue

@@ -41,12 +41,13 @@ void add_security(auto& out, const adapter::Security& security) {
     if (security.kind == SecurityKind::stock) return void(out.add(tag::symbol, security.symbol));
     const bool is_future = security.kind == SecurityKind::future;
     std::string date = security.expiry;
-    std::string month = is_future ? date : security.month;
+    // A venue's own description of a future may add a day to its month.
+    std::string month = is_future ? date.substr(0, date.find(' ')) : security.month;
     std::erase(date, '-');
     std::erase(month, '-');
     out.add(tag::symbol, date.empty() ? security.symbol : security.underlying)
         .add(tag::security_id, security.symbol)
-        .add(tag::security_id_source, '8')
+        .add(tag::security_id_source, security.symbol.empty() ? "" : "8")
         .add(tag::security_type, is_future ? "FUT" : "OPT")
         .add(tag::maturity_month_year, month);
     if (is_future) return;
@@ -85,7 +86,9 @@ Fields senders_of(const Request& request) {
     for (const auto& [number, value] : arrange(passed).value_or(labels.fields)) {
         if (reach_of(number) >= least.at(raw(request.ask))) fields.push_back({number, value});
     }
-    if (labels.trader_role.empty()) fields.push_back({tag::sender_sub_id, labels.trader});
+    if (labels.trader_role.empty() &&
+        std::ranges::count(fields, tag::sender_sub_id, &fix::Field::tag) == 0)
+        fields.push_back({tag::sender_sub_id, labels.trader});
     return fields;
 }
 

@@ -37,6 +37,10 @@ std::optional<fix::Sequence> test_answered_by(const fix::Incoming& message) {
     return parse_number<fix::Sequence>(id.substr(dash + 1));
 }
 
+Bytes bytes_of(const std::string& text) {
+    return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
+}
+
 bool is_sequence_reset(const fix::Incoming* message) {
     return message != nullptr && message->field(tag::msg_type) == "4";
 }
@@ -71,14 +75,9 @@ void Session::poll() {
     if (order_unsent_since_ < now - write_patience) on_disconnect("it has stopped reading");
     if (is_in_step_ && is_reset_due() && engine_.is_logged_on()) leave_for_reset();
     if (broken_) hang_up(now);
-    if (saving_unused_from_ && listener_.is_saved(saving_unused_from_->begun)) {
-        saved_unused_from_ = saving_unused_from_->number;
-        saving_unused_from_.reset();
-    }
     if (is_logged_on_ && !saving_unused_from_ &&
-        place_.unused_from - numbers_.next_outgoing < set_aside_ / 2) {
+        place_.unused_from - numbers_.next_outgoing < spare_ + set_aside_ / 2) {
         set_numbers_aside(now);
-        saving_unused_from_ = {place_.unused_from, listener_.begin_saving()};
     }
 }
 
@@ -86,7 +85,8 @@ void Session::set_numbers_aside(Instant now) {
     const bool is_busy = is_in_step_ && now - std::exchange(set_aside_at_, now) < set_aside_for;
     set_aside_ =
         std::clamp(is_busy ? 2 * set_aside_ : set_aside_ / 2, set_aside_min, set_aside_max);
-    place_.unused_from = std::max(saved_unused_from_, numbers_.next_outgoing + set_aside_);
+    place_.unused_from = std::max(saved_unused_from_, numbers_.next_outgoing + spare_ + set_aside_);
+    saving_unused_from_ = {place_.unused_from, listener_.begin_saving()};
 }
 
 bool Session::is_reset_due() const {
@@ -121,12 +121,12 @@ void Session::dial(Instant now) {
     if (resets) {
         before_reset_ = {numbers_.next_incoming, numbers_.next_outgoing, place_.logon_s};
         place_ = {.logon_s = place_.logon_s};
-        saved_unused_from_ = 0;
+        save_before_sending();
         sent_.clear();
     }
     if (settings_.is_drop_copy && !resets)
         gaps_.on_call(numbers_.next_outgoing, called_after_reset_time_);
-    if (settings_.is_drop_copy) saved_unused_from_ = 0;
+    if (settings_.is_drop_copy) save_before_sending();
     engine_.call(now, settings_.heartbeat, resets,
                  {{username_tag, settings_.username}, {tag::password, settings_.password}});
 }
@@ -164,12 +164,14 @@ void Session::receive(Instant now, const fix::Incoming& message) {
     const std::string& type = message.field(tag::msg_type);
     const bool is_next = fix::sequence_in(message, tag::msg_seq_num) == numbers_.next_incoming;
     if (settings_.is_drop_copy) note_answer(message);
+    note_clock(message);
     if (!is_logged_on_) {
         note_answer_to_logon(message);
         if (low_logon_) return;
     } else if (type == "A" && message.field(tag::reset_seq_num_flag) == "Y") {
         note_reset(/*is_seamless=*/is_in_step_ && !has_gap());
         sent_.clear();
+        unsaved_output_.clear();
         begin_round();
     }
     if (type != "4")
@@ -211,7 +213,15 @@ void Session::note_answer_to_logon(const fix::Incoming& message) {
     // A first Logon that is taken has the numbers of the venue's present day.
     if (is_reset || place_.logon_s == 0 || !is_reset_due())
         place_.logon_s = listener_.wall_us() / 1'000'000;
-    if (std::exchange(before_reset_, std::nullopt)) saved_unused_from_ = 0;
+    if (std::exchange(before_reset_, std::nullopt)) save_before_sending();
+}
+
+void Session::note_clock(const fix::Incoming& message) {
+    const auto sent_us = fix::parse_timestamp(message.field(tag::sending_time));
+    const auto lead =
+        std::chrono::ceil<std::chrono::seconds>((sent_us.value_or(0) - listener_.wall_us()) * 1us);
+    if (lead > clock_lead_s_ * 1s && lead <= fix::Engine::skew_max)
+        clock_lead_s_ = static_cast<std::int32_t>(lead.count());
 }
 
 void Session::note_answer(const fix::Incoming& message) {
@@ -222,7 +232,7 @@ void Session::note_answer(const fix::Incoming& message) {
 // It is seamless if it comes on a connection that has just brought all that was before it.
 void Session::note_reset(bool is_seamless) {
     highest_seen_ = 0;
-    suspects_loss_ = true;
+    suspects_loss_ = has_been_reset_ = true;
     Gap gap = gaps_.on_reset(wall_ms());
     if (settings_.is_drop_copy && !is_seamless) listener_.on_gap(std::move(gap));
 }
@@ -352,27 +362,41 @@ const Sent& Session::refused_by(const fix::Incoming& message) const {
 }
 
 void Session::write(const std::string& text) {
-    output_.append({reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
     if (saving_test_) {
         gaps_.on_answered(saving_test_->number);  // This has taken its number.
         saving_test_.reset();
-    } else if (numbers_.next_outgoing <= saved_unused_from_) {
-        return;
+        save_before_sending();
     }
-    set_numbers_aside(runtime::now());
-    listener_.save_places();
-    saved_unused_from_ = place_.unused_from;
+    if (!waits_for_save() && numbers_.next_outgoing <= saved_unused_from_)
+        return output_.append(bytes_of(text));
+    unsaved_output_.emplace_back(numbers_.next_outgoing, text);
+}
+
+void Session::save_before_sending() {
+    saved_unused_from_ = 0;
     saving_unused_from_.reset();
+}
+
+void Session::take_saved_numbers() {
+    if (waits_for_save() && !saving_unused_from_) set_numbers_aside(runtime::now());
+    if (!saving_unused_from_ || !listener_.is_saved(saving_unused_from_->begun)) return;
+    saved_unused_from_ = saving_unused_from_->number;
+    saving_unused_from_.reset();
+    for (; waits_for_save() && unsaved_output_.front().first <= saved_unused_from_;
+         unsaved_output_.pop_front()) {
+        output_.append(bytes_of(unsaved_output_.front().second));
+    }
 }
 
 void Session::flush() {
     if (!line_) return;
+    take_saved_numbers();
     if (order_unsent_since_ < runtime::now() - write_patience) {
         return on_disconnect("an order could not be sent in time");
     }
     if (const auto written = line_->write(output_, order_unsent_since_ != Instant::max()); !written)
         on_disconnect(written.error());
-    if (output_.empty()) order_unsent_since_ = Instant::max();
+    if (output_.empty() && !waits_for_save()) order_unsent_since_ = Instant::max();
 }
 
 void Session::on_disconnect(std::string cause) {
@@ -393,16 +417,19 @@ void Session::hang_up(Instant now) {
         listener_.log(adapter::Level::alert, complaint);
     }
     // Some venues refuse the last day's numbers without a word.
-    if (has_called_ && !is_logged_on_ && !before_reset_ && wants_reset() &&
+    if (has_called_ && !waits_for_save() && !is_logged_on_ && !before_reset_ && wants_reset() &&
         ++unanswered_logons_ >= logons_before_reset && called_while_open_) {
         may_reset_ = true;
         unanswered_logons_ = 0;
+    }
+    for (const auto& [next, text] : unsaved_output_) {
+        if (!before_reset_) gaps_.on_answered(next - 1);  // No answer to it can come.
     }
     if (before_reset_) {
         place_ = *std::exchange(before_reset_, std::nullopt);
         numbers_.next_incoming = place_.next_incoming;
         numbers_.next_outgoing = place_.unused_from;
-        saved_unused_from_ = 0;
+        save_before_sending();
     }
     if (saving_test_) gaps_.on_answered(saving_test_->number);
     saving_test_ = saving_unused_from_ = std::nullopt;
@@ -412,9 +439,11 @@ void Session::hang_up(Instant now) {
     highest_seen_ = stuck_at_ = 0;
     broken_.reset();
     low_logon_.reset();
-    framer_ = {};
+    framer_ = fix::Framer(message_bytes_max);
     input_ = {};
     output_ = {};
+    unsaved_output_.clear();
+    clock_lead_s_ = 0;
     has_called_ = is_logged_on_ = leaves_for_reset_ = false;
     ++round_;
     unanswered_since_ = order_unsent_since_ = Instant::max();

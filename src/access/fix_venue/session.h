@@ -28,15 +28,17 @@ struct Place {
 
 class Session final : private fix::Engine::Owner {
 public:
+    // A report with a thousand contra brokers has a twentieth of this.
+    static constexpr std::size_t message_bytes_max = 1 << 20;
+
     class Listener {
     public:
         virtual ~Listener() = default;
         // Every application message, and every Reject.
         virtual void on_message(const Session& from, const fix::Incoming& message) = 0;
-        // Its place() and gap_notes() must be saved before this returns.
-        virtual void save_places() = 0;
-        // The same, if it can be done without waiting. is_saved() is given the result.
-        virtual std::uint64_t begin_saving() { return save_places(), 0; }
+        // Its place() and gap_notes() are to be saved, with no wait. is_saved() is given the
+        // result.
+        virtual std::uint64_t begin_saving() = 0;
         virtual bool is_saved(std::uint64_t /*begun*/) { return true; }
         // Only of a drop copy.
         virtual void on_gap(Gap gap) = 0;
@@ -53,6 +55,11 @@ public:
     // The same in two steps, so that many share one write. `sent` needs no sequence number.
     void add(Sent sent, std::string_view type, std::string_view fields, bool is_order);
     void flush();
+    // So many messages can then be sent while nothing can be saved.
+    void keep_spare_numbers(fix::Sequence count) { spare_ = count; }
+    // The next message waits for a save of all that has happened so far.
+    void save_before_sending();
+    [[nodiscard]] bool waits_for_save() const { return !unsaved_output_.empty(); }
     // It is first in step once the venue has also read this.
     void begin_with(fix::Outgoing question) { first_question_ = std::move(question); }
     // A venue that is shut may hang up on a Logon as one does that wants a reset. So that counts as
@@ -75,6 +82,9 @@ public:
     [[nodiscard]] bool was_logged_out() const { return was_logged_out_; }
     // The recent request whose number the message refers to, or a blank one.
     [[nodiscard]] const Sent& refused_by(const fix::Incoming& message) const;
+    // By the venue's SendingTime, rounded up. It is the most of this connection.
+    [[nodiscard]] std::int32_t clock_lead_s() const { return clock_lead_s_; }
+    [[nodiscard]] bool has_been_reset() const { return has_been_reset_; }
     // Whether messages of the venue may have been skipped since the last call of this.
     bool take_suspicion() { return std::exchange(suspects_loss_, false); }
 
@@ -98,6 +108,8 @@ private:
     void leave_for_reset();
     void test(Instant now);
     void set_numbers_aside(Instant now);
+    void take_saved_numbers();
+    void note_clock(const fix::Incoming& message);
     void hang_up(Instant now);
     [[nodiscard]] bool is_reset_due() const;
     [[nodiscard]] bool has_gap() const { return highest_seen_ > numbers_.next_incoming; }
@@ -121,13 +133,16 @@ private:
         saving_test_;              // A TestRequest that is noted as awaited, and not yet sent.
     fix::Sequence set_aside_ = 0;  // The last time,
     Instant set_aside_at_;         // which was then.
+    fix::Sequence spare_ = 0;
     fix::Numbering numbers_;
     fix::Engine engine_;
     Gaps gaps_;  // Only a drop copy's count: the venue can be asked about our own orders.
     std::optional<Line> line_;
-    fix::Framer framer_;
+    fix::Framer framer_{message_bytes_max};
     runtime::ByteQueue input_;
     runtime::ByteQueue output_;
+    // It follows that, each message once the numbers below the first are saved as used.
+    std::deque<std::pair<fix::Sequence, std::string>> unsaved_output_;
     std::optional<std::string> broken_;  // Why the line is to be hung up.
     std::string last_complaint_;
     boost::circular_buffer<Sent> sent_{16'384};
@@ -148,6 +163,8 @@ private:
     bool leaves_for_reset_ = false;
     bool was_logged_out_ = false;
     int unanswered_logons_ = 0;  // In a row.
+    std::int32_t clock_lead_s_ = 0;
+    bool has_been_reset_ = false;
     bool has_called_ = false;
     bool is_logged_on_ = false;
     bool is_in_step_ = false;

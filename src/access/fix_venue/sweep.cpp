@@ -2,8 +2,10 @@
 
 #include <thread>
 
+#include "broker/orphans.h"
 #include "broker/tickets.h"
 #include "fix_codec/tags.h"
+#include "fix_venue/order_list.h"
 #include "fix_venue/requests.h"
 #include "fix_venue/session.h"
 #include "runtime/clock.h"
@@ -39,6 +41,7 @@ public:
             } else if (!std::exchange(has_asked_, true)) {
                 session_.send(mass_status_request(runtime::wall_ns()), false);
                 listed_at_ = runtime::now();
+                list_ = {};
             } else {
                 cancel_those_due();
             }
@@ -60,7 +63,7 @@ private:
     };
 
     [[nodiscard]] bool is_done() const {
-        return has_asked_ && session_.is_prompt() && open_.empty() &&
+        return has_asked_ && session_.is_prompt() && open_.empty() && !list_.is_partial() &&
                runtime::now() - listed_at_ > list_patience;
     }
 
@@ -71,14 +74,8 @@ private:
         for (auto& [first_id, open] : open_) {
             if (now < open.due) continue;
             const bool is_repeat = std::exchange(open.due, now + cancel_interval) != Instant{};
-            adapter::Request request{.ask = Ask::cancel,
-                                     .id = fmt::format("{}-{}", first_id, version),
-                                     .replaces = open.latest.id,
-                                     .venue_id = open.latest.venue_id,
-                                     .account = open.latest.account,
-                                     .security = open.latest.security,
-                                     .side = open.latest.side,
-                                     .quantity = open.latest.quantity + open.latest.open};
+            adapter::Request request =
+                broker::cancel_of(open.latest, fmt::format("{}-{}", first_id, version));
             session_.send(message_for(request, {}, wall_us()), false);
             if (!is_repeat) continue;
             request.ask = Ask::status;
@@ -101,6 +98,7 @@ private:
             refusal_ = message.field(tag::text).empty() ? "rejected" : message.field(tag::text);
         }
         if (message.field(tag::exec_type) == "I") sweep_.was_answered = true;
+        list_.on_message(message);
         for (const Event& event : events_in(message)) on_event(event);
     }
 
@@ -127,7 +125,7 @@ private:
         open_.erase(found);
     }
 
-    void save_places() override {}
+    std::uint64_t begin_saving() override { return 0; }
     void on_gap(Gap /*gap*/) override {}
     void watch(int /*descriptor*/) override {}
     void log(adapter::Level level, std::string_view text) override {
@@ -137,6 +135,7 @@ private:
 
     Session session_;
     std::string letters_;
+    OrderList list_;
     Sweep sweep_;
     std::map<std::string, Open> open_;
     std::set<std::string> foreign_;

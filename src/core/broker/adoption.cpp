@@ -20,7 +20,8 @@ std::vector<OrderRequest> orders_told_in(std::span<const Handover::Parked> parke
             .instrument = *instrument,
             .quantity = 1,
             .side = event.side,
-            .flags = OrderRequest::flags_for(reference.generation_at(*account))};
+            .flags = OrderRequest::flags_for(reference.generation_at(*account)),
+            .short_sale = event.short_sale};
         OrderRequest& order = by_serial.emplace(each.serial, first).first->second;
         const bool is_trade = adapter::is_trade(event.news);
         const Quantity total = std::max(event.quantity, event.filled) + event.open;

@@ -43,6 +43,25 @@ std::uint64_t key_of_legs(const Event& event) {
     return Trades::key_of(event.venue_id, ~std::uint64_t{raw(event.news)});
 }
 
+// Of the trade with which an order from outside has filled so much.
+std::uint64_t key_of_count(const Event& event, Quantity filled) {
+    return Trades::key_of(event.venue_id, std::uint64_t{1} << 62 | filled);
+}
+
+std::uint64_t key_of_outside(const Event& event) {
+    if (event.part == Part::leg) return key_of_legs(event);
+    return event.is_verbatim ? key_of_count(event, event.filled) : 0;
+}
+
+constexpr std::string_view lacks_trades =
+    "its order has filled more than the trades that have come";
+
+Trade opposite_of(Trade trade) {
+    trade.side = trade.side == Side::buy ? Side::sell : Side::buy;
+    trade.short_sale = ShortSale::none;
+    return trade;
+}
+
 // The second keys of two orders' short names may be equal, so a trade that has one needs its order.
 void assign_unless_adopted(Trade& trade, const Ticket& ticket) {
     if (trade.origin != Origin::outside || (trade.fill_back == 0 && trade.is_dismissed == 0))
@@ -95,21 +114,26 @@ std::uint32_t hash_contract(const Reference& reference, InstrumentId id) {
 
 std::array<std::uint64_t, 3> Bookings::keys_of(const Event& event) {
     return {Trades::key_of(event.trade), event.undoes.empty() ? 0 : Trades::key_of(event.undoes),
-            event.part == Part::whole ? 0 : key_of_legs(event)};
+            event.part == Part::whole ? key_of_count(event, event.filled) : key_of_legs(event)};
 }
 
 Result<> Bookings::book(Instant now, const Arrival& arrival) {
     const Event& event = arrival.event;
     if (event.news == News::missed) return tl::unexpected(event.cause);
     const Tickets::Named order = attribution_.find(event);
+    if (event.cause == lacks_trades && (order.ticket != nullptr || has_count(event))) return {};
     name_fills_after(event, order.ticket);
     if (order.ticket == nullptr) {
         const Result<bool> is_theirs = is_for_sibling(event);
         if (!is_theirs && !is_dismissed(arrival)) return tl::unexpected(is_theirs.error());
+        // Its summary may be held here.
+        if (is_theirs.value_or(false) && event.part == Part::leg && !follows_v5_ &&
+            !is_dismissed(arrival))
+            dismiss(arrival);
         if (is_theirs.value_or(true)) return {};
     }
     const bool is_summary = event.part == Part::summary && order.ticket == nullptr;
-    if (is_summary && has_leg(arrival)) return {};
+    if (is_summary && has_legs(arrival)) return {};
     bool is_unclear = false;
     const std::uint64_t second_key = key_within(order.ticket, event, event.trade);
     for (const Trades::Number number : trades_.named(Trades::key_of(event.trade), second_key)) {
@@ -297,10 +321,52 @@ Result<> Bookings::check_price(const Event& event, InstrumentId instrument,
     return failure("its price is not above zero");
 }
 
-bool Bookings::has_leg(const Arrival& summary) {
-    const auto legs = trades_.named(0, key_of_legs(summary.event), 1);
-    return !legs.empty() && !is_of_another_day(trades_[legs.front()], summary.event) &&
-           trades_[legs.front()].business_date == summary.business_date;
+// Each leg that is settled elsewhere may be in any instrument. A summary of a later part must not
+// pass by the legs of the earlier ones.
+bool Bookings::has_legs(const Arrival& summary) {
+    const Event& event = summary.event;
+    const Trades& trades = trades_;
+    const auto legs = trades.named(0, key_of_legs(event));
+    const auto is_of_its_day = [&](const Trade& leg) {
+        return !is_of_another_day(leg, event) && leg.business_date == summary.business_date;
+    };
+    if (follows_v5_) return !legs.empty() && is_of_its_day(trades[legs.front()]);
+    std::map<InstrumentId, Quantity> lots;
+    std::int64_t count = 0;
+    for (const Trades::Number number : legs) {
+        const Trade& leg = trades[number];
+        if (leg.is_dismissed != 0) {
+            count += is_of_its_day(leg) ? 1 : 0;
+        } else if (is_of_its_day(leg) || lots.contains(leg.instrument)) {
+            lots[leg.instrument] += leg.is_corrected != 0 ? event.filled : leg.quantity;
+        }
+    }
+    const bool is_later = event.news == News::fill && event.filled > event.quantity;
+    count += std::ranges::count_if(
+        lots, [&](const auto& each) { return !is_later || each.second >= event.filled; });
+    return count >= std::max<std::int64_t>(2, event.legs);
+}
+
+// A trade with no CumQty leaves nothing to compare.
+bool Bookings::has_count(const Event& event) const {
+    return !trades_.named(0, key_of_count(event, event.filled), 1).empty() ||
+           !trades_.named(0, key_of_count(event, 0), 1).empty();
+}
+
+std::optional<Event> Bookings::lack_in(const Event& state) {
+    Tickets& tickets = orders_.tickets();
+    if (follows_v5_ || !state.is_verbatim || state.quantity <= 0 || !state.trade.empty() ||
+        (state.news != News::ended && state.news != News::rumour) || state.part != Part::whole ||
+        tickets.is_an_adapters(state.id) || tickets.is_an_adapters(state.replaces) ||
+        tickets.find_by_venue_id(state.venue_id) != nullptr || attribution_.sibling_of(state)) {
+        return std::nullopt;
+    }
+    Event lack = state;
+    lack.news = News::unreadable;
+    lack.trade = fmt::format("{}/filled/{}", state.venue_id, state.quantity);
+    lack.filled = state.quantity;
+    lack.cause = lacks_trades;
+    return has_count(lack) ? std::nullopt : std::optional(std::move(lack));
 }
 
 // An order's own history may prove more than the venue's clock.
@@ -325,7 +391,7 @@ Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named
         if (!follows_v1_ && reference_.edition_of(underlying) > arrival.edition) {
             return failure("its underlying has been split, loaded or revised since it came");
         }
-        post(now, trade);
+        post(now, trade, FillRole::trade);
     } else {
         const Ticket& ticket = *order.ticket;
         if (auto checked = attribution_.check_terms(event, ticket); !checked) return checked;
@@ -362,7 +428,11 @@ Result<> Bookings::adopt(Instant now, Trade& trade, const Event& event, Tickets:
     if (auto checked = attribution_.check_terms(event, *order.ticket); !checked) return checked;
     const OrderRequest& terms = order.ticket->terms.request;
     const Trade stood = trade;
-    post(now, trade, true);
+    const bool stays = trade.account == terms.account && trade.instrument == terms.instrument &&
+                       trade.side == terms.side;
+    post(now, opposite_of(trade), stays ? FillRole::transfer : FillRole::reversal);
+    if (stays && trade.short_sale == ShortSale::none && terms.short_sale != ShortSale::none)
+        orders_.count_for_the_day(*order.ticket, trade.quantity, Price{});
     trade.origin = Origin::ours;
     trade.ticket = order.ticket->number;
     trade.account = terms.account;
@@ -370,29 +440,33 @@ Result<> Bookings::adopt(Instant now, Trade& trade, const Event& event, Tickets:
     trade.side = terms.side;
     trade.contract = hash_contract(reference_, terms.instrument);
     if (!follows_v5_ && stood.is_corrected == 1 && terms_in(event) != 0) {
-        return retell(now, trade, event, order), Result<>{};
+        return retell(now, trade, event, order, stays), Result<>{};
     }
     Event fill = event;
     fill.quantity = stood.quantity;
     fill.price = stood.price;
     if (stood.is_corrected != 0) fill.filled = 0;
-    if (fill.quantity > 0) orders_.on_fill(now, order, fill);
+    if (fill.quantity > 0)
+        orders_.on_fill(now, order, fill, stays ? FillRole::transfer : FillRole::trade);
     return {};
 }
 
 // It was busted or corrected before its order was known. Its client must hear of both, and the lots
 // that were undone must not count as open.
-void Bookings::retell(Instant now, const Trade& standing, const Event& fill, Tickets::Named order) {
+void Bookings::retell(Instant now, const Trade& standing, const Event& fill, Tickets::Named order,
+                      bool is_transfer) {
+    const auto as = [&](FillRole role) { return is_transfer ? FillRole::transfer : role; };
     Trade first = standing;
     first.quantity = static_cast<std::int32_t>(fill.quantity);
     first.price = fill.price;
-    orders_.on_fill(now, order, fill);
-    post(now, first, true);
+    orders_.on_fill(now, order, fill, as(FillRole::trade));
+    post(now, opposite_of(first), as(FillRole::reversal));
     Event undoing = fill;
     undoing.filled = std::max<Quantity>(0, fill.filled + standing.quantity - first.quantity);
     Trade part = standing;
-    part.quantity -= orders_.on_undone(now, standing.ticket, first, standing, undoing);
-    post(now, part);
+    part.quantity -=
+        orders_.on_undone(now, standing.ticket, first, standing, undoing, as(FillRole::trade));
+    post(now, part, as(FillRole::rebooking));
 }
 
 Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named) {
@@ -407,7 +481,7 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
             return tl::unexpected(found.error());
         }
         if (auto checked = check_not_late(arrival, named); !checked && !follows_v5_) return checked;
-        post(now, stated, true);
+        post(now, opposite_of(stated), FillRole::reversal);
         trades_.add(record);
         if (named != nullptr) orders_.on_put_back(now, named->number, event, true);
         return {};
@@ -423,13 +497,13 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
     }
     const bool is_ours = fill.origin == Origin::ours || named != nullptr;
     const std::uint64_t ticket = named != nullptr ? named->number : fill.ticket;
-    post(now, fill, true);
+    post(now, opposite_of(fill), FillRole::reversal);
     Trade part = *after;
     // What a correction adds is a fill of the order like any other.
     if (is_ours && fill.origin != Origin::outside && !follows_v1_) {
         part.quantity -= orders_.on_undone(now, ticket, fill, *after, event);
     }
-    post(now, part);
+    post_corrected(now, fill, part);
     if (is_ours) orders_.on_put_back(now, ticket, event, after->quantity < fill.quantity);
     fill = *after;
     if (needs_placing(event)) undoing_order_.on_booked(fill, record, !event.is_latest);
@@ -514,14 +588,15 @@ Result<> Bookings::read_terms(const Event& event, Trade& trade) {
     trade.account = *account;
     trade.instrument = *instrument;
     trade.side = event.side;
+    trade.short_sale = event.side == Side::sell ? event.short_sale : ShortSale{};
     return {};
 }
 
 Trade Bookings::record_of(const Arrival& arrival, const Ticket* ticket) const {
     const Event& event = arrival.event;
-    const bool is_leg = ticket == nullptr && event.part == Part::leg;
-    return {.keys = {Trades::key_of(event.trade),
-                     is_leg ? key_of_legs(event) : key_within(ticket, event, event.trade)},
+    return {.keys = {Trades::key_of(event.trade), ticket != nullptr
+                                                      ? key_within(ticket, event, event.trade)
+                                                      : key_of_outside(event)},
             .ticket = ticket != nullptr ? ticket->number : orders_.last_ticket(),
             .first_terms = terms_in(event),
             .time_s = static_cast<std::uint32_t>(event.time_s),
@@ -530,14 +605,33 @@ Trade Bookings::record_of(const Arrival& arrival, const Ticket* ticket) const {
             .origin = ticket != nullptr ? Origin::ours : Origin::outside};
 }
 
-void Bookings::post(Instant now, const Trade& trade, bool reversed) {
+void Bookings::post(Instant now, const Trade& trade, FillRole role, std::uint16_t new_parts) {
     if (trade.quantity == 0) return;
-    const Side other = trade.side == Side::buy ? Side::sell : Side::buy;
-    clearing_.on_fill(now, {.price = trade.price,
-                            .account = trade.account,
-                            .instrument = trade.instrument,
-                            .quantity = trade.quantity,
-                            .side = reversed ? other : trade.side});
+    DropEvent fill{.price = trade.price,
+                   .account = trade.account,
+                   .instrument = trade.instrument,
+                   .quantity = trade.quantity,
+                   .side = trade.side,
+                   .short_sale = trade.short_sale};
+    fill.set_role(role);
+    fill.set_new_parts(new_parts);
+    clearing_.on_fill(now, fill);
+}
+
+// Only more lots and a higher price add to what the account has traded.
+void Bookings::post_corrected(Instant now, const Trade& before, Trade after) {
+    if (follows_v5_ || before.account != after.account || before.instrument != after.instrument ||
+        before.side != after.side || before.short_sale != after.short_sale) {
+        return post(now, after, FillRole::trade);
+    }
+    Trade kept = after;
+    kept.quantity = std::min(before.quantity, after.quantity);
+    after.quantity -= kept.quantity;
+    const double was = std::abs(to_double(before.price));
+    const double is = std::abs(to_double(after.price));
+    const double new_parts = is > was ? std::ceil((1 - was / is) * DropEvent::value_parts) : 0;
+    post(now, kept, FillRole::rebooking, static_cast<std::uint16_t>(new_parts));
+    post(now, after, FillRole::trade);
 }
 
 bool Bookings::is_overdue(const Event& event) {
@@ -568,8 +662,10 @@ void Bookings::count_for_order(Instant now, const Arrival& arrival) {
                       .instrument = terms.instrument,
                       .quantity = static_cast<std::int32_t>(event.quantity),
                       .side = terms.side};
-    orders_.on_fill(now, order, event);
-    post(now, trade, true);
+    if (check_not_late(arrival, &ticket))
+        orders_.count_for_the_day(ticket, event.quantity, event.price);
+    orders_.on_fill(now, order, event, FillRole::transfer);
+    post(now, opposite_of(trade), FillRole::transfer);
 }
 
 void Bookings::count_undoing(Instant now, const Event& event, const Ticket* named) {

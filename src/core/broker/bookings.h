@@ -38,6 +38,9 @@ public:
 
     // A repeat succeeds too.
     Result<> book(Instant now, const Arrival& arrival);
+    // For the state of an order from outside, if it has filled more than its trades add up to. The
+    // result is to be held until they have come.
+    std::optional<adapter::Event> lack_in(const adapter::Event& state);
     // It is a fill of an order whose fills the venue has counted, but has long failed to send.
     bool is_overdue(const adapter::Event& event);
     // For a report that an operator settles. Its lots are not booked, but its order's count of
@@ -73,7 +76,8 @@ private:
     [[nodiscard]] bool needs_placing(const adapter::Event& event) const;
     void overrule_before(Trades::Number undoing);
     bool would_change(const Trade& fill, const adapter::Event& event);
-    bool has_leg(const Arrival& summary);
+    bool has_legs(const Arrival& summary);
+    [[nodiscard]] bool has_count(const adapter::Event& event) const;
     Result<bool> is_for_sibling(const adapter::Event& event);
     bool is_dismissed(const Arrival& arrival);
     [[nodiscard]] bool may_be_forgotten(const Arrival& arrival) const;
@@ -83,13 +87,14 @@ private:
     void count_undoing(Instant now, const adapter::Event& event, const Ticket* named);
     Result<> adopt(Instant now, Trade& trade, const adapter::Event& event, Tickets::Named order);
     void retell(Instant now, const Trade& standing, const adapter::Event& fill,
-                Tickets::Named order);
+                Tickets::Named order, bool is_transfer);
     Result<> undo(Instant now, const Arrival& arrival, const Ticket* named);
     Result<Trades::Number> find_undone(const adapter::Event& event, const Ticket* named);
     Result<Trade> after_undoing(const Trade& fill, const adapter::Event& event);
     Result<> read_terms(const adapter::Event& event, Trade& trade);
     [[nodiscard]] Trade record_of(const Arrival& arrival, const Ticket* ticket) const;
-    void post(Instant now, const Trade& trade, bool reversed = false);
+    void post(Instant now, const Trade& trade, FillRole role, std::uint16_t new_parts = 0);
+    void post_corrected(Instant now, const Trade& before, Trade after);
 
     const Reference& reference_;
     SecurityIndex& securities_;

@@ -11,7 +11,7 @@ namespace {
 // In a shadow cluster, a trade of no known order waits this long for the copy of one, which is
 // mostly a few milliseconds behind. Once booked, it would have to be taken back and booked again.
 constexpr Duration mirror_patience = 100ms;
-constexpr std::size_t awaiting_mirror_max = 128;  // They are all written with each save.
+constexpr std::size_t waiting_fills_max = 128;  // They are all written with each save.
 
 std::optional<AllSaved> decode_saved(std::uint32_t version, Bytes bytes) {
     if (version == 1) {
@@ -56,6 +56,7 @@ public:
         note_ends();
     }
 
+    [[nodiscard]] std::uint64_t open_orders() const override { return orders_.open_orders(); }
     [[nodiscard]] const Reference& reference() const override { return reference_; }
     [[nodiscard]] const std::string& bookmark() const override { return bookmark_; }
     [[nodiscard]] ReferenceHeard reference_heard() const override { return circumstances_.heard; }
@@ -66,6 +67,8 @@ public:
         if (follows_v5_ && from == self_) replay_v5(now, frame);
         if (from == self_) return on_link(now, frame);
         host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
+            if (!follows_v5_ && confirm.shard < settings_.topology.shards)
+                orders_.on_shard_heard(now, confirm.shard);
             const auto end = unchecked_ends_.find(confirm.shard);
             if (end == unchecked_ends_.end()) return;
             if (confirm.saved > end->second) return outlet_.on_books_lost(confirm.shard);
@@ -337,8 +340,12 @@ private:
         host_.dispatch<Restarted>(frame, [&](auto) { note_ends(), orders_.on_restart(now); });
         host_.dispatch<LoggedOut>(frame, [&](auto) { circumstances_.is_logged_out = true; });
         host_.dispatch<CutoffsStated>(frame, [&](const auto& stated) { on(now, stated.cutoffs); });
-        host_.dispatch<Siblings>(frame,
-                                 [&](Siblings now_are) { circumstances_.siblings = now_are; });
+        host_.dispatch<Siblings>(frame, [&](Siblings now_are) {
+            if (circumstances_.siblings.lacks_retired &&
+                !std::exchange(now_are.lacks_retired, true))
+                now_are.adapters &= circumstances_.siblings.adapters;
+            circumstances_.siblings = now_are;
+        });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
             const ReferenceHeard former = std::exchange(circumstances_.heard, heard);
             if (former.may_miss_a_split()) held_.try_again(now);
@@ -403,6 +410,7 @@ private:
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
             return on_trade(now, event);
         }
+        if (const auto lack = bookings_.lack_in(event)) on_trade(now, *lack);
         const std::uint64_t names = orders_.venue_ids_learned();
         orders_.on_event(now, event, stop_price);
         book_early_fills(now);
@@ -447,7 +455,8 @@ private:
         if (orders_.may_be_unanswered(event)) unclaimed_.add({arrival, orders_.last_ticket()});
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
-        } else if (!waits_for_its_order(now, arrival) && !waits_for_an_answer(now, arrival)) {
+        } else if (!waits_for_its_order(now, arrival) && !waits_for_a_cutoff(now, arrival) &&
+                   !waits_for_an_answer(now, arrival)) {
             book(now, arrival);
         }
     }
@@ -477,7 +486,18 @@ private:
             });
             return false;
         }
-        if (overtaking_fills_.size() >= awaiting_mirror_max) return false;
+        if (overtaking_fills_.size() >= waiting_fills_max) return false;
+        overtaking_fills_.push_back({arrival, 0, now});
+        return true;
+    }
+
+    // A tool has been told that all is at rest, so the ledgers may have a load that this adapter is
+    // about to hear of.
+    bool waits_for_a_cutoff(Instant now, const Arrival& arrival) {
+        if (follows_v5_ || !adapter::is_trade(arrival.event.news) || !late_.expects_cutoff() ||
+            overtaking_fills_.size() >= waiting_fills_max) {
+            return false;
+        }
         overtaking_fills_.push_back({arrival, 0, now});
         return true;
     }
@@ -485,7 +505,10 @@ private:
     bool still_waits(Instant now, const OvertakingFill& fill) {
         // A time from before the last boot may be any.
         const Duration waited = fill.since <= now ? now - fill.since : Duration::max();
-        if (fill.ticket == 0) return waited < mirror_patience;
+        if (fill.ticket == 0)
+            return waited < (late_.expects_cutoff() ? reference_silence_max
+                             : settings_.shadow     ? mirror_patience
+                                                    : 0ms);
         return has_waiting_fill(fill.ticket) || (waited < OvertakingFill::wait_max &&
                                                  orders_.overtakes_an_answer(fill.arrival.event));
     }
@@ -505,6 +528,8 @@ private:
             if (still_waits(now, fill)) {
                 overtaking_fills_.push_back(std::move(fill));
             } else {
+                if (may_be_late(fill.arrival.event))
+                    fill.arrival.edition = Arrival::before_the_night;
                 book(now, fill.arrival);
             }
         }

@@ -64,7 +64,8 @@ struct Siblings {
     static constexpr MessageType type = 481;
     std::uint32_t adapters = 0;  // A bit for each other exchange node that is one.
     adapter::DropCopy drop_copy = adapter::DropCopy::unstated;
-    std::uint8_t padding[3]{};
+    bool lacks_retired = false;  // Shard 0 has said which those are. They book nothing any more.
+    std::uint8_t padding[2]{};
 };
 // Imports and revisions.
 struct Learned {
@@ -98,6 +99,7 @@ public:
     // For a moment after a restart, gateways are repeating requests that the venue may have. Its
     // reports are best left unread until then.
     [[nodiscard]] virtual bool awaits_gateways(Instant now) const = 0;
+    [[nodiscard]] virtual std::uint64_t open_orders() const = 0;
     [[nodiscard]] virtual const Reference& reference() const = 0;
     [[nodiscard]] virtual const std::string& bookmark() const = 0;
     [[nodiscard]] virtual ReferenceHeard reference_heard() const = 0;

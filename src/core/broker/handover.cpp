@@ -82,6 +82,12 @@ bool Handover::may_have_gone(const venue::Login& login) const {
     return doubt != doubts_.end() && login.requests_wanted < doubt->second.end;
 }
 
+bool Handover::may_be_repeated(Instant now, std::string_view id) const {
+    return now - restarted_at_ < lease_term_ + gateway_patience &&
+           std::ranges::any_of(
+               doubts_, [&](const auto& each) { return id.starts_with(letters_[each.first]); });
+}
+
 bool Handover::park(const adapter::Event& event, Price stop_price) {
     const auto name = RequestName::parse(event.id);
     for (const auto& [place, doubt] : doubts_) {

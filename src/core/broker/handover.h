@@ -26,8 +26,8 @@ public:
         bool is_ahead = false;
     };
 
-    Handover(Host& host, venue::Logins& logins, Outlet& outlet)
-        : host_(host), logins_(logins), outlet_(outlet) {}
+    Handover(Host& host, venue::Logins& logins, Outlet& outlet, Duration lease_term)
+        : host_(host), logins_(logins), outlet_(outlet), lease_term_(lease_term) {}
 
     // Of the names of the login's orders. Empty unless they may go ahead.
     const std::string& give_letters(const venue::Login& login);
@@ -47,6 +47,8 @@ public:
     [[nodiscard]] bool has_doubts() const { return !doubts_.empty(); }
     // Of the login's next request.
     [[nodiscard]] bool may_have_gone(const venue::Login& login) const;
+    // The gateway of the order with this name may only have paused, within its lease.
+    [[nodiscard]] bool may_be_repeated(Instant now, std::string_view id) const;
     // The venue may yet tell of orders of this login that the books lack.
     [[nodiscard]] bool awaits_venue(const venue::Login& login) const {
         return !has_been_up_ && doubts_.contains(login.place);
@@ -74,6 +76,7 @@ private:
     Host& host_;
     venue::Logins& logins_;
     Outlet& outlet_;
+    Duration lease_term_;
     std::vector<std::string> letters_;
     std::map<std::uint32_t, Doubt> doubts_;
     std::vector<Parked> parked_;

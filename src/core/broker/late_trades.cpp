@@ -10,7 +10,7 @@ constexpr Duration heard_within = 2 * reference_silence_max;
 
 bool may_precede(const Event& trade, const Cutoff* cutoff) {
     if (cutoff == nullptr || cutoff->time_s == 0) return false;
-    if (trade.time_s != 0) return trade.time_s < cutoff->time_s;
+    if (trade.time_s != 0) return trade.time_s - trade.clock_lead_s < cutoff->time_s;
     return cutoff->first_later_date == Date::unknown || date_of(trade) < cutoff->first_later_date;
 }
 
@@ -62,6 +62,7 @@ std::vector<Event> LateTrades::on_stated(const Cutoffs& cutoffs) {
         }
     }
     if (is_loaded) unconfirmed_.clear();
+    has_heard_since_ = has_heard_since_ || cutoffs != stated_;
     stated_ = cutoffs;
     return notices;
 }
@@ -73,6 +74,7 @@ void LateTrades::on_booked(Instant now, Event trade) {
 
 void LateTrades::on_answered() {
     has_answered_ = true;
+    has_heard_since_ = false;
     unconfirmed_.clear();
 }
 
@@ -87,7 +89,11 @@ void LateTrades::on_tick(Instant now, ReferenceHeard heard) {
 }
 
 LateTrades::Saved LateTrades::save() const {
-    return {stated_, inherited_, {unconfirmed_.begin(), unconfirmed_.end()}, has_answered_};
+    return {stated_,
+            inherited_,
+            {unconfirmed_.begin(), unconfirmed_.end()},
+            has_answered_,
+            has_heard_since_};
 }
 
 void LateTrades::restore(Saved saved) {
@@ -96,6 +102,7 @@ void LateTrades::restore(Saved saved) {
     unconfirmed_.assign(saved.unconfirmed.begin(), saved.unconfirmed.end());
     unconfirmed_end_ = unconfirmed_.size();
     has_answered_ = saved.has_answered;
+    has_heard_since_ = saved.has_heard_since;
 }
 
 }  // namespace headroom::broker

@@ -24,6 +24,7 @@ public:
         Cutoffs inherited;  // What the books of an earlier version had worked out, until a load.
         std::vector<Booked> unconfirmed;
         bool has_answered = false;
+        bool has_heard_since = false;
     };
 
     LateTrades(const Reference& reference, SecurityIndex& securities)
@@ -39,12 +40,15 @@ public:
     void on_booked(Instant now, adapter::Event trade);
     // A tool has been told that nothing is unsettled. It reads the books after that.
     void on_answered();
+    [[nodiscard]] bool expects_cutoff() const { return has_answered_ && !has_heard_since_; }
     void on_tick(Instant now, ReferenceHeard heard);
 
     [[nodiscard]] const std::deque<Booked>& unconfirmed() const { return unconfirmed_; }
     // It grows by one with each.
     [[nodiscard]] std::uint64_t unconfirmed_end() const { return unconfirmed_end_; }
-    [[nodiscard]] Saved save_the_rest() const { return {stated_, inherited_, {}, has_answered_}; }
+    [[nodiscard]] Saved save_the_rest() const {
+        return {stated_, inherited_, {}, has_answered_, has_heard_since_};
+    }
     [[nodiscard]] Saved save() const;
     void restore(Saved saved);
 
@@ -55,7 +59,8 @@ private:
     Cutoffs inherited_;
     std::deque<Booked> unconfirmed_;
     std::uint64_t unconfirmed_end_ = 0;
-    bool has_answered_ = false;  // On this night.
+    bool has_answered_ = false;     // On this night.
+    bool has_heard_since_ = false;  // Of a cutoff.
 };
 
 // The day of a trade. It is unknown if the venue doesn't say.

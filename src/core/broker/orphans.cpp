@@ -18,6 +18,18 @@ std::string first_id_of(std::string_view id) {
 
 }  // namespace
 
+adapter::Request cancel_of(const adapter::Event& order, std::string id) {
+    return {.ask = adapter::Ask::cancel,
+            .id = std::move(id),
+            .replaces = order.id,
+            .venue_id = order.venue_id,
+            .account = order.account,
+            .security = order.security,
+            .side = order.side,
+            .short_sale = order.short_sale,
+            .quantity = order.quantity + order.open};
+}
+
 void Orphans::on_event(const adapter::Event& event, bool is_an_adapters) {
     const std::string first_id = is_an_adapters ? first_id_of(event.id) : "";
     if (adapter::is_open(event.news) || event.news == News::listed) return on_open(first_id, event);
@@ -50,22 +62,21 @@ void Orphans::on_open(const std::string& first_id, const adapter::Event& event) 
     orphan.was_unknown = false;
 }
 
-void Orphans::on_tick(Instant now) {
+bool Orphans::is_being_cancelled(const std::string& first_id) const {
+    const auto found = orphans_.find(first_id);
+    return found != orphans_.end() && found->second.due != Instant{};
+}
+
+void Orphans::on_tick(Instant now, const std::function<bool(std::string_view id)>& is_spared) {
     int count = 0;
     for (auto& [first_id, orphan] : orphans_) {
         // A time from before the last boot may be any.
         if (now < orphan.due && orphan.due <= now + cancel_interval) continue;
+        if (is_spared(first_id)) continue;
         orphan.due = now + cancel_interval;
-        const adapter::Event& order = orphan.latest;
-        outlet_.send({.ask = adapter::Ask::cancel,
-                      .id = fmt::format("{}-{}", first_id, ++orphan.last_version),
-                      .replaces = order.id,
-                      .venue_id = order.venue_id,
-                      .account = order.account,
-                      .security = order.security,
-                      .side = order.side,
-                      .quantity = order.quantity + order.open},
-                     never_expires);
+        outlet_.send(
+            cancel_of(orphan.latest, fmt::format("{}-{}", first_id, ++orphan.last_version)),
+            never_expires);
         if (++count == questions_per_tick_max) return;
     }
 }

@@ -7,6 +7,9 @@
 
 namespace headroom::broker {
 
+// Of the order that the venue has described in this way.
+adapter::Request cancel_of(const adapter::Event& order, std::string id);
+
 class Orphans {
 public:
     struct Orphan {
@@ -23,7 +26,8 @@ public:
     // For news of an order that has no ticket.
     void on_event(const adapter::Event& event, bool is_an_adapters);
     // Only while cancels can be sent.
-    void on_tick(Instant now);
+    void on_tick(Instant now, const std::function<bool(std::string_view id)>& is_spared);
+    [[nodiscard]] bool is_being_cancelled(const std::string& first_id) const;
     // False if it has no such order.
     bool end(std::string_view id);
     void list(std::vector<std::string>& lines) const;

@@ -41,7 +41,7 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
       attribution_(tickets_, reference_, securities_, circumstances_, settings.topology,
                    around.index),
       orphans_(host_, reference_, stops_, outlet_),
-      handover_(host_, logins, outlet_) {}
+      handover_(host_, logins, outlet_, settings.lease_term) {}
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
                             const Handling& /*handling*/) const {
@@ -77,7 +77,12 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
     numbers_[slot] = ticket.number;
     record_names(ticket, ticket.terms, {});
     if (may_have_gone) {
-        if (orphans_.end(Tickets::id_of(ticket, 0))) tickets_.at(ticket.number).wants_cancel = true;
+        const std::string id = Tickets::id_of(ticket, 0);
+        if (orphans_.is_being_cancelled(id)) {
+            tickets_.at(ticket.number).wants_cancel = true;
+            note_cause(slot, CancelCause::exchange_control);
+        }
+        orphans_.end(id);
         return tickets_.make_due(ticket);
     }
     tickets_.await(now, ticket);
@@ -101,8 +106,11 @@ void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling, bool fits) {
     Ticket& ticket = ticket_in(slot);
     if (!ticket.is_amending()) name_also(slot, request.serial);
-    if (!fits || ticket.is_amending() || ticket.wants_cancel || ticket.has_ended ||
-        uncounted_.contains(ticket.number)) {
+    // Its client has not heard of the lots that an operator has booked, and would get more than it
+    // asks for.
+    const bool has_untold_lots = ticket.undone < 0 && !follows_v5_;
+    if (!fits || has_untold_lots || ticket.is_amending() || ticket.wants_cancel ||
+        ticket.has_ended || uncounted_.contains(ticket.number)) {
         return answer(now, logins_[ticket.login], request, EventKind::amend_rejected);
     }
     ticket.amend = {request, handling, next_version(ticket)};
@@ -285,7 +293,7 @@ void PlacedOrders::on_restart(Instant now) {
 void PlacedOrders::on_tick(Instant now) {
     tickets_.venue_ids().forget_ended(now, Tickets::ended_max);
     if (state_ == State::down) return;
-    orphans_.on_tick(now);
+    orphans_.on_tick(now, [&](std::string_view id) { return handover_.may_be_repeated(now, id); });
     if (is_up()) proofs_.ask();
     for (const std::uint64_t number : std::exchange(abandoned_, {})) {
         Ticket* ticket = tickets_.find(number);
@@ -596,6 +604,7 @@ void PlacedOrders::check_charge(Instant now, Ticket& ticket, const adapter::Even
 // Nothing is charged for what the venue has of it.
 void PlacedOrders::give_up(Instant now, Ticket& ticket, std::string_view why) {
     alert(ticket, fmt::format("{}, and is being cancelled", why));
+    if (ticket.is_open()) note_cause(slot_of(ticket), CancelCause::exchange_control);
     if (!ticket.is_open() && std::exchange(ticket.stage, Stage::stray) != Stage::stray) ++strays_;
     ticket.is_uncharged = true;
     ticket.wants_cancel = true;
@@ -639,7 +648,10 @@ void PlacedOrders::review(Instant now, Ticket& ticket) {
         !tickets_.is_awaited(ticket)) {
         tickets_.await(now, ticket);
     }
-    const bool stops = ticket.is_overdue || ticket.is_uncharged;
+    // Its end has freed the charge of its amend too, which the venue may yet take.
+    const bool may_come_back =
+        !ticket.is_open() && ticket.is_amending() && ticket.amend.request.quantity > ticket.filled;
+    const bool stops = ticket.is_overdue || ticket.is_uncharged || may_come_back;
     if (std::exchange(ticket.stops, stops) != stops) {
         stops_.count(ticket.terms.request.account, stops ? 1 : -1);
     }
@@ -724,7 +736,8 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     if (ticket.is_amending()) tickets_.await(now, ticket);
 }
 
-void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Event& fill) {
+void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Event& fill,
+                           FillRole role) {
     Ticket& ticket = *order.ticket;
     note_venue_id(order, fill.venue_id);
     proofs_.on_fill(ticket);
@@ -737,11 +750,25 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     ticket.reported =
         std::max(ticket.reported, net_count(ticket, fill.filled, ticket.booked() + fill.quantity));
     count_fill(now, ticket,
-               {token_of(ticket), fill.price, static_cast<std::int32_t>(fill.quantity)});
+               {token_of(ticket), fill.price, static_cast<std::int32_t>(fill.quantity)}, role);
+    if (order.version >= ticket.terms.version) check_traded_again(now, ticket, fill);
     review(now, ticket);
 }
 
-void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
+// A busted trade that is booked anew uses up charged lots, while the venue has as many open as
+// before.
+void PlacedOrders::check_traded_again(Instant now, Ticket& ticket, const adapter::Event& trade) {
+    const Quantity charged = std::max(ticket.terms.request.quantity, ticket.amend.request.quantity);
+    if (follows_v5_ || ticket.undone <= 0 || ticket.is_uncharged ||
+        trade.filled != ticket.booked() ||
+        trade.open <= std::max<Quantity>(0, charged - ticket.filled)) {
+        return;
+    }
+    if (ticket.is_open() || ticket.filled >= ticket.terms.request.quantity)
+        give_up(now, ticket, "has traded its undone lots again");
+}
+
+void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill, FillRole role) {
     const OrderRequest& terms = ticket.terms.request;
     Login& login = logins_[ticket.login];
     report(login, fill);
@@ -763,6 +790,8 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
                        .short_sale = terms.short_sale};
         part.set_filled_before(ticket.filled + (is_covered ? 0 : covered));
         if (!is_covered) part.mark_surplus();
+        const bool is_further = role == FillRole::trade && !is_covered && covered > 0;
+        part.set_role(is_further ? FillRole::further_part : role);
         if (is_adopted) part.token.unit_charge = Money{-1};  // The ledger works one out.
         if (part.quantity > 0) clearing_.on_fill(now, part);
     }
@@ -777,7 +806,8 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill) {
 }
 
 std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Trade& before,
-                                     const Trade& after, const adapter::Event& event) {
+                                     const Trade& after, const adapter::Event& event,
+                                     FillRole role) {
     Ticket* ticket = tickets_.find(number);
     if (ticket == nullptr) {
         host_.log(
@@ -807,13 +837,14 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
         DropEvent told = drop_event_of(*ticket, ticket->terms, kind);
         told.price = said.price;
         told.quantity = said.quantity;
+        told.set_role(FillRole::reversal);
         tell_ledger(told);
     };
     if (before.quantity > 0) {
         tell(word(ReportKind::busted, before.price, before.quantity),
              replaces ? DropKind::superseded : DropKind::busted);
     }
-    if (added > 0) count_fill(now, *ticket, word(ReportKind::fill, after.price, added));
+    if (added > 0) count_fill(now, *ticket, word(ReportKind::fill, after.price, added), role);
     if (replaces) {
         tell(word(ReportKind::corrected, after.price, after.quantity - added), DropKind::corrected);
     }
@@ -830,6 +861,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     if (event.is_verbatim && least > event.filled && state_ != State::down) {
         send(Ask::status, *ticket, ticket->terms, ticket->terms.version);
     }
+    if (added > 0) check_traded_again(now, *ticket, event);
     review(now, *ticket);
     return added;
 }
@@ -871,7 +903,22 @@ void PlacedOrders::supersede_if(const std::function<bool(InstrumentId)>& is_load
 
 void PlacedOrders::count_by_hand(Instant now, Ticket& ticket, Quantity lots) {
     ticket.undone -= lots;
+    count_for_the_day(ticket, lots, ticket.terms.request.price);
+    if (counts_executions())
+        count_execution(logins_[ticket.login], trader_key(trader_in(ticket.labels)));
     review(now, ticket);
+}
+
+void PlacedOrders::count_for_the_day(const Ticket& ticket, Quantity lots, Price price) {
+    const OrderRequest& terms = ticket.terms.request;
+    if (!attribution_.is_for_holder(terms) || ticket.last_contract == superseded_contract) return;
+    tell_ledger({.price = price,
+                 .account = terms.account,
+                 .instrument = terms.instrument,
+                 .quantity = static_cast<std::int32_t>(std::min<Quantity>(lots, terms.quantity)),
+                 .kind = DropKind::counted,
+                 .side = terms.side,
+                 .short_sale = terms.short_sale});
 }
 
 bool PlacedOrders::lacks_fills(const adapter::Event& event) {
@@ -899,6 +946,7 @@ bool PlacedOrders::end(Instant now, std::string_view id) {
     Ticket* ticket = tickets_.find(id).ticket;
     if (ticket == nullptr) return orphans_.end(id);
     if (!tickets_.is_awaited(*ticket)) return false;
+    if (ticket->is_open()) note_cause(slot_of(*ticket), CancelCause::exchange_control);
     // If the venue has it after all, this ends it there too.
     if (ticket->is_open() && state_ != State::down) cancel_by_each_name(*ticket);
     if (state_ == State::down && (ticket->is_open() || ticket->stage == Stage::stray)) {
@@ -908,7 +956,7 @@ bool PlacedOrders::end(Instant now, std::string_view id) {
     on_ended(now, *ticket);
     if (ticket->is_amending()) settle_amend(now, *ticket, false);
     // The operator has booked the missing fills by hand, or knows that there were none.
-    if (ticket->lacks_fills()) ticket->undone = ticket->filled - ticket->reported;
+    if (ticket->lacks_fills()) count_by_hand(now, *ticket, ticket->reported - ticket->booked());
     overtaken_.erase(ticket->number);
     tickets_.settle(*ticket);
     review(now, *ticket);

@@ -86,15 +86,19 @@ public:
     // False if each fill of it that is still to come is later than every cutoff.
     [[nodiscard]] bool may_owe_old_fills(const Ticket& ticket) const;
     // Books it.
-    void on_fill(Instant now, Tickets::Named order, const adapter::Event& fill);
+    void on_fill(Instant now, Tickets::Named order, const adapter::Event& fill,
+                 FillRole role = FillRole::trade);
     // Tells the order's gateway. Lots that a correction adds are booked as a fill, and returned.
     std::int32_t on_undone(Instant now, std::uint64_t number, const Trade& before,
-                           const Trade& after, const adapter::Event& event);
+                           const Trade& after, const adapter::Event& event,
+                           FillRole role = FillRole::trade);
     // For what a bust or correction says is open of the order.
     void on_put_back(Instant now, std::uint64_t number, const adapter::Event& event,
                      bool undid_lots);
     // The venue counts these lots, and an operator has settled them.
     void count_by_hand(Instant now, Ticket& ticket, Quantity lots);
+    // See DropKind::counted.
+    void count_for_the_day(const Ticket& ticket, Quantity lots, Price price);
     // Whether the event's order has filled more, by the venue's word, than is booked.
     bool lacks_fills(const adapter::Event& event);
 
@@ -172,7 +176,8 @@ private:
     void give_up(Instant now, Ticket& ticket, std::string_view why);
     void on_rejected(Instant now, Ticket& ticket, std::uint64_t version);
     void on_ended(Instant now, Ticket& ticket);
-    void count_fill(Instant now, Ticket& ticket, const Report& fill);
+    void count_fill(Instant now, Ticket& ticket, const Report& fill, FillRole role);
+    void check_traded_again(Instant now, Ticket& ticket, const adapter::Event& trade);
     // After any change of a ticket.
     void review(Instant now, Ticket& ticket);
     Token token_of(const Ticket& ticket);

@@ -12,8 +12,10 @@ std::string text_of(const adapter::Security& terms) {
 std::optional<InstrumentId> find_by_symbol(const Reference& reference,
                                            const adapter::Security& terms) {
     const auto id = reference.find_instrument(terms.symbol);
-    if (!id || terms.kind == adapter::SecurityKind::stock) return id;
+    if (!id) return id;
     const Contract& contract = reference.contract(*id);
+    if (terms.kind == adapter::SecurityKind::stock)
+        return !terms.is_stated_stock || contract.kind == InstrumentKind::stock ? id : std::nullopt;
     const bool fits = terms.kind == adapter::SecurityKind::future
                           ? contract.kind == InstrumentKind::future
                           : contract.is_option();

@@ -2,16 +2,16 @@
 // lack today's last fields.
 #pragma once
 
-#include "broker/broker.h"
-#include "broker/tickets.h"
+#include "broker/late_trades.h"
 
 namespace headroom::broker {
 
 template <class T>
 constexpr std::size_t fields_stored_by(std::uint32_t version) {
-    if (std::is_same_v<T, adapter::Security> && version <= 5) return 5;
+    if (std::is_same_v<T, adapter::Security> && version <= 6) return version <= 5 ? 5 : 6;
     if (std::is_same_v<T, adapter::Event> && version <= 6) return version <= 5 ? 20 : 21;
     if (std::is_same_v<T, Ticket> && version <= 6) return version <= 5 ? 20 : 27;
+    if (std::is_same_v<T, LateTrades::Saved> && version <= 6) return 4;
     return SIZE_MAX;
 }
 

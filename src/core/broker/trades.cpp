@@ -52,7 +52,17 @@ void Trades::add(const Trade& trade) {
 
 void Trades::give_second_key(Number number, std::uint64_t key) {
     Entry& entry = entries_[number - first_];
-    if (key == 0 || entry.trade.keys[1] != 0 || latest_[1][key] > number) return;
+    const std::uint64_t former = entry.trade.keys[1];
+    if (key == 0 || key == former || (former != 0 && entry.trade.origin != Origin::outside) ||
+        latest_[1][key] > number) {
+        return;
+    }
+    if (former != 0) {
+        Number* link = &latest_[1][former];
+        while (*link != number) link = &entries_[*link - first_].namesakes[1];
+        *link = entry.namesakes[1];
+        if (latest_[1][former] < first_) latest_[1].erase(former);
+    }
     entry.trade.keys[1] = key;
     entry.namesakes[1] = std::exchange(latest_[1][key], number);
 }

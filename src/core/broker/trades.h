@@ -46,7 +46,9 @@ struct Trade {
     Side side = Side::buy;
     Origin origin = Origin::outside;
     std::uint8_t is_corrected = 0;
-    std::uint8_t is_dismissed = 0;  // By an operator, or as its account is gone. None of it stands.
+    // By an operator, as its account is gone, or as another adapter books it. None of it stands.
+    std::uint8_t is_dismissed : 1 = 0;
+    ShortSale short_sale : 7 = ShortSale::none;  // Of one from outside.
 };
 static_assert(sizeof(Trade) == 72);
 
@@ -77,7 +79,7 @@ public:
         return entries_.size() < remembered ? nullptr : &entries_.front().trade;
     }
     void add(const Trade& trade);
-    // Unless it has one, or a later trade has that key.
+    // Unless a later trade has that key, or it is not from outside and has one.
     void give_second_key(Number number, std::uint64_t key);
     void supersede_if(const std::function<bool(InstrumentId)>& is_loaded);
     void dismiss_all_of(const std::set<AccountId>& accounts);

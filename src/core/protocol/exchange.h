@@ -189,6 +189,20 @@ enum class DropKind : std::uint8_t {
     // Only for shard 0: a trader with a limit on executions has had a fill, in any shard. `id` is
     // its key. The token has only an incarnation, and none if the fill's login was closed.
     executed,
+    // Lots that no fill has counted as a trade, such as those that an operator has booked. They use
+    // the day's value and, with `short_sale`, a locate. It has no token, and moves no position.
+    counted,
+};
+
+// What a fill stands for. Earlier releases called each one a trade.
+enum class FillRole : std::uint8_t {
+    trade,
+    further_part,  // Of the trade in the fill just before it.
+    reversal,      // A bust or correction takes a trade back,
+    rebooking,     // and a correction books its lots again.
+    // These come in sets that add up to nothing. They settle an order's charge with a trade that is
+    // in the position already.
+    transfer,
 };
 
 constexpr bool is_doubt(DropKind kind) {
@@ -219,6 +233,20 @@ struct DropEvent {
     static constexpr std::uint32_t ordinary = 2;
     // A sum of reduce-only stops. Its price is the most that a unit pays beyond its stop.
     static constexpr std::uint32_t protective = 3;
+
+    // A fill has its role above the low byte of `connection`. So has a `busted` or `superseded`
+    // whose reversal has one.
+    void set_role(FillRole role) {
+        connection = (connection & ~0xff00U) | std::uint32_t{raw(role)} << 8;
+    }
+    [[nodiscard]] FillRole role() const { return static_cast<FillRole>(connection >> 8); }
+    // A rebooking at a higher price: so many parts of its value, of `value_parts`, are new.
+    static constexpr std::uint32_t value_parts = UINT16_MAX;
+    void set_new_parts(std::uint16_t parts) { connection |= std::uint32_t{parts} << 16; }
+    [[nodiscard]] std::uint32_t new_parts() const {
+        return role() <= FillRole::further_part ? value_parts : connection >> 16;
+    }
+    [[nodiscard]] std::uint32_t closing_mark() const { return connection & 0xff; }
 
     // A release replaces nothing, and holds its cause there. Earlier releases left a zero.
     void set_cause(CancelCause cause, std::uint16_t asker) {

@@ -9,6 +9,7 @@ constexpr Duration rest_per_order = 5us;
 }  // namespace
 
 void KnownPositions::on_told(Instant now, const HeldPositions& told) {
+    if (heard_at_.contains(told.shard)) on_shard_heard(now, told.shard);
     if (now >= sweep_at_) {
         sweep_at_ = now + positions_believed_for;
         std::erase_if(known_, [&](const auto& each) { return !of(now, each.first); });
@@ -26,6 +27,7 @@ void KnownPositions::on_told(Instant now, const HeldPositions& told) {
         Known& known = known_[key];
         if (std::tie(told.edition, told.read_at) < std::tie(known.edition, known.read_at)) continue;
         known.edition = told.edition;
+        known.shard = told.shard;
         known.read_at = told.read_at;
         known.less_net_fills = quantity + since[key] - clearing_.net_fills_of(account, instrument);
         due_.insert(key);
@@ -38,7 +40,10 @@ void KnownPositions::on_corrections(const CorrectionsInUse& used) {
 
 std::optional<Quantity> KnownPositions::of(Instant now, const Key& key) const {
     const auto known = known_.find(key);
-    if (known == known_.end() || known->second.read_at < now - positions_believed_for) return {};
+    if (known == known_.end()) return {};
+    const auto heard = heard_at_.find(known->second.shard);
+    if (heard != heard_at_.end()) now = std::min(now, heard->second);
+    if (known->second.read_at < now - positions_believed_for) return {};
     if (known->second.edition < edition_) return {};
     const auto own = editions_.find(key.first);
     if (own != editions_.end() && known->second.edition < own->second) return {};

@@ -30,6 +30,10 @@ public:
 
     // Each becomes due. The shard must exist.
     void on_told(Instant now, const HeldPositions& told);
+    // From the first call on, a shard's positions grow old only while it is heard. A silent one
+    // can't tell of a change, and its last word, with this node's own fills, is then the best that
+    // there is.
+    void on_shard_heard(Instant now, std::uint32_t shard) { heard_at_[shard] = now; }
     // The positions of earlier editions are no longer believed.
     void on_edition(std::uint32_t edition) { edition_ = std::max(edition_, edition); }
     void on_corrections(const CorrectionsInUse& used);
@@ -55,12 +59,14 @@ private:
         Instant read_at;
         Instant rests_until;
         std::uint32_t edition = 0;
+        std::uint32_t shard = UINT32_MAX;
     };
 
     Clearing& clearing_;
     std::map<Key, Known> known_;
     std::set<Key> due_;
     std::map<AccountId, std::uint32_t> editions_;  // Of the accounts that have been corrected.
+    std::map<std::uint32_t, Instant> heard_at_;
     Instant sweep_at_;
     std::uint32_t edition_ = 0;
 };

@@ -52,6 +52,7 @@ public:
     // These two are in orders_deficit.cpp.
     [[nodiscard]] std::vector<RestingOrder> resting_of(Instant now, AccountId account) const;
     void cancel_for_deficit(Instant now, const Token& token);
+    void on_shard_heard(Instant now, std::uint32_t shard) { positions_.on_shard_heard(now, shard); }
     void on_positions(Instant now, const HeldPositions& told) { positions_.on_told(now, told); }
     void on_corrections(const CorrectionsInUse& used) { positions_.on_corrections(used); }
     void on_edition(std::uint32_t edition) { positions_.on_edition(edition); }
@@ -150,6 +151,7 @@ protected:
         if (login.session) login.session->reports.push(report);
     }
     void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
+    void note_cause(Slot slot, CancelCause cause, const Login* asker = nullptr);
     // If these packed labels name one, it has the order from now on.
     void note_trader(Slot slot, std::string_view labels);
     // The same for an unanswered amend, until the next call. A kill of either reaches the order.
@@ -202,7 +204,6 @@ private:
     [[nodiscard]] bool is_acceptable(Instant now, const Login& login, const OrderRequest& request,
                                      const Handling& handling) const;
     Slot add(Instant arrived, const OpenOrder& order);
-    void note_cause(Slot slot, CancelCause cause, const Login* asker = nullptr);
     void cancel_because(Instant now, Slot slot, CancelCause cause, const Login* asker = nullptr);
     // Oldest first. The visitor must leave the orders open.
     template <class Visitor>

@@ -32,6 +32,19 @@ void list(NodeId node, const VenueAnswer& answer, std::vector<std::string>& line
     for (const std::string& line : answer.orders) lines.push_back("  order " + line);
 }
 
+// The adapter's books keep no action, so shard 0 gets a note of it.
+void record(const config::ClusterFile& file, Command note, std::string what, ChangeReport& report) {
+    note.kind = CommandKind::note;
+    note.scope = Scope::firm;
+    note.desk = std::move(what);
+    auto session = Session::open_without_reference(file);
+    const auto state =
+        session ? session->submit({.command = std::move(note)}, 3s).state : std::nullopt;
+    if (state.value_or(CommandState::rejected) == CommandState::rejected)
+        report.lines.emplace_back(
+            "shard 0 has saved no note of this, so only the adapter's log may have it");
+}
+
 }  // namespace
 
 Result<std::vector<NodeId>> find_adapters(const config::ClusterFile& file,
@@ -72,7 +85,17 @@ Result<ChangeReport> ask_adapters(const config::ClusterFile& file, runtime::Clie
     if (!lists && nodes->size() > 1) return failure("say which adapter, with --node");
     for (const NodeId node : *nodes) {
         const auto reply = client.ask<VenueAnswer>({node}, command, 10s);
-        if (!reply) return failure("{} does not answer", node_name(node));
+        if (!reply && lists) return failure("{} does not answer", node_name(node));
+        if (!reply) {
+            report.receipt.state.reset();
+            report.lines = {
+                fmt::format("{} does not answer, and may yet do it; see `headroom venue list`",
+                            node_name(node))};
+            record(file, notes,
+                   fmt::format("ask {}, which did not answer, to {}", node_name(node), report.what),
+                   report);
+            return report;
+        }
         const VenueAnswer& answer = reply->message;
         if (!answer.error.empty()) return tl::unexpected(answer.error);
         if (lists) {
@@ -80,6 +103,7 @@ Result<ChangeReport> ask_adapters(const config::ClusterFile& file, runtime::Clie
         } else {
             const bool ends = command.action == VenueAction::end_order;
             report.lines = {fmt::format("{} {}", ends ? "ended" : "dismissed", answer.count)};
+            record(file, notes, fmt::format("{}, at {}", report.what, node_name(node)), report);
         }
     }
     return report;

@@ -113,14 +113,15 @@ void write_named(csv::Writer& out, const Reference& reference, const NamedEvent&
                  std::int64_t wall_ns, const Record* approval) {
     const DropEvent& event = named.event;
     const bool has_token = event.token.incarnation != Incarnation{};
-    out.text(event.kind == DropKind::fill ? "venue_trade" : "venue_order").blank();
+    const char* trade = event.role() == FillRole::transfer ? "venue_attribution" : "venue_trade";
+    out.text(event.kind == DropKind::fill ? trade : "venue_order").blank();
     out.text(has_token ? client::text_of(event.token) : "");
     out.text(approval != nullptr ? client::text_of(lookup::order_id_of(*approval)) : "");
     out.text(time_text(wall_ns));
     has_token ? out.integer(gateway_of(event.token.incarnation)) : out.blank();
     out.text(recorded_name(reference, event.account)).text(symbol_of(reference, event.instrument));
     out.text(side_name(event.side)).integer(event.quantity).price(event.price).blank().blank();
-    out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
+    out.text(short_sale_name(approval != nullptr ? approval->short_sale : event.short_sale));
     write_handling(out, approval);
     out.blank().blank().text(fix_fields_of(approval));
     write_venue_ids(out, named.ids);
@@ -134,6 +135,7 @@ Result<> write_names(Session& session, const std::vector<records::VenueNamed>& a
     if (auto found = approvals.search(session); !found) return found;
     for (const records::VenueNamed& record : all) {
         for (const NamedEvent& named : record.names) {
+            if (named.event.role() == FillRole::transfer && named.event.token == Token{}) continue;
             write_named(table.out, *session.reference(), named, record.wall_ns,
                         approvals.find(named.event.token));
             table.end_row();

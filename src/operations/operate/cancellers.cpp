@@ -25,7 +25,7 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 12> meanings
     {"an operator", "its last day was closed"},
     {"an operator", "its contract expired or changed"},
     {"the cluster", "it was reduce-only, and other fills left too little of the position"},
-    {"the exchange node", "it was told to cancel all orders"},
+    {"the exchange node", "a tool told it to, or the venue had more of the order than was charged"},
     {"", ""},
 }};
 

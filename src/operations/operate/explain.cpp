@@ -184,6 +184,22 @@ Result<std::string> describe_run(Session& session, journal::JournalId shard, con
     return text;
 }
 
+// What busts and corrections have left of its fills.
+std::string describe_standing(const lookup::Aftermath& aftermath, const Outcome& outcome) {
+    lookup::Reply reply{.outcome = outcome};
+    aftermath.list_trades(reply);
+    Quantity lots = 0;
+    double value = 0;
+    for (const Report& trade : reply.trades) {
+        const Quantity change = trade.kind == ReportKind::busted ? -trade.quantity : trade.quantity;
+        lots += change;
+        value += static_cast<double>(change) * to_double(trade.price);
+    }
+    if (lots <= 0) return "booked    nothing, as its fills have been busted\n";
+    return fmt::format("booked    {} filled, at {} on average\n", lots,
+                       client::decimal_of(price_near(value / static_cast<double>(lots))));
+}
+
 // What the account's shard adds: the run before the order, and the fills that it booked. Only the
 // shard hears of a cancel that follows the gateway's end, which is added to `reports`.
 Result<std::string> describe_books(Session& session, const Record& answer,
@@ -219,10 +235,7 @@ Result<std::string> describe_books(Session& session, const Record& answer,
     if (!read) return tl::unexpected(read.error());
     Outcome outcome{.answer = {.token = answer.token}};
     aftermath.add_trading(outcome);
-    if (outcome.filled != 0) {
-        text += fmt::format("booked    {} filled, at {} on average\n", outcome.filled,
-                            client::decimal_of(outcome.average_price));
-    }
+    if (outcome.filled != 0) text += describe_standing(aftermath, outcome);
     if (aftermath.reclaimed())
         text +=
             fmt::format("adopted   its gateway has ended, and {} still rest\n", outcome.resting);
@@ -306,13 +319,7 @@ Result<std::string> explain_token(Session& session, const Token& token) {
 
 // Empty if no venue has used it.
 Result<std::string> explain_venue_id(Session& session, const std::string& id) {
-    auto events = events_named(session, id);
-    // A bust has no token, but names its trade.
-    if (events && events->size() == 1 && events->front().event.token.serial == 0 &&
-        !events->front().ids.exec_ref_id.empty()) {
-        auto trades = events_named(session, events->front().ids.exec_ref_id);
-        if (!trades || !trades->empty()) events = std::move(trades);
-    }
+    const auto events = orders_named(session, id);
     if (!events) return tl::unexpected(events.error());
     std::string text;
     for (const NamedEvent& each : *events) {

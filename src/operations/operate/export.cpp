@@ -123,6 +123,18 @@ Result<> write_approvals(Session& session, const std::vector<journal::JournalInf
     return write();
 }
 
+// A transfer is no trade, but may tell the order of one that came from outside just before.
+void add_row(Fill fill, std::vector<Fill>& fills) {
+    if (fill.event.role() != FillRole::transfer) return fills.push_back(std::move(fill));
+    if (fill.event.token.incarnation == Incarnation{}) return;
+    const auto trade = std::find_if(fills.rbegin(), fills.rend(), [&](const Fill& each) {
+        return each.ids.exec_id == fill.ids.exec_id && each.exchange == fill.exchange &&
+               each.event.account == fill.event.account && each.event.side == fill.event.side;
+    });
+    if (trade != fills.rend() && trade->event.token.incarnation == Incarnation{})
+        trade->event.token = fill.event.token;
+}
+
 Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& table) {
     if (auto named = learn_new_names(session); !named) return named;
     Approvals approvals;
@@ -199,7 +211,7 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
                 for (Fill& fill : found) {
                     if (!seen[{shard, fill.exchange}].note_fill(fill.event.id)) continue;
                     fill.event.account = full_id_in(fill.event, generations);
-                    fills.push_back(std::move(fill));
+                    add_row(std::move(fill), fills);
                 }
             };
             auto written = read_in_batches(

@@ -156,7 +156,9 @@ void StreamText::on_decision(const records::Record& record, stream::Source sourc
 
 void StreamText::on_fill(const stream::Fill& fill) {
     const DropEvent& event = fill.event;
-    begin("fill", fill.wall_ns / 1000);
+    const bool is_transfer = event.role() == FillRole::transfer;
+    if (is_transfer && event.token.incarnation == Incarnation{}) return;
+    begin(is_transfer ? "attribution" : "fill", fill.wall_ns / 1000);
     add_text("fill", fill.name());
     add_names(holder_for(fill), event.instrument, /*is_denial=*/false);
     add_text("side", side_name(event.side));

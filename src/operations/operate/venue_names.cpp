@@ -40,6 +40,21 @@ Result<std::vector<NamedEvent>> events_named(Session& session, const std::string
     return found;
 }
 
+Result<std::vector<NamedEvent>> orders_named(Session& session, const std::string& id) {
+    const auto has_no_token = [](const NamedEvent& each) { return each.event.token.serial == 0; };
+    auto own = events_named(session, id);
+    std::set<std::string> followed{id};
+    for (auto events = own; events && !events->empty();) {
+        const std::string undone = events->front().ids.exec_ref_id;
+        std::erase_if(*events, has_no_token);
+        if (!events->empty()) return events;
+        if (!followed.insert(undone).second) break;
+        events = events_named(session, undone);
+        if (!events) return events;
+    }
+    return own;
+}
+
 Result<> VenueNames::search(Session& session) {
     journal::Sieve sieve;
     for (const auto& [key, ids] : wanted_) {

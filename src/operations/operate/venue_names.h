@@ -15,6 +15,9 @@ void write_venue_ids(csv::Writer& out, const VenueIds& ids, std::size_t count = 
 
 // The first event of each token that has this among its ids. It reads the shards' journals whole.
 Result<std::vector<NamedEvent>> events_named(Session& session, const std::string& id);
+// Those of them that have a token, if any has. A bust or correction has none, but leads back to its
+// trade.
+Result<std::vector<NamedEvent>> orders_named(Session& session, const std::string& id);
 
 // Finds the ClOrdIDs under which orders were sent, and their latest OrderIDs.
 class VenueNames {

@@ -111,11 +111,12 @@ void Books::apply(const records::Dropped& record) {
             close_login(record.exchange, event.token.incarnation);
             continue;
         }
-        // A fill on the other side has undone the trade, and is no new one.
+        // An earlier release's reversal has been counted as a trade.
         if ((event.kind == DropKind::busted || event.kind == DropKind::superseded) &&
-            can_book(event)) {
+            event.role() == FillRole::trade && can_book(event)) {
             credit_.add_trade(place_of(event.account), Money{} - gross_value_of(event, reference_));
         }
+        if (event.kind == DropKind::counted && can_book(event)) book_trade(record.exchange, event);
         if (event.kind == DropKind::executed)
             standing_.traders.count_at_exchange(event.token.incarnation, TraderKey{event.id});
         if (only_tells(event.kind)) continue;
@@ -184,7 +185,7 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
     const double low = bid_of(is_sum ? event.lowest_price() : event.price);
     const double high = bid_of(is_sum ? event.highest_price() : event.price);
     const bool rests = is_sum || event.kind == DropKind::resting;
-    const bool is_ordinary = seat && event.connection == (rests ? DropEvent::ordinary : 0);
+    const bool is_ordinary = seat && event.closing_mark() == (rests ? DropEvent::ordinary : 0);
     const bool is_protective = is_sum && event.connection == DropEvent::protective;
     const Lot lot{
         .seat = seat.value_or(adopted_seat),
@@ -201,31 +202,35 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
                         rests ? event.quantity : -event.quantity);
     }
     if (rests) return book.add_resting(lot);
-    if (is_listed && !seat && event.connection != 0) {
+    if (is_listed && !seat && event.closing_mark() != 0) {
         // An adopted reduce-only order takes its right to close with it.
         const ClosingKey key{event.account, event.instrument, event.side};
         const Quantity ended = std::min<Quantity>(book.stake_of(key, {}).held(), event.quantity);
         if (ended > 0) book.closing_stake(key, {}).granted -= ended;
     }
-    if (is_listed) book.end_resting(lot, event.connection != 0, event.kind == DropKind::fill);
+    if (is_listed) book.end_resting(lot, event.closing_mark() != 0, event.kind == DropKind::fill);
     if (event.kind == DropKind::fill) book_trade(exchange, event);
 }
 
 void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
-    AccountBook& book = edit(event.account);
-    const Quantity quantity = signed_quantity(event.side, event.quantity);
-    book.holding(event.instrument).quantity += quantity;
-    note_night_fill(event.account, event.instrument, quantity);
+    const WideMicros parts =
+        WideMicros{gross_value_of(event, reference_).micros} * event.new_parts();
+    credit_.add_trade(place_of(event.account), bounded(parts / DropEvent::value_parts));
     // A closed day's locates are the next day's, and its fills are of the last day's orders.
-    if (event.short_sale != ShortSale::none && quantity < 0 && !standing_.day_closed) {
+    if (event.short_sale != ShortSale::none && event.side == Side::sell &&
+        event.role() <= FillRole::further_part && !standing_.day_closed) {
         standing_.locates.on_sold(
             reference_.full_id_at(event.account), event.instrument, event.quantity,
             client_terms_of(event.account, event.instrument).holds_to_marks(Side::sell));
     }
+    if (event.kind == DropKind::counted) return;
+    AccountBook& book = edit(event.account);
+    const Quantity quantity = signed_quantity(event.side, event.quantity);
+    book.holding(event.instrument).quantity += quantity;
+    note_night_fill(event.account, event.instrument, quantity);
     const double multiplier = reference_.contract(event.instrument).multiplier;
     const WideMicros cost = cost_of(quantity, event.price, multiplier);
     add_cash(event.account, -cost);
-    credit_.add_trade(place_of(event.account), gross_value_of(event, reference_));
     book.proceeds_since_snapshot -= to_double(cost);
     book.proceeds_since_run -= to_double(cost);
     end_transit(event);

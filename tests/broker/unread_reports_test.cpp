@@ -1,0 +1,126 @@
+// What may carry a trade is booked exactly, or held.
+#include "broker/matrices_fixture.h"
+#include "broker/orphans.h"
+#include "fix_venue/order_list.h"
+#include "fix_venue/requests.h"
+
+namespace headroom::broker {
+namespace {
+
+using Unread = Matrices;
+
+TEST_F(Unread, AMessageOfAnUnknownTypeStopsItsAccountOrElseAll) {
+    says("17=a|150=F|39=1|32=4|31=100|14=4|151=6");
+    for (const bool is_copy : {false, true}) {
+        is_copy_ = is_copy;
+        says("35=B|148=news");
+        EXPECT_FALSE(is_stopped());
+        says(fmt::format("35=UCC|34={}|17=a|32=4|31=100", 7 + is_copy));
+        expect_held("unknown type");
+        says("35=n|1=|213=wrapped");
+        EXPECT_THAT(command(VenueAction::list).held, ElementsAre(HasSubstr("stops every account")));
+        EXPECT_EQ(command(VenueAction::dismiss_account, "").count, 1);
+    }
+}
+
+TEST_F(Unread, AnOutsideOrderThatEndsWithMoreFilledThanHasComeIsHeld) {
+    is_copy_ = true;
+    says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9");
+    says("11=|37=W|150=4|39=4|32=3|31=100|14=3");
+    EXPECT_FALSE(is_stopped());
+    says("11=|37=X|150=4|39=4|14=5");
+    EXPECT_TRUE(is_stopped());
+    says("11=|37=X|150=F|39=1|32=5|31=100|14=5|151=7");
+    EXPECT_FALSE(is_stopped());
+    says("11=|37=Y|150=4|39=4|32=9|31=100|14=9");
+    expect_held("filled more than");
+    EXPECT_EQ(position(), 8);
+}
+
+TEST_F(Unread, ASummaryWaitsForEachLegOfEachPart) {
+    list({"T", "all", {.scan_range = 0.1, .opening_price = price_near(100)}});
+    for (const std::string count : {"14=5|32=5", "14=10|32=5"}) {
+        outside(count + "|442=3|167=MLEG|555=2");
+        outside(count + "|442=2");
+        EXPECT_TRUE(is_stopped());
+        outside(count + "|442=2|55=T|54=2");
+        EXPECT_FALSE(is_stopped());
+    }
+}
+
+TEST_F(Unread, AStockIsNotTheFutureThatHasItsSymbol) {
+    list({"CL",
+          "all",
+          {.kind = InstrumentKind::future, .scan_range = 0.1, .opening_price = price_near(100)}});
+    for (const std::string kind : {"167=CS", "461=ESVUFR"}) {
+        outside(kind + "|55=CL|32=5");
+        expect_held("not imported");
+    }
+}
+
+TEST_F(Unread, ATradeIsLeftOnlyToASiblingThatCanBookIt) {
+    settings_.topology.exchanges = 2;
+    step();
+    list({"T", "all", {.exchange_number = 2, .scan_range = 0.1, .opening_price = price_near(100)}});
+    link(Siblings{0b10, adapter::DropCopy::shared});
+    outside("442=3|167=MLEG|32=5");
+    for (int leg = 0; leg < 2; ++leg) outside("442=2|55=T|32=5");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(position(2), 0);
+    link(Siblings{0, adapter::DropCopy::shared, /*lacks_retired=*/true});
+    link(Siblings{0b10, adapter::DropCopy::shared});  // As after a restart.
+    outside("55=T|32=7");
+    EXPECT_EQ(position(2), 7);
+}
+
+TEST_F(Unread, ATradeThatComesJustBeforeTheWordOfALoadIsHeld) {
+    says("150=4|39=4");
+    find_rest();
+    outside("32=5|60=20270121-09:00:00");
+    state({}, true, "2027-01-22");
+    EXPECT_EQ(position(), 0);
+    expect_held("may have it already");
+}
+
+TEST_F(Unread, ALoadsCutoffIsOnTheVenuesClock) {
+    says("150=4|39=4");
+    load();
+    for (const char* time : {"20270121-10:00:59", "20270121-10:01:00"}) {
+        link(Reported{{.quantity = 5,
+                       .price = price_near(100),
+                       .trade = time,
+                       .account = "A",
+                       .security = {"S"},
+                       .time_s = seconds_at(time),
+                       .clock_lead_s = 60}});
+    }
+    EXPECT_EQ(position(), 5);
+    expect_held("10:00:59");
+}
+
+TEST(Orphan, ItsCancelHasTheVenuesOwnTerms) {
+    const fix::Incoming listed{{{35, "8"},
+                                {150, "I"},
+                                {39, "0"},
+                                {54, "5"},
+                                {55, "ES"},
+                                {167, "FUT"},
+                                {200, "202703"},
+                                {541, "20270319"}}};
+    const auto cancel = cancel_of(fix_venue::events_in(listed).at(0), "C");
+    const fix::Incoming sent{fix_venue::message_for(cancel, {}, 0).fields};
+    for (const int tag : {54, 55, 167, 200}) EXPECT_EQ(sent.field(tag), listed.field(tag));
+}
+
+TEST(OrderList, IsPartialWhileTheVenueSaysThatThereIsMore) {
+    fix_venue::OrderList list;
+    list.on_message({{{584, "1"}, {911, "2"}}});
+    EXPECT_TRUE(list.is_partial());
+    list.on_message({{{584, "1"}, {911, "2"}}});
+    EXPECT_FALSE(list.is_partial());
+    list.on_message({{{584, "1"}, {912, "N"}}});
+    EXPECT_TRUE(list.is_partial());
+}
+
+}  // namespace
+}  // namespace headroom::broker
