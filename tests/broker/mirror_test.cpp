@@ -24,6 +24,8 @@ protected:
     void restart(bool has_only_trades = false) {
         mirror_.emplace(has_only_trades, [this](const Event& said) { tell(self, Reported{said}); });
         link(Restarted{});
+        dynamic_cast<Broker&>(*exchange_)
+            .for_each_open_request(std::bind_front(&Mirror::follow, &*mirror_));
     }
     void send(adapter::Request request, std::uint32_t /*expires*/) override {
         saved_.push_back(std::move(request));
@@ -99,6 +101,55 @@ TEST_F(Mirrored, WhatTheFirmNeverSentIsFreedOnceTheDropCopyProvesThat) {
     pass();
     EXPECT_EQ(new_reports(), Lines{"amend_rejected 3 x20"});
     EXPECT_EQ(control().open_orders, 1);
+}
+
+TEST_F(Mirrored, AnAmendThatTheDropCopyShowsFirstIsFollowed) {
+    copy(order(1, 10));
+    venue_says(News::accepted, 1);
+    venue_says(News::accepted, 2, {.venue_id = "V1", .replaces = "1"});
+    copy(amend(2, 1, 90));
+    EXPECT_EQ(new_reports(), Lines{"amended 2 x90"});
+}
+
+TEST_F(Mirrored, APendingOrderWaitsForTheVenueWhichMayRejectItLater) {
+    copy(order(1, 10));
+    venue_says(News::listed, 1);
+    pass(5s);
+    venue_says(News::accepted, 1);
+    EXPECT_EQ(new_reports(), Lines{});
+    venue_says(News::rejected, 1);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x10"});
+}
+
+TEST_F(Mirrored, AnAmendDoesNotShowThatItsOrderWasSent) {
+    for (const int name : {1, 3}) {
+        copy(order(name, 10));
+        copy(amend(name + 1, name, 9));
+        name == 1 ? venue_says(News::rejected, name) : pass(1100ms);
+        EXPECT_EQ(control().open_orders, 0);
+    }
+}
+
+TEST_F(Mirrored, AFillFindsItsOrderAtOnceAfterARestart) {
+    restart(/*has_only_trades=*/true);
+    copy(order(1, 10));
+    restart(/*has_only_trades=*/true);
+    venue_fills(1, 10, "a");
+    EXPECT_EQ(new_reports(), Lines{"fill 1 x10"});
+}
+
+TEST_F(Mirrored, ItsOwnAnswersProveNoFillLaterThanALoad) {
+    OrderRequest lasting = order(1, 10);
+    lasting.venue_data = 1;
+    place(lasting, {.time_in_force = TimeInForce::good_till_cancelled});
+    pass();
+    venue_says(News::accepted, 1);
+    link(CutoffsStated{{.load = {.edition = 1, .time_s = 1000}}});
+    pass(2s);
+    venue_says(News::fill, 1,
+               {.quantity = 5, .price = price_near(100), .trade = "a", .time_s = 999});
+    EXPECT_EQ(position(), 0);
+    EXPECT_THAT(new_drops(), Contains("doubted 0 x0"));
 }
 
 TEST_F(Mirrored, AFillThatOvertakesItsOrderIsBookedOnceUnderIt) {

@@ -229,6 +229,8 @@ private:
         tell(broker::Restarted{});
         tell(broker::StateChanged{State::down});
         tell(siblings_);
+        if (mirror_)
+            broker().for_each_open_request(std::bind_front(&broker::Mirror::follow, &*mirror_));
         save();
         books_.on_first_save();
         log(Severity::info, "has the books of " + node_name(self_));

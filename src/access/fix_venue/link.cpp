@@ -166,9 +166,10 @@ private:
         const bool is_refusal = type == "9" || message.field(tag::exec_type) == "8";
         if (list_due_ && &from == &orders_) list_.on_message(message);
         if (is_refusal && &from == &orders_) note_refusal(message);
-        for (adapter::Event& event : &from == &orders_ || is_shadow_
+        for (adapter::Event& event : &from == &orders_
                                          ? events_in(message, from.refused_by(message))
-                                         : events_in_copy(message)) {
+                                     : is_shadow_ ? events_in_shadow_copy(message)
+                                                  : events_in_copy(message)) {
             read_units(message, currency_, event);
             event.clock_lead_s = from.clock_lead_s();
             if (is_trade(event.news) && !place_after_founding(message, event)) continue;

@@ -462,6 +462,13 @@ std::vector<Event> events_in_copy(const fix::Incoming& message) {
     return events;
 }
 
+std::vector<Event> events_in_shadow_copy(const fix::Incoming& message) {
+    std::vector<Event> events = events_in(message);
+    if (events.empty() && message.field(tag::msg_type) == "8")
+        events.push_back(order_in(message, News::listed));
+    return events;
+}
+
 // Its new name keeps it apart from a copy on the other session that says nothing of its units.
 void read_units(const fix::Incoming& message, std::string_view currency, Event& trade) {
     if (!is_trade(trade.news) || trade.news == News::bust) return;

@@ -19,6 +19,8 @@ std::vector<adapter::Event> events_in(const fix::Incoming& message, const Sent& 
 // For the drop copy. An order's state is taken from one session only, so that an old one can't
 // follow a newer, and here it is only a reason to ask.
 std::vector<adapter::Event> events_in_copy(const fix::Incoming& message);
+// For a shadow cluster's, which alone answers its requests. One that is pending is `listed`.
+std::vector<adapter::Event> events_in_shadow_copy(const fix::Incoming& message);
 // For each event of the message. A trade in units that no contract has becomes unreadable.
 void read_units(const fix::Incoming& message, std::string_view currency, adapter::Event& trade);
 // It is no_stop if the message shows none.

@@ -2,6 +2,7 @@
 
 #include "broker/adoption.h"
 #include "broker/scribe.h"
+#include "broker/ticket_words.h"
 #include "broker/v1.h"
 #include "broker/v5.h"
 
@@ -164,6 +165,19 @@ public:
                                                : scribe_.replace(rows);
             });
         });
+    }
+
+    void for_each_open_request(const RequestVisitor& visit) override {
+        using adapter::Ask;
+        for (const Ticket& ticket : orders_.tickets().all()) {
+            if (!ticket.is_open()) continue;
+            visit(request_for(reference_, Ask::order, ticket, ticket.terms, ticket.terms.version),
+                  ticket.stage != Stage::sent);
+            if (ticket.is_amending())
+                visit(
+                    request_for(reference_, Ask::amend, ticket, ticket.amend, ticket.amend.version),
+                    false);
+        }
     }
 
     void write_changes(Instant now, Changes& changes) override { scribe_.write(now, changes); }

@@ -99,6 +99,9 @@ public:
     // For a moment after a restart, gateways are repeating requests that the venue may have. Its
     // reports are best left unread until then.
     [[nodiscard]] virtual bool awaits_gateways(Instant now) const = 0;
+    // The terms in force of each open order, and then any unanswered amend.
+    using RequestVisitor = std::function<void(const adapter::Request&, bool is_answered)>;
+    virtual void for_each_open_request(const RequestVisitor& visit) = 0;
     [[nodiscard]] virtual std::uint64_t open_orders() const = 0;
     [[nodiscard]] virtual const Reference& reference() const = 0;
     [[nodiscard]] virtual const std::string& bookmark() const = 0;

@@ -62,32 +62,32 @@ void Mirror::on_request(Instant now, const Request& request, bool is_in_step) {
         Order* order = order_of(request);
         return order != nullptr ? end(*order, News::ended) : tell_({News::ended, request.replaces});
     }
-    if (request.ask != Ask::status || order_of(request) == nullptr) {
-        Order& order = follow(request);
-        if (has_only_trades_) accept(order, {});
-        take_early(request);
-    }
-    if (request.ask == Ask::status && is_in_step) answer_status(request);
+    if (request.ask == Ask::status) return is_in_step ? answer_status(request) : void();
+    follow(request, /*is_answered=*/false);
+    take_early(request);
 }
 
-Mirror::Order& Mirror::follow(const Request& request) {
-    const std::string first = first_id_of(request);
-    Order& order = orders_.try_emplace(first, Order{.in_force = first}).first->second;
+void Mirror::follow(const Request& request, bool is_answered) {
+    const Asked asked{request.id, firms_name_of(request)};
+    Order& order =
+        orders_.try_emplace(first_id_of(request), Order{.in_force = asked}).first->second;
     order.terms = request;
-    order.name = firms_name_of(request);
-    const bool was_shown = request.ask == Ask::status && !request.venue_id.empty();
-    (was_shown ? order.in_force : order.awaited) = request.id;
-    for (const std::string& key : keys_of({.id = order.name, .venue_id = request.venue_id}))
+    for (const std::string& key : keys_of({.id = asked.name, .venue_id = request.venue_id}))
         add_key(order, key);
-    return order;
+    if (is_answered) return;
+    order.awaited.push_back(asked);
+    has_only_trades_ ? accept(order, order.awaited.size(), {}) : void(settle(order, {}));
 }
 
 // The broker asks after a second. What the venue has not shown by then, the firm never sent.
 void Mirror::answer_status(const Request& request) {
     Order* order = order_of(request);
-    if (order == nullptr) return;
-    if (order->awaited.empty()) return tell_({News::accepted, request.id});
-    has_only_trades_ ? end(*order, News::ended) : reject(*order);
+    if (order == nullptr) return tell_({News::rejected, request.id});
+    if (order->awaited.empty()) return tell_({News::accepted, order->in_force.id});
+    if (has_only_trades_) return end(*order, News::ended);
+    while (!order->awaited.empty() && !order->shown.contains(order->awaited.back().name)) {
+        if (!reject(*order, order->awaited.size() - 1)) return;
+    }
 }
 
 void Mirror::add_key(Order& order, const std::string& key) {
@@ -127,39 +127,65 @@ void Mirror::on_copy(Instant now, const Event& event) {
 }
 
 void Mirror::apply(Order& order, Event event) {
-    const bool is_awaited = !order.awaited.empty() && event.id == order.name;
-    if (event.news == News::rejected) return is_awaited ? reject(order) : void();
     const bool ends = event.news == News::ended ||
                       (event.news == News::day_ended && !order.terms.handling.outlives_the_day());
-    if (!ends && !is_open(event.news) && !is_trade(event.news)) return;
+    const bool stands = ends || is_open(event.news) || is_trade(event.news);
+    if (!stands && event.news != News::rejected && event.news != News::listed) return;
     // An amend that this cluster would block has been made all the same.
-    for (const std::string& key : keys_of(event)) add_key(order, key);
-    if (is_awaited) accept(order, event.venue_id);
+    if (event.news != News::rejected) {
+        for (const std::string& key : keys_of(event)) add_key(order, key);
+    }
+    const bool is_awaited = std::ranges::count(order.awaited, event.id, &Asked::name) != 0;
+    if (!is_awaited && event.id == order.in_force.name) {
+        // Only an ExecutionReport is verbatim, and it rejects the whole order.
+        if (event.news == News::rejected && event.is_verbatim) return end(order, News::ended);
+    } else if (!event.id.empty()) {
+        order.shown[event.id] = stands ? News::accepted : event.news;
+        if (!settle(order, event.venue_id)) return;
+    }
     if (is_trade(event.news)) {
         // The books find a verbatim trade's order by either, and record `id` as the venue's.
-        (event.is_verbatim ? event.replaces : event.id) = order.in_force;
+        (event.is_verbatim ? event.replaces : event.id) = order.in_force.id;
         tell_(without_counts(std::move(event)));
     }
     if (ends) end(order, News::ended);
 }
 
+// An amend that is in force shows that its order was.
+bool Mirror::settle(Order& order, const std::string& venue_id) {
+    for (std::size_t place = 0; place < order.awaited.size(); ++place) {
+        const auto shown = order.shown.find(order.awaited[place].name);
+        if (shown == order.shown.end() || shown->second == News::listed) continue;
+        if (order.shown.extract(shown).mapped() == News::rejected) return reject(order, place);
+        accept(order, place + 1, venue_id);
+        break;
+    }
+    return true;
+}
+
 // A drop copy of trades alone shows no end of an immediate order, so the broker must ask about it.
-void Mirror::accept(Order& order, const std::string& venue_id) {
+void Mirror::accept(Order& order, std::size_t count, const std::string& venue_id) {
     const TimeInForce life = order.terms.handling.time_in_force;
     const bool is_immediate =
         life == TimeInForce::immediate_or_cancel || life == TimeInForce::fill_or_kill;
-    if (order.awaited.empty() || (has_only_trades_ && is_immediate)) return;
-    order.in_force = std::exchange(order.awaited, {});
-    tell_({News::accepted, order.in_force, venue_id});
+    if (has_only_trades_ && is_immediate) return;
+    for (; count > 0; --count) {
+        order.in_force = order.awaited.front();
+        order.awaited.erase(order.awaited.begin());
+        tell_({News::accepted, order.in_force.id, venue_id});
+    }
 }
 
-void Mirror::reject(Order& order) {
-    if (order.awaited == order.in_force) return end(order, News::rejected);
-    tell_({News::rejected, std::exchange(order.awaited, {})});
+bool Mirror::reject(Order& order, std::size_t place) {
+    const std::string id = order.awaited[place].id;
+    if (id == order.in_force.id) return end(order, News::rejected), false;
+    std::erase_if(order.awaited, [&](const Asked& each) { return each.id == id; });
+    tell_({News::rejected, id});
+    return true;
 }
 
 void Mirror::end(Order& order, News news) {
-    tell_({news, order.in_force});
+    tell_({news, order.in_force.id});
     for (const std::string& key : order.keys) erase_one(named_, key, &order);
     orders_.erase(first_id_of(order.terms));
 }

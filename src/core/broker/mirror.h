@@ -4,7 +4,7 @@
 // nowhere, and gets the answer that the drop copy gives to that name. Every trade is passed on,
 // whether or not its order is known: positions never depend on the matching, and only charges do.
 //
-// It saves nothing. After a restart the broker asks about each open order, which teaches it again.
+// It saves nothing. After a restart it is given the broker's open orders, ahead of any report.
 #pragma once
 
 #include <deque>
@@ -27,16 +27,24 @@ public:
     Mirror(bool has_only_trades, Tell tell)
         : has_only_trades_(has_only_trades), tell_(std::move(tell)) {}
 
+    // For an order or an amend.
+    void follow(const adapter::Request& request, bool is_answered);
     // `is_in_step` says that the drop copy has been read up to now.
     void on_request(Instant now, const adapter::Request& request, bool is_in_step);
     void on_copy(Instant now, const adapter::Event& event);
 
 private:
+    // An order or an amend.
+    struct Asked {
+        std::string id;    // The broker's.
+        std::string name;  // The firm's.
+    };
     struct Order {
         adapter::Request terms;
-        std::string in_force;           // These two are the broker's ids.
-        std::string awaited;            // The drop copy has yet to show this order or amend.
-        std::string name;               // The firm's, of the latest of the two.
+        Asked in_force;
+        std::vector<Asked> awaited;  // The drop copy has yet to answer these, oldest first.
+        // What the drop copy has last said under each name, unless that has settled a request.
+        std::map<std::string, adapter::News> shown;
         std::vector<std::string> keys;  // In `named_`.
     };
     struct Early {
@@ -44,14 +52,15 @@ private:
         std::optional<adapter::Event> event;  // Until its order takes it.
     };
 
-    Order& follow(const adapter::Request& request);
     void answer_status(const adapter::Request& request);
     void add_key(Order& order, const std::string& key);
     Order* order_of(const adapter::Request& request);
     Order* order_of(const adapter::Event& event);
     void apply(Order& order, adapter::Event event);
-    void accept(Order& order, const std::string& venue_id);
-    void reject(Order& order);
+    // It may end the order, and is then false.
+    bool settle(Order& order, const std::string& venue_id);
+    void accept(Order& order, std::size_t count, const std::string& venue_id);
+    bool reject(Order& order, std::size_t place);
     void end(Order& order, adapter::News news);
     void take_early(const adapter::Request& request);
     std::optional<adapter::Event> take_early(std::uint64_t number);

@@ -32,6 +32,7 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
                            const Surroundings& around)
     : Orders(settings, around.reference.accounts().size() + settings.additions_max, logins,
              clearing, observer),
+      is_shadow_(settings.shadow),
       host_(around.host),
       reference_(around.reference),
       securities_(around.securities),
@@ -438,7 +439,9 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
     if (!follows_v5_ && event.news == News::ended && event.quantity > ticket.booked())
         tickets_.add_late_venue_id(now, ticket, event.venue_id);
     const bool is_answer = event.is_latest || !event.is_verbatim;
-    if (adapter::is_open(event.news) && is_answer) Proofs::on_count(ticket, event.quantity);
+    // In a shadow cluster that is the mirror's answer, and not the venue's.
+    if (adapter::is_open(event.news) && is_answer && !is_shadow_)
+        Proofs::on_count(ticket, event.quantity);
     // The amend's own answer was lost, and the order has filled since.
     if (!follows_v5_ && event.news == News::ended && event.is_latest && has_one_count &&
         has_amends_terms(ticket, event.quantity, event.price, stop_price)) {

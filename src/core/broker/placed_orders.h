@@ -201,6 +201,7 @@ private:
     Ticket& ticket_in(Slot slot) { return tickets_.at(numbers_[slot]); }
     Slot slot_of(const Ticket& ticket);
 
+    bool is_shadow_;
     Host& host_;
     const Reference& reference_;
     SecurityIndex& securities_;

@@ -85,22 +85,18 @@ public:
           until_(std::move(until)) {}
 
     void on_decision(const Record& record, stream::Source /*source*/) override {
-        if (!record.is_answer() || !is_in_time(record)) return;
+        if (!record.is_answer()) return;
         std::string name = unpack_labels(record.labels).cl_ord_id;
         if (name.empty()) name = client::text_of(lookup::order_id_of(record));
-        const auto old = take_old(name, record.account);
-        const Verdict verdict = verdict_of(record.reason);
-        using enum Finding;
-        constexpr std::array if_approved{both_approve, would_block, would_refuse};
-        constexpr std::array if_blocked{would_approve, both_deny, both_deny};
-        const Finding finding =
-            old ? (old->approves ? if_approved : if_blocked).at(raw(verdict)) : no_old_answer;
-        add({finding, std::move(name), record, old});
+        if (old_ && old_->contains(name) && !(since_ + until_).empty())
+            return namesakes_[name].push_back(record);
+        if (is_in_time(record)) compare(std::move(name), record);
     }
     void on_fill(const stream::Fill& /*fill*/) override {}
     void on_gap(journal::JournalId /*journal*/) override { has_gaps_ = true; }
 
     void finish() {
+        for (auto& [name, records] : namesakes_) compare_namesakes(name, records);
         std::ranges::stable_sort(differences_, {}, [](const Difference& each) {
             return each.own ? each.own->wall_us : 0;
         });
@@ -152,6 +148,33 @@ public:
     }
 
 private:
+    void compare(std::string name, const Record& record) {
+        const auto old = take_old(name, record.account);
+        const Verdict verdict = verdict_of(record.reason);
+        using enum Finding;
+        constexpr std::array if_approved{both_approve, would_block, would_refuse};
+        constexpr std::array if_blocked{would_approve, both_deny, both_deny};
+        const Finding finding =
+            old ? (old->approves ? if_approved : if_blocked).at(raw(verdict)) : no_old_answer;
+        add({finding, std::move(name), record, old});
+    }
+
+    // The file may cover more than the chosen time. Orders outside it take the rows that those
+    // within it leave.
+    void compare_namesakes(const std::string& name, std::vector<Record>& records) {
+        std::ranges::stable_sort(records, {}, &Record::wall_us);
+        std::size_t chosen =
+            std::ranges::count_if(records, [&](const Record& each) { return is_in_time(each); });
+        for (const Record& record : records) {
+            if (is_in_time(record)) {
+                compare(name, record);
+                --chosen;
+            } else if (old_ && old_->count(name) > chosen) {
+                take_old(name, record.account);
+            }
+        }
+    }
+
     // An approval that only an exchange had has no time.
     [[nodiscard]] bool is_in_time(const Record& record) const {
         if (since_.empty() && until_.empty()) return true;
@@ -198,6 +221,7 @@ private:
     std::string until_;
     std::array<std::uint64_t, findings.size()> counts_{};
     std::array<std::map<Reason, std::uint64_t>, findings.size()> reasons_;
+    std::map<std::string, std::vector<Record>> namesakes_;
     std::vector<Difference> differences_;
     bool has_gaps_ = false;
 };
