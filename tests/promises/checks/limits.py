@@ -269,9 +269,20 @@ def _worst_losses(story, request):
             for market in story.markets_of(request)]
 
 
+def _charge_kept(story, request):
+    """An amend to no more lots, at no bolder price, is free: its lots keep the charge they had."""
+    replaced, new = story.requests.get(request.sent["replaces"]), request.sent
+    if not (replaced and replaced.token) or new["quantity"] > replaced.sent["quantity"]:
+        return None
+    is_bolder = model.SIGNS[new["side"]] * (new["price"] - replaced.sent["price"]) > 0
+    return None if is_bolder else replaced.unit_charge
+
+
 def undercharge(story):
     for request in story.approved:
-        if request.token and request.unit_charge < (loss := min(_worst_losses(story, request))):
+        if not request.token or request.unit_charge == _charge_kept(story, request):
+            continue
+        if request.unit_charge < (loss := min(_worst_losses(story, request))):
             yield f"{request} was charged {request.unit_charge} a lot, and can lose {loss:.0f}"
 
 
