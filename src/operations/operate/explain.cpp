@@ -187,7 +187,7 @@ Result<std::string> describe_run(Session& session, journal::JournalId shard, con
 // What busts and corrections have left of its fills.
 std::string describe_standing(const lookup::Aftermath& aftermath, const Outcome& outcome) {
     lookup::Reply reply{.outcome = outcome};
-    aftermath.list_trades(reply);
+    aftermath.list_trades({}, reply);
     Quantity lots = 0;
     double value = 0;
     for (const Report& trade : reply.trades) {
