@@ -137,6 +137,17 @@ TEST_F(VenueNames, ABustOrCorrectionIsAlsoToldThroughTheLedger) {
     EXPECT_EQ(told_by_ledger(), (Lines{"superseded 1 x4", "corrected 1 x3", "busted 1 x3"}));
 }
 
+TEST_F(VenueNames, ABustCountsTheLaterFillsOfTheSameTerms) {
+    says("17=a|150=F|39=1|32=2|31=100|14=2|151=8");
+    says("17=b|150=F|39=1|32=2|31=100|14=4|151=6");
+    says("17=c|150=F|39=1|32=2|31=99|14=6|151=4");
+    says("17=d|150=F|39=1|32=2|31=100|14=8|151=2");
+    says("17=e|19=b|150=H|39=1|14=6|151=2");
+    const auto bust = std::ranges::find(drops_[0], DropKind::busted, &DropEvent::kind);
+    ASSERT_NE(bust, drops_[0].end());
+    EXPECT_EQ(bust->asker(), 1);
+}
+
 TEST_F(VenueNames, AFillAndItsBustFindTheirOrderUnderAnyOfThem) {
     ask(amend(2, 1, 20));
     says("11=@1-1|37=W|150=5|39=0|151=20");

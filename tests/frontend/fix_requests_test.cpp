@@ -171,5 +171,16 @@ TEST_F(FixRequests, AnOrphansCancelHasItsCause) {
     EXPECT_THAT(replies({58}), ElementsAre("A", "8 cancelled: deficit"));
 }
 
+TEST_F(FixRequests, ABustNamesTheRightOneOfEqualFills) {
+    for (int fill = 0; fill < 3; ++fill) backend->report(1, ReportKind::fill, 2);
+    std::vector<Message> fills = received();
+    backend->report({.token = backend->token(1),
+                     .price = {100'000'000},
+                     .quantity = 2,
+                     .kind = ReportKind::busted,
+                     .asker = 1});
+    EXPECT_THAT(replies({150, 19}), ElementsAre("8 H " + fills.at(1)[17]));
+}
+
 }  // namespace
 }  // namespace headroom::frontend

@@ -4,6 +4,7 @@
 
 #include "protocol/labels.h"
 #include "protocol/requests_end.h"
+#include "support/known_issue.h"
 
 namespace headroom::lookup {
 namespace {
@@ -441,6 +442,21 @@ TEST_F(Inquests, AnOrderIsFollowedWithoutItsAccountThoughAnotherShardIsSilent) {
     EXPECT_TRUE(follow(1).reclaimed);
     EXPECT_EQ(follow(2).filled, 4);
     EXPECT_EQ(follow(3).fate, Fate::unknown);
+}
+
+// The ring is lost, so no successor has salvaged the approval.
+TEST_F(Inquests, KnownIssueAnOrderThatOnlyItsVenueKnewIsFoundByItsId) {
+    to_shard(records::Dropped{0,
+                              {{.token = token(7),
+                                .id = 7,
+                                .quantity = 10,
+                                .connection = unknown_connection,
+                                .kind = DropKind::unsaved}}});
+    drop(DropKind::fill, 7, 1, 10);
+    reclaim();
+    to_shard(records::Joined{successor});
+    support::known_issue("sent order is unknown for good", ask(7).fate,
+                         {.right = Fate::approved, .wrong = Fate::unknown});
 }
 
 }  // namespace

@@ -60,16 +60,19 @@ std::size_t undoings_known(const Ticket& ticket, const std::vector<Report>& reco
 // Takes out the executions that make up a fill. It may have been told in parts: those that a
 // gateway and the records each brought, or those within and beyond the lots that were charged.
 std::vector<Execution> take_parts(std::vector<Execution>& executions, const Report& fill) {
-    std::span<Execution> best;
+    std::vector<std::span<Execution>> fitting;
     for (auto first = executions.begin(); first != executions.end(); ++first) {
         auto end = first;
         Quantity lots = 0;
         while (end != executions.end() && end->price == fill.price && lots < fill.quantity)
             lots += (end++)->quantity;
-        if (lots == fill.quantity && (best.empty() || end - first <= std::ssize(best)))
-            best = {first, end};
+        if (lots == fill.quantity && end != first) fitting.emplace(fitting.begin(), first, end);
     }
-    if (best.empty()) return {{.quantity = fill.quantity, .price = fill.price}};
+    std::ranges::stable_sort(fitting, {}, [](std::span<Execution> run) { return run.size(); });
+    // In a bust, `asker` counts the later fills that have the same terms.
+    if (fitting.empty()) return {{.quantity = fill.quantity, .price = fill.price}};
+    const std::span<Execution> best =
+        fitting[std::min<std::size_t>(fill.asker, fitting.size() - 1)];
     std::vector<Execution> parts(best.begin(), best.end());
     const auto first = executions.begin() + (best.data() - executions.data());
     executions.erase(first, first + std::ssize(best));
@@ -323,7 +326,6 @@ void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {
     announce_trade(ticket, ExecType::trade);
 }
 
-// Fills of equal terms can't be told apart, and it makes no difference which of them is undone.
 void Lifecycle::undo(Ticket& ticket, const Report& report) {
     const std::vector<Execution> parts = take_parts(ticket.executions, report);
     for (const Execution& part : parts) {

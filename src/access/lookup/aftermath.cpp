@@ -87,6 +87,12 @@ void Aftermath::on_fill(const DropEvent& fill) {
     }
     trading.filled += fill.quantity;
     trading.value += fill.quantity * to_double(fill.price);
+    if (fill.role() == FillRole::further_part && !trading.trades.empty() &&
+        trading.trades.back().kind == ReportKind::fill &&
+        trading.trades.back().price == fill.price) {
+        trading.trades.back().quantity += fill.quantity;
+        return;
+    }
     trading.trades.push_back(
         {fill.token, fill.price, fill.quantity, ReportKind::fill, trading.is_correcting});
 }
@@ -97,7 +103,7 @@ void Aftermath::on_undoing(const DropEvent& event) {
     trading.trades.push_back(
         {event.token, event.price, event.quantity,
          event.kind == DropKind::corrected ? ReportKind::corrected : ReportKind::busted,
-         trading.is_correcting});
+         trading.is_correcting, 0, event.asker()});
 }
 
 const DropEvent* Aftermath::unsaved(const OrderId& id) const {

@@ -95,6 +95,27 @@ bool has_outlived_its_shares(const Ticket& ticket, const Reference& reference) {
            ticket.last_contract != hash_contract(reference, id);
 }
 
+// How many of its order's later fills stand with the same terms, so that a client can tell which is
+// meant. An order's fills are mostly close together, so it looks outwards until it has all the
+// lots.
+std::uint16_t later_twins(const Trades& trades, Trades::Number number, const Ticket* ticket) {
+    const Trade& fill = trades[number];
+    Quantity unseen = ticket != nullptr ? ticket->booked() - fill.quantity : 0;
+    const auto lots_at = [&](Trades::Number at) {
+        const Trade& other = trades[at];
+        return other.ticket == fill.ticket && other.origin == Origin::ours && other.fill_back == 0
+                   ? other.quantity
+                   : 0;
+    };
+    std::uint16_t twins = 0;
+    for (Trades::Number low = number, high = number + 1; unseen > 0 && high < trades.next();
+         ++high) {
+        twins += lots_at(high) == fill.quantity && trades[high].price == fill.price;
+        unseen -= lots_at(high) + (low > trades.first() ? lots_at(--low) : 0);
+    }
+    return twins;
+}
+
 }  // namespace
 
 bool has_its_trades_name(const Event& event) {
@@ -501,7 +522,9 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
     Trade part = *after;
     // What a correction adds is a fill of the order like any other.
     if (is_ours && fill.origin != Origin::outside && !follows_v1_) {
-        part.quantity -= orders_.on_undone(now, ticket, fill, *after, event);
+        const std::uint16_t twins = later_twins(trades_, *found, orders_.ticket(ticket));
+        part.quantity -=
+            orders_.on_undone(now, ticket, fill, *after, event, FillRole::trade, twins);
     }
     post_corrected(now, fill, part);
     if (is_ours) orders_.on_put_back(now, ticket, event, after->quantity < fill.quantity);

@@ -809,8 +809,8 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill, F
 }
 
 std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Trade& before,
-                                     const Trade& after, const adapter::Event& event,
-                                     FillRole role) {
+                                     const Trade& after, const adapter::Event& event, FillRole role,
+                                     std::uint16_t later_twins) {
     Ticket* ticket = tickets_.find(number);
     if (ticket == nullptr) {
         host_.log(
@@ -831,6 +831,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     const auto word = [&](ReportKind kind, Price price, std::int32_t quantity) {
         Report said{token_of(*ticket), price, quantity, kind};
         said.continues = replaces && kind != ReportKind::corrected ? 1 : 0;
+        if (kind == ReportKind::busted) said.asker = later_twins;
         return said;
     };
     Login& login = logins_[ticket->login];
@@ -840,6 +841,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
         DropEvent told = drop_event_of(*ticket, ticket->terms, kind);
         told.price = said.price;
         told.quantity = said.quantity;
+        if (said.asker != 0) told.set_cause(CancelCause::exchange, said.asker);
         told.set_role(FillRole::reversal);
         tell_ledger(told);
     };

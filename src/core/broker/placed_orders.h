@@ -91,7 +91,7 @@ public:
     // Tells the order's gateway. Lots that a correction adds are booked as a fill, and returned.
     std::int32_t on_undone(Instant now, std::uint64_t number, const Trade& before,
                            const Trade& after, const adapter::Event& event,
-                           FillRole role = FillRole::trade);
+                           FillRole role = FillRole::trade, std::uint16_t later_twins = 0);
     // For what a bust or correction says is open of the order.
     void on_put_back(Instant now, std::uint64_t number, const adapter::Event& event,
                      bool undid_lots);
