@@ -122,6 +122,7 @@ One file for each key decision, with the options that were tried and their numbe
 ## Checking
 
 - [An audit that neither flatters nor cries wolf](audit.md)
+- [Do the loosened checks hide faults?](review-of-loosened-checks.md)
 - [The audit counts by scenario](audit-by-scenario.md)
 - [The audit allows 50 ms of blindness](audit-blind-50ms.md)
 - [A seeded simulator, and what it found](simulator.md)
