@@ -304,6 +304,13 @@ struct LossesReached {
     std::vector<AccountId> accounts;
 };
 
+// No copy of the request with this number may be carried out. See CommandRequest::attempt.
+struct AttemptRejected {
+    std::uint64_t attempt = 0;
+    std::string error;
+    std::uint8_t is_overtaken = 0;
+};
+
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
@@ -313,7 +320,7 @@ using ShardRecord =
                  SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
                  CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed, CreditCounted,
                  CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
-                 LossesReached>;
+                 LossesReached, AttemptRejected>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

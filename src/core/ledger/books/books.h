@@ -16,6 +16,7 @@
 #include "ledger/books/kept_terms.h"
 #include "ledger/books/locate_book.h"
 #include "ledger/books/noted_figures.h"
+#include "ledger/books/rejections.h"
 #include "ledger/books/trader_book.h"
 
 namespace headroom::ledger {
@@ -163,6 +164,7 @@ public:
     void apply(const records::TermsLapsed& record);
     void apply(const records::DaysStarted& record);
     void apply(const records::LossesReached& record);
+    void apply(const records::AttemptRejected& record) { rejections_.add(record); }
     void apply(const records::ClosesDoubted& record) {
         noted_figures_.doubted_closes = record.underlyings;
     }
@@ -223,6 +225,7 @@ public:
                ~holder.logins_closed;
     }
     [[nodiscard]] const std::vector<Absentee>& absentees() const { return absentees_; }
+    [[nodiscard]] const Rejections& rejections() const { return rejections_; }
     // Null unless that exchange has yet to close its login.
     [[nodiscard]] const Absentee* absentee_at(std::uint32_t exchange,
                                               Incarnation incarnation) const;
@@ -354,6 +357,7 @@ private:
     KeptTerms terms_;
     std::vector<AccountId> rebacked_;
     std::vector<Absentee> absentees_;
+    Rejections rejections_;
     // By retired instrument: its underlying's price when positions in it were settled.
     std::map<InstrumentId, Price> final_prices_;
     std::set<InstrumentId> just_split_;  // Stocks.

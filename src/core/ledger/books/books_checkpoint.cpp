@@ -96,6 +96,7 @@ struct Since4 {
 struct Since5 {
     Recent recent;
     Pairs<std::string, InstrumentId> doubtful_renames;
+    Rejections rejections;
 };
 
 // As far as the log goes back. If commands are gone, the day may have been closed by one of them.
@@ -223,7 +224,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                           standing_.retired_exchanges,
                           absentees_});
     wire::put(out, terms_.stored());
-    wire::put(out, Since5{standing_.recent, standing_.doubtful_renames});
+    wire::put(out, Since5{standing_.recent, standing_.doubtful_renames, rejections_});
     return true;
 }
 
@@ -302,6 +303,7 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
                  .recent = std::move(since_5.recent),
                  .doubtful_renames = std::move(since_5.doubtful_renames)};
     absentees_ = std::move(since_4.absentees);
+    rejections_ = std::move(since_5.rejections);
     return rest.additions.first == founding_ && amend(reference_, rest, sequel) &&
            reference_.take_packed(since_4.edition);
 }
