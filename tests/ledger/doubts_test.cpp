@@ -69,6 +69,19 @@ TEST_F(Course, ManySmallStepsAreAJumpButASlowDriftIsNothing) {
     }
 }
 
+TEST_F(Course, AStepIsMeasuredFromTheLastFigureToo) {
+    show(97.1F);
+    show(102.9F);
+    EXPECT_EQ(doubt(), std::tuple(Grade::sudden, 97.1F, 102.9F));
+}
+
+TEST_F(Course, ARestartedFeedsFirstValueEndsNoDoubtInWhicheverBatchItComes) {
+    show(92);
+    doubts.on_feed(++feed_life);
+    show(100);
+    EXPECT_EQ(doubt(), std::tuple(Grade::wide, 92.F, 100.F));
+}
+
 TEST_F(Course, AStepBackEndsOnlyWhatCameAfter) {
     for (const float figure : {70.F, 700.F, 40.F}) show(figure);
     EXPECT_EQ(doubt(), std::tuple(Grade::jump, 40.F, 700.F));

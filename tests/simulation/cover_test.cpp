@@ -156,6 +156,36 @@ TEST_P(Cover, AStopThatOnlyClosesStaysHoweverFarTheMarketIs) {
     EXPECT_TRUE(passes(1, order(client, 4000, delta)));
 }
 
+TEST_P(Cover, SpendsNoSlackThatAPaidOrderRestsOn) {
+    start_with(100'000, {{alfa, 0, 1000}});
+    ASSERT_TRUE(passes(0, sale(client, 1900)));
+    command({.kind = CommandKind::transfer, .target = raw(client), .amount = money_below(-99'900)});
+    const bool is_approved = ask(1, closing(client, 1000), 500ms).approved();
+    world().run_for(20ms);
+    EXPECT_LT(open_orders(), 2U) << is_approved;
+}
+
+TEST_P(Cover, IsVoidOncePricesHaveMoved) {
+    start_with(100, {{alfa, 0, -1000}});
+    const Order bid = at(110, buying_back(1000, alfa));
+    ASSERT_FALSE(ask(0, bid).approved());
+    world().run_for(30ms);
+    cluster().market().set(alfa, price_near(97.5));
+    world().run_for(60ms);
+    EXPECT_FALSE(ask(0, bid, 100ms).approved());
+}
+
+TEST_P(Cover, IsNotGivenAtAJump) {
+    blueprint.settings.gain_wait = 10s;
+    start_with(1000, {{alfa, 0, 1000}});
+    cluster().market().set(alfa, price_near(50));
+    world().run_for(1s);
+    EXPECT_FALSE(ask(0, at(50, closing(client, 1000)), 500ms).approved());
+    command({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+    world().run_for(1s);
+    EXPECT_TRUE(passes(0, at(50, closing(client, 1000))));
+}
+
 INSTANTIATE_TEST_SUITE_P(, Cover, testing::Values(&model::by_groups, &model::by_limit),
                          [](const auto& each) { return each.index == 0 ? "Groups" : "Limit"; });
 

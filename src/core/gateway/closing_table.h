@@ -81,11 +81,13 @@ public:
                bid.covers(slot.refused.load()) && slot.state.load().generation == generation;
     }
     // An amend may need no more lots, but only its price.
-    [[nodiscard]] bool take_cover(const ClosingKey& key, Quantity quantity, Bid bid) {
+    [[nodiscard]] bool take_cover(const ClosingKey& key, Quantity quantity, Bid bid,
+                                  auto still_hold) {
         Slot& slot = slots_[place_of(key)];
         State state = slot.state.load();
         return slot.key.load() == word_of(key) && state.held >= quantity &&
-               slot.bid.load().covers(bid) && dropped_.write_available() > 0 &&
+               slot.bid.load().covers(bid) && still_hold(slot.grounds.load()) &&
+               dropped_.write_available() > 0 &&
                slot.state.compare_exchange_strong(
                    state, {state.generation, state.held - static_cast<std::uint32_t>(quantity)});
     }
@@ -113,10 +115,11 @@ public:
         slot.order_max.store(order_max);
     }
     // Between empty() and put().
-    void set_terms(const ClosingGrant& grant, Bid bid, Quantity for_cost) {
+    void set_terms(const ClosingGrant& grant, Bid bid, CoverGrounds grounds, Quantity for_cost) {
         Slot& slot = slots_[place_of(grant.key)];
         if (grant.reason != Reason::none) slot.reason.store(grant.reason);
         slot.bid.store(bid);
+        slot.grounds.store(grounds);
         slot.for_cost.store(for_cost);
         slot.refused.store(grant.bid);
         slot.free_max.store(grant.free_max);
@@ -152,6 +155,18 @@ private:
             slip.store(bid.slip);
         }
     };
+    struct SharedGrounds {
+        std::atomic<float> price{NAN};
+        std::atomic<float> volatility{0};
+        std::atomic<std::uint32_t> is_stopped{0};
+
+        [[nodiscard]] CoverGrounds load() const { return {price, volatility, is_stopped}; }
+        void store(CoverGrounds grounds) {
+            price = grounds.price;
+            volatility = grounds.volatility;
+            is_stopped = grounds.is_stopped;
+        }
+    };
     struct Slot {
         std::atomic<State> state{State{}};
         std::atomic<std::uint64_t> key{0};
@@ -161,6 +176,7 @@ private:
         std::atomic<Instant> put_at{};
         SharedBid bid;
         SharedBid refused;
+        SharedGrounds grounds;
         std::atomic<Reason> reason{Reason::position_limit};
     };
 

@@ -112,6 +112,7 @@ void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     const bool is_bounded = grant.order_max != any_quantity;
     const bool has_bid = !is_bounded && grant.errand == Errand::cover;
     if (has_bid) totals_[key].bid = grant.bid;
+    if (has_bid || added != 0) totals_[key].grounds = grant.grounds;
     // A new session repeats lost grants without their prices, which may have been lower.
     if (!has_bid && added != 0 && key.right == Right::trade) {
         totals_[key].bid = {};
@@ -134,7 +135,8 @@ void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     const bool is_due = added == 0 && !has_bid && !slot.is_stock && now >= slot.held_until;
     const Quantity kept = is_due ? 0 : std::min({held + added, grant.keep, ClosingTable::held_max});
     give_back(key, held + added - kept);
-    board_.closings.set_terms(grant, totals_[key].bid, for_cost + grant.for_cost);
+    board_.closings.set_terms(grant, totals_[key].bid, totals_[key].grounds,
+                              for_cost + grant.for_cost);
     board_.closings.put(key, kept, grant.order_max, now);
     if (grant.errand == Errand::stock) {
         slot.is_stock = true;

@@ -46,6 +46,7 @@ private:
         Quantity resting = 0;
         WideMicros cost = 0;
         Bid bid;
+        CoverGrounds grounds;
         bool has_asked_for_cost = false;
     };
     struct Wish {

@@ -50,11 +50,11 @@ bool chases_the_market(const Order& order, const Standing& standing, Price worst
 }
 
 // A pending amend holds the larger open quantity at the larger unit charge, as either may fill.
-std::optional<Money> charge_of(const Order& order, const Standing& standing, Money unit_charge) {
+std::optional<Money> added_by(const Order& order, const Standing& standing, Money old_charge,
+                              Money unit_charge) {
     const Replaced& old = order.replaces;
-    if (old.token.serial == 0) return times(unit_charge, order.quantity);
-    const auto before = times(old.token.unit_charge, old.quantity - standing.filled);
-    const auto after = times(std::max(unit_charge, old.token.unit_charge),
+    const auto before = times(old_charge, old.quantity - standing.filled);
+    const auto after = times(std::max(unit_charge, old_charge),
                              std::max(order.quantity, old.quantity) - standing.filled);
     if (!before || !after) return std::nullopt;
     return *after - *before;
@@ -106,16 +106,6 @@ bool is_well_formed(const Order& order, const Standing& standing) {
     return model::linear_quote(line.specification(), mark.underlying, side);
 }
 
-// A quiet name is charged for the worse of its last price and the guess.
-[[gnu::noinline]] model::LotQuote with_guess(model::LotQuote quote, const InstrumentLine& line,
-                                             model::Mark mark, float guess, Side side) {
-    Priced unused;
-    mark.underlying += guess * std::abs(mark.underlying);
-    const model::LotQuote guessed = quote_at(line, mark, side, unused);
-    const auto [least, most] = std::minmax(quote.value, guessed.value);
-    return {side == Side::buy ? least : most, std::max(quote.loss, guessed.loss)};
-}
-
 }  // namespace
 
 // These two are inlined, as a copy of a result would wait for the stores that made it.
@@ -133,9 +123,10 @@ bool is_well_formed(const Order& order, const Standing& standing) {
                                   order.instrument, instrument.specification(), basis.mark);
     model::LotQuote quote = quote_at(instrument, basis.mark, order.side, of_option);
     if (basis.guess != 0) [[unlikely]]
-        quote = with_guess(quote, instrument, basis.mark, basis.guess, order.side);
-    const float jump_loss =
-        span.is_jump() ? loss_within(instrument.specification(), basis.mark, span, order) : 0;
+        quote = with_guess(quote, instrument.specification(), basis.mark, basis.guess, order.side);
+    const float jump_loss = span.is_jump() ? loss_within(instrument.specification(), basis.mark,
+                                                         span, order.side, order.price)
+                                           : 0;
     return {{quote.value, std::max<double>(quote.loss, jump_loss)},
             basis.guess == 0 && jump_loss == 0};
 }
@@ -199,12 +190,9 @@ Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t g
     }
     answer.token.unit_charge =
         model::unit_charge(quote, instrument.multiplier(), order.side, charged_at_);
-    // The next amend pays only what it adds to the token, so that names no more than has been paid.
-    keeps_charge_ = adds_nothing(order, replaced, answer.worst_price);
-    if (keeps_charge_)
-        answer.token.unit_charge =
-            std::min(answer.token.unit_charge, order.replaces.token.unit_charge);
-    const auto charge = charge_of(order, replaced, answer.token.unit_charge);
+    const auto charge = order.replaces.token.serial == 0
+                            ? times(answer.token.unit_charge, order.quantity)
+                            : price_amend(order, answer);
     if (!charge) return Reason::invalid_order;
     answer.charge = *charge;
 
@@ -212,6 +200,29 @@ Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t g
     const Instant lease_until = board_.shards[line.shard].lease_until.load(acquire);
     const Reason rule = apply_rules(line, order, answer.worst_price);
     return rule != Reason::none && clock_() >= lease_until ? Reason::lease_expired : rule;
+}
+
+// An amend is credited only with what its order holds.
+std::optional<Money> Judge::price_amend(const Order& order, Answer& answer) {
+    const Money named = credited_ = order.replaces.token.unit_charge;
+    Money& unit_charge = answer.token.unit_charge;
+    // The next amend pays only what it adds to the token, so that names no more than has been paid.
+    keeps_charge_ = adds_nothing(order, replaced_, answer.worst_price);
+    if (keeps_charge_) unit_charge = std::min(unit_charge, named);
+    const std::optional<Money> in_money = added_by(order, replaced_, named, unit_charge);
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+    if (!in_money || keeps_charge_ || !instrument.is_option()) return in_money;
+
+    // By scenario, an option holds only what it needs now.
+    Priced unused;
+    const model::LotQuote quote =
+        is_sure_ ? priced_by_ : quote_at(instrument, basis_.mark, order.side, unused);
+    const bool is_known =
+        replaced_.worst_price != market_price && !(order.closes && order.handling.is_stop());
+    const Price old_price = is_known ? replaced_.worst_price : price_near(quote.value);
+    credited_ =
+        std::min(named, model::unit_charge(quote, instrument.multiplier(), order.side, old_price));
+    return std::max(in_money, added_by(order, replaced_, credited_, unit_charge));
 }
 
 double Judge::market_value(const Order& order) const {
@@ -432,7 +443,8 @@ Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer,
                            order.price == market_price, market_value(order));
     if (board_.closings.is_refused(key, {lots}, bid)) return with_right(reason);
     if ((needs_right && board_.closings.held(right_of(order)) < lots) ||
-        !board_.closings.take_cover(key, lots, bid)) {
+        !board_.closings.take_cover(key, lots, bid,
+                                    [&](CoverGrounds each) { return still_hold(each, order); })) {
         return with_right(Reason::budget_elsewhere);
     }
     // The charge tells the agent how much cover was taken. It gives the money back.
@@ -445,6 +457,20 @@ Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer,
     board_.closings.drop({order.id.connection.incarnation, {key, lots}});
     answer = uncovered;
     return reason;
+}
+
+// No guard allows for what a move does to an order that has no charge, so the ledger is asked
+// again.
+bool Judge::still_hold(CoverGrounds grounds, const Order& order) const {
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+    const model::Mark now = board_.mark_of(instrument);
+    double move =
+        now.underlying == grounds.price ? 0 : std::abs(now.underlying / grounds.price - 1);
+    move /= threshold_for(1, instrument.specification().scan_range);
+    if (instrument.is_option())
+        move += model::move_by_volatility(grounds.volatility, now.volatility);
+    return move <= price_threshold_ + model::price_doubt &&
+           (grounds.is_stopped != 0 || terms_.stop == Reason::none);
 }
 
 // An amend needs only what it adds.
@@ -523,7 +549,7 @@ Reason Judge::begin_by_scenario(const Order& order, const Answer& answer) {
     // Prices may have taken the order that an amend replaces below its token's charge. While the
     // account is stopped, that must not pay for a worse price. Nor may it spare the amend the
     // guard.
-    Money replaced = order.replaces.token.unit_charge;
+    Money replaced = credited_;
     credit_max_ = HUGE_VAL;
     if (order.replaces.token.serial != 0 && !keeps_charge_) {
         const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();

@@ -31,6 +31,7 @@ public:
           clock_(clock),
           borrower_(borrower),
           market_collar_(settings.market_collar),
+          price_threshold_(settings.price_threshold),
           by_scenario_(board),
           rates_(board.accounts.size() + board.instruments.size() + 1, settings.ring_records) {}
 
@@ -104,6 +105,7 @@ private:
 
     [[nodiscard]] Basis basis_of(const InstrumentLine& instrument) const;
     [[nodiscard]] Quote quote_of(const Order& order, Basis basis, Priced& of_option) const;
+    [[nodiscard]] std::optional<Money> price_amend(const Order& order, Answer& answer);
     [[nodiscard]] double market_value(const Order& order) const;
     [[nodiscard]] bool is_beyond_collar(const Order& order, double collar) const;
     [[nodiscard]] Reason if_leased(Reason unknown_name) const;
@@ -122,6 +124,7 @@ private:
     Reason spend_with_credit(const Order& order, Answer& answer);
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
+    [[nodiscard]] bool still_hold(CoverGrounds grounds, const Order& order) const;
     Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
     Reason begin_by_scenario(const Order& order, const Answer& answer);
     Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer);
@@ -161,7 +164,9 @@ private:
     Reason blocked_for_ = Reason::none;
     TraderKey trader_{};
     double market_collar_;
+    double price_threshold_;
     Standing replaced_;
+    Money credited_;  // To an amend, for each lot of its order.
     Basis basis_;
     model::LotQuote priced_by_;
     bool is_sure_ = true;

@@ -5,22 +5,22 @@ namespace headroom::gateway {
 // A value only rises or only falls with each figure, so the corners are the worst. A thin book may
 // fill an order at its own price, however far that is from the true one.
 float loss_within(const model::Specification& specification, model::Mark mark, MarkSpan span,
-                  const Order& order) {
+                  Side side, Price limit) {
     model::RiskArray risks;
     model::RiskArray marked_risks;
-    const model::LotQuote marked = model::quote_of(specification, mark, order.side, marked_risks);
-    const double sign = sign_of(order.side);
-    const double price = order.price == market_price ? marked.value : to_double(order.price);
+    const model::LotQuote marked = model::quote_of(specification, mark, side, marked_risks);
+    const double sign = sign_of(side);
+    const double price = limit == market_price ? marked.value : to_double(limit);
     const double paid = std::min(sign * price, sign * marked.value);
     const double through = sign * price - paid;
     double loss = marked.loss;
     for (const float underlying : {span.low.underlying, span.high.underlying}) {
         for (const float volatility : {span.low.volatility, span.high.volatility}) {
             const model::LotQuote truth =
-                model::quote_of(specification, {underlying, volatility}, order.side, risks);
+                model::quote_of(specification, {underlying, volatility}, side, risks);
             // A bid high enough to trade there is already charged for all that it is above the
             // mark.
-            if (order.side == Side::buy && truth.value >= marked.value) continue;
+            if (side == Side::buy && truth.value >= marked.value) continue;
             loss = std::max(loss, truth.loss + std::max(paid - sign * truth.value, 0.0));
             // An open order counts in each cell as its charge less the risks at the mark. Those may
             // be further apart than the true ones, and must leave what it would truly lose.
@@ -31,6 +31,17 @@ float loss_within(const model::Specification& specification, model::Mark mark, M
         }
     }
     return loss > marked.loss ? float_above(loss) : 0;
+}
+
+model::LotQuote with_guess(model::LotQuote quote, const model::Specification& specification,
+                           model::Mark mark, float guess, Side side) {
+    model::RiskArray unused;
+    mark.underlying += guess * std::abs(mark.underlying);
+    const model::LotQuote guessed = specification.is_option()
+                                        ? model::quote_of(specification, mark, side, unused)
+                                        : model::linear_quote(specification, mark.underlying, side);
+    const auto [least, most] = std::minmax(quote.value, guessed.value);
+    return {side == Side::buy ? least : most, std::max(quote.loss, guessed.loss)};
 }
 
 // Somewhere in the span the order may be at the market, so its price proves no loss.

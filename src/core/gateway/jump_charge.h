@@ -1,4 +1,6 @@
-// After a jump, an order is charged for the worst place where the figure may truly be.
+// After a jump, or while two feeds disagree, an order counts at the worst place where the figure
+// may truly be. The check and the agent share this, so an open order holds what a new one would
+// pay.
 #pragma once
 
 #include "gateway/board.h"
@@ -16,7 +18,11 @@ struct MarkSpan {
 
 // What one unit can lose anywhere in the span, beside its distance through the mark.
 float loss_within(const model::Specification& specification, model::Mark mark, MarkSpan span,
-                  const Order& order);
+                  Side side, Price limit);
+
+// A quiet name is charged for the worse of its last price and the guess.
+model::LotQuote with_guess(model::LotQuote quote, const model::Specification& specification,
+                           model::Mark mark, float guess, Side side);
 
 // The most that one open lot, which counts with these `losses`, may truly lose less in any cell.
 float unproved_within(const InstrumentLine& line, Side side, const model::RoughCells& losses,
@@ -30,8 +36,9 @@ float unproved_within(const InstrumentLine& line, Side side, const model::RoughC
     MarkSpan span{mark, mark};
     const auto widen = [&](float model::Mark::*figure, std::uint32_t index, model::Scale scale)
         __attribute__((always_inline)) {
-        const FigureSpan shown = board.spans.of(shard, index).with(mark.*figure);
-        if (!scale.exceeds(shown, model::jump_ranges)) [[likely]]
+        const auto [told, is_disputed] = board.spans.of(shard, index);
+        const FigureSpan shown = told.with(mark.*figure);
+        if (!is_disputed && !scale.exceeds(shown, model::jump_ranges)) [[likely]]
             return;
         span.low.*figure = shown.low;
         span.high.*figure = shown.high;

@@ -227,6 +227,7 @@ void Life::before_prices() {
 
 void Life::on_prices(Instant now, PriceGuard::Moved moved) {
     flow_.watch_stops();
+    orders_.claims().on_doubts(around_.market.guard().take_doubted());
     sweeper_.on_prices(now, moved, around_.market.place(), orders_.claims());
 }
 

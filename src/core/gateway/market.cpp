@@ -110,8 +110,8 @@ void Market::revise(const PackedEdition& edition, Claims& claims) {
 }
 
 void Market::take_spans(std::uint32_t shard, std::span<const InstrumentSpan> spans) {
-    for (const auto& [id, span] : spans) {
-        if (reference_->is_listed(id)) board_.spans.tell(shard, index_of(id), span);
+    for (const InstrumentSpan& each : spans) {
+        if (reference_->is_listed(each.instrument)) guard_.on_span(shard, each);
     }
 }
 

@@ -129,7 +129,39 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
     in_batches(changed, [&](auto ids) { has_volatilities |= set_figures(prices, ids); });
     const bool is_gap = !changed.empty() && swing.strides() > bounds::gap_stretch;
     moments_.on_moved(place, is_gap);
+    if (is_gap) find_jumps(changed);
     return {classes_.take_due(digest_.swings, edition_), has_volatilities, is_gap};
+}
+
+MarkSpan PriceGuard::span_in(std::uint32_t shard, InstrumentId id) const {
+    return gateway::span_of(board_, shard, id, instrument(id).specification(), mark(id));
+}
+
+// Those that no shard has told of yet.
+void PriceGuard::find_jumps(std::span<const InstrumentId> changed) {
+    for (const InstrumentId id : changed) {
+        if (!underlyings_.is_underlying(id)) continue;
+        const float price = mark(id).underlying;
+        for (std::uint32_t shard = 0; shard < board_.topology.shards; ++shard) {
+            const FigureSpan told = board_.spans.of(shard, index_of(id)).span;
+            if ((price < told.low || price > told.high) && span_in(shard, id).is_jump())
+                doubted_.push_back(underlyings_.own_slot(id));
+        }
+    }
+}
+
+void PriceGuard::on_span(std::uint32_t shard, const InstrumentSpan& told) {
+    const InstrumentId id = told.instrument;
+    const auto [before, was_disputed] = board_.spans.of(shard, index_of(id));
+    board_.spans.tell(shard, index_of(id), told.span, told.is_disputed != 0);
+    const bool has_grown = told.span.low < before.low || told.span.high > before.high ||
+                           (told.is_disputed != 0 && !was_disputed);
+    if (has_grown && span_in(shard, id).is_jump()) doubted_.push_back(underlyings_.slot_of(id));
+}
+
+std::vector<model::Underlyings::Slot> PriceGuard::take_doubted() {
+    std::ranges::sort(doubted_);
+    return std::exchange(doubted_, {});
 }
 
 void PriceGuard::on_guesses(std::span<const prices::Guess> guesses) {

@@ -27,6 +27,9 @@ public:
                     FeedPlace place);
     // Call it after on_prices().
     void on_guesses(std::span<const prices::Guess> guesses);
+    void on_span(std::uint32_t shard, const InstrumentSpan& told);
+    // The slots in which a jump or a dispute has begun or widened since the last call, ascending.
+    [[nodiscard]] std::vector<model::Underlyings::Slot> take_doubted();
     // Of some option on this underlying, in the last call.
     [[nodiscard]] bool has_new_volatility(model::Underlyings::Slot slot) const {
         return volatility_moved_at_[slot] == moves_;
@@ -52,6 +55,9 @@ public:
                                    model::Mark mark) const {
         return gateway::span_of(board_, board_.topology.shard_of(account), id, specification, mark);
     }
+    [[nodiscard]] float guess(model::Underlyings::Slot slot) const {
+        return read_shared(board_.moves.guesses[slot]);
+    }
     [[nodiscard]] bool is_stopped(AccountId account) const {
         return board_.accounts[raw(account)].terms.load().stop != Reason::none;
     }
@@ -75,6 +81,8 @@ public:
 private:
     void set_stride(model::Underlyings::Slot slot, const Contract& underlying);
     bool set_volatility(InstrumentId option, Price tick);
+    [[nodiscard]] MarkSpan span_in(std::uint32_t shard, InstrumentId id) const;
+    void find_jumps(std::span<const InstrumentId> changed);
     bool set_figures(std::span<const Price> prices, std::span<const InstrumentId> ids);
 
     Board& board_;
@@ -86,6 +94,7 @@ private:
     StretchClasses classes_;
     std::uint64_t moves_ = 0;
     std::vector<std::uint64_t> volatility_moved_at_;  // By slot.
+    std::vector<model::Underlyings::Slot> doubted_;
     LargeSheets large_sheets_;
 };
 

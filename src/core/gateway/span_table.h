@@ -20,14 +20,19 @@ public:
           heads_(instruments_max),
           cells_(TableAllocator<Cell>().allocate(shards * instruments_max), std::free) {}
 
+    struct Told {
+        FigureSpan span;
+        bool is_disputed = false;
+    };
     // A check that meets a change may get parts of both spans, and looks again before it approves.
-    [[nodiscard]] FigureSpan of(std::uint32_t shard, std::uint32_t index) const {
+    [[nodiscard]] Told of(std::uint32_t shard, std::uint32_t index) const {
         const Head& head = heads_[index];
         const Cell* cells = cells_of(head);
         if (cells == nullptr || !cells[shard].is_told.load(std::memory_order_acquire))
-            return FigureSpan::at(head.stated.load(relaxed));
+            return {FigureSpan::at(head.stated.load(relaxed))};
         const Cell& cell = cells[shard];
-        return {cell.lasted.load(relaxed), cell.low.load(relaxed), cell.high.load(relaxed)};
+        return {{cell.lasted.load(relaxed), cell.low.load(relaxed), cell.high.load(relaxed)},
+                cell.is_disputed.load(relaxed)};
     }
 
     // It grows before and after a shard's word changes any span.
@@ -49,7 +54,7 @@ public:
         }
     }
     void restate(std::uint32_t index, float stated) { heads_[index].stated.store(stated, relaxed); }
-    void tell(std::uint32_t shard, std::uint32_t index, FigureSpan span) {
+    void tell(std::uint32_t shard, std::uint32_t index, FigureSpan span, bool is_disputed = false) {
         ++version_;
         if (cells_of(heads_[index]) == nullptr) {
             std::uninitialized_value_construct_n(cells_.get() + cells_used_, shards_);
@@ -59,6 +64,7 @@ public:
         cell.low.store(span.low, relaxed);
         cell.high.store(span.high, relaxed);
         cell.lasted.store(span.lasted, relaxed);
+        cell.is_disputed.store(is_disputed, relaxed);
         cell.is_told.store(true, std::memory_order_release);
         ++version_;
     }
@@ -75,6 +81,7 @@ private:
         std::atomic<float> low{0};
         std::atomic<float> high{0};
         std::atomic<bool> is_told{false};
+        std::atomic<bool> is_disputed{false};
     };
 
     [[nodiscard]] Cell* cells_of(const Head& head) const {

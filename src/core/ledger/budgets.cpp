@@ -304,6 +304,12 @@ void Budgets::review(Instant now, AccountId id, Limits::Occasion occasion) {
     AccountState& state = edit(id);
     if (state.safety.stop_version != 0 || occasion == Limits::Occasion::levelling)
         allotments_.settle_inheritance(id, state.allocation);
+    Allocation& allocation = state.allocation;
+    allocation.unheard = {};
+    for (const Seat seat : overdue_) {
+        const Probes& open = std::as_const(allocation).scenario_seats[seat].open;
+        std::ranges::transform(allocation.unheard, open, allocation.unheard.begin(), std::plus{});
+    }
     limits_.review(now, id, state, occasion);
 }
 
@@ -376,6 +382,32 @@ void Budgets::follow_hearing(Instant now) {
     if (!holds_word_ || !are_fresh) return;
     if (!reopened_by_ && reviews_ >= hurry_until_review_) reopened_by_ = office_.appended();
     holds_word_ = !reopened_by_ || !office_.is_saved(*reopened_by_);
+}
+
+// A report that has not been renewed on time proves no account full.
+void Budgets::find_overdue(Instant now) {
+    const auto is_overdue = [&](Seat seat) {
+        const Session& session = sessions_.all()[seat];
+        return session.incarnation != Incarnation{} &&
+               now - session.heard_at > office_.settings.lease_renewal * 3 / 2;
+    };
+    std::erase_if(overdue_, std::not_fn(is_overdue));
+    const std::size_t known = overdue_.size();
+    for (std::size_t each = 0; each < sessions_.all().size(); ++each) {
+        const auto seat = static_cast<Seat>(each);
+        if (is_overdue(seat) && std::ranges::count(overdue_, seat) == 0) overdue_.push_back(seat);
+    }
+    if (overdue_.size() == known) return;
+    for (const std::uint32_t place : states_.places()) {
+        const AccountState& state = states_[place];
+        const auto has_orders = [&](Seat seat) {
+            return state.allocation.scenario_seats.has(seat);
+        };
+        if ((state.allocation.advice.watching ||
+             verdict_of(state.safety.terms.stop) == Verdict::block) &&
+            std::ranges::any_of(std::span(overdue_).subspan(known), has_orders))
+            agenda_.add(now, place);
+    }
 }
 
 // Gateways are told of a look only once every account that it found has been reviewed.
@@ -468,6 +500,7 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     const Instant fills_known = std::min(exchanges_heard_at, awaited_fills_.booked_until(now));
     lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));
     follow_hearing(now);
+    find_overdue(now);
     if (marks_.are_fresh(now)) {
         const records::GuessesNoted record =
             marks_.guesses.follow(now, office_.books.reference(), marks_.underlyings(),
@@ -501,7 +534,8 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
         if (!place) break;
         batch_.push_back(office_.books.account_at(*place));
     }
-    const bool hurries = unswept_ == 0 && add_turns(now);
+    add_discounted();
+    const bool hurries = (unswept_ == 0 && add_turns(now)) || undiscounted_ > 0;
     ahead().each(batch_, Lookahead::to_level, std::identity{},
                  [&](AccountId id) { level(now, id); });
     holders_.retire(now, retirements_per_call);
@@ -509,11 +543,30 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
            !agenda_.empty();
 }
 
+// No look and no gateway's guard sees a discount, so its holders can't wait for their turns.
+void Budgets::add_discounted() {
+    const std::size_t size = states_.size();
+    if (std::exchange(discounts_, marks_.discounts.version()) != marks_.discounts.version())
+        undiscounted_ = size;
+    for (std::ptrdiff_t left = turns_per_call * checks_per_turn; left > 0 && undiscounted_ > 0;
+         --left) {
+        const std::size_t first = discounted_ % size;
+        const std::size_t place = first_of(states_.awake(), first);
+        discounted_ = std::min(place + 1, size);
+        undiscounted_ -= std::min(discounted_ - first, undiscounted_);
+        if (!states_.has(place)) continue;
+        Safety& safety = states_.edit(place).safety;
+        if (!safety.room.has_new_discounts(marks_)) continue;
+        safety.needs_valuing = true;
+        batch_.push_back(office_.books.account_at(place));
+        left -= checks_per_turn - 1;
+    }
+}
+
 bool Budgets::add_turns(Instant now) {
     const std::size_t size = states_.size();
     if (size == 0) return false;
-    const std::uint64_t guesses =
-        marks_.guesses.version() + marks_.discounts.version() + marks_.doubts.version();
+    const std::uint64_t guesses = marks_.guesses.version() + marks_.doubts.version();
     if (std::exchange(guesses_, guesses) != guesses) guessing_until_review_ = reviews_ + size;
     turn_due_ = std::max(turn_due_, now - turn_interval);
     for (std::ptrdiff_t left = turns_per_call * checks_per_turn; left > 0; --left) {

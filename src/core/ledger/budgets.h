@@ -113,6 +113,8 @@ private:
         return states_.slot_of(office_.books.place_of(id));
     }
     bool do_work(Instant now, Instant exchanges_heard_at);
+    void add_discounted();
+    void find_overdue(Instant now);
     void hear_lender(Instant now);
     void watch_doubts(Instant now);
     void book_loans(Instant now);
@@ -184,6 +186,10 @@ private:
     std::vector<AccountId> batch_;
     Places restless_;            // These also have their turns,
     std::uint64_t reviews_ = 0;  // which have passed so many places.
+    std::vector<Seat> overdue_;
+    std::uint64_t discounts_ = 0;  // Their version, and how far the search for their holders is.
+    std::size_t discounted_ = 0;
+    std::size_t undiscounted_ = 0;
     std::uint64_t guesses_ = 0;  // A version. The others are checked for new ones up to this turn.
     std::uint64_t guessing_until_review_ = 0;
     std::uint64_t hurry_until_review_ = 0;

@@ -41,6 +41,31 @@ Quantity covered_lots(const AccountBook& book, const ClosingKey& key) {
     return lots;
 }
 
+// It also pays for as much as it is through the market, if that is where a second feed has it or a
+// quiet name may have gone.
+Bid at_worst(Bid bid, const ClosingKey& key, const Reference& reference, const Marks& marks) {
+    const Quote now = Quote::of(key.instrument, reference.contract(key.instrument), marks.ticks());
+    const auto allow_for = [&](const Quote& there) {
+        const auto paid_at = [&](const Quote& quote) {
+            return price_near(sign_of(key.side) * quote.lot_value() / quote.contract.multiplier)
+                .micros;
+        };
+        bid.slip = std::max(bid.slip, bid.price - paid_at(there));
+    };
+    const double price = to_double(now.price);
+    if (const float move = marks.guesses.move_of(marks.underlyings().slot_of(key.instrument));
+        move != 0)
+        allow_for({now.contract, price_near(price + move * std::abs(price))});
+    const Doubts::Disputes& disputes = marks.doubts.disputes();
+    if (const auto other = disputes.find(index_of(now.contract.underlying));
+        other != disputes.end())
+        allow_for({now.contract, price_near(other->second)});
+    if (const auto other = disputes.find(index_of(key.instrument));
+        other != disputes.end() && now.contract.is_option())
+        allow_for({model::at_tick(now.contract, price_near(other->second)), now.price});
+    return bid;
+}
+
 }  // namespace
 
 void Covers::on_report(Seat seat, std::span<const ClosingUsage> report) {
@@ -78,25 +103,20 @@ bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
     const ClosingKey& key = usage.key;
     const Books& books = office_.books;
     const AccountBook& book = books.account(key.account);
-    if (usage.wanted < usage.wanted_min || !session.open || book.run_completed == 0 ||
-        states_[books.place_of(key.account)].safety.pending_run ||
-        !is_room_known(books, key.account) || books.halt_of(key.account) != Halt::none ||
-        !books.reference().is_listed(key.instrument)) {
-        return false;
-    }
+    if (usage.wanted < usage.wanted_min || !session.open || !can_judge(now, key)) return false;
     const Quantity held = book.stake_of(key, session.incarnation).held();
     const Bid bid = held > 0 ? usage.bid.with(book.bid_of(key, session.incarnation)) : usage.bid;
     const Quantity unspent = std::max<Quantity>(0, held - usage.resting);
     const auto lacking = [&](Quantity lots) { return std::max<Quantity>(0, lots - unspent); };
     for (const Quantity lots : {lacking(usage.wanted), lacking(usage.wanted_min)}) {
-        if (is_free(key, session.incarnation, lots, bid)) {
+        if (is_free(usage, session.incarnation, lots, bid)) {
             grant(session, key, lots, bid);
             return true;
         }
         if (usage.wanted == usage.wanted_min) break;
     }
     if (put_to_model(now, key, lacking(usage.wanted_min)) || book.in_transit != 0 ||
-        book.counted_twice != 0 || has_unspent(key, session)) {
+        book.counted_twice != 0 || unspent > usage.wanted_min || has_unspent(key, session)) {
         return false;
     }
     session.closings.push_back({.key = key,
@@ -106,19 +126,48 @@ bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
     return false;
 }
 
-// It must take no room at the run's prices, and none at the present ones.
-bool Covers::is_free(const ClosingKey& key, Incarnation incarnation, Quantity lots, Bid bid) {
+// Orders that gateways have paid for are in no group here. So they must still fit the room without
+// any slack, or they may be resting on the very slack that this would spend.
+bool Covers::can_judge(Instant now, const ClosingKey& key) const {
+    const Books& books = office_.books;
+    const AccountBook& book = books.account(key.account);
+    if (book.run_completed == 0 || !is_room_known(books, key.account) || !marks_.are_fresh(now) ||
+        books.halt_of(key.account) != Halt::none || !books.reference().is_listed(key.instrument)) {
+        return false;
+    }
+    const Safety& safety = states_[books.place_of(key.account)].safety;
+    const double paid = std::max(safety.fit.claimed, to_double(book.claimed));
+    if (safety.pending_run || paid > std::max(safety.fit.capacity, 0.0)) return false;
+    if (!marks_.doubts.has_any(Grade::jump)) return true;
+    const auto has_jumped = [&](InstrumentId id) {
+        return grade_of(id, books.reference(), marks_) == Grade::jump;
+    };
+    const auto group = group_book(book, key.instrument, books.reference());
+    return !has_jumped(key.instrument) &&
+           !(group && std::ranges::any_of(group->holdings, has_jumped, &Holding::instrument));
+}
+
+// It must take no room at the run's prices, and none at the present ones. What is unspent was
+// judged at older prices, so it is judged again with the new lots.
+bool Covers::is_free(const ClosingUsage& usage, Incarnation incarnation, Quantity lots, Bid bid) {
+    const ClosingKey& key = usage.key;
     const Reference& reference = office_.books.reference();
     auto book = group_book(office_.books.account(key.account), key.instrument, reference);
     if (!book) return false;
-    Room before;
-    before.value({reference, *book}, marks_);
-    book->closing_stake(key, incarnation).granted += lots;
-    ClosingStake& worst = book->closing_stake(key.with(Right::bid), incarnation);
-    worst.granted = bid.price;
-    worst.returned = bid.slip;
-    Room after;
-    after.value({reference, *book}, marks_);
+    const auto room_with = [&](AccountBook part, Quantity more, Bid each) {
+        each = at_worst(each, key, reference, marks_);
+        part.closing_stake(key, incarnation).granted += more;
+        ClosingStake& worst = part.closing_stake(key.with(Right::bid), incarnation);
+        worst.granted = each.price;
+        worst.returned = each.slip;
+        Room room;
+        room.value({reference, part}, marks_);
+        return room;
+    };
+    const Quantity unspent =
+        std::max<Quantity>(0, book->stake_of(key, incarnation).held() - usage.resting);
+    const Room before = room_with(*book, -unspent, book->bid_of(key, incarnation));
+    const Room after = room_with(*book, lots, bid);
     const double rounding = 1e-4 + 1e-13 * std::abs(before.prospect());
     return after.by_run().least >= before.by_run().least - rounding &&
            after.prospect() >= before.prospect() - rounding;
@@ -133,10 +182,16 @@ void Covers::grant(Session& session, const ClosingKey& key, Quantity lots, Bid b
     }
     if (lots != 0) office_.commit(records::ClosingMoved{key, incarnation, lots, 0});
     questions_.erase(key);
+    const model::Underlyings& names = marks_.underlyings();
+    const Terms& terms = states_[office_.books.place_of(key.account)].safety.terms;
+    const CoverGrounds grounds{names.snapshot()[names.slot_of(key.instrument)],
+                               marks_.volatilities()[index_of(key.instrument)],
+                               terms.stop != Reason::none};
     session.closings.push_back({.key = key,
                                 .granted = book.stake_of(key, incarnation).granted,
                                 .errand = Errand::cover,
-                                .bid = bid});
+                                .bid = bid,
+                                .grounds = grounds});
 }
 
 // What another order has been granted and not spent may be all that is in the way.

@@ -37,7 +37,8 @@ private:
     };
 
     [[nodiscard]] bool serve(Instant now, Session& session, const ClosingUsage& usage);
-    [[nodiscard]] bool is_free(const ClosingKey& key, Incarnation incarnation, Quantity lots,
+    [[nodiscard]] bool can_judge(Instant now, const ClosingKey& key) const;
+    [[nodiscard]] bool is_free(const ClosingUsage& usage, Incarnation incarnation, Quantity lots,
                                Bid bid);
     [[nodiscard]] bool put_to_model(Instant now, const ClosingKey& key, Quantity lots);
     [[nodiscard]] bool has_unspent(const ClosingKey& key, const Session& asker) const;

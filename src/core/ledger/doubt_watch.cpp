@@ -37,8 +37,9 @@ void DoubtWatch::on_prices(std::span<const InstrumentId> changed) {
         if (index_of(id) >= marks_.ticks().size()) continue;
         const prices::Remark remark = market_.remark_on(id);
         if (remark.is_confirmed()) marks_.doubts.confirm(index_of(id));
-        if (market_.has_ticked(id) && !remark.is_inherited())
-            marks_.discounts.set(id, remark.discount());
+        if (!market_.has_ticked(id) || remark.is_inherited()) continue;
+        marks_.doubts.set_given(index_of(id), true);
+        marks_.discounts.set(id, remark.discount());
     }
 }
 
@@ -49,6 +50,10 @@ bool DoubtWatch::on_tick(Instant now) {
     const bool begins = is_fresh && !doubts.has_begun();
     if (begins) {
         doubts.begin(books.reference(), marks_.ticks(), marks_.place().life);
+        doubts.for_each_heard([&](InstrumentId id) {
+            if (doubts.of(id, doubts.last(index_of(id))).grade != Grade::none)
+                doubts.set_given(index_of(id), false);
+        });
         std::vector<InstrumentId> ticked = books.reference().ids_beyond({});
         std::erase_if(ticked, [&](InstrumentId id) { return !market_.has_ticked(id); });
         on_prices(ticked);
@@ -153,7 +158,7 @@ void DoubtWatch::alert(Instant now) {
     std::vector<InstrumentSpan> spans;
     marks_.doubts.list_spans(0, SIZE_MAX, Grade::jump, spans);
     std::vector<std::string> figures;
-    for (const auto& [id, span] : spans) {
+    for (const auto& [id, span, is_disputed] : spans) {
         if (!reference.is_listed(id) || books.is_awaited(id)) continue;
         figures.push_back(
             fmt::format("{} ({} to {})", reference.instrument(id).symbol, span.low, span.high));

@@ -8,6 +8,7 @@
 #include "base/prefetch.h"
 #include "model/model.h"
 #include "model/stretch.h"
+#include "protocol/threshold.h"
 
 namespace headroom::model {
 
@@ -25,6 +26,10 @@ inline double volatility_change(double from, double to) { return std::abs(std::l
 inline constexpr double volatility_change_max = 17;
 // A change by the scenarios' own shock stretches by one.
 inline double volatility_stretch(double change) { return std::expm1(change) / volatility_shock; }
+// The move of an ordinary stock that counts as much against `price_threshold`.
+inline double move_by_volatility(double from, double to) {
+    return from == to ? 0 : threshold_scan_range * volatility_stretch(volatility_change(from, to));
+}
 
 class Underlyings {
 public:

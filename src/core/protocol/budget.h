@@ -128,7 +128,8 @@ struct ClosingGrant {
     // this.
     Quantity free_max = any_quantity;
     Reason reason = Reason::none;  // Why a larger order than that can't have the right to trade.
-    std::uint8_t padding[7]{};
+    std::uint8_t padding[3]{};
+    CoverGrounds grounds;
 };
 struct ClosingUsage {
     ClosingKey key;

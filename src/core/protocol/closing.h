@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/units.h"
 
@@ -47,6 +48,13 @@ struct Bid {
         return {std::max(price, other.price), std::max(slip, other.slip)};
     }
     friend constexpr bool operator==(const Bid&, const Bid&) = default;
+};
+
+// What the ledger judged cover by. Unspent cover is void once that has changed.
+struct CoverGrounds {
+    float price = NAN;  // Of the underlying.
+    float volatility = 0;
+    std::uint32_t is_stopped = 0;  // The account.
 };
 
 struct ClosingKey {

@@ -22,6 +22,7 @@ struct FigureSpan {
 struct InstrumentSpan {
     InstrumentId instrument{};
     FigureSpan span;
+    std::uint32_t is_disputed = 0;  // Two feeds disagree, so it counts however narrow it is.
 };
 
 }  // namespace headroom

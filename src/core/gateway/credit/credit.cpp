@@ -24,7 +24,8 @@ bool Credit::on_tree(const CreditTree& tree) {
         amends_.clear();
         streams_unknown_ = 0;
         for (Stream& stream : streams_) {
-            stream.unbooked.assign(is_on() && stream.heard != Total{}, {stream.heard, any_account});
+            stream.unbooked.assign(is_on() && stream.heard - stream.booked > Money{},
+                                   {stream.heard, any_account});
             streams_unknown_ += stream.unbooked.size();
         }
     }

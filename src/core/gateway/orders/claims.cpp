@@ -217,6 +217,28 @@ void Claims::follow_volatilities() {
     }
 }
 
+std::vector<AccountId> Claims::accounts_with_orders() const {
+    std::vector<AccountId> accounts;
+    for (std::size_t each = 0; each < by_class_.size(); ++each) {
+        std::ranges::copy_if(by_class_[each], std::back_inserter(accounts),
+                             [&](AccountId account) { return books_[raw(account)].is_in(each); });
+    }
+    return accounts;
+}
+
+void Claims::on_doubts(std::span<const model::Underlyings::Slot> slots) {
+    if (slots.empty()) return;
+    for (const AccountId account : accounts_with_orders()) {
+        bool has_any = false;
+        books_[raw(account)].rows.for_each([&](const Row& row, Rows::Owner owner) {
+            if (!std::ranges::binary_search(slots, std::uint32_t{row.slot})) return;
+            mark_again(owner.place);
+            has_any = true;
+        });
+        if (has_any) sweep(account);
+    }
+}
+
 // They may be of many accounts, as most have too few to keep the memory busy.
 void Claims::mark_chosen(auto mark) {
     in_batches(std::span(to_mark_), [&](std::span<const Marking> some) {
@@ -345,11 +367,7 @@ void Claims::revise(std::span<const InstrumentId> instruments,
                     const std::function<void()>& change_contracts) {
     std::vector<bool> is_revised(prices_.underlyings().instruments());
     for (const InstrumentId id : instruments) is_revised[index_of(id)] = true;
-    std::vector<AccountId> accounts;
-    for (std::size_t each = 0; each < by_class_.size(); ++each) {
-        std::ranges::copy_if(by_class_[each], std::back_inserter(accounts),
-                             [&](AccountId account) { return books_[raw(account)].is_in(each); });
-    }
+    const std::vector<AccountId> accounts = accounts_with_orders();
     // They leave by the scenarios that they came by.
     std::vector<std::pair<Place, Claim>> cleared;
     for (const AccountId account : accounts) {

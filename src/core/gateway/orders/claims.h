@@ -7,8 +7,8 @@
 // its uplift, and is swept only once some price may have used that up.
 //
 // The uplift is the same in every scenario. So an account that counts by scenario has its orders
-// marked again after all, a few in each turn. An order never holds less than its token says, since
-// an amend is charged only for the difference.
+// marked again after all, a few in each turn. An order never holds less money than its token says,
+// since an amend is charged only for the difference.
 //
 // With no budget free, each tick would mean a new mark, a debt and a grant. So orders that keep
 // being marked hold a small pad for the next moves. It counts only in the scenarios where they
@@ -40,6 +40,8 @@ public:
     void revise(std::span<const InstrumentId> instruments,
                 const std::function<void()>& change_contracts);
     void on_prices(PriceGuard::Moved moved);
+    // No rise allows for where else a price may be, so orders in these slots are marked at once.
+    void on_doubts(std::span<const model::Underlyings::Slot> slots);
     // Call it before the purses settle.
     void settle();
     // Lets a few more orders be marked.
@@ -95,6 +97,7 @@ private:
         bool pads = false;
     };
 
+    [[nodiscard]] std::vector<AccountId> accounts_with_orders() const;
     void put_on(Place place, Book& book, const Claim& claim, bool pads = false);
     void take_off(const OpenOrder& order, Book& book);
     void mark_again(Place place, bool pads = false);

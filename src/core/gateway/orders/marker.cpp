@@ -34,6 +34,8 @@ struct Marker::Lot {
     const model::Mark mark;
     Money needed;
     Money held;
+    Money counted;  // By scenario. It lacks what an option's token has beyond all that it may need.
+    MarkSpan span;
     double drift = 0;        // The most that the whole order's need may fall before its next mark.
     model::RiskArray risks;  // Of an option.
 };
@@ -86,6 +88,12 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
         lot.drift = std::min(tuning::padded_drift_max * rise.steepest() * stride,
                              to_double(lot.needed) * lots);
     }
+    lot.span = prices_.span_of(order.account, order.instrument, lot.specification, lot.mark);
+    // A stock's token keeps its guess in every cell.
+    if (const float guess = is_option ? prices_.guess(slot) : 0; guess != 0 || lot.span.is_jump())
+        [[unlikely]]
+        lot.held = std::max(lot.held, feared_for(lot, quote, guess, side, claim.price));
+    const Money at_market = lot.held;
     if (is_option) {
         publish(lot.line.is_marked, true);
         // A bid is valued at the market like any order, but can't lose more than its price.
@@ -93,13 +101,16 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
             lot.held = std::min(lot.held, money_above(to_double(claim.price) * lot.multiplier));
     }
     lot.held = std::max(lot.held, claim.unit_charge);
+    lot.counted = is_option && purse.counts() ? std::min(lot.held, at_market) : lot.held;
 
     // An order that nobody ends can outlive its instrument.
     if (order.is_counted && (order.slot != slot || order.is_option != is_option)) [[unlikely]]
         clear(place, order, purse);
     if (is_option) order.figure = lot.mark.volatility;
     if (order.is_doubted) forget_doubt(place, order);
-    if (purse.counts()) count(place, order, *purse.tally, lot, claim.lots);
+    if (lot.span.is_jump()) [[unlikely]]
+        doubt(place, order);
+    if (purse.counts()) count(order, *purse.tally, lot, claim.lots);
     // The flags share a word with the account, and a read of that would wait for them.
     order.is_counted = purse.counts();
     order.is_option = is_option;
@@ -110,7 +121,7 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
     order.price = claim.price;
     order.held = lot.held;
     order.lots = static_cast<std::int32_t>(claim.lots);
-    const double credit = to_double(std::max(lot.held - lot.needed, Money{})) * lots;
+    const double credit = to_double(std::max(lot.counted - lot.needed, Money{})) * lots;
     return Row::of(rise, static_cast<float>(credit * (1 - Row::rounding)), slot,
                    padded_from != nullptr);
 }
@@ -127,12 +138,25 @@ void Marker::clear(Place place, OpenOrder& order, Purse& purse) {
     purse.charges -= WideMicros{order.held.micros} * Quantity{std::exchange(order.lots, 0)};
 }
 
-// Gives what one lot may truly need less.
-float Marker::doubt(Place place, OpenOrder& order, Money needed, MarkSpan span) {
+// As Judge::quote_of().
+Money Marker::feared_for(const Lot& lot, model::LotQuote quote, float guess, Side side,
+                         Price price) {
+    if (guess != 0) quote = with_guess(quote, lot.specification, lot.mark, guess, side);
+    if (lot.span.is_jump())
+        quote.loss = std::max<double>(
+            quote.loss, loss_within(lot.specification, lot.mark, lot.span, side, price));
+    return model::unit_charge(quote, lot.multiplier, side, price);
+}
+
+void Marker::doubt(Place place, OpenOrder& order) {
     order.is_doubted = true;
     doubted_.insert(place);
-    return unproved_within(prices_.instrument(order.instrument), order.side,
-                           prospect(order.instrument, order.side, needed, 1).losses, span);
+}
+
+// What one lot may truly need less.
+float Marker::unproved_of(const OpenOrder& order, const Lot& lot) {
+    return unproved_within(lot.line, order.side,
+                           prospect(order.instrument, order.side, lot.needed, 1).losses, lot.span);
 }
 
 void Marker::forget_doubt(Place place, OpenOrder& order) {
@@ -155,8 +179,9 @@ Share Marker::option_share(OpenOrder& order, const Lot& lot, Quantity lots) {
     const auto times = static_cast<double>(lots);
     const auto slope =
         values_of(order.instrument, lot.mark).slope(order.side, lot.multiplier, lot.held);
-    Share share{model::losses_of(lot.risks, lot.multiplier, std::max(lot.held, lot.needed), times),
-                lots, slope[order.way], slope[model::swing]};
+    Share share{
+        model::losses_of(lot.risks, lot.multiplier, std::max(lot.counted, lot.needed), times), lots,
+        slope[order.way], slope[model::swing]};
     if (lot.needed > lot.held) {
         const float most = float_above(to_double(lot.held) * times);
         for (float& loss : share.losses) loss = std::min(loss, most);
@@ -170,7 +195,7 @@ Share Marker::option_share(OpenOrder& order, const Lot& lot, Quantity lots) {
 }
 
 // The order still says what it held before.
-void Marker::count(Place place, OpenOrder& order, Tally& tally, const Lot& lot, Quantity lots) {
+void Marker::count(OpenOrder& order, Tally& tally, const Lot& lot, Quantity lots) {
     const Share before = order.is_counted ? share_of(order) : nothing;
     const bool is_option = lot.specification.is_option();
     if (!is_option) {
@@ -179,12 +204,9 @@ void Marker::count(Place place, OpenOrder& order, Tally& tally, const Lot& lot, 
     }
     Share after =
         is_option ? option_share(order, lot, lots) : linear_share(order.figure, lot.held, lots);
-    double overheld = to_double(std::max(lot.held - lot.needed, Money{}));
-    if (const MarkSpan span =
-            prices_.span_of(order.account, order.instrument, lot.specification, lot.mark);
-        span.is_jump()) [[unlikely]] {
-        overheld += doubt(place, order, lot.needed, span);
-    }
+    double overheld = to_double(std::max(lot.counted - lot.needed, Money{}));
+    if (lot.span.is_jump()) [[unlikely]]
+        overheld += unproved_of(order, lot);
     after.overheld = order.overheld = float_above(overheld * static_cast<double>(lots) + lot.drift);
     tally.replace(before, after, model::way_of(lot.specification, order.side),
                   prices_.cells(order.instrument));

@@ -4,8 +4,8 @@
 // the tally once, by the difference. For a stock or a future that takes one number, and for an
 // option its loss in each cell.
 //
-// A mark at a jump that is in doubt may be false. The order holds what it needs there, but proves
-// its account full only by what it needs at the best of the span.
+// A mark at a jump that is in doubt may be false. The order holds what it needs at the worst of the
+// span, but proves its account full only by what it needs at the best.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -39,7 +39,7 @@ public:
     [[gnu::noinline]] void clear(Place place, OpenOrder& order, Purse& purse);
     void on_new_contracts() { valued_.reset(); }
 
-    // The orders in tallies whose marks were in doubt.
+    // The orders whose marks were in doubt.
     [[nodiscard]] const boost::unordered_flat_set<Place>& doubted() const { return doubted_; }
     // What these lots would lose if they were open.
     [[nodiscard]] Prospect prospect(InstrumentId instrument, Side side, Money unit_charge,
@@ -63,10 +63,13 @@ private:
     const model::OptionValues& values_of(InstrumentId option, model::Mark mark);
     Row set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& claim,
                  const float* padded_from);
-    void count(Place place, OpenOrder& order, Tally& tally, const Lot& lot, Quantity lots);
+    void count(OpenOrder& order, Tally& tally, const Lot& lot, Quantity lots);
     [[nodiscard]] Share share_of(const OpenOrder& order) const;
     [[gnu::noinline]] Share option_share(OpenOrder& order, const Lot& lot, Quantity lots);
-    [[gnu::noinline]] float doubt(Place place, OpenOrder& order, Money needed, MarkSpan span);
+    [[gnu::noinline]] static Money feared_for(const Lot& lot, model::LotQuote quote, float guess,
+                                              Side side, Price price);
+    [[gnu::noinline]] void doubt(Place place, OpenOrder& order);
+    [[gnu::noinline]] float unproved_of(const OpenOrder& order, const Lot& lot);
     [[gnu::noinline]] void forget_doubt(Place place, OpenOrder& order);
 
     const PriceGuard& prices_;

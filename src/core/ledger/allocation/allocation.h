@@ -88,6 +88,8 @@ struct Allocation {
     Money allotted_min;   // With less, it needs a levelling.
     std::array<double, probe_count> open{};
     double overheld = 0;
+    // The part of `open` whose gateways are overdue. Those orders may have ended since.
+    Probes unheard{};
     BySeat<SeatState> seats;
     BySeat<ScenarioSeat> scenario_seats;
     bool has_debts = false;
@@ -109,7 +111,7 @@ struct Allocation {
 
     // The least that gateways' open orders lose there.
     [[nodiscard]] double proved_in(std::size_t probe, const AccountBook& book) const {
-        return proved_of(open[probe], book);
+        return proved_of(open[probe] - unheard[probe], book);
     }
     [[nodiscard]] double proved_of(double reported, const AccountBook& book) const {
         const double needed = reported - overheld - to_double(book.counted_twice);

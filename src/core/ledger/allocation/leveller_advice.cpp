@@ -66,7 +66,8 @@ void Leveller::advise_beyond_probes(Instant now, AccountId id, const Safety& saf
         advice.other = {};
         return;
     }
-    const model::Losses open = pool != nullptr ? pool->open() : model::Losses{};
+    const model::Losses open =
+        pool != nullptr && allocation.unheard == Probes{} ? pool->open() : model::Losses{};
     const auto left_in = [&](std::size_t scenario) {
         const double proved = allocation.proved_of(open[scenario], office_.books.account(id));
         return float_above(with_deficit(safety.room.by_scenario()[scenario] - proved, safety));

@@ -9,10 +9,10 @@ namespace headroom::ledger {
 struct AccountUse {
     ByKind most;  // These two are as in Booked.
     ByKind least;
-    bool has_doubts = false;  // A price or a volatility that it rests on may be a bad print.
 };
 
-// The margin of its holdings at present prices and the day's trades, with its adopted orders.
+// The margin of its holdings at present prices and the day's trades, with its adopted orders. A
+// figure that is in doubt counts at its worst in `most`, and at its best in `least`.
 AccountUse use_of(const Books& books, AccountId id, Marks& marks);
 
 }  // namespace headroom::ledger

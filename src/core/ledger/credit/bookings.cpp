@@ -71,21 +71,15 @@ void CreditBookings::book(const DropEvent& event) {
     if (event.token.unit_charge == covered_charge) on_account_changed(event.account);
 }
 
-// A bad print must neither make room nor prove that there is none.
 std::ptrdiff_t CreditBookings::value(AccountId id) {
     const Books& books = office_.books;
     if (books.credit().tree.path_of(id).empty()) return 1;
     const AccountBook& book = books.account(id);
     Account& account = accounts_[books.place_of(id)];
-    AccountUse use = use_of(books, id, marks_);
-    if (use.has_doubts) {
-        const Money before = account.is_valued ? account.use.most.margin : margin_of(book.outcome);
-        use.most.margin = std::max(use.most.margin, before);
-        use.least.margin = std::min(use.least.margin, account.use.least.margin);
-    }
     account.is_valued = true;
-    set_use(id, use);
-    return work_per_account + std::ssize(book.holdings) + 8 * std::ssize(book.resting);
+    set_use(id, use_of(books, id, marks_));
+    const std::ptrdiff_t places = marks_.doubts.has_any(Grade::sudden) ? 2 : 1;
+    return work_per_account + places * (std::ssize(book.holdings) + 8 * std::ssize(book.resting));
 }
 
 void CreditBookings::continue_pass(Instant now, std::ptrdiff_t work_left) {

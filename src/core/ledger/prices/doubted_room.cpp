@@ -33,16 +33,6 @@ using Places = boost::container::static_vector<float, steps_with_options + 2>;
     return places;
 }
 
-void for_each_corner(Quote quote, const QuoteDoubt& doubt, auto visit) {
-    for (const float price : {doubt.price.span.low, doubt.price.span.high}) {
-        for (const float volatility : {doubt.volatility.span.low, doubt.volatility.span.high}) {
-            if (doubt.price.grade != Grade::none) quote.price = price_near(price);
-            if (doubt.volatility.grade != Grade::none) quote.contract.volatility = volatility;
-            visit(quote);
-        }
-    }
-}
-
 // The most that is lost, and gained, in each cell.
 struct Swing {
     model::CellLosses lost{};
@@ -79,13 +69,19 @@ struct Swing {
     }
 };
 
-struct Part {
-    Marks::Slot slot = 0;
-    InstrumentId id{};
-    Quote now;
-    QuoteDoubt doubt;
-    double lots = 0;
-};
+using Part = DoubtedLots;
+
+// Calls visit(parts, grade) for all that is held on each underlying, with its highest grade.
+void for_each_underlying(std::span<Part> parts, auto visit) {
+    const auto order = [](const Part& part) { return std::pair{part.slot, part.id}; };
+    if (!std::ranges::is_sorted(parts, {}, order)) std::ranges::sort(parts, {}, order);
+    for (std::size_t first = 0, end = 0; first < parts.size(); first = end) {
+        Grade grade = Grade::none;
+        for (; end < parts.size() && parts[end].slot == parts[first].slot; ++end)
+            grade = std::max(grade, parts[end].doubt.grade());
+        visit(parts.subspan(first, end - first), grade);
+    }
+}
 
 // The most that these lots lose in equity, which is at a corner.
 double fear_of(double lots, const Quote& now, const QuoteDoubt& doubt) {
@@ -116,9 +112,9 @@ Swing swing_of(std::span<const Part> parts, bool with_equity) {
     const bool has_options =
         std::ranges::any_of(parts, [](const Part& each) { return each.now.contract.is_option(); });
     const Price present = parts.front().now.price;
-    const Places places =
-        places_in(parts.front().doubt.price, static_cast<float>(to_double(present)),
-                  has_options ? steps_with_options : 1);
+    const Places places = places_in(
+        parts.front().doubt.price, static_cast<float>(to_double(present)),
+        has_options && parts.front().doubt.price.grade >= Grade::wide ? steps_with_options : 1);
     boost::container::static_vector<Swing, Places::static_capacity + 1> sums(places.size() + 1);
     for (const Part& part : parts) {
         Contract contract = part.now.contract;
@@ -188,27 +184,40 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
         values_ = flat_bounds(by_jumps, by_others);
         if (is_capped) margins_ = values_;
     }
-    const auto order = [](const Part& part) { return std::pair{part.slot, part.id}; };
-    if (!std::ranges::is_sorted(parts, {}, order)) std::ranges::sort(parts, {}, order);
-    for (std::size_t first = 0, end = 0; first < parts.size(); first = end) {
-        Grade grade = Grade::none;
-        for (; end < parts.size() && parts[end].slot == parts[first].slot; ++end)
-            grade = std::max(grade, parts[end].doubt.grade());
+    for_each_underlying({parts.data(), parts.size()}, [&](std::span<const Part> some, Grade grade) {
         grade_ = std::max(grade_, grade);
         const auto add_to = [&](std::optional<Bounds>& sums, bool with_equity) {
             model::vectorised([&] {
-                return swing_of({&parts[first], end - first}, with_equity);
-            }).add_to(sums, grade, marks.underlyings().cells(parts[first].slot));
+                return swing_of(some, with_equity);
+            }).add_to(sums, grade, marks.underlyings().cells(some.front().slot));
         };
         add_to(values_, true);
         if (is_capped) add_to(margins_, false);
-    }
+    });
+}
+
+MarginSwing MarginSwing::of(std::span<DoubtedLots> parts, const Marks& marks) {
+    MarginSwing sums;
+    for_each_underlying(parts, [&](std::span<const Part> some, Grade /*grade*/) {
+        Swing swing = model::vectorised([&] { return swing_of(some, /*with_equity=*/false); });
+        swing.lost.set_worst();
+        swing.gained.set_worst();
+        const model::CellMap& cells = marks.underlyings().cells(some.front().slot);
+        model::add(sums.more, swing.lost, cells);
+        model::add(sums.less, swing.gained, cells);
+    });
+    return sums;
 }
 
 void DoubtedRoom::add_orders(InstrumentId id, const Quote& now, const Marks& marks,
                              const OrderLosses& losses_at) {
     const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::wide);
-    if (doubt.grade() == Grade::none) return;
+    // They were approved, and held by their gateway, with no regard to a lesser doubt.
+    const auto is_disputed = [&](InstrumentId each) {
+        return marks.doubts.disputes().contains(index_of(each));
+    };
+    if (doubt.grade() != Grade::jump && !is_disputed(id) && !is_disputed(now.contract.underlying))
+        return;
     grade_ = std::max(grade_, doubt.grade());
     model::CellLosses present{};
     losses_at(now, present);

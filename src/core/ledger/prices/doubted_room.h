@@ -41,6 +41,34 @@ struct QuoteDoubt {
 // The higher grade of an instrument's two figures.
 Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks);
 
+// Calls visit(quote) at each end of both doubts.
+void for_each_corner(Quote quote, const QuoteDoubt& doubt, auto visit) {
+    for (const float price : {doubt.price.span.low, doubt.price.span.high}) {
+        for (const float volatility : {doubt.volatility.span.low, doubt.volatility.span.high}) {
+            if (doubt.price.grade != Grade::none) quote.price = price_near(price);
+            if (doubt.volatility.grade != Grade::none) quote.contract.volatility = volatility;
+            visit(quote);
+        }
+    }
+}
+
+struct DoubtedLots {
+    Marks::Slot slot = 0;
+    InstrumentId id{};
+    Quote now;
+    QuoteDoubt doubt;
+    double lots = 0;
+};
+
+// How much more, and less, some lots lose in each scenario if their figures are anywhere else.
+struct MarginSwing {
+    model::Losses more{};
+    model::Losses less{};
+
+    // It sorts them.
+    [[nodiscard]] static MarginSwing of(std::span<DoubtedLots> parts, const Marks& marks);
+};
+
 class DoubtedRoom {
 public:
     // Both are at least zero in every scenario. Only a jump gives hope, as a lesser loss is

@@ -59,7 +59,7 @@ void Doubts::revise(InstrumentId id, const Contract& contract, Price tick) {
     if (std::exchange(figure.stated, stated) == stated) return;
     figure.noted = figure.told = stated;
     restart_at(index, stated);
-    is_feed_new_ = false;
+    figure.awaits_feed = false;
     on_figure(index, model::figure_of(contract, tick));
     figure.is_restated = contract.is_option() && tick > Price{};
     if (figure.is_noted || figure.is_restated) make_due(index, /*is_pressing=*/true);
@@ -113,8 +113,7 @@ void Doubts::see(std::uint32_t index, float value) {
     Figure& figure = edit(index);
     if (value == figure.stay.last) return;
     if (std::exchange(figure.is_restated, false)) make_due(index, /*is_pressing=*/true);
-    const bool is_step = !figure.scale.is_near(figure.stay.first, value, sudden_ranges);
-    if (is_step) return step(index, value);
+    if (is_step(figure, value)) return step(index, value);
     figure.stay.last = value;
     if (figure.grade != Grade::none) set_grade(figure, grade_of(figure, figure.left.with(value)));
 }
@@ -124,8 +123,8 @@ void Doubts::step(std::uint32_t index, float value) {
     Figure& figure = edit(index);
     const bool was_wide = figure.grade >= Grade::wide;
     const bool is_far = !figure.scale.is_near(figure.stay.last, value, wide_ranges);
-    const bool is_restart =
-        is_feed_new_ && !figure.scale.is_near(figure.stay.last, value, sudden_ranges);
+    const bool is_restart = std::exchange(figure.awaits_feed, false) &&
+                            !figure.scale.is_near(figure.stay.last, value, sudden_ranges);
     std::vector<LeftStay>& past = past_[index];
     const auto earlier = std::ranges::find_if(past, [&](const LeftStay& each) {
         return figure.scale.is_near(each.stay.first, value, sudden_ranges);
@@ -282,7 +281,7 @@ records::CoursesNoted Doubts::take_news(std::vector<InstrumentSpan>& spans) {
         if (!std::exchange(figure.has_news, false) && figure.is_noted) continue;
         figure.is_noted = true;
         figure.told = figure.stay.last;
-        spans.push_back({figure.id, figure.left.with(figure.stay.last)});
+        spans.push_back({figure.id, figure.left.with(figure.stay.last), figure.is_disputed});
     }
     return record;
 }
@@ -292,7 +291,7 @@ std::uint32_t Doubts::list_spans(std::uint32_t place, std::size_t count, Grade l
     for (; place < figures_.size() && count > 0; ++place) {
         const Figure& figure = figures_[place];
         if (!figure.is_noted || figure.grade < least) continue;
-        spans.push_back({figure.id, figure.left.with(figure.stay.last)});
+        spans.push_back({figure.id, figure.left.with(figure.stay.last), figure.is_disputed});
         --count;
     }
     return place < figures_.size() ? place : entries_.size();

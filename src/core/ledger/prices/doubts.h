@@ -46,7 +46,12 @@ public:
 
     // Call it before each batch of ticks.
     void on_feed(std::uint64_t life) {
-        if (has_begun_) is_feed_new_ = std::exchange(feed_life_, life) != life;
+        if (!has_begun_ || std::exchange(feed_life_, life) == life) return;
+        for (Figure& figure : figures_) figure.awaits_feed = true;
+    }
+    // Whether the present feed has given the figure itself. Call it after on_figure().
+    void set_given(std::uint32_t index, bool is_given) {
+        if (find(index) != nullptr) edit(index).awaits_feed = !is_given;
     }
     void on_figure(std::uint32_t index, float figure) {
         if (has_begun_) see(index, figure);
@@ -146,9 +151,10 @@ private:
         bool spans_restart = false;  // These two are as in records::Course.
         bool is_restated = false;
         bool is_disputed = false;
-        bool is_noted = false;  // Ever.
-        bool is_due = false;    // To be noted,
-        bool has_news = false;  // and told.
+        bool awaits_feed = false;  // A feed has started since it was last given.
+        bool is_noted = false;     // Ever.
+        bool is_due = false;       // To be noted,
+        bool has_news = false;     // and told.
     };
     struct LeftStay {
         records::Stay stay;
@@ -173,9 +179,16 @@ private:
     }
     // It makes the Figure if there is none, which moves the others.
     Figure& edit(std::uint32_t index);
+    // Against the last figure alone, a print could creep.
+    [[nodiscard]] static bool is_step(const Figure& known, float figure) {
+        const auto is_near = [&](float from, float to) {
+            return known.scale.is_near(from, to, model::sudden_ranges);
+        };
+        const auto [first, last] = known.stay;
+        return !is_near(first, figure) || !(is_near(last, figure) || is_near(figure, last));
+    }
     [[nodiscard]] static Doubt doubt_of(const Figure& known, float figure) {
-        if (known.grade == Grade::none &&
-            known.scale.is_near(known.stay.first, figure, model::sudden_ranges))
+        if (known.grade == Grade::none && !is_step(known, figure))
             return {Grade::none, FigureSpan::at(figure)};
         const FigureSpan span = known.left.with(known.stay.last).with(figure);
         return {grade_of(known, span), span,
@@ -209,7 +222,6 @@ private:
     std::array<std::size_t, raw(Grade::jump) + 1> at_least_{};
     std::vector<std::uint32_t> due_;
     std::uint64_t feed_life_ = 0;
-    bool is_feed_new_ = false;
     bool has_begun_ = false;
     std::uint64_t version_ = 0;
     std::size_t next_aged_ = 0;

@@ -50,15 +50,16 @@ bool Room::has_new_guesses(const Marks& marks) {
             return true;
         }
     }
-    if (const auto seen = std::exchange(discounts_, marks.discounts.version());
-        seen != discounts_ && exposure_.options.has_any([&](auto index) {
-            return marks.discounts.has_grown(index, seen);
-        })) {
-        return true;
-    }
     if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
     return last_.has_guesses ||
            holds_any([&](Marks::Slot slot) { return marks.guesses.move_of(slot) != 0; });
+}
+
+bool Room::has_new_discounts(const Marks& marks) {
+    const std::uint64_t seen = std::exchange(discounts_, marks.discounts.version());
+    return seen != discounts_ && exposure_.options.has_any([&](auto index) {
+        return marks.discounts.has_grown(index, seen);
+    });
 }
 
 void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& marks) {

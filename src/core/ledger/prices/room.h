@@ -24,6 +24,7 @@ public:
     // Whether guesses at its prices, or doubts of them, are new since the valuation or the last
     // call.
     [[nodiscard]] bool has_new_guesses(const Marks& marks);
+    [[nodiscard]] bool has_new_discounts(const Marks& marks);
 
     [[nodiscard]] Gauge gauge() const {
         return {exposure_.held.blocks(), exposure_.rest.blocks(), &exposure_.options,

@@ -11,11 +11,8 @@ constexpr std::size_t holdings_per_slice = 2048;
 
 // As a move of a usual stock.
 double move_of(const Contract& then, Price price_then, const Contract& now, Price price_now) {
-    const double move =
-        model::move_between(price_then, price_now) / threshold_for(1, now.scan_range);
-    if (then.volatility == now.volatility) return move;
-    const double change = model::volatility_change(then.volatility, now.volatility);
-    return move + threshold_scan_range * model::volatility_stretch(change);
+    return model::move_between(price_then, price_now) / threshold_for(1, now.scan_range) +
+           model::move_by_volatility(then.volatility, now.volatility);
 }
 
 // Each holding reads seven cache lines from four tables, and few of them are in the cache.
