@@ -1,8 +1,12 @@
 #include "cluster/lifecycle.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 
+#include "base/system_failure.h"
 #include "cluster/children.h"
 #include "cluster/keepers.h"
 #include "cluster/node_lock.h"
@@ -43,7 +47,12 @@ Result<Names> select(const config::ClusterFile& file, Names names, const Selecti
     return names;
 }
 
-Result<> start_missing(const config::ClusterFile& file, Names names, Children& started) {
+// One `up` at a time looks for missing nodes and starts them. Of two that started the same node,
+// one would fail, and stop nodes that the other counts on.
+Result<> start_missing(const config::ClusterFile& file, Names names, Children& started,
+                       Duration timeout) {
+    const Descriptor turn(open(file.run_folder().c_str(), O_RDONLY | O_CLOEXEC));
+    if (!turn || flock(turn.get(), LOCK_EX) != 0) return system_failure(file.run_folder());
     std::erase_if(names, [&](const auto& name) {
         return started.contains(name) || LockHolder::find(file.lock_file(name)).has_value();
     });
@@ -65,7 +74,12 @@ Result<> start_missing(const config::ClusterFile& file, Names names, Children& s
         if (!child) return tl::unexpected(child.error());
         started[name] = std::move(*child);
     }
-    return {};
+    return wait_for(file, started, timeout, [&]() -> Result<> {
+        for (const std::string& name : names) {
+            if (!LockHolder::find(file.lock_file(name))) return failure("{} has not started", name);
+        }
+        return {};
+    });
 }
 
 // A part of a cluster can't open by itself, so then it is enough that its nodes answer, and that
@@ -95,7 +109,7 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
         });
         // A node that has just been killed may still have held its lock at the first look.
         if (!answering)
-            return start_missing(file, names, started).and_then([&] { return answering; });
+            return start_missing(file, names, started, timeout).and_then([&] { return answering; });
         if (!is_whole) return check_taking_clients(file, started);
         if (loss = check_no_loss(*client, file); !loss) return Result<>{};
         if (auto open = check_taking_clients(file, started); !open) return open;
@@ -220,7 +234,7 @@ Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Du
     Children started;
     Result<> loss;
     const Result<> ready =
-        start_missing(file, *names, started)
+        start_missing(file, *names, started, timeout)
             .and_then([&] { return wait_ready(file, *names, started, timeout, loss); })
             .and_then([&] { return check_model(file, started, timeout); });
     for (auto& [name, child] : started) ready ? child.release() : child.stop(stop_patience);
