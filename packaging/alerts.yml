@@ -139,6 +139,16 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.node }} does not answer"}
+      - alert: VenueUnreachable
+        expr: headroom_node_ready{node=~"(exchange|standby):.*"} == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} can pass no order to its venue"}
+      - alert: NodeNotReady
+        expr: headroom_node_ready{node=~"(keeper|archiver):.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.node }} answers, but does not do its part"}
       - alert: BudgetHeld
         expr: headroom_budget_held{state=~"expired|sealing|closing_logins"} > 0
         for: 30s

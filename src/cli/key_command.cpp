@@ -15,6 +15,7 @@ namespace {
 struct Arguments {
     std::string file = default_cluster_file;
     std::vector<std::string> names;
+    std::vector<std::string> off;
     std::string host;
     std::string folder;
 };
@@ -89,12 +90,13 @@ Result<int> run_change(const config::ClusterFile& file, const Arguments& /*argum
     });
 }
 
-Result<int> run_finish(const config::ClusterFile& file, const Arguments& /*arguments*/) {
-    return cluster::finish_secret_change(file).map([](const cluster::Spread& spread) {
-        fmt::print("the former secret is void\n");
-        print(spread);
-        return 0;
-    });
+Result<int> run_finish(const config::ClusterFile& file, const Arguments& arguments) {
+    return cluster::finish_secret_change(file, arguments.off)
+        .map([](const cluster::Spread& spread) {
+            fmt::print("the former secret is void\n");
+            print(spread);
+            return 0;
+        });
 }
 
 }  // namespace
@@ -124,7 +126,10 @@ void add_key_commands(Commands& commands) {
     CLI::App& secret = commands.add("secret", "Change the cluster's secret while it trades", {});
     secret.require_subcommand(1);
     add(secret, "change", "Make a new secret, which nodes take up as they restart", run_change);
-    add(secret, "finish", "Make the former secret void, once no node uses it", run_finish);
+    add(secret, "finish", "Make the former secret void, once no node uses it", run_finish)
+        ->add_option("--off", arguments->off, "Nodes or roles that you know to be stopped")
+        ->delimiter(',')
+        ->allow_extra_args(false);
 }
 
 }  // namespace headroom::cli

@@ -106,6 +106,25 @@ TEST_F(Commands, AClusterComesUpFromNothingAndAgainWithItsData) {
     EXPECT_THAT(run("up"), succeeds());
 }
 
+TEST_F(Commands, TwoUpsAtOnceBothSucceed) {
+    ASSERT_THAT(run("init"), succeeds());
+    EXPECT_THAT(run_shell(R"("$0" up --only keeper,risk & "$0" up --only keeper,risk; wait $!)"),
+                succeeds());
+    EXPECT_THAT(run("up --only keeper,risk"), HasSubstr("started 0 processes"));
+}
+
+TEST_F(Commands, ALeaderIsRestartedWhileTheFeedIsOff) {
+    allow_stalls();
+    config::ClusterFile edited = file();
+    edited.etcd_members = 0;
+    edited.settings.topology.shards = 1;
+    edited.settings.topology.ledgers = 2;
+    must(config::save(edited, home_ / "cluster.toml"));
+    ASSERT_THAT(run("up --except gateway,console"), succeeds());
+    ASSERT_THAT(run("down --only feed"), succeeds());
+    EXPECT_THAT(run("restart --only ledger"), succeeds());
+}
+
 TEST_F(Commands, DownStopsTheNodesOfAFileThatHasGoneBad) {
     ASSERT_THAT(run_shell(R"("$0" init; mv data books; sed -i 's/"data"/"books"/' cluster.toml;)"
                           R"("$0" up; cp cluster.toml good.toml)"),

@@ -298,6 +298,7 @@ std::string in_sites(std::string_view keepers, std::string_view ledgers = "abc")
 
 TEST_F(Founding, ANewClusterMustSpreadItsLedgersJournalsButAnOldOneStartsAnywhere) {
     EXPECT_THAT(founding_error(in_sites("aabbcc")), HasSubstr("site a would have most copies"));
+    EXPECT_THAT(founding_error(in_sites("aab", "aab")), HasSubstr("site a would have most copies"));
     ASSERT_EQ(founding_error(in_sites("abcaab")), "no error");
     EXPECT_EQ(founding_error(in_sites("aabbcc")), "no error");
 }
@@ -318,6 +319,9 @@ TEST(Sites, EachLossThatWouldStopSomethingIsNamed) {
               "site a: gateway 3 (too few other keepers)\n"
               "site b: shard 0, 1, 2 (no other ledger)\n");
     EXPECT_THAT(losses(in_sites("aabbcc")), HasSubstr("site a: shard 0, 1, 2 (too few other"));
+    EXPECT_EQ(
+        losses(in_sites("abcabc") + "nodes.'gateway:0'.site = 'd'\nnodes.'gateway:1'.site = 'd'"),
+        "site d: the firm (no other gateway)\n");
     EXPECT_THAT(parse("nodes.'keeper:0'.site = 'a'", "c.toml").error(),
                 HasSubstr("keeper:1 needs a site"));
 }

@@ -178,6 +178,23 @@ tests:
             exp_annotations: {summary: "feed:1 lacks its source or the relays"}
   - interval: 1m
     input_series:
+      - {series: 'headroom_node_ready{node="standby:0"}', values: 1 1 0x9}
+      - {series: 'headroom_node_ready{node="keeper:1"}', values: 1 1 0x9}
+    alert_rule_test:
+      - {alertname: VenueUnreachable, eval_time: 1m}
+      - alertname: VenueUnreachable
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: page, node: "standby:0"}
+            exp_annotations: {summary: "standby:0 can pass no order to its venue"}
+      - {alertname: NodeNotReady, eval_time: 4m}
+      - alertname: NodeNotReady
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: ticket, node: "keeper:1"}
+            exp_annotations: {summary: "keeper:1 answers, but does not do its part"}
+  - interval: 1m
+    input_series:
       - {series: 'headroom_ledger_link_slow{node="ledger:0"}', values: 0 0 1x9}
     alert_rule_test:
       - {alertname: LedgerLinkSlow, eval_time: 1m}

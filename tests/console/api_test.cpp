@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "cluster/children.h"
 #include "cluster/local_cluster.h"
 #include "cluster/sample.h"
 #include "config/files.h"
@@ -379,10 +380,40 @@ TEST_F(Console, ThePageRepeatsAKillUntilItIsInForce) {
     EXPECT_EQ(actions[0]["what"], "kill the firm");
 }
 
+TEST_F(Console, ThePageRepeatsNoWithdrawalAndKeepsNoFalseFigure) {
+    config::ClusterFile file{.etcd_members = 0};
+    file.settings.gain_wait = 10min;
+    start(25, file);
+    ASSERT_EQ(browse("see_only_what_is_so"), 0);
+    const auto withdraws = [](const json& each) {
+        return each["what"].get<std::string>().starts_with("withdraw");
+    };
+    EXPECT_EQ(std::ranges::count_if(read("actions")["actions"], withdraws), 1);
+}
+
+TEST_F(Console, ItsKillReachesAShardThatAnAddedLedgerLeads) {
+    config::ClusterFile file{.etcd_members = 1};
+    file.settings.topology.shards = 1;
+    file.settings.topology.ledgers = 1;
+    start(3, file);
+    file = cluster_->file();
+    file.settings.topology.ledgers = 2;
+    file.path = folder_ / "grown.toml";
+    must(config::save(file, file.path));
+    must(cluster_->kill("ledger:0"));
+    const cluster::Child added =
+        must(cluster::Child::start(cluster::node_launch(file, PROGRAM, "ledger:1")));
+    EXPECT_TRUE(eventually([&] { return read("overview")["shards"][0]["leader"] == "ledger:1"; }));
+    EXPECT_TRUE(eventually([&] {
+        return post("kill", {{"scope", "firm"}, {"id", "1"}}).status == 200;
+    }));
+}
+
 TEST_F(Console, ADoubleClickApprovesOneProposal) {
     start(25, {.etcd_members = 0, .second_operator = true});
     ASSERT_EQ(browse("approve_with_a_double_click"), 0);
     EXPECT_EQ(read("actions")["actions"].size(), 1U);
+    ASSERT_EQ(browse("get_round_no_second_operator"), 0);
 }
 
 TEST_F(Console, TakesWhatIsTypedAndShowsNoHeldBudgetAsOpenOrders) {

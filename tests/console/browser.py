@@ -429,6 +429,117 @@ def set_credit_limits(page):
     page.wait(lambda: "FUNDS" not in page.text("#risks"), "the notice stayed")
 
 
+def withdraw_once(page):
+    page.act("withdraw", account="A001", amount="1000", why="a wire\n")
+    page.shows("#command-result .good", "in force everywhere")
+    page.enter("#command-form", why="s\n", amount="0" + Keys.BACKSPACE + "\n")
+    assert not page.find("#command-submit").is_enabled()
+    page.shows("#command-result", "in force everywhere")
+    page.close("command")
+
+
+def mend_a_file(page):
+    file = Path(page.cluster).parent / "credit.csv"
+    file.write_text("name,level,parent,margin,daily_value\nFUNDS,grope,,1,\n")
+    page.act("set-credit", file=str(file), why="the committee's\n")
+    page.shows("#command-result .bad", "file.csv")
+    file.write_text("name,level,parent,margin,daily_value\nFUNDS,group,,1,\n"
+                    "A001,account,FUNDS,,\nequities,desk,,2000000,\n")
+    os.utime(file, (1, 1))
+    page.click("#command-submit")
+    page.shows("#command-result", "Nothing was sent")
+    page.enter("#command-form", file=str(file), why="\n")
+    page.shows("#command-result", "in force everywhere")
+    page.close("command")
+    page.browser.get_log("browser")
+
+
+def see_what_blocked_an_order(page):
+    page.wait(lambda: "credit_limit" in page.run("order buy A001 ACME 7 --price 99"), "it passed")
+    page.find("#search").send_keys("A001")
+    page.shows("#range", "1–1 of 1")
+    page.click("#accounts tbody tr")
+    page.shows("#account-denials", "credit limit–––")
+    page.matches("#account-note", r"The group FUNDS is [\d,]+ over.*The desk equities has")
+    page.matches("#desks", r"equities[\d.KM]+ of credit")
+    page.shows("#actions", "new group FUNDS")
+
+
+def keep_no_old_what_if(page):
+    page.enter("#what-if", symbol="ACME", quantity="1\n")
+    page.matches("#what-if-result", r"Left\d")
+    page.enter("#what-if", quantity="0")
+    assert page.text("#what-if-result") == ""
+    page.enter("#what-if", quantity="\n")
+    page.matches("#what-if-result", r"Left\d")
+    page.run("cap A001 100 --why test")
+    page.matches("#what-if-result", "Left-.*FitsNo")
+    page.close("account")
+
+
+def see_the_limits_that_bind(page):
+    page.run("controls --quantity-max 90000 --why test")
+    page.run("controls --account A001 --quantity-max 200000 --why test")
+    page.run("controls --account A001 --duplicates-max 7 --until close --why test")
+    page.shows("#controls", "until the close")
+    page.click("#accounts tbody tr")
+    page.click("[data-action=controls]")
+    hints = [page.find(f"[name={name}]").get_attribute("placeholder")
+             for name in ["quantity_max", "duplicates_max"]]
+    assert hints == ["now 200,000; the firm's 90,000", "now 7 until the close"], hints
+    page.close("command")
+    page.close("account")
+    page.act("close-only")
+    page.click("[name=lift]")
+    page.shows("#command-submit", "Lift close-only")
+    page.close("command")
+
+
+def confirm_a_price(page):
+    page.run("move-prices 0.5 ACME")
+    page.shows("#prices tbody tr", "ACMEin doubt")
+    page.shows("#risks", "Prices in doubt: ACME")
+    page.click("#confirm-doubted")
+    page.enter("#command-form", why="a real crash\n")
+    page.wait(lambda: "in doubt" not in page.text("#risks"), "the doubt stayed")
+    page.close("command")
+
+
+def see_only_what_is_so(page):
+    page.open("--login ann")
+    for step in [withdraw_once, mend_a_file, see_what_blocked_an_order, keep_no_old_what_if,
+                 see_the_limits_that_bind, confirm_a_price]:
+        step(page)
+
+
+def get_round_no_second_operator(page):
+    """Bob approves the newest proposal each time, which overtakes the older one for controls."""
+    def propose(action, **fields):
+        page.act(action, **fields, why="a test\n")
+        page.shows("#command-result", "waits for a second operator")
+        page.close("command")
+
+    def approve(what, outcome):
+        page.shows("#proposals .notice:last-child", what)
+        newest = "#proposals .notice:last-child button"
+        page.wait(lambda: page.find(newest).is_enabled(), "it stayed paused")
+        page.click(newest)
+        page.matches("#settled", f"{what}.*{outcome}")
+
+    page.run("cap A003 10000 --why test")
+    page.run("controls --quantity-max 50000 --price-collar 0.1 --why test")
+    page.open("--login ann")
+    propose("controls", price_collar="0.3")
+    propose("controls", quantity_max="90000")
+    propose("cap", account="A003", amount="500000", until="close")
+    page.open("--login bob")
+    approve("A003", "in force everywhere")
+    approve("90000", "in force everywhere")
+    approve("50000", "would no longer do what was shown")
+    page.browser.get_log("browser")
+    propose("cap", account="A003", amount="500000")
+
+
 def see_no_ledger(page):
     page.open("")
     page.shows("#state", "Trading stopped")
@@ -473,7 +584,8 @@ def main(story, program, cluster):
     told = [look_and_kill, watch_and_act, kill_through_an_outage, kill_and_move_on,
             approve_with_a_double_click, see_an_ended_gateways_order,
             point_through_a_crash, set_controls_and_revive, get_around, load_a_statement,
-            set_credit_limits, see_no_ledger, watch_a_bench]
+            set_credit_limits, see_only_what_is_so, get_round_no_second_operator, see_no_ledger,
+            watch_a_bench]
     stories = {each.__name__: each for each in told}
     with open_browser() as browser:
         stories[story](Page(browser, program, cluster))

@@ -4,6 +4,7 @@
 
 #include <semaphore>
 
+#include "console/json.h"
 #include "console/metrics.h"
 #include "console/scrapes.h"
 
@@ -23,6 +24,46 @@ TEST(Documents, AWaitingStopAndADeniedMarketOrderShowNoMadeUpPrice) {
     EXPECT_THAT(account_json(report, firm, {}),
                 testing::AllOf(testing::ContainsRegex("(\"price\":null.*){3}"),
                                testing::HasSubstr("\"price\":99.5")));
+}
+
+TEST(Documents, ASumThatLacksAnAccountIsNullButWhatIsKnownStillAlerts) {
+    Snapshot snapshot{.reference = std::make_shared<Reference>(),
+                      .shards = {Shard{}},
+                      .firm = {.accounts = 2, .deficits = 1, .unknown = 1, .equity = 5}};
+    Json overview = Json::parse(overview_json(snapshot, {}, {}));
+    for (const char* sum : {"equity", "room", "shortfall", "deficits"})
+        EXPECT_EQ(overview["firm"].at(sum), nullptr) << sum;
+    EXPECT_EQ(overview["firm"]["at_least"]["deficits"], 1);
+    EXPECT_EQ(overview["credit"]["unknown"], true);
+    snapshot.firm.unknown = 0;
+    EXPECT_EQ(Json::parse(overview_json(snapshot, {}, {}))["firm"]["equity"], 5);
+}
+
+TEST(Documents, AReceiptThatNeedsTheOperatorHasAWarning) {
+    const auto warns = [](operate::Receipt receipt) {
+        receipt.state = CommandState::in_force;
+        return Json::parse(receipt_json(receipt)).at("has_warning") == true;
+    };
+    EXPECT_FALSE(warns({}));
+    EXPECT_TRUE(warns({.not_cancelled_at = "exchange:0"}));
+    EXPECT_TRUE(warns({.still_stopped_by = "its terms"}));
+    EXPECT_TRUE(warns({.may_be_mistyped = true}));
+}
+
+TEST(Metrics, ShowANodeThatOnlyAnswersAndEscapeANameThatIsNotUtf8) {
+    Snapshot snapshot{.reference = std::make_shared<Reference>(),
+                      .nodes = {{.name = "exchange:0", .up = true, .trouble = "no session"}},
+                      .shards = {Shard{.leader = NodeId{Role::ledger, 0}}}};
+    for (const char* name : {"Ren\xe9", "René"}) {
+        TraderRow& trader = snapshot.shards[0].view.traders.emplace_back();
+        trader.name = name;
+        trader.latched = 1;
+    }
+    for (const char* line :
+         {R"(node_ready{node="exchange:0"} 0)", R"(trader_latched{trader="Ren\\xe9"} 1)",
+          R"(trader_latched{trader="René"} 1)"}) {
+        EXPECT_THAT(metrics_text(snapshot, 0), testing::HasSubstr(line));
+    }
 }
 
 TEST(Metrics, NameOnlyTheWorstOfAMillionAccounts) {

@@ -1,4 +1,6 @@
 // An adapter that sends before it saves, and its standby.
+#include "cluster/roll_call.h"
+#include "cluster/rolling.h"
 #include "csv/reader.h"
 #include "fix_venue/rig.h"
 
@@ -52,6 +54,33 @@ TEST_F(Standby, EachTakesOverFromTheOtherAndNothingIsLostOrDoubled) {
     venue("fill 3");
     expect_story(resting, "fill3");
     expect_one_end_each(resting);
+}
+
+TEST_F(Standby, ARollCallTellsItFromItsAdapterAndSeesTheVenueGo) {
+    const config::ClusterFile& file = live.nodes->file();
+    const std::vector<NodeId> pair{{Role::exchange, 0}, {Role::standby, 0}};
+    const auto come_to = [&](std::string_view first, std::string_view second) {
+        return wait([&] {
+            const auto call = cluster::RollCall::take(live.nodes->client(), file, pair, 1s);
+            return call.adapters.contains(pair[1]) && call.state_of(pair[0]) == first &&
+                   call.state_of(pair[1]) == second;
+        });
+    };
+    must(live.nodes->kill("exchange:0"));
+    EXPECT_TRUE(come_to("down", "up"));
+    const auto restart = [&](const std::string& name) {
+        must(live.nodes->stop(name));
+        venue("refuse orders");
+        return live.nodes->start(name).map([&] { EXPECT_TRUE(come_to("down", "no session")); });
+    };
+    const auto ignore = [](const std::string&) {};
+    EXPECT_THAT(
+        support::error_of(cluster::roll(file, {"standby:0"}, {ignore, restart, ignore}, 1s)),
+        testing::HasSubstr("stopped at standby:0"));
+    venue("admit orders");
+    must(live.nodes->start("exchange:0"));
+    EXPECT_TRUE(
+        wait([&] { return cluster::check_answering(live.nodes->client(), pair).has_value(); }));
 }
 
 // The venue is given an order by hand, under a name that the gateway's next ones could have had.

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 
+#include "adapter/first_adapter.h"
 #include "adapter/kept_books.h"
 #include "adapter/quick_link.h"
 #include "base/or_throw.h"
@@ -15,7 +16,6 @@
 #include "runtime/clock.h"
 #include "runtime/log.h"
 #include "runtime/own_core.h"
-#include "runtime/ping.h"
 #include "runtime/stop_signals.h"
 
 namespace headroom::adapter {
@@ -140,8 +140,7 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         const auto on_ping = [&](ExchangePing ping) {
-            if (state_ == State::up && !gate().is_stalled(now))
-                loop().send(from, ExchangePong{ping, now});
+            if (passes_orders(now)) loop().send(from, ExchangePong{ping, now});
         };
         const auto on_view = [&](const ShardView& view) {
             const Reference& known = broker().reference();
@@ -159,7 +158,12 @@ public:
             reference_heard_at_ = now;
             hear_of_reference({.is_current = true, .day_closed = view.day_closed != 0});
         };
-        if (frame.type != runtime::Pong::type && !loop().dispatch<ExchangePing>(frame, on_ping) &&
+        const auto on_query = [&](runtime::AdapterQuery /*query*/) {
+            loop().send(from, own_view(now));
+        };
+        if (!first_.on_message(loop(), now, from, frame) &&
+            !loop().dispatch<runtime::AdapterQuery>(frame, on_query) &&
+            !loop().dispatch<ExchangePing>(frame, on_ping) &&
             !loop().dispatch<ShardView>(frame, on_view)) {
             give(std::max(now, ticked_at_), from, frame);
         }
@@ -195,6 +199,16 @@ public:
 private:
     runtime::Loop& loop() { return member_->loop(); }
 
+    bool passes_orders(Instant now) { return state_ == State::up && !gate().is_stalled(now); }
+
+    runtime::AdapterView own_view(Instant now) {
+        runtime::AdapterView view{.passes_orders = passes_orders(now),
+                                  .day_closed = broker().reference_heard().day_closed,
+                                  .is_standby = is_standby_};
+        first_.add_to(view, now);
+        return view;
+    }
+
     void join() {
         member_ = or_throw(is_standby_ ? directory::Member::stand_in(file_, self_)
                                        : directory::Member::join(file_, self_));
@@ -216,8 +230,23 @@ private:
         books_.journal().take_news();
     }
 
+    void wait_behind_standby() {
+        const auto line = or_throw(open_line_to_standby(file_, self_));
+        line->watch(books_.journal().descriptor(), [this] { books_.journal().take_news(); });
+        Instant call_at;
+        for (Deaf deaf; !books_.is_held() && !is_stopping();) {
+            const Instant now = runtime::now();
+            if (now >= call_at) {
+                line->send(self_, runtime::AdapterWaits{});
+                call_at = now + runtime::AdapterWaits::interval;
+            }
+            line->turn(deaf, now + 10ms);
+        }
+    }
+
     bool take_books() {
         if (!member_ && !is_stopping()) log(Severity::info, "standing by for the books");
+        if (!member_ && !is_standby_ && !is_stopping()) wait_behind_standby();
         for (Deaf deaf; !books_.is_held();) {
             if (is_stopping()) return false;
             member_ ? void(loop().turn(deaf, runtime::now() + 10ms)) : wait_for_journal();
@@ -331,6 +360,7 @@ private:
     runtime::Log log_{node_name({is_standby_ ? Role::standby : Role::exchange, self_.index})};
     std::unique_ptr<directory::Member> member_;
     KeptBooks books_{file_, self_, is_standby_};
+    FirstAdapter first_;
     bool is_open_ = false;
     std::atomic<bool> is_stopping_ = false;
     Link* link_ = nullptr;

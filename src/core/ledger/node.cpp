@@ -176,11 +176,13 @@ public:
     void on_peer_message(Instant now, NodeId from, Frame frame) {
         Host& host = premises_.host;
         host.dispatch<ShardOffer>(frame, [&](const ShardOffer& offer) {
-            if (offer.shard == shard_ && takes_offers(now) && !leader_)
-                relieve_by_ = relieve_by_.value_or(now + rehearsal_max);
+            if (offer.shard != shard_ || !takes_offers(now, offer.needs_no_prices != 0) || leader_)
+                return;
+            relieve_by_ = relieve_by_.value_or(now + rehearsal_max);
+            relieves_without_prices_ = offer.needs_no_prices != 0;
         });
         host.dispatch<DistanceQuery>(frame, [&](const DistanceQuery& query) {
-            if (query.shard != shard_ || !takes_offers(now)) return;
+            if (query.shard != shard_ || !takes_offers(now, query.needs_no_prices != 0)) return;
             premises_.soundings.survey(now);
             host.send(from, DistanceAnswer{query, premises_.soundings.at_most(now), is_busy()});
         });
@@ -261,8 +263,9 @@ private:
                                      shard_, *this, premises_.sizes);
     }
 
-    [[nodiscard]] bool takes_offers(Instant now) const {
-        return replica_ && now >= unfit_until_ && now < premises_.prices.fresh_until();
+    [[nodiscard]] bool takes_offers(Instant now, bool without_prices) const {
+        return replica_ && now >= unfit_until_ &&
+               (without_prices || now < premises_.prices.fresh_until());
     }
 
     bool is_rehearsed(Instant now) {
@@ -271,7 +274,7 @@ private:
 
     // The leader is well, and so serves on while the accounts are valued.
     void take_offer(Instant now) {
-        const bool can = takes_offers(now) && !leader_;
+        const bool can = takes_offers(now, relieves_without_prices_) && !leader_;
         if (can && replica_->is_at_rest() && !is_rehearsed(now) && now < relieve_by_) return;
         relieve_by_.reset();
         if (can && replica_->relieve(now)) relieving_until_ = now + premises_.settings.lease_term;
@@ -353,6 +356,7 @@ private:
     Instant expects_from_;
     Abdication abdication_;
     Instant unfit_until_;
+    bool relieves_without_prices_ = false;
     std::optional<Instant> relieve_by_;
     Instant relieving_until_;
     Instant deaf_offer_at_;

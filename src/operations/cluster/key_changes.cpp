@@ -13,6 +13,7 @@
 #include "config/secrets.h"
 #include "config/serving.h"
 #include "directory/certificates.h"
+#include "directory/etcd.h"
 #include "rights/rights.h"
 #include "runtime/clock.h"
 #include "runtime/keyring.h"
@@ -79,6 +80,48 @@ Result<config::SecretFile> read_secrets(const config::ClusterFile& file) {
     return config::create_private_folder(file.data_folder)
         .and_then([&] { return config::create_private_folder(file.secrets_folder()); })
         .and_then([&] { return config::read_secret_file(file.secret_path()); });
+}
+
+// A member trusts one secret's logins at a time. One that has just started needs a moment.
+bool takes_login(const directory::TlsFiles& login, const runtime::Address& member,
+                 Instant deadline) {
+    while (!directory::Etcd::open(login, {member})->members()) {
+        if (runtime::now() >= deadline) return false;
+        std::this_thread::sleep_for(100ms);
+    }
+    return true;
+}
+
+Result<> check_all_have_changed(const config::ClusterFile& file, const runtime::Revocation& of_all,
+                                const std::vector<std::string>& off) {
+    auto client = connect(file);
+    if (!client) return tl::unexpected(client.error());
+    const auto login = directory::prepare_tls(file);
+    if (!login) return tl::unexpected(login.error());
+    std::vector<std::string> behind, silent;
+    const Setups setups = ask_setups(*client, all_nodes(file));
+    for (const auto& [node, setup] : setups) {
+        if (of_all.covers(setup.key)) behind.push_back(node_name(node));
+    }
+    for (const NodeId node : all_nodes(file)) {
+        if (!setups.contains(node) && (node != spare_feed || expects_spare_feed(file)))
+            silent.push_back(node_name(node));
+    }
+    const Instant deadline = runtime::now() + (behind.empty() ? saving_patience : 0s);
+    for (std::uint32_t member = 0; member < file.etcd_members; ++member) {
+        if (!takes_login(*login, file.etcd_client_address(member), deadline))
+            silent.push_back(config::etcd_name(member));
+    }
+    if (!behind.empty()) {
+        return failure("these still run with the former secret, and would be shut out: {}",
+                       fmt::join(behind, ", "));
+    }
+    std::erase_if(silent, [&](const std::string& name) { return is_chosen(off, name); });
+    if (silent.empty()) return {};
+    return failure(
+        "these do not answer to the new secret, and may still run with the former one: {}; "
+        "restart them, or name those that are stopped with --off",
+        fmt::join(silent, ", "));
 }
 
 }  // namespace
@@ -150,22 +193,15 @@ Result<> begin_secret_change(const config::ClusterFile& file) {
         });
 }
 
-Result<Spread> finish_secret_change(const config::ClusterFile& file) {
+Result<Spread> finish_secret_change(const config::ClusterFile& file,
+                                    const std::vector<std::string>& off) {
     auto secrets = read_secrets(file);
     if (!secrets) return tl::unexpected(secrets.error());
     const std::optional<runtime::Secret> former = std::exchange(secrets->former, std::nullopt);
     if (!former) return failure("no change of secret is under way");
-    auto client = connect(file);
-    if (!client) return tl::unexpected(client.error());
     const auto of_all = runtime::revoke_key(*former, runtime::Revocation::everyone, UINT64_MAX);
-    std::vector<std::string> behind;
-    for (const auto& [node, setup] : ask_setups(*client, all_nodes(file))) {
-        if (of_all.covers(setup.key)) behind.push_back(node_name(node));
-    }
-    if (!behind.empty()) {
-        return failure("these still run with the former secret, and would be shut out: {}",
-                       fmt::join(behind, ", "));
-    }
+    if (auto changed = check_all_have_changed(file, of_all, off); !changed)
+        return tl::unexpected(changed.error());
     return spread(file, {of_all}).and_then([&](Spread told) {
         return config::write_secret_file(file.secret_path(), *secrets)
             .and_then([&] { return config::prepare_authority(file); })

@@ -22,7 +22,10 @@ Result<Spread> revoke(const config::ClusterFile& file, NodeId holder);
 // Writes a new secret beside the present one, and renews this machine's keys. Nodes with either
 // accept each other.
 Result<> begin_secret_change(const config::ClusterFile& file);
-// Revokes every key from the former secret, and forgets it. Fails while a running node has one.
-Result<Spread> finish_secret_change(const config::ClusterFile& file);
+// Revokes every key from the former secret, and forgets it. Fails unless every node and etcd member
+// shows that it has the new one, or is silent and among `off`, the nodes or roles that the operator
+// knows to be stopped.
+Result<Spread> finish_secret_change(const config::ClusterFile& file,
+                                    const std::vector<std::string>& off);
 
 }  // namespace headroom::cluster

@@ -1,5 +1,6 @@
 #include "cluster/probes.h"
 
+#include "cluster/setups.h"
 #include "directory/etcd.h"
 #include "directory/locator.h"
 #include "runtime/ping.h"
@@ -94,7 +95,7 @@ std::string trouble_with(const PriceView& prices) {
 }
 
 Result<> check_answering(runtime::Client& client, const std::vector<NodeId>& nodes) {
-    const auto pongs = client.ask_each<runtime::Pong>(nodes, runtime::Ping{}, look_timeout);
+    const auto pongs = ask_pongs(client, nodes, look_timeout);
     for (const NodeId node : nodes) {
         if (pongs.contains(node)) continue;
         const std::string cause = client.loop().refusal(node);

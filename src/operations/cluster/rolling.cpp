@@ -5,18 +5,22 @@
 
 #include "cluster/keepers.h"
 #include "cluster/probes.h"
+#include "cluster/roll_call.h"
 #include "cluster/setups.h"
 #include "directory/etcd.h"
 #include "directory/locator.h"
 #include "journal/messages.h"
 #include "ledger/failover/abdication.h"
 #include "protocol/feed_view.h"
+#include "runtime/clock.h"
 #include "runtime/keyring.h"
 
 namespace headroom::cluster {
 namespace {
 
 constexpr Duration look_timeout = 500ms;
+// A node that only stalls must not pass for one that was unwell before its restart.
+constexpr Duration first_look_timeout = 5s;
 // A keeper that is further behind the others would hold up saving while one of them is away.
 constexpr Duration keeper_lag_max = 50ms;
 // A standby values every account before it takes an offer.
@@ -48,13 +52,15 @@ public:
         const auto node = runtime::parse_node(name);
         const std::vector<NodeId> ready = ready_gateways();
         const bool had_directory = !node && has_quorum(name);
+        const RollCall before = node ? call_for(*node, first_look_timeout) : RollCall{};
         restarter_.on_begin(name);
         const Result<> spared = node ? spare(*node, ready.size()) : Result<>{};
         if (!spared) return failure("{} was left running: {}", name, spared.error());
         const auto is_back = [&]() -> Result<> {
-            if (node) return check_back(*node);
+            if (node) return check_back(*node, before);
             return !had_directory || has_quorum(name) ? Result<>{} : failure("it has no quorum");
         };
+        disturbed_at_ = runtime::now();
         return restarter_.restart(name)
             .and_then([&] { return wait(is_back); })
             .and_then([&] { return wait([&] { return check_ready(client_, ready); }); })
@@ -103,14 +109,37 @@ private:
         return wait([&] { return relieve(node, gateways); });
     }
 
-    Result<> check_back(NodeId node) {
+    // An adapter and its standby do one job.
+    RollCall call_for(NodeId node, Duration patience) {
+        std::vector<NodeId> nodes{node};
+        if (node.role == Role::standby) nodes.push_back({Role::exchange, node.index});
+        return RollCall::take(client_, file_, nodes, patience);
+    }
+
+    static bool reaches_venue(const RollCall& call) {
+        return std::ranges::any_of(call.adapters, [](const auto& each) {
+            return each.second && each.second->passes_orders != 0;
+        });
+    }
+
+    // What was amiss before, such as a venue that is shut, is not waited for.
+    Result<> check_back(NodeId node, const RollCall& before) {
         if (auto answering = check_answering(client_, {node}); !answering) return answering;
+        RollCall call = call_for(node, look_timeout);
+        // A standby passes on the last word of its adapter for a moment after that has stopped.
+        if (!call.pongs.contains(node) || call.pongs[node].uptime > runtime::now() - disturbed_at_)
+            return failure("it has not started again");
         restarted_.insert(node);
         if (node.role == Role::keeper) return check_keepers({});
         if (node.role == Role::ledger) return check_opened(client_, file_);
+        if (reaches_venue(before) && !reaches_venue(call))
+            return failure("it has no session with its venue");
+        if (before.state_of(node) == "up" && call.is_catching_up(node))
+            return failure("it is not ready{}", call.describe(node));
+        if (node.role == Role::risk && file_.risk_model != model::Source::built_in)
+            return ask_worker(client_, node, {}, {}, timeout_).map([](const model::Outcome&) {});
         if (node.role == Role::feed) {
-            const FeedView view =
-                client_.ask_each<FeedView>({node}, FeedQuery{}, look_timeout)[node];
+            const FeedView& view = call.links.feeds[node];
             if (view.leads == 0 && view.follows == 0) return failure("it hears no relay");
         }
         if (node.role == Role::feed || node.role == Role::prices)
@@ -159,14 +188,16 @@ private:
         const auto own = std::ranges::find(led, ledger, &decltype(led)::value_type::second);
         if (own == led.end()) return {};
         const std::uint32_t shard = own->first;
-        std::vector<NodeId> heirs = willing_standbys(ledger, shard, gateways);
+        const auto view = ask_shard(client_, file_, {.shard = shard, .brief = 1}, look_timeout);
+        const ledger::ShardOffer offer{shard, view && view->message.prices_fresh == 0};
+        std::vector<NodeId> heirs = willing_standbys(ledger, offer, gateways);
         if (heirs.empty()) return failure("no standby is ready to take shard {}", shard);
         // One that has yet to be restarted would have to hand the shard on again.
         const NodeId heir = std::ranges::min(heirs, {}, [&](NodeId node) {
             return std::tuple(declined_[node], !restarted_.contains(node),
                               std::ranges::count(led, node, &decltype(led)::value_type::second));
         });
-        client_.loop().send(heir, ledger::ShardOffer{shard});
+        client_.loop().send(heir, offer);
         if (client_.ask<ShardView>({heir}, ShardQuery{.shard = shard, .brief = 1}, offer_patience))
             return failure("shard {} is being handed over", shard);
         ++declined_[heir];
@@ -174,16 +205,17 @@ private:
     }
 
     // The question also has each standby call the gateways, so that it has its connections ready.
-    std::vector<NodeId> willing_standbys(NodeId leader, std::uint32_t shard, std::size_t gateways) {
+    std::vector<NodeId> willing_standbys(NodeId leader, ledger::ShardOffer offer,
+                                         std::size_t gateways) {
         const Setups ledgers = ask_setups(client_, file_.nodes(Role::ledger));
-        std::vector<NodeId> standbys = possible_leaders(file_, ledgers, shard);
+        std::vector<NodeId> standbys = possible_leaders(file_, ledgers, offer.shard);
         std::erase_if(standbys,
                       [&](NodeId node) { return node == leader || !ledgers.contains(node); });
         std::map<NodeId, ledger::DistanceAnswer> answers;
         for (int round = 0; round < 4; ++round) {
             if (round != 0) std::this_thread::sleep_for(ledger::Soundings::interval);
             answers = client_.ask_each<ledger::DistanceAnswer>(
-                standbys, ledger::DistanceQuery{shard}, look_timeout);
+                standbys, ledger::DistanceQuery{offer.shard, offer.needs_no_prices}, look_timeout);
             std::erase_if(standbys, [&](NodeId node) { return !answers.contains(node); });
         }
         std::erase_if(standbys, [&](NodeId node) {
@@ -198,6 +230,7 @@ private:
     const Duration timeout_;
     std::vector<NodeId> gateways_;  // Those that were running at the start.
     std::set<NodeId> restarted_;
+    Instant disturbed_at_;  // When the latest node was told to stop.
     std::map<NodeId, int> declined_;
 };
 

@@ -3,8 +3,28 @@
 #include <fmt/format.h>
 
 #include "base/parse.h"
+#include "runtime/adapter_view.h"
+#include "runtime/socket.h"
 
 namespace headroom::cluster {
+namespace {
+
+template <class Answer>
+void look_behind_standbys(runtime::Client& client, const Setups& setups, Duration patience,
+                          Answer runtime::AdapterView::*firsts, std::map<NodeId, Answer>& answers) {
+    std::vector<NodeId> hidden;
+    for (const auto& [node, setup] : setups) {
+        if (node.role == Role::exchange && setup.key.holder.role == Role::standby)
+            hidden.push_back(node);
+    }
+    for (const NodeId node : hidden) answers.erase(node);
+    for (const auto& [node, view] :
+         client.ask_each<runtime::AdapterView>(hidden, runtime::AdapterQuery{}, patience)) {
+        if (view.hears_first != 0) answers[node] = view.*firsts;
+    }
+}
+
+}  // namespace
 
 std::vector<NodeId> all_nodes(const config::ClusterFile& file) {
     std::vector<NodeId> nodes;
@@ -15,13 +35,38 @@ std::vector<NodeId> all_nodes(const config::ClusterFile& file) {
     return nodes;
 }
 
-Setups ask_setups(runtime::Client& client, const std::vector<NodeId>& nodes) {
-    return client.ask_each<runtime::SetupView>(nodes, runtime::SetupQuery{}, 1s);
+bool expects_spare_feed(const config::ClusterFile& file) {
+    if (file.feeds != 0) return file.feeds > spare_feed.index;
+    return file.placements.contains(node_name(spare_feed)) ||
+           runtime::is_listening(file.address(spare_feed));
 }
 
-std::string pending_changes(const runtime::SetupView& setup,
-                            const runtime::LoopOptions& inspector) {
+std::map<NodeId, runtime::Pong> ask_pongs(runtime::Client& client, const std::vector<NodeId>& nodes,
+                                          Duration patience) {
+    auto pongs = client.ask_each<runtime::Pong>(nodes, runtime::Ping{}, patience);
+    std::vector<NodeId> exchanges = nodes;
+    std::erase_if(exchanges, [&](NodeId node) {
+        return node.role != Role::exchange || !pongs.contains(node);
+    });
+    const Setups setups =
+        client.ask_each<runtime::SetupView>(exchanges, runtime::SetupQuery{}, patience);
+    for (const NodeId node : exchanges) {
+        if (!setups.contains(node)) pongs.erase(node);
+    }
+    look_behind_standbys(client, setups, patience, &runtime::AdapterView::firsts_pong, pongs);
+    return pongs;
+}
+
+Setups ask_setups(runtime::Client& client, const std::vector<NodeId>& nodes) {
+    Setups setups = client.ask_each<runtime::SetupView>(nodes, runtime::SetupQuery{}, 1s);
+    look_behind_standbys(client, setups, 1s, &runtime::AdapterView::firsts_setup, setups);
+    return setups;
+}
+
+std::string pending_changes(const runtime::SetupView& setup, const runtime::LoopOptions& inspector,
+                            const runtime::Terms& reported) {
     runtime::Terms here = inspector.terms;
+    here.insert(reported.begin(), reported.end());
     runtime::Terms there(setup.terms.begin(), setup.terms.end());
     here["the protocol"] = runtime::Versions::for_rehearsal(inspector.next_protocol).text();
     there["the protocol"] = setup.versions.text();

@@ -6,9 +6,6 @@
 #include <set>
 #include <thread>
 
-#include "archive/archiver.h"
-#include "cluster/keepers.h"
-#include "cluster/links.h"
 #include "cluster/probes.h"
 #include "cluster/setups.h"
 #include "config/serving.h"
@@ -16,8 +13,6 @@
 #include "config/terms.h"
 #include "directory/directory.h"
 #include "runtime/clock.h"
-#include "runtime/ping.h"
-#include "runtime/socket.h"
 
 namespace headroom::cluster {
 namespace {
@@ -57,26 +52,18 @@ std::string describe(const runtime::DiskSpace& disk) {
                        static_cast<double>(disk.size_bytes) / gib, disk.is_low() ? " (LOW)" : "");
 }
 
-// One that has just started needs a moment to hear from the keepers.
-bool has_whole_archive(runtime::Client& client, NodeId archiver) {
-    for (const Instant deadline = runtime::now() + 2 * patience; runtime::now() < deadline;) {
-        auto views =
-            client.ask_each<archive::ArchiveView>({archiver}, archive::ArchiveQuery{}, patience);
-        if (views[archiver].is_whole != 0) return true;
+// A node that has just started needs a moment to hear from its peers, and to catch up.
+RollCall settled_roll_call(runtime::Client& client, const config::ClusterFile& file,
+                           std::vector<NodeId> nodes) {
+    RollCall call = RollCall::take(client, file, nodes, patience);
+    std::erase_if(nodes, [&](NodeId node) { return !call.pongs.contains(node); });
+    const auto waits = [&](NodeId node) { return call.is_catching_up(node); };
+    for (const Instant deadline = runtime::now() + 2 * patience;
+         std::ranges::any_of(nodes, waits) && runtime::now() < deadline;) {
         std::this_thread::sleep_for(50ms);
+        call = RollCall::take(client, file, nodes, patience);
     }
-    return false;
-}
-
-// One that has just started needs a moment to hear from its peers, and to catch up.
-std::map<NodeId, journal::KeeperView> settled_keepers(runtime::Client& client,
-                                                      const config::ClusterFile& file) {
-    const auto waits = [](const auto& each) { return each.second.is_copying != 0; };
-    for (const Instant deadline = runtime::now() + 2 * patience;;) {
-        auto views = ask_keepers(client, file);
-        if (std::ranges::none_of(views, waits) || runtime::now() >= deadline) return views;
-        std::this_thread::sleep_for(50ms);
-    }
+    return call;
 }
 
 // They need not be up.
@@ -107,68 +94,48 @@ std::vector<Incarnation> add_nodes(Status& status, runtime::Client& client,
                                    const config::ClusterFile& file,
                                    const std::map<NodeId, runtime::Address>& addresses,
                                    std::vector<NodeId>& answering) {
-    std::vector<NodeId> nodes, gateways;
+    std::vector<NodeId> nodes, unready;
     nodes.reserve(addresses.size());
     for (const auto& [node, address] : addresses) nodes.push_back(node);
-    const auto pongs = client.ask_each<runtime::Pong>(nodes, runtime::Ping{}, patience);
-    for (const auto& [node, pong] : pongs) {
-        if (node.role == Role::gateway) gateways.push_back(node);
-        answering.push_back(node);
+    const RollCall call = settled_roll_call(client, file, nodes);
+    for (const auto& [node, view] : call.gateways) {
+        if (view.ready == 0) unready.push_back(node);
     }
-    const Links links = Links::ask(client, answering, patience);
-    auto views = client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience);
-    std::erase_if(gateways,
-                  [&](NodeId each) { return !views.contains(each) || views[each].ready != 0; });
-    const auto prices = client.ask_each<PriceView>(gateways, PriceQuery{}, patience);
-    const auto keepers = settled_keepers(client, file);
+    const auto prices = client.ask_each<PriceView>(unready, PriceQuery{}, patience);
     for (const auto& [node, address] : addresses) {
-        const auto pong = pongs.find(node);
-        if (pong == pongs.end()) {
+        const auto pong = call.pongs.find(node);
+        if (pong == call.pongs.end()) {
             const std::string refusal = client.loop().refusal(node);
             add_row(status, node_name(node), address, refusal.empty() ? "down" : "refuses",
                     refusal);
             continue;
         }
+        answering.push_back(node);
         std::string detail =
             fmt::format("pid {}, for {} s", pong->second.pid, pong->second.uptime / 1s);
-        detail += describe(pong->second.disk) + links.describe(node);
-        const bool is_gateway = node.role == Role::gateway;
-        if (views.contains(node))
-            detail += fmt::format(", {} open orders", views[node].open_orders);
+        detail += describe(pong->second.disk) + call.describe(node);
         if (prices.contains(node)) detail += trouble_with(prices.at(node));
-        const bool is_copying = node.role == Role::archiver && !has_whole_archive(client, node);
-        if (is_copying) detail += ", may lack records that only the other archiver has";
-        const auto keeper = keepers.find(node);
-        if (keeper != keepers.end() && !keeper->second.awaited.empty()) {
-            detail += fmt::format(", counts once it hears keeper:{}, or after `headroom vouch`",
-                                  fmt::join(keeper->second.awaited, " and keeper:"));
-        } else if (keeper != keepers.end() && keeper->second.is_copying != 0) {
-            detail += ", lacks records that only other keepers may have";
-        }
-        const bool is_ready = !is_copying && (!is_gateway || views[node].ready != 0);
-        add_row(status, node_name(node), address,
-                links.trouble(node).value_or(state_of(
-                    pong->second, keeper != keepers.end() ? &keeper->second : nullptr, is_ready)),
-                detail);
+        add_row(status, node_name(node), address, call.state_of(node), detail);
     }
-    for (const auto& [node, keeper] : keepers) {
+    for (const auto& [node, keeper] : call.keepers) {
         if (keeper.loss.empty()) continue;
         status.text += fmt::format("\n{}: {}\n", node_name(node), keeper.loss);
         break;
     }
     std::vector<Incarnation> running;
-    for (const auto& [node, view] : views) {
+    for (const auto& [node, view] : call.gateways) {
         if (view.incarnation != Incarnation{}) running.push_back(view.incarnation);
     }
     return running;
 }
 
 // A change that is under way is no fault.
-void add_pending_changes(Status& status, const Setups& setups,
+void add_pending_changes(Status& status, const Setups& setups, const config::ClusterFile& file,
                          const runtime::LoopOptions& inspector) {
     std::map<std::string, std::vector<std::string>> nodes;
     for (const auto& [node, setup] : setups)
-        nodes[pending_changes(setup, inspector)].push_back(node_name(node));
+        nodes[pending_changes(setup, inspector, config::reported_terms(file, node))].push_back(
+            node_name(node));
     nodes.erase("");
     if (!nodes.empty()) status.text += "\n";
     for (const auto& [changes, names] : nodes)
@@ -223,29 +190,11 @@ std::string describe(const directory::Listing& listing, std::uint32_t shards) {
 
 }  // namespace
 
-// A keeper's writes fail before the last byte is gone, and it then draws on its reserve.
-std::string_view state_of(const runtime::Pong& pong, const journal::KeeperView* keeper,
-                          bool is_ready) {
-    constexpr std::uint64_t reserve_bytes = 64 << 20;
-    if (keeper != nullptr && !keeper->loss.empty()) return "refuses";
-    if (pong.disk.free_bytes < std::min(reserve_bytes, pong.disk.size_bytes / 20))
-        return "disk full";
-    if (keeper != nullptr && keeper->can_save == 0) return "can't save";
-    if (keeper != nullptr && !keeper->awaited.empty()) return "waits";
-    if (keeper != nullptr && keeper->is_copying != 0) return "not ready";
-    return is_ready ? "up" : "not ready";
-}
-
 Result<Status> status(const config::ClusterFile& file) {
     auto options = config::inspector_options(file);
     if (!options) return tl::unexpected(options.error());
     Status status{fmt::format("{:<12} {:<21} STATE\n", "NODE", "ADDRESS"), true};
-    // A firm need not run a second feed of its own, unless the file or the directory names it.
-    if (constexpr NodeId spare{Role::feed, 1}; file.feeds == 0 &&
-                                               !file.placements.contains(node_name(spare)) &&
-                                               !runtime::is_listening(file.address(spare))) {
-        options->addresses.erase(spare);
-    }
+    if (!expects_spare_feed(file)) options->addresses.erase(spare_feed);
     const auto listing = add_etcd(status, file);
     if (listing) {
         for (const auto& [node, entry] : listing->entries) options->addresses[node] = entry.address;
@@ -257,7 +206,7 @@ Result<Status> status(const config::ClusterFile& file) {
     const auto running = add_nodes(status, *client, file, options->addresses, answering);
     add_shards(status, *client, file);
     const Setups setups = ask_setups(*client, answering);
-    add_pending_changes(status, setups, *options);
+    add_pending_changes(status, setups, file, *options);
     add_exposed_secrets(status, setups, file);
     if (const auto fed = file.feeds == 0 ? check_own_feed(*client, file) : Result<>{}; !fed) {
         status.text += fmt::format("\nprices: {}\n", fed.error());

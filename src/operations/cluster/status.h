@@ -1,9 +1,7 @@
 // `headroom status`.
 #pragma once
 
-#include "config/cluster_file.h"
-#include "journal/keeper_view.h"
-#include "runtime/ping.h"
+#include "cluster/roll_call.h"
 
 namespace headroom::cluster {
 
@@ -11,10 +9,6 @@ struct Status {
     std::string text;
     bool healthy = false;  // Every node is "up", and every shard is open.
 };
-
-// Of a node that has answered. `keeper` is null for any other role.
-std::string_view state_of(const runtime::Pong& pong, const journal::KeeperView* keeper,
-                          bool is_ready);
 
 // The caller must ignore SIGPIPE.
 Result<Status> status(const config::ClusterFile& file);

@@ -88,7 +88,7 @@ HttpResponse Commands::give(const std::string& action, const HttpRequest& reques
     }
     const auto uploads = Uploads::save(file_, request.form);
     if (!uploads) return error_response(400, uploads.error());
-    auto session = operate::Session::open(file_, founding_);
+    auto session = live_.open_session();
     if (!session) return error_response(503, session.error());
     Proposal asked{.login = caller.login,
                    .request = {.action = action,
@@ -186,7 +186,7 @@ HttpResponse Commands::settle(const std::string& path, const HttpRequest& reques
         return error_response(403, "the login that proposed this has been ended");
     if (caller.login == proposal->login)
         return error_response(403, "another operator must approve your proposal");
-    auto session = operate::Session::open(file_, founding_);
+    auto session = live_.open_session();
     if (!session) return error_response(503, session.error());
     if (!proposals_.begin_approval(proposal->id)) return not_waiting();
     proposal->request.seconded = true;
@@ -213,7 +213,7 @@ HttpResponse Commands::reject(std::uint64_t id, const std::string& who) {
     const Proposals::Rejection rejection = proposals_.reject(id, who);
     if (rejection == Proposals::Rejection::not_waiting) return not_waiting();
     if (rejection == Proposals::Rejection::done) {
-        auto session = operate::Session::open(file_, founding_);
+        auto session = live_.open_session();
         const bool is_noted = session && note_dropped(*session);
         return {200, state_json(id, "rejected",
                                 is_noted ? "rejected"

@@ -13,9 +13,8 @@ namespace headroom::console {
 // For any thread.
 class Commands {
 public:
-    Commands(const config::ClusterFile& file, std::shared_ptr<const Reference> founding,
-             Monitor& monitor)
-        : file_(file), founding_(std::move(founding)), monitor_(monitor) {}
+    Commands(const config::ClusterFile& file, const LiveFile& live, Monitor& monitor)
+        : file_(file), live_(live), monitor_(monitor) {}
 
     HttpResponse give(const std::string& action, const HttpRequest& request, const Caller& caller);
     // `path` is ID/approve or ID/reject.
@@ -38,7 +37,7 @@ private:
                         std::span<const std::string> lines = {});
 
     const config::ClusterFile& file_;
-    const std::shared_ptr<const Reference> founding_;
+    const LiveFile& live_;
     Monitor& monitor_;
     Proposals proposals_;
 };

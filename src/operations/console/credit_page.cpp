@@ -38,9 +38,43 @@ Result<std::string> credit_json(const Snapshot& snapshot, Query query) {
                     {"limits", lines_json(lines, *count, snapshot.levels)}});
 }
 
+Json credit_left(const std::vector<CreditLine>& lines, std::string_view desk) {
+    Money least = money_max;
+    for (const CreditLine& line : lines) {
+        const bool binds = line.row->level == CreditLevel::firm ||
+                           (line.row->level == CreditLevel::desk && line.row->name == desk);
+        if (binds && line.kind == CreditKind::margin)
+            least = std::min(least, line.limit - line.used());
+    }
+    return known_if(least != money_max, to_double(least));
+}
+
+Json credit_over(const CreditView& credit, const Reference& reference, AccountId account,
+                 const Levels& levels) {
+    std::set<const CreditRow*> above;
+    const auto parent_of = [&](const CreditRow& child) {
+        const auto found = std::ranges::find_if(credit.rows, [&](const CreditRow& row) {
+            return row.level != CreditLevel::account && row.name == child.parent;
+        });
+        return found == credit.rows.end() ? nullptr : &*found;
+    };
+    for (const CreditRow& row : credit.rows) {
+        const bool has_it =
+            row.level == CreditLevel::firm ||
+            (row.level == CreditLevel::desk && row.name == reference.desk_of(account)) ||
+            (row.level == CreditLevel::account && row.account == reference.full_id_at(account));
+        for (const CreditRow* at = &row; has_it && at != nullptr && above.insert(at).second;)
+            at = parent_of(*at);
+    }
+    std::vector<CreditLine> lines = operate::lines_of(credit);
+    std::erase_if(lines, [&](const CreditLine& line) { return !above.contains(line.row); });
+    return lines_json(std::move(lines), SIZE_MAX, levels);
+}
+
 Json credit_summary(const Snapshot& snapshot) {
     std::vector<CreditLine> lines = operate::lines_of(snapshot.credit);
-    const bool is_unknown = !lines.empty() && snapshot.credit.is_whole == 0;
+    const bool is_unknown = !snapshot.shards.at(credit_home).leader ||
+                            (!lines.empty() && snapshot.credit.is_whole == 0);
     std::erase_if(lines, [&](const auto& line) { return snapshot.levels.state_of(line).empty(); });
     return {{"unknown", is_unknown},
             {"flagged", lines.size()},

@@ -19,31 +19,30 @@ constexpr Duration recent_span = 10s;
 constexpr std::size_t prices_listed_max = 50;
 constexpr std::size_t lines_listed_max = 20'000;
 
+// A sum that lacks some accounts would pass for the whole, but those that are known still alert.
 Json json_of(const Totals& totals) {
-    return {
-        {"accounts", totals.accounts},
-        {"unknown", totals.unknown},
-        {"deficits", totals.deficits},
-        {"killed", totals.killed},
-        {"stopped", totals.stopped},
-        {"warnings", totals.warnings},
-        {"alarms", totals.alarms},
-        {"with_held_fills", totals.with_held_fills},
-        {"shocked", totals.shocked},
-        {"limits_pending", totals.limits_pending},
-        {"equity", totals.equity},
-        {"margin", totals.margin},
-        {"limit", totals.limit},
-        {"held", totals.held},
-        {"exposure", totals.exposure},
-        {"unaccounted", totals.unaccounted},
-        {"price_cost", totals.price_cost},
-        {"room", totals.room},
-        {"shortfall", totals.shortfall},
-        {"usage", known_if(totals.unknown == 0, operate::usage_of(totals.backing, totals.unused))},
-        {"deficit", totals.deficit},
-        {"move", totals.move},
-        {"oldest_run_s", seconds_in(totals.oldest_run)}};
+    const Json flagged{{"deficits", totals.deficits}, {"killed", totals.killed},
+                       {"stopped", totals.stopped},   {"warnings", totals.warnings},
+                       {"alarms", totals.alarms},     {"with_held_fills", totals.with_held_fills},
+                       {"shocked", totals.shocked},   {"limits_pending", totals.limits_pending},
+                       {"move", totals.move}};
+    Json json{{"equity", totals.equity},
+              {"margin", totals.margin},
+              {"limit", totals.limit},
+              {"held", totals.held},
+              {"exposure", totals.exposure},
+              {"unaccounted", totals.unaccounted},
+              {"price_cost", totals.price_cost},
+              {"room", totals.room},
+              {"shortfall", totals.shortfall},
+              {"usage", operate::usage_of(totals.backing, totals.unused)},
+              {"deficit", totals.deficit},
+              {"oldest_run_s", seconds_in(totals.oldest_run)}};
+    json.update(flagged);
+    if (totals.unknown != 0) std::fill(json.begin(), json.end(), nullptr);
+    json.update(
+        {{"accounts", totals.accounts}, {"unknown", totals.unknown}, {"at_least", flagged}});
+    return json;
 }
 
 Json rates_of(const Traffic& traffic) {
@@ -157,7 +156,7 @@ Json traders_of(const Snapshot& snapshot) {
 }
 
 bool is_own_control(const TermsKey& key) {
-    return key.layer == Layer::controls && key.until == Until::changed &&
+    return key.layer == Layer::controls &&
            key.reach == (key.scope == Scope::firm ? Reach::symbol : Reach::all);
 }
 
@@ -174,13 +173,16 @@ Json own_json(const TermsRow& row, const std::vector<std::string>& desks,
                             static_cast<std::uint32_t>(bound(Term::duplicates_max)),
                             static_cast<std::uint32_t>(bound(Term::orders_per_s_max)),
                             bound(Term::position_max)};
-    return {{"scope", operate::scope_names.at(
-                          raw(key.scope == Scope::firm ? Scope::instrument : key.scope))},
-            {"target", key.scope == Scope::firm ? operate::symbol_of(reference, key.instrument)
-                       : key.scope == Scope::desk
-                           ? desks.at(key.owner)
-                           : operate::account_name(reference, AccountId{key.owner})},
-            {"controls", json_of(controls)}};
+    return {
+        {"scope",
+         operate::scope_names.at(raw(key.scope == Scope::firm ? Scope::instrument : key.scope))},
+        {"target", key.scope == Scope::firm ? operate::symbol_of(reference, key.instrument)
+                   : key.scope == Scope::desk
+                       ? desks.at(key.owner)
+                       : operate::account_name(reference, AccountId{key.owner})},
+        {"until",
+         known_if(key.until != Until::changed, operate::trimmed(operate::until_text(key.until)))},
+        {"controls", json_of(controls)}};
 }
 
 Json rules_of(const Snapshot& snapshot) {
@@ -189,13 +191,17 @@ Json rules_of(const Snapshot& snapshot) {
     const Reference& reference = *snapshot.reference;
     const auto symbol = [&](InstrumentId id) { return operate::symbol_of(reference, id); };
     Json own = Json::array();
+    Json timed = Json::array();
     Json by_hand = Json::array();
     for (const Shard& shard : snapshot.shards) {
         const TermsList list =
             wire::decode<TermsList>(shard.view.terms_by_hand).value_or(TermsList{});
         for (const TermsRow& row : list.rows) {
             if (&shard.view != view && row.key.scope != Scope::account) continue;
-            is_own_control(row.key)
+            const bool is_timed = row.key.until != Until::changed;
+            if (is_own_control(row.key) && is_timed)
+                timed.push_back(own_json(row, list.desks, reference));
+            is_own_control(row.key) && !is_timed
                 ? own.push_back(own_json(row, list.desks, reference))
                 : by_hand.push_back(operate::describe(row, list.desks, reference));
         }
@@ -204,6 +210,7 @@ Json rules_of(const Snapshot& snapshot) {
             {"day_closed", view->day_closed != 0},
             {"controls", json_of(view->controls)},
             {"own_controls", own},
+            {"timed_controls", timed},
             {"terms_by_hand", by_hand},
             {"restricted", list_of(view->restricted, symbol)},
             {"traders", traders_of(snapshot)},
@@ -271,6 +278,10 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
                     {"held", to_double(order.held)}};
     };
     const auto denial_json = [&](const DenialRow& denial) {
+        // Beside any other limit, the account's own margin would seem to say that the order fits.
+        const bool is_of_margin = verdict_of(denial.reason) != Verdict::block ||
+                                  denial.reason == Reason::no_headroom ||
+                                  denial.reason == Reason::deficit;
         return Json{{"order", client::text_of(operate::order_id_of(denial))},
                     {"time", operate::time_text(denial.wall_ns)},
                     {"side", side_name(denial.side)},
@@ -279,8 +290,8 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
                     {"price", known_if(denial.price != market_price, to_double(denial.price))},
                     {"reason", name_of(denial.reason)},
                     {"meaning", operate::meaning_of(denial.reason)},
-                    {"needed", to_double(denial.charge)},
-                    {"gateway_free", to_double(denial.free)},
+                    {"needed", known_if(is_of_margin, to_double(denial.charge))},
+                    {"gateway_free", known_if(is_of_margin, to_double(denial.free))},
                     {"room", known_if(denial.room != money_max, to_double(denial.room))}};
     };
     return {{"open_orders", list_of(activity.orders, order_json)},
@@ -295,8 +306,16 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
 
 std::string overview_json(const Snapshot& snapshot, const Caller& caller,
                           const std::vector<Proposal>& proposals) {
-    const auto desk_json = [](const auto& each) {
+    std::vector<operate::CreditLine> credit = operate::lines_of(snapshot.credit);
+    std::erase_if(credit, [](const auto& line) { return line.row->level < CreditLevel::desk; });
+    Json firm = json_of(snapshot.firm);
+    firm["credit_left"] = credit_left(credit);
+    const auto symbol = [&](InstrumentId id) {
+        return operate::symbol_of(*snapshot.reference, id);
+    };
+    const auto desk_json = [&](const auto& each) {
         Json json = json_of(each.second);
+        json["credit_left"] = credit_left(credit, each.first);
         json["name"] = each.first;
         return json;
     };
@@ -308,11 +327,9 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
     };
     const auto node_json = [&](const NodeHealth& node) {
         const std::int64_t left_s = node.certificate_end_s - Duration{snapshot.wall_ns} / 1s;
-        const auto id = runtime::parse_node(node.name);
-        const auto trouble = id ? snapshot.links.trouble(*id) : std::nullopt;
         return Json{{"name", node.name},
                     {"up", node.up},
-                    {"trouble", known_if(trouble.has_value(), std::string(trouble.value_or("")))},
+                    {"trouble", known_if(!node.trouble.empty(), node.trouble)},
                     {"uptime_s", node.uptime / 1s},
                     {"certificate_left_s", known_if(node.certificate_end_s != 0, left_s)}};
     };
@@ -324,7 +341,8 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
          {"levels", {{"warn_at", snapshot.levels.warn_at}, {"alarm_at", snapshot.levels.alarm_at}}},
          {"kills", kills_of(snapshot)},
          {"proposals", list_of(proposals, [](const Proposal& each) { return json_of(each); })},
-         {"firm", json_of(snapshot.firm)},
+         {"firm", firm},
+         {"doubted", list_of(snapshot.doubted, symbol)},
          {"credit", credit_summary(snapshot)},
          {"storm", {{"shocked", snapshot.firm.shocked}, {"peak", snapshot.storm_peak}}},
          {"rules", rules_of(snapshot)},
@@ -349,8 +367,9 @@ Result<std::string> accounts_json(const Snapshot& snapshot, const Query& query) 
 }
 
 std::string account_json(const operate::AccountReport& report, const Reference& reference,
-                         const Levels& levels) {
+                         const Levels& levels, const CreditView& credit) {
     Json json = json_of(report.detail.row, reference, levels);
+    json["credit"] = credit_over(credit, reference, report.detail.row.account, levels);
     json.update(json_of(report.activity, reference));
     json["holders"] = list_of(report.detail.holders, [](const HolderRow& row) {
         return holder_json(row.incarnation, row.state, {to_double(row.held), to_double(row.free)});
@@ -404,6 +423,8 @@ Result<std::string> prices_json(const Snapshot& snapshot, Query query) {
         const Contract contract = snapshot.prices.live(id, each.contract);
         return Json{{"symbol", each.symbol},
                     {"price", model::value_of(contract, snapshot.prices.of(each.contract))},
+                    {"doubted", snapshot.doubted.contains(id) ||
+                                    snapshot.doubted.contains(each.contract.underlying)},
                     {"move", move_of(each.contract)}};
     };
     return text_of({{"fresh", snapshot.prices.are_fresh()},
@@ -471,11 +492,15 @@ std::string with_lines(const std::string& document, std::span<const std::string>
 
 std::string receipt_json(const operate::Receipt& receipt) {
     const bool in_force = receipt.state == CommandState::in_force;
+    const bool has_warning = !in_force || receipt.changed_nothing || receipt.may_be_mistyped ||
+                             !receipt.still_stopped_by.empty() ||
+                             !receipt.not_cancelled_at.empty() || !receipt.shards_keeping.empty();
     return text_of({{"id", operate::id_text(receipt.id)},
                     {"state", !receipt.state ? "unknown"
                               : in_force     ? "in_force"
                                              : "saved"},
                     {"changed_nothing", receipt.changed_nothing},
+                    {"has_warning", has_warning},
                     {"shadow", receipt.is_shadow},
                     {"shards_waiting", receipt.shards_waiting},
                     {"still_stopped_by",

@@ -16,7 +16,7 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
 // One page of the accounts that match, in the order asked for.
 Result<std::string> accounts_json(const Snapshot& snapshot, const Query& query);
 std::string account_json(const operate::AccountReport& report, const Reference& reference,
-                         const Levels& levels);
+                         const Levels& levels, const CreditView& credit = {});
 // The underlyings that have moved most since the opening, or the symbols that match.
 Result<std::string> prices_json(const Snapshot& snapshot, Query query);
 std::string locates_json(const std::vector<operate::Locate>& locates);

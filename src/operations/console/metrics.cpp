@@ -3,6 +3,7 @@
 #include <iomanip>
 #include <sstream>
 
+#include "console/json.h"
 #include "console/watchlist.h"
 #include "operate/words.h"
 
@@ -57,13 +58,20 @@ private:
         return text;
     }
 
-    // Names hold no control characters, so std::quoted escapes all that the format asks for.
+    // A client chooses a trader's name, and one byte that is not UTF-8 would fail the whole scrape.
+    static std::string printable(const std::string& label) {
+        const std::string escaped = fmt::format("{:?}", label);
+        const bool is_fit =
+            label.find('\n') == std::string::npos && Json::parse(text_of(label)) == label;
+        return is_fit ? label : escaped.substr(1, escaped.size() - 2);
+    }
+
     static void add_line(std::string& text, std::string_view name, const Labels& labels,
                          double value) {
         std::ostringstream list;
         char before = '{';
         for (const auto& [key, label] : labels)
-            list << std::exchange(before, ',') << key << '=' << std::quoted(label);
+            list << std::exchange(before, ',') << key << '=' << std::quoted(printable(label));
         text +=
             fmt::format("headroom_{}{}{} {}\n", name, list.str(), labels.empty() ? "" : "}", value);
     }
@@ -258,6 +266,10 @@ std::string metrics_text(const Snapshot& snapshot, std::int64_t wall_ns) {
     }
     for (const NodeHealth& node : snapshot.nodes) {
         out.gauge("node_up", "The node answers.", node.up, {{"node", node.name}});
+        if (node.up && config::role_of(node.name) != "gateway") {
+            out.gauge("node_ready", "The node does its part.", node.trouble.empty(),
+                      {{"node", node.name}});
+        }
         if (node.certificate_end_s != 0) {
             out.gauge("certificate_end_seconds", "The Unix time at which its certificate expires.",
                       static_cast<double>(node.certificate_end_s), {{"node", node.name}});

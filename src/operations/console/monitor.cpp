@@ -1,8 +1,8 @@
 #include "console/monitor.h"
 
-#include "journal/keeper_view.h"
+#include "cluster/roll_call.h"
+#include "cluster/setups.h"
 #include "runtime/clock.h"
-#include "runtime/ping.h"
 
 namespace headroom::console {
 namespace {
@@ -14,10 +14,10 @@ constexpr Duration etcd_every = 5s;
 
 }  // namespace
 
-Monitor::Monitor(operate::Session session)
-    : session_(std::move(session)), etcd_(session_.file().etcd_members) {
-    for (const std::string& name : session_.file().process_names()) {
-        if (const auto node = runtime::parse_node(name)) nodes_.insert(*node);
+Monitor::Monitor(const LiveFile& live, operate::Session session)
+    : live_(live), session_(std::move(session)), etcd_(session_.file().etcd_members) {
+    for (const NodeId node : cluster::all_nodes(session_.file())) {
+        if (node != cluster::spare_feed) nodes_.insert(node);
     }
 }
 
@@ -36,11 +36,14 @@ void Monitor::look_at_directory(Snapshot& snapshot) {
     const Instant now = runtime::now();
     const bool due = now >= etcd_due_;
     if (due) etcd_due_ = now + etcd_every;
+    if (due && !nodes_.contains(cluster::spare_feed) &&
+        cluster::expects_spare_feed(session_.file()))
+        nodes_.insert(cluster::spare_feed);
     for (std::uint32_t index = 0; index < etcd_.size(); ++index) {
         EtcdMember& member = etcd_[index];
         take_answer(member, {});
         if ((due || member.up != true) && !member.asking.valid()) {
-            member.asking = std::async(std::launch::async, [&file = session_.file(), index] {
+            member.asking = std::async(std::launch::async, [file = session_.file(), index] {
                 return directory::Directory::open(file, index)
                     .and_then(&directory::Directory::list);
             });
@@ -58,32 +61,24 @@ void Monitor::look_at_nodes(Snapshot& snapshot) {
         return (node.role == Role::exchange || node.role == Role::standby) &&
                std::ranges::count(in_use, node.index, &NodeId::index) == 0;
     });
-    runtime::Client& client = session_.client();
-    const auto pongs =
-        client.ask_each<runtime::Pong>({nodes_.begin(), nodes_.end()}, runtime::Ping{}, patience);
-    std::vector<NodeId> gateways, keepers, answering;
-    for (const auto& [node, pong] : pongs) {
-        if (node.role == Role::keeper) keepers.push_back(node);
-        answering.push_back(node);
-    }
-    snapshot.links = cluster::Links::ask(client, answering, patience);
-    const auto kept =
-        client.ask_each<journal::KeeperView>(keepers, journal::KeeperQuery{}, patience);
+    const auto call = cluster::RollCall::take(session_.client(), session_.file(),
+                                              {nodes_.begin(), nodes_.end()}, patience);
+    counted_at_ = call.gateways_asked_at;
+    snapshot.links = call.links;
     for (const NodeId node : nodes_) {
-        const auto pong = pongs.find(node);
-        const bool up = pong != pongs.end();
-        const runtime::Pong said = up ? pong->second : runtime::Pong{};
-        snapshot.nodes.push_back(
-            {node_name(node), up, said.uptime, said.disk, said.certificate_end_s});
-        if (kept.contains(node)) snapshot.nodes.back().awaits_consent = !kept.at(node).loss.empty();
-        if (node.role != Role::gateway) continue;
-        snapshot.gateways[node.index] = std::nullopt;
-        if (up) gateways.push_back(node);
+        const bool up = call.pongs.contains(node);
+        const runtime::Pong said = up ? call.pongs.at(node) : runtime::Pong{};
+        NodeHealth health{node_name(node), up, said.uptime, said.disk, said.certificate_end_s};
+        if (call.keepers.contains(node))
+            health.awaits_consent = !call.keepers.at(node).loss.empty();
+        if (node.role == Role::gateway) {
+            snapshot.gateways[node.index] = std::nullopt;
+        } else if (up && call.state_of(node) != "up") {
+            health.trouble = call.state_of(node);
+        }
+        snapshot.nodes.push_back(std::move(health));
     }
-    counted_at_ = runtime::now();
-    for (const auto& [node, view] :
-         client.ask_each<GatewayView>(gateways, GatewayQuery{}, patience))
-        snapshot.gateways[node.index] = view;
+    for (const auto& [node, view] : call.gateways) snapshot.gateways[node.index] = view;
 }
 
 void Monitor::look_at_shards(Snapshot& snapshot) {
@@ -95,6 +90,7 @@ void Monitor::look_at_shards(Snapshot& snapshot) {
         if (!reply) continue;
         shard = {reply->from, std::move(reply->message), session_.commands_lacking(index)};
         if (!std::exchange(has_prices, true)) snapshot.prices = {*session_.reference(), shard.view};
+        snapshot.doubted.insert(shard.view.in_doubt.begin(), shard.view.in_doubt.end());
     }
     snapshot.shards.front().commands_lacking += session_.unfinished_kills().size();
     snapshot.reference = session_.reference();
@@ -115,6 +111,7 @@ void Monitor::look_at_credit(Snapshot& snapshot) {
 std::shared_ptr<const Snapshot> Monitor::latest() {
     const std::lock_guard lock(mutex_);
     if (!expired_.exchange(false) && runtime::now() < fresh_until_) return snapshot_;
+    live_.renew(session_);
     const Instant began = runtime::now();
     const Instant counted_before = counted_at_;
     auto snapshot =

@@ -5,6 +5,7 @@
 #include <future>
 #include <mutex>
 
+#include "console/live_file.h"
 #include "console/snapshot.h"
 #include "directory/directory.h"
 
@@ -12,7 +13,7 @@ namespace headroom::console {
 
 class Monitor {
 public:
-    explicit Monitor(operate::Session session);
+    Monitor(const LiveFile& live, operate::Session session);
 
     // For any thread. It waits for a new look if the last one is too old.
     std::shared_ptr<const Snapshot> latest();
@@ -31,6 +32,7 @@ private:
     void look_at_shards(Snapshot& snapshot);
     void look_at_credit(Snapshot& snapshot);
 
+    const LiveFile& live_;
     std::mutex mutex_;
     operate::Session session_;
     std::set<NodeId> nodes_;

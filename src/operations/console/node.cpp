@@ -23,6 +23,7 @@ namespace {
 using operate::Session;
 
 constexpr Duration ledger_timeout = 2s;
+constexpr Duration credit_timeout = 400ms;  // An account is shown even while shard 0 is silent.
 constexpr Duration repair_every = 2s;
 
 std::optional<HttpResponse> asset_at(const std::string& path) {
@@ -47,15 +48,17 @@ HttpResponse page_of(Result<std::string> page) {
 
 class Console final : public Node {
 public:
-    Console(Host& host, Tokens tokens, Session watching, Session repairing)
+    Console(Host& host, const Topology& topology, Tokens tokens, Session watching,
+            Session repairing)
         : host_(host),
+          topology_(topology),
           file_(watching.file()),
-          founding_(watching.reference()),
+          live_(watching),
           tokens_(std::move(tokens)),
-          monitor_(std::move(watching)),
+          monitor_(live_, std::move(watching)),
           scrapes_([this] { return monitor_.latest(); }),
-          commands_(file_, founding_, monitor_),
-          streams_(file_, founding_),
+          commands_(file_, live_, monitor_),
+          streams_(live_),
           repairing_(std::move(repairing)),
           repairer_([this](const std::stop_token& stop) { repair_until(stop); }) {}
 
@@ -78,7 +81,10 @@ public:
     }
 
     void on_message(Instant /*now*/, NodeId /*from*/, Frame /*frame*/) override {}
-    Instant on_tick(Instant /*now*/) override { return Instant::max(); }
+    Instant on_tick(Instant /*now*/) override {
+        live_.set_topology(topology_);
+        return Instant::max();
+    }
 
 private:
     // Finishes a command whose sender died. It costs queries that touch no account.
@@ -87,6 +93,7 @@ private:
         std::unique_lock lock(mutex);
         std::condition_variable_any alarm;
         while (!alarm.wait_for(lock, stop, repair_every, [&] { return stop.stop_requested(); })) {
+            live_.renew(repairing_);
             if (const std::size_t kills = repairing_.finish_kills())
                 host_.log(Severity::warning, fmt::format("gave shard 0 {} kills it missed", kills));
             if (const std::size_t copied = repairing_.repair())
@@ -141,7 +148,7 @@ private:
             path != "/api/v1/locates")
             return error_response(404, "there is nothing at this path");
 
-        auto session = Session::open(file_, founding_);
+        auto session = live_.open_session();
         if (!session) return error_response(503, session.error());
         if (name) return read_account(*session, *name);
         if (path == "/api/v1/actions") return read_actions(*session, request.query);
@@ -153,7 +160,11 @@ private:
 
     HttpResponse read_account(Session& session, const std::string& name) const {
         const auto report = report_on(session, name, ledger_timeout);
-        if (report) return {200, account_json(*report, *session.reference(), Levels::of(file_))};
+        if (report) {
+            const auto credit =
+                operate::look_at_credit(session, credit_timeout).value_or(CreditView{});
+            return {200, account_json(*report, *session.reference(), Levels::of(file_), credit)};
+        }
         return session_error(session,
                              session.reference()->find_account(operate::trimmed(name)) ? 503 : 404,
                              report.error());
@@ -175,8 +186,9 @@ private:
     }
 
     Host& host_;
+    const Topology& topology_;
     const config::ClusterFile file_;
-    const std::shared_ptr<const Reference> founding_;
+    LiveFile live_;
     const Tokens tokens_;
     Monitor monitor_;
     Scrapes scrapes_;
@@ -189,7 +201,8 @@ private:
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> make_node(Host& host, const config::ClusterFile& file) {
+Result<std::unique_ptr<Node>> make_node(Host& host, const config::ClusterFile& file,
+                                        const Topology& topology) {
     auto tokens = load_tokens(file);
     if (!tokens) return tl::unexpected(tokens.error());
     Uploads::clear(file);
@@ -200,8 +213,8 @@ Result<std::unique_ptr<Node>> make_node(Host& host, const config::ClusterFile& f
     if (!watching) return tl::unexpected(watching.error());
     auto repairing = Session::open(shared, watching->reference());
     if (!repairing) return tl::unexpected(repairing.error());
-    auto console = std::make_unique<Console>(host, std::move(*tokens), std::move(*watching),
-                                             std::move(*repairing));
+    auto console = std::make_unique<Console>(host, topology, std::move(*tokens),
+                                             std::move(*watching), std::move(*repairing));
     if (auto listening = console->listen(); !listening) return tl::unexpected(listening.error());
     return console;
 }

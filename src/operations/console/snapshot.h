@@ -46,6 +46,7 @@ struct NodeHealth {
     runtime::DiskSpace disk;
     std::int64_t certificate_end_s = 0;  // As in a Pong.
     std::optional<bool> awaits_consent;  // For a keeper: it has found that records may be lost.
+    std::string trouble;  // Its state, if it answers but does not do its part. Not for a gateway.
 };
 
 struct Action {
@@ -133,7 +134,8 @@ struct Snapshot {
     Levels levels;
     bool is_shadow = false;
     operate::Prices prices;
-    CreditView credit;  // If its home is silent, as last heard, and not whole.
+    std::set<InstrumentId> doubted;  // By the shard that gave the prices.
+    CreditView credit;               // If its home is silent, as last heard, and not whole.
 
     // These follow from the above and from the snapshot before.
     std::vector<AccountRow> accounts;

@@ -11,8 +11,7 @@ constexpr int wait_s_max = 5;
 
 }  // namespace
 
-Streams::Streams(config::ClusterFile file, std::shared_ptr<const Reference> founding)
-    : file_(std::move(file)), founding_(std::move(founding)) {}
+Streams::Streams(const LiveFile& live) : live_(live) {}
 
 Streams::~Streams() = default;
 
@@ -49,10 +48,11 @@ std::unique_ptr<operate::Stream> Streams::take_idle(const Query& query) {
 HttpResponse Streams::next_page(const Query& query, Duration patience) {
     auto stream = take_idle(query);
     if (!stream) {
-        // A keeper may have been added since the console started.
-        config::ClusterFile file = config::load(file_.path).value_or(file_);
-        if (file.settings.topology.keepers <= file_.settings.topology.keepers) file = file_;
-        auto session = operate::Session::open(file, founding_);
+        // With no directory, only the file tells of a keeper that was added.
+        const config::ClusterFile known = live_.get();
+        config::ClusterFile file = config::load(known.path).value_or(known);
+        if (file.settings.topology.keepers <= known.settings.topology.keepers) file = known;
+        auto session = operate::Session::open(file, live_.founding());
         if (!session) return error_response(503, session.error());
         auto opened = operate::Stream::open(std::move(*session), query);
         if (!opened) return error_response(400, opened.error());

@@ -5,9 +5,8 @@
 #include <list>
 #include <mutex>
 
-#include "config/cluster_file.h"
 #include "console/http.h"
-#include "protocol/reference.h"
+#include "console/live_file.h"
 
 namespace headroom::operate {
 class Stream;
@@ -21,7 +20,7 @@ public:
     // Fewer than the server's connections, so that readers can't keep operators out.
     static constexpr std::size_t readers_max = 32;
 
-    Streams(config::ClusterFile file, std::shared_ptr<const Reference> founding);
+    explicit Streams(const LiveFile& live);
     ~Streams();
 
     HttpResponse serve(const HttpRequest& request);
@@ -32,8 +31,7 @@ private:
     HttpResponse next_page(const Query& query, Duration patience);
     std::unique_ptr<operate::Stream> take_idle(const Query& query);
 
-    const config::ClusterFile file_;
-    const std::shared_ptr<const Reference> founding_;
+    const LiveFile& live_;
     std::atomic<std::size_t> readers_ = 0;
     std::mutex mutex_;
     // A reader that comes back with its cursor finds its connections, and what they read ahead.

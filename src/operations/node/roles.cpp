@@ -136,9 +136,8 @@ Result<> run_exchange(const Stage& stage) {
 }
 
 Result<> run_console(const Stage& stage) {
-    return console::make_node(stage.loop, stage.file).map([&](const auto& node) {
-        stage.loop.run(*node);
-    });
+    return console::make_node(stage.loop, stage.file, stage.settings.topology)
+        .map([&](const auto& node) { stage.loop.run(*node); });
 }
 
 Result<> run_on_loop(const config::ClusterFile& file, NodeId self, Result<> (*role)(const Stage&)) {

@@ -3,6 +3,24 @@
 #include "operate/credit.h"
 
 namespace headroom::operate {
+namespace {
+
+// For the list of actions. A repeat keeps its first words, though nothing differs any more.
+std::string record_of(const Session& session, const Command& command,
+                      const std::vector<std::string>& lines) {
+    constexpr std::size_t bytes_max = 600;
+    for (const Command* each : session.shared_actions()) {
+        if (each->id == command.id) return each->desk;
+    }
+    std::string text = command.desk;
+    std::size_t named = 0;
+    while (named < lines.size() && text.size() + lines[named].size() < bytes_max)
+        text += "; " + lines[named++];
+    return named == lines.size() ? text
+                                 : fmt::format("{}; and {} more", text, lines.size() - named);
+}
+
+}  // namespace
 
 Result<ChangeReport> change_credit(Session& session, const Request& request, Duration timeout) {
     using Stage = ChangeReport::Stage;
@@ -34,6 +52,7 @@ Result<ChangeReport> change_credit(Session& session, const Request& request, Dur
                !only_tightens(before->rows, *rows)) {
         report.stage = Stage::unseconded;
     } else {
+        command.desk = record_of(session, command, report.lines);
         report.receipt = session.submit({.command = std::move(command), .commands_seen = seen},
                                         timeout, request.fields.contains("id"));
     }

@@ -15,6 +15,7 @@
 #include "config/ring_place.h"
 #include "config/secrets.h"
 #include "config/sites.h"
+#include "config/terms.h"
 #include "config/toml_text.h"
 #include "csv/reader.h"
 
@@ -62,7 +63,8 @@ Result<> pin(ClusterFile& file, toml::table& pins) {
         return failure("{} is from another version of this program", data);
     }
     if (pins.empty()) {
-        if (auto spread = check_spread(file); !spread) return spread;
+        // An empty folder may also be that of a machine which joins an old cluster.
+        if (auto spread = check_spread(file); !spread && !is_running(file)) return spread;
     } else {
         pins.insert("copies", Topology{}.copies);  // Earlier releases had no choice.
     }

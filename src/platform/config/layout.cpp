@@ -236,6 +236,7 @@ Result<runtime::LoopOptions> loop_options(const ClusterFile& file, NodeId self) 
         options.addresses[{Role::feed, index}] = file.address({Role::feed, index});
     options.dial_nearby = file.shared_memory;
     if (self.role == Role::tool) return options;
+    options.terms.merge(reported_terms(file, self));
     if (self.role == Role::keeper || self.role == Role::ledger || self.role == Role::archiver) {
         options.disk_folder = file.disk_folder(self);
     }

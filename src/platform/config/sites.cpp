@@ -43,6 +43,7 @@ std::vector<std::string> stopped_by(const ClusterFile& file, const Names& all, c
         const auto count = std::ranges::count(lost, role, role_of);
         if (count != 0 && count == std::ranges::count(all, role, role_of)) stops.emplace_back(text);
     };
+    add_role("gateway", "the firm (no other gateway)");
     add_role("feed", "the firm (no other feed)");
     add_role("prices", "the firm (no other price relay)");
     add_role("risk", "all risk runs (no other worker)");
@@ -152,14 +153,15 @@ std::vector<WeakPoint> weak_points(const ClusterFile& file, std::span<const Inca
 // Sessions' and adapters' journals begin at any of those keepers too.
 Result<> check_spread(const ClusterFile& file) {
     const Topology& topology = file.settings.topology;
-    if (std::ranges::max(number_keeper_sites(file)) < 3) return {};
+    if (std::ranges::max(number_keeper_sites(file)) < 2) return {};
     for (const auto& [site, lost] : by_site(file)) {
         for (std::uint32_t first = 0; first < topology.ledger_keepers; ++first) {
             if (!loses_quorum(file, lost, journal::journal_of_session(first, 0))) continue;
             return failure(
                 "{}: site {} would have most copies of a journal. The ledger's are on {} keepers "
                 "in a row, counted round the first {} (topology.ledger_keepers), so give those "
-                "to the sites in turn",
+                "to three sites or more in turn. If this machine joins an old cluster, start "
+                "another first",
                 file.path.string(), site, topology.copies, topology.ledger_keepers);
         }
     }

@@ -24,7 +24,7 @@ struct WeakPoint {
 // present incarnations.
 std::vector<WeakPoint> weak_points(const ClusterFile& file, std::span<const Incarnation> running);
 
-// For a new cluster in three sites or more, whose shards' journals could never be moved.
+// For a new cluster with keepers in several sites, whose shards' journals could never be moved.
 Result<> check_spread(const ClusterFile& file);
 
 }  // namespace headroom::config

@@ -1,7 +1,12 @@
 #include "config/terms.h"
 
+#include <fmt/ranges.h>
+
+#include <boost/crc.hpp>
+
 #include "config/founding.h"
 #include "config/keys.h"
+#include "config/sites.h"
 #include "config/text_values.h"
 #include "runtime/ping.h"
 
@@ -11,14 +16,46 @@ namespace {
 constexpr Duration welcome_patience = 500ms;
 
 template <class Value>
-std::string text_of(Value value) {
+std::string text_of(const Value& value) {
     if constexpr (std::is_same_v<Value, Duration>) {
         return duration_text(value);
+    } else if constexpr (std::is_same_v<Value, Money>) {
+        return fmt::format("{}", to_double(value));
+    } else if constexpr (std::is_same_v<Value, Path>) {
+        return value.filename();  // Its folder may differ between machines.
     } else if constexpr (std::is_enum_v<Value>) {
         return std::string(words_of(value)[raw(value)]);
     } else {
         return fmt::format("{}", value);
     }
+}
+
+// A command may hold a password.
+template <class Value>
+std::string report_of(std::string_view key, const Value& value) {
+    std::string text = text_of(value);
+    if (text.empty()) return "not set";
+    if (key != "command") return text;
+    boost::crc_32_type crc;
+    crc.process_bytes(text.data(), text.size());
+    return fmt::format("the one with checksum {:08x}", crc.checksum());
+}
+
+bool must_restart_for(const ClusterFile& file, Role role, std::string_view table,
+                      std::string_view key) {
+    static const std::map<std::string_view, Role> readers{
+        {"controls", Role::ledger},  {"gateway", Role::gateway}, {"desk", Role::console},
+        {"archive", Role::archiver}, {"risk", Role::risk},       {"feed", Role::feed}};
+    if (readers.contains(table)) return readers.at(table) == role;
+    const bool is_in_directory = key == "gateways" || key == "keepers" || key == "risk_workers";
+    return table == "testing" ||
+           (table == "topology" && (!is_in_directory || file.etcd_members == 0));
+}
+
+std::vector<NodeId> central_nodes(const ClusterFile& file) {
+    std::vector<NodeId> nodes = file.nodes(Role::ledger);
+    for (const NodeId keeper : file.nodes(Role::keeper)) nodes.push_back(keeper);
+    return nodes;
 }
 
 }  // namespace
@@ -52,6 +89,36 @@ runtime::Terms node_terms(const ClusterFile& file) {
     return terms;
 }
 
+runtime::Terms reported_terms(const ClusterFile& file, NodeId node) {
+    runtime::Terms terms;
+    visit_keys(file, [&](std::string_view table, std::string_view key, const auto& value) {
+        // node_terms() has these two.
+        if (key != "ledgers" && key != "model" && must_restart_for(file, node.role, table, key))
+            terms[fmt::format("[{}] {}", table, key)] = report_of(key, value);
+    });
+    const std::string name = node_name(node);
+    const Placement own = file.placements.contains(name) ? file.placements.at(name) : Placement{};
+    visit_placement(role_of(name), own, [&](std::string_view key, const auto& value) {
+        if (key != "site" && key != "host")
+            terms[fmt::format("[nodes] {}", key)] = report_of(key, value);
+    });
+    if (node.role == Role::gateway) {
+        std::string sites;
+        for (const NodeId keeper : file.nodes(Role::keeper)) {
+            const std::string site = site_of(file, node_name(keeper));
+            sites += (sites.empty() ? "" : " ") + site;
+        }
+        terms["[nodes] the keepers' site"] = report_of("site", sites);
+    }
+    return terms;
+}
+
+bool is_running(const ClusterFile& file) {
+    auto client = loop_options(file, {Role::tool}).and_then(runtime::Client::open);
+    return client &&
+           client->ask<runtime::Pong>(central_nodes(file), runtime::Ping{}, 4 * welcome_patience);
+}
+
 Result<> check_welcome(const ClusterFile& file) {
     auto client = inspector_options(file).and_then(runtime::Client::open);
     if (!client) return tl::unexpected(client.error());
@@ -59,8 +126,7 @@ Result<> check_welcome(const ClusterFile& file) {
 }
 
 Result<> check_welcome(const ClusterFile& file, runtime::Client& client) {
-    std::vector<NodeId> asked = file.nodes(Role::ledger);
-    for (const NodeId keeper : file.nodes(Role::keeper)) asked.push_back(keeper);
+    const std::vector<NodeId> asked = central_nodes(file);
     if (client.ask<runtime::Pong>(asked, runtime::Ping{}, welcome_patience)) return {};
     for (const NodeId node : asked) {
         if (const std::string cause = client.loop().refusal(node); !cause.empty())

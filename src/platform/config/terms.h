@@ -13,6 +13,9 @@ inline constexpr const char* has_secret_term = "has the secret";
 runtime::Terms tool_terms(const ClusterFile& file);
 // Those, and every setting.
 runtime::Terms node_terms(const ClusterFile& file);
+// The other keys that this node reads only as it starts. Their names begin with a bracket, so peers
+// don't compare them, and they only show `status` what waits for a restart.
+runtime::Terms reported_terms(const ClusterFile& file, NodeId node);
 // The differences with which two processes can't safely work together. Empty if there are none.
 std::string objections(const runtime::Terms& here, const runtime::Terms& there);
 
@@ -21,5 +24,7 @@ std::string objections(const runtime::Terms& here, const runtime::Terms& there);
 Result<> check_welcome(const ClusterFile& file);
 // The same for a tool.
 Result<> check_welcome(const ClusterFile& file, runtime::Client& client);
+// Some ledger or keeper answers.
+bool is_running(const ClusterFile& file);
 
 }  // namespace headroom::config

@@ -129,7 +129,10 @@ void Handshake::put_hello(ByteQueue& output) const {
 }
 
 void Handshake::put_credentials(ByteQueue& output) const {
-    Buffer plain = wire::encode(TermList(self_.terms.begin(), self_.terms.end()));
+    // A term whose name begins with a bracket is only for whoever asks for the node's setup.
+    TermList compared(self_.terms.begin(), self_.terms.end());
+    std::erase_if(compared, [](const auto& term) { return term.first.starts_with('['); });
+    Buffer plain = wire::encode(compared);
     INVARIANT(plain.size() <= terms_bytes);
     plain.resize(terms_bytes);
     std::array<std::uint8_t, sealed_bytes> sealed{};

@@ -46,7 +46,8 @@ void Abdication::on_tick(Instant now, bool may_hand_over, bool is_crowded) {
     soundings_.survey(now);
     for (std::uint32_t rank = 0; rank < topology_.replicas(); ++rank) {
         if (const std::uint32_t node = topology_.ledger_of(shard_, rank); node != node_)
-            host_.send({Role::ledger, node}, DistanceQuery{shard_, soundings_.at_least(now)});
+            host_.send({Role::ledger, node},
+                       DistanceQuery{.shard = shard_, .leaders = soundings_.at_least(now)});
     }
 }
 

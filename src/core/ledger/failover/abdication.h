@@ -12,12 +12,15 @@ namespace headroom::ledger {
 struct ShardOffer {
     static constexpr MessageType type = 413;
     std::uint32_t shard = 0;
+    // An operator hands over from a leader that has no fresh prices either, as at night.
+    std::uint32_t needs_no_prices = 0;
 };
 
 // A standby answers only if it would take an offer.
 struct DistanceQuery {
     static constexpr MessageType type = 183;
-    std::uint64_t shard = 0;
+    std::uint32_t shard = 0;
+    std::uint32_t needs_no_prices = 0;
     Distance leaders;  // At least, when it asked.
 };
 

@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { openCommandDialog, scopeName } from "./commands.js";
+import { creditText } from "./credit.js";
 import { age, clock, limitPrice, percent, price, signedPercent, spaced, used, whole } from "./format.js";
 import { table } from "./table.js";
 import { byId, element, fill, pills, tile, toned } from "./widgets.js";
@@ -9,6 +10,8 @@ import { byId, element, fill, pills, tile, toned } from "./widgets.js";
 const dialog = byId("account-dialog");
 let chosen = "";
 let kills = [];
+let latest = null; // The account as it was last read.
+let question = null; // The what-if that is shown, with the account as it was then.
 
 export const learnKills = (overview) => (kills = overview.kills);
 
@@ -109,6 +112,7 @@ function showFigures(account) {
 const notesOn = (account) =>
   [
     ...account.terms.map((line) => `Terms: ${line}.`),
+    ...account.credit.map((limit) => `${creditText(limit)}.`),
     account.stop && `Its orders are stopped, as ${account.why_stopped}.`,
     account.held_fills > 0 &&
       `Held fills: ${account.held_fills}. Import what is missing, or list the venue's held reports.`,
@@ -136,8 +140,10 @@ async function load() {
   const name = chosen;
   const account = await call(`accounts/${encodeURIComponent(name)}`).catch((error) => ({ error }));
   if (name !== chosen) return;
-  byId("account-figures").hidden = Boolean(account.error);
+  byId("account-figures").hidden = byId("what-if-result").hidden = Boolean(account.error);
   showRevive({ name, desk: account.desk });
+  latest = account;
+  if (question && isOutdated(question, account)) ask();
   if (account.error) {
     fill(byId("account-name"), name);
     return fill(byId("account-note"), `Its figures are unknown: ${account.error.message}`);
@@ -151,7 +157,7 @@ export const refreshAccount = () => dialog.open && load();
 
 export async function openAccount(name) {
   chosen = name;
-  fill(byId("what-if-result"));
+  forgetWhatIf();
   await load();
   if (!dialog.open) dialog.showModal();
 }
@@ -169,12 +175,13 @@ function orderTiles({ quantity, fits, largest, largest_sure }) {
   ];
 }
 
-async function workOut(form) {
+async function workOut(form, asking) {
   const asked = Object.fromEntries([...new FormData(form)].filter(([, value]) => value.trim() !== ""));
   if (!asked.symbol && !asked.quantity) delete asked.side;
   if (asked.move) asked.move = (asked.move / 100).toFixed(6);
   const query = new URLSearchParams({ ...asked, account: chosen });
   const { now, then, order, notes } = await call(`what-if?${query}`);
+  asking.leeway = Math.min(Math.abs(then.room), Math.abs(now.equity) / 100);
   return [
     tile("Equity", whole(then.equity), `from ${whole(now.equity)}`),
     tile("Margin", whole(then.margin), `from ${whole(now.margin)}`),
@@ -185,10 +192,34 @@ async function workOut(form) {
   ];
 }
 
-byId("what-if").onsubmit = async (event) => {
-  event.preventDefault();
-  const shown = await workOut(event.target).catch((error) => [toned("bad", error.message)]);
+const booksOf = ({ flags, stop, cash, cap, terms, positions, open_orders }) =>
+  JSON.stringify([flags, stop, cash, cap, terms, positions, open_orders]);
+
+// An answer costs risk runs, so it stands while prices move too little to matter. One that is still
+// being worked out has no leeway yet.
+const isOutdated = ({ account, leeway }, now) =>
+  leeway !== undefined &&
+  (booksOf(account) !== booksOf(now) || Math.abs(now.room - account.room) > leeway);
+
+function forgetWhatIf() {
+  question = null;
+  fill(byId("what-if-result"));
+}
+
+async function ask() {
+  const asking = (question = { account: latest });
+  byId("what-if-result").classList.add("stale");
+  const shown = await workOut(byId("what-if"), asking).catch(({ message }) => [toned("bad", message)]);
+  asking.leeway ??= Infinity;
+  if (asking !== question) return;
+  byId("what-if-result").classList.remove("stale");
   fill(byId("what-if-result"), ...shown);
+}
+
+byId("what-if").oninput = forgetWhatIf;
+byId("what-if").onsubmit = (event) => {
+  event.preventDefault();
+  ask();
 };
 for (const button of byId("account-actions").querySelectorAll("[data-action]")) {
   button.onclick = () =>

@@ -3,7 +3,8 @@
 import { holderName } from "./account.js";
 import { showFlag } from "./accounts.js";
 import { openCommandDialog, scopeName } from "./commands.js";
-import { few, percent, plural, spaced, whole } from "./format.js";
+import { creditText } from "./credit.js";
+import { few, percent, plural } from "./format.js";
 import { button, byId, fill, notice, pill } from "./widgets.js";
 
 const widestFirst = ["firm", "desk", "gateway", "login", "account", "trader"];
@@ -34,7 +35,7 @@ function latchNotices({ rules, role }) {
     });
 }
 
-function riskNotices({ firm, levels }) {
+function riskNotices({ firm: { at_least: firm }, levels }) {
   return [
     [firm.deficits, "bad", "deficit", "in deficit"],
     [firm.stopped, "bad", "stopped", "stopped"],
@@ -52,19 +53,30 @@ function riskNotices({ firm, levels }) {
 
 function creditNotices({ credit: { fullest, flagged } }) {
   const show = () => byId("credit-panel").scrollIntoView();
-  const notices = fullest.map(({ level, name, kind, limit, booked, open, state }) => {
-    const left = limit - booked - open;
-    const amount = left < 0 ? `is ${whole(-left)} over` : `has ${whole(left)} left of`;
-    const label = `The ${level} ${name} ${amount} its limit on ${spaced(kind)}`;
-    return notice(state === "warning" ? "warn" : "bad", label, button("Show", show));
-  });
+  const notices = fullest.map((each) =>
+    notice(each.state === "warning" ? "warn" : "bad", creditText(each), button("Show", show)),
+  );
   const more = flagged - fullest.length;
   if (more === 0) return notices;
   return [...notices, notice("warn", `${plural(more, "more credit limit")} flagged`)];
 }
 
+function doubtNotices({ doubted, role }) {
+  if (doubted.length === 0) return [];
+  const one = doubted.length === 1 ? { symbol: doubted[0] } : {};
+  const open = () => openCommandDialog("confirm-prices", one);
+  const label = `Prices in doubt: ${few(doubted)}. Orders must fit both prices, and deficits may be hidden`;
+  const confirm = role === "operator" ? button("Confirm", open, { id: "confirm-doubted" }) : "";
+  return [notice("bad", label, confirm)];
+}
+
 const troubles = {
-  "not ready": "lacks prices or heartbeats from its source",
+  "not ready": "is not ready: see headroom status",
+  "no session": "has no session with its venue",
+  "disk full": "has a full disk",
+  "can't save": "can't save",
+  refuses: "refuses to count, as records may be lost",
+  waits: "waits for another keeper",
   disagrees: "disagrees with the other feed: see the ledgers' logs",
   slow: "has a slow link",
 };
@@ -78,11 +90,10 @@ function warnings({ shards, nodes }) {
   return [
     failing > 0 && `The risk model fails for ${plural(failing, "account")}: see the ledgers' logs`,
     ending.length > 0 && `A certificate ${when}: ${few(ending.map((node) => node.name))}`,
-    ...nodes.map((node) => node.trouble && `${node.name} ${troubles[node.trouble]}`),
   ].filter(Boolean);
 }
 
-function faults({ shards, nodes, gateways, credit }) {
+function faults({ shards, nodes, gateways, credit, rules }) {
   const down = nodes.filter((node) => !node.up).map((node) => node.name);
   const unready = gateways.filter((each) => each.state === "not_ready").map(holderName);
   return [
@@ -96,22 +107,25 @@ function faults({ shards, nodes, gateways, credit }) {
         `Shard ${index} lacks ${plural(shard.commands_lacking, "command")}`
       );
     }),
+    ...nodes.map((node) => node.trouble && `${node.name} ${troubles[node.trouble]}`),
+    !rules && "Which kill switches are on is not known",
     credit.unknown && "The use of the credit limits is not known",
     down.length > 0 && `Down: ${few(down)}`,
     unready.length > 0 && `Not ready: ${few(unready)}`,
   ].filter(Boolean);
 }
 
-function tradingState({ rules, kills, gateways, shards, firm, credit }) {
+function tradingState({ rules, kills, gateways, shards, firm, credit, doubted }) {
   if (!rules) return pill("bad", "Trading stopped: no ledger answers");
   const day = (tone, text) => pill(tone, `Day ${rules.day}: ${text}`);
   if (rules.day_closed) return day("bad", "closed");
   if (kills.some((kill) => kill.scope === "firm")) return day("bad", "stopped");
   if (shards.some((shard) => !shard.leader)) return day("bad", "a shard is stopped");
   if (!gateways.some((each) => each.state === "ready")) return day("bad", "no gateway is ready");
-  const halted = firm.deficits + firm.stopped + firm.killed;
+  const known = firm.at_least;
+  const halted = known.deficits + known.stopped + known.killed;
   if (halted > 0 || kills.length > 0) return day("bad", "open, with stops");
-  const warns = firm.warnings > 0 || firm.shocked > 0 || credit.flagged > 0;
+  const warns = known.warnings > 0 || known.shocked > 0 || credit.flagged > 0 || doubted.length > 0;
   return warns ? day("warn", "open, with warnings") : day("good", "open");
 }
 
@@ -128,7 +142,8 @@ export function showAlerts(overview) {
   );
   // Each sort has its own place, so that no number of one can push another out of sight.
   const others = [...problems, ...warnings(overview)].map((text) => notice("warn", text));
-  const limits = [riskNotices, creditNotices, latchNotices].flatMap((each) => each(overview));
+  const sorts = [doubtNotices, riskNotices, creditNotices, latchNotices];
+  const limits = sorts.flatMap((each) => each(overview));
   const alerts = [...limits, ...others];
   const isCalm = alerts.length + overview.kills.length === 0;
   fill(byId("risks"), ...(isCalm ? [notice("quiet", "No alerts")] : alerts));

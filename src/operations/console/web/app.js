@@ -30,7 +30,7 @@ function showOutOfDate(cause) {
   main.classList.add("stale");
   fill(byId("offline"), `These figures are out of date: ${cause}`);
   showNoContact();
-  byId("account-figures").hidden = true;
+  byId("account-figures").hidden = byId("what-if-result").hidden = true;
   fill(byId("account-note"), `Its figures are unknown: ${cause}`);
 }
 

@@ -18,14 +18,20 @@ byId("desks").closest("section").before(panel);
 
 const showLimits = table("credit", [
   ["Name", "name", (each) => each.name],
-  ["Level", "", (each) => each.level],
+  ["Level", "spare", (each) => each.level],
   ["Kind", "", (each) => spaced(each.kind)],
   ["Limit", "number", (each) => whole(each.limit)],
-  ["Booked", "number", (each) => whole(each.booked)],
-  ["Open orders", "number", (each) => whole(each.open)],
-  ["Held by silent gateways", "number", (each) => whole(each.held)],
+  ["Booked", "number spare", (each) => whole(each.booked)],
+  ["Open orders", "number spare", (each) => whole(each.open)],
+  ["Held by silent gateways", "number spare", (each) => whole(each.held)],
   ["Used", "", (each) => meter(each.used)],
 ]);
+
+export function creditText({ level, name, kind, limit, booked, open }) {
+  const left = limit - booked - open;
+  const amount = left < 0 ? `is ${whole(-left)} over` : `has ${whole(left)} left of`;
+  return `The ${level} ${name} ${amount} its limit on ${spaced(kind)}`;
+}
 
 export async function refreshCredit() {
   const { whole: isWhole, total, limits } = await call(`credit?count=${shownMax}`);

@@ -48,6 +48,7 @@ export function latency(ns) {
 }
 
 export function age(seconds) {
+  if (seconds === null) return "–";
   if (seconds < 100) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
   return seconds < 6000 ? `${whole(seconds / 60)} min` : `${whole(seconds / 3600)} h`;
 }

@@ -13,6 +13,9 @@ const ordersOf = (rates) => rates.approved_per_s + rates.blocked_per_s + rates.r
 const flagged = (count, tone) => toned(count > 0 ? tone : "quiet", whole(Math.ceil(count)));
 // A sum that lacks some accounts would pass for the whole.
 const ifWhole = (show) => (totals) => (totals.unknown > 0 ? "–" : show(totals));
+// A credit limit may leave less than the accounts have.
+const isHeldByCredit = ({ room, credit_left }) => credit_left !== null && credit_left < room;
+const leftText = (totals) => compact(isHeldByCredit(totals) ? totals.credit_left : totals.room);
 const ifUp = (show) => (gateway) => (gateway.state === "down" ? "–" : show(gateway));
 const ifKnown = (show) => ifUp((gateway) => (gateway.held === null ? "unknown" : show(gateway)));
 
@@ -42,7 +45,7 @@ const showDesks = table(
     ["Equity", "number spare", ifWhole((each) => compact(each.equity)), "equity"],
     ["Margin", "number spare", ifWhole((each) => compact(each.margin)), "margin"],
     ["Exposure", "number spare", ifWhole((each) => compact(each.exposure)), "exposure"],
-    ["Left", "number", ifWhole((each) => compact(each.room)), "room"],
+    ["Left", "number", ifWhole((each) => leftText(each) + (isHeldByCredit(each) ? " of credit" : "")), "room"],
     ["Lacking", "number", ifWhole((each) => flagged(each.shortfall, "bad")), "shortfall"],
     ["Used", "number", (each) => (each.unknown > 0 ? "unknown" : meter(each.usage)), "usage"],
     ["Deficits", "number spare", ifWhole((each) => flagged(each.deficits, "bad")), "deficits"],
@@ -118,7 +121,7 @@ function riskTiles({ firm, recent }) {
     sum("Margin", compact(firm.margin), `oldest run ${age(firm.oldest_run_s)}`),
     sum("Exposure", compact(firm.exposure), exposureNote),
     sum("Lost to prices", compact(firm.price_cost), `${recent.runs_per_s.toFixed(1)} runs a second`),
-    sum("Left", compact(firm.room), usage + lacks),
+    sum("Left", leftText(firm), (isHeldByCredit(firm) ? "of its credit limit" : usage) + lacks),
     sum(
       "Accounts in deficit",
       whole(firm.deficits),

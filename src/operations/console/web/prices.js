@@ -3,12 +3,12 @@
 import { call } from "./api.js";
 import { price, signedPercent } from "./format.js";
 import { table } from "./table.js";
-import { byId, fill, toned } from "./widgets.js";
+import { byId, fill, pill, toned } from "./widgets.js";
 
 const showPrices = table(
   "prices",
   [
-    ["Symbol", "name", (each) => each.symbol],
+    ["Symbol", "name", (each) => [each.symbol, each.doubted ? pill("bad", "in doubt") : ""]],
     ["Price", "number", (each) => price(each.price)],
     ["Since opening", "number", (each) => signedPercent(each.move)],
   ],

@@ -11,15 +11,29 @@ let shownKey = "";
 
 export const announceChange = () => document.dispatchEvent(new Event("commanded"));
 
+// A repeat must send the same bytes, and a browser can't read a file that changed once chosen.
+async function withFilesRead(body) {
+  const read = async ([field, value]) => {
+    if (!(value instanceof File)) return [field, value];
+    const bytes = await value.arrayBuffer().catch(() => {
+      const cause = `Nothing was sent, as ${value.name} has changed or gone. Choose it again.`;
+      throw Object.assign(new Error(cause), { unreadField: field });
+    });
+    return [field, new File([bytes], value.name)];
+  };
+  return Object.fromEntries(await Promise.all(Object.entries(body).map(read)));
+}
+
 async function give(action, body) {
   try {
-    const reply = await call(`commands/${action}`, body);
-    const { state, message, still_stopped_by, changed_nothing, lines } = reply;
-    const tone = state === "in_force" && !still_stopped_by && !changed_nothing ? "good" : "warn";
+    const { state, message, has_warning, lines } = await call(`commands/${action}`, await body);
+    const tone = state === "in_force" && !has_warning ? "good" : "warn";
     const isSentence = /^nothing/i.test(message);
     const text = isSentence ? `N${message.slice(1)}.` : `It is ${message}.`;
     return { tone, text, lines, isFinal: state !== "saved", isDone: state !== "unchanged" };
   } catch (error) {
+    const { unreadField } = error;
+    if (unreadField) return { tone: "bad", text: error.message, unreadField, isFinal: true };
     const text = error.status ? error.message : "No answer came, so it may or may not be saved.";
     return { tone: "bad", text, lines: error.lines, isFinal: error.status < 500 };
   }
@@ -47,6 +61,7 @@ export class Command {
   news = { tone: "warn", text: "Waiting for every gateway…" };
   repeats = false;
   #isRunning = false;
+  #sent = null;
 
   // `body` has the id, so a repeat takes effect once.
   constructor({ id, action, body, label, onNews }) {
@@ -59,13 +74,17 @@ export class Command {
       : this.news.text;
   }
 
+  get mayHaveActed() {
+    return this.body.apply !== false && Boolean(this.news.isDone || !this.news.isFinal);
+  }
+
   async run() {
     this.repeats = true;
     this.#tell();
     if (this.#isRunning) return;
     this.#isRunning = true;
     while (this.repeats) {
-      this.news = await give(this.action, this.body);
+      this.news = await give(this.action, (this.#sent ??= withFilesRead(this.body)));
       this.repeats &&= !this.news.isFinal && (this.action === "kill" || !unwatched.has(this));
       announceChange();
       this.#tell();
@@ -76,6 +95,12 @@ export class Command {
 
   giveUp() {
     this.repeats = false;
+    this.#tell();
+  }
+
+  watch() {
+    unwatched.delete(this);
+    showUnwatched();
     this.#tell();
   }
 
