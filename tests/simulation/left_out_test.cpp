@@ -176,6 +176,7 @@ TEST_F(LeftOutFills, AreSoughtFromACheckpointThatDoesNotSayButNotTwice) {
     const auto restored = [&](const ledger::Books& books, bool is_earliest) {
         Buffer bytes;
         for (std::size_t part = 0; !books.checkpoint_part(part, bytes); ++part) continue;
+        if (is_earliest) bytes.front() = 4;  // The last format that may end early.
         for (std::size_t size = is_earliest ? 1 : bytes.size(); size <= bytes.size(); ++size) {
             ledger::Books copy(settings_, 0, firm_);
             if (!copy.restore(Bytes(bytes).first(size))) continue;
