@@ -8,6 +8,9 @@
 
 **Fix.** Before it calls an earlier process's order ended, the follower asks for its later amends, and settles them like any other. Follow has a field for that in what was padding.
 
-**Test.** `Following.AmendsThatAnEarlierProcessNeverNotedAreFound`.
+At first a living gateway did not list amends, and called one rejected that had taken effect and then been cancelled. An outside test found that a successor's cancel then
+had no outcome. The gateway now links each ended version to the next, and a reply says that a token was in force.
 
-**Cost.** Such an end takes one more question. If the order's standalone gateway still lives, an order with an unnoted amend is heard of only after that gateway's end.
+**Test.** `Binary.ASuccessorHearsOfAnAmendAndItsCancelWhileTheGatewayLives`, `Following.AmendsThatAnEarlierProcessNeverNotedAreFound`.
+
+**Cost.** Such an end takes one more question. An ended order takes 32 bytes more in a standalone gateway.

@@ -583,5 +583,31 @@ TEST_F(Binary, AnOrderInDoubtHoldsBackNoOthersFills) {
     EXPECT_THAT(next_events(1), ElementsAre("report 1 5"));
 }
 
+TEST_F(Binary, ASuccessorHearsOfAnAmendAndItsCancelWhileTheGatewayLives) {
+    second.server.reset();
+    for (const bool has_noted_amend : {false, true}) {
+        const std::uint64_t serial = first.backend.checked.size() + 1;
+        const Token token = first.backend.token(serial);
+        Order order{.quantity = 100};
+        Order amend{.quantity = 60, .replaces = {token, 100}};
+        log_in();
+        for (Order* each : {&order, &amend})
+            first.backend.records[each->id = submit(*each)] = {Fate::approved, true};
+        next_events(2);
+        log_in();
+        first.backend.report(serial + 1, ReportKind::amended, 60);
+        client->follow(order, {.verdict = Verdict::approve, .token = token});
+        if (has_noted_amend)
+            client->follow(amend,
+                           {.verdict = Verdict::approve, .token = first.backend.token(serial + 1)});
+        ASSERT_TRUE(client->cancel(token));
+        until([&] { return !first.backend.cancelled.empty(); });
+        first.backend.cancelled.clear();
+        first.backend.report(serial + 1, ReportKind::cancelled, 60);
+        const std::string each = fmt::format("report {} 60", serial + 1);
+        EXPECT_THAT(next_events(2), ElementsAre(each, each));
+    }
+}
+
 }  // namespace
 }  // namespace headroom::frontend

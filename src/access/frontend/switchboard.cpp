@@ -303,15 +303,38 @@ lookup::News Switchboard::follow(Permit& permit, const lookup::Heard& heard) {
     if (open != nullptr &&
         (open->amending || open->replaces != 0 || open->account != heard.account))
         return {};
-    // Only the sealed journal has the terms of all its amends.
-    if (question.with_amends && serial_in_force(heard.token.serial) != heard.token.serial)
-        return {};
     question.vouched = true;
+    question.with_amends = false;
     lookup::Reply reply = look_up(permit, question);
     reply.outcome.resting = open != nullptr ? open->quantity - open->filled : 0;
-    const EndedOrder* ended = open == nullptr ? ended_filled_.find(heard.token.serial) : nullptr;
+    const EndedOrder* ended = open == nullptr ? find_ended(heard.token.serial) : nullptr;
     if (ended != nullptr && heard.lots_before + reply.outcome.filled < ended->filled) return {};
+    if (ended != nullptr && ended->was_in_force && reply.trades.empty())
+        reply.late_answer = lookup::LateAnswer::was_in_force;
+    if (heard.amends_from != 0) {
+        auto amends = amends_after(heard.token.serial);
+        if (!amends) return {};
+        reply.amends = std::move(*amends);
+    }
     return lookup::news_in(reply, heard);
+}
+
+std::optional<std::vector<lookup::Amendment>> Switchboard::amends_after(std::uint64_t serial) {
+    std::vector<lookup::Amendment> amends;
+    const auto add = [&](const auto& version, bool has_traded) {
+        amends.push_back({.token = {incarnation_, serial, version.unit_charge},
+                          .quantity = version.quantity,
+                          .price = version.worst_price,
+                          .has_traded = has_traded});
+    };
+    for (const EndedOrder* former = find_ended(serial); former != nullptr;) {
+        if (former->successor == 0) return amends;
+        const EndedOrder* next = find_ended(serial = former->successor);
+        if (next != nullptr) add(*next, next->successor == 0 || next->filled > former->filled);
+        if (const OpenOrder* open = find(serial)) add(*open, true);
+        former = next;
+    }
+    return serial_in_force(serial) == serial ? std::optional(amends) : std::nullopt;
 }
 
 bool Switchboard::send_cancels() {
@@ -465,14 +488,22 @@ void Switchboard::tell_cancellers(const Report& report, std::uint64_t replaces) 
     }
 }
 
-void Switchboard::end(std::uint64_t serial) {
+void Switchboard::end(std::uint64_t serial, std::uint64_t successor) {
     const SerialMap::Place place = order_places_->find(serial);
     if (place == SerialMap::none) return;
     const auto trader = traders_.find(orders_[place].connection);
-    auto& ended = orders_[place].filled != 0 ? ended_filled_ : ended_unfilled_;
-    ended.add({serial, trader != traders_.end() ? trader->second.listener : nullptr,
-               orders_[place].note, orders_[place].connection,
-               static_cast<std::uint32_t>(orders_[place].filled)});
+    const OpenOrder& order = orders_[place];
+    auto& ended = order.filled != 0 ? ended_filled_ : ended_unfilled_;
+    ended.add({.serial = serial,
+               .trader = trader != traders_.end() ? trader->second.listener : nullptr,
+               .note = order.note,
+               .connection = order.connection,
+               .filled = static_cast<std::uint32_t>(order.filled),
+               .unit_charge = order.unit_charge,
+               .worst_price = order.worst_price,
+               .successor = successor,
+               .quantity = static_cast<std::int32_t>(order.quantity),
+               .was_in_force = order.replaces == 0});
     ended.update_index();
     if (orders_[place].is_handled) handlings_.erase({orders_[place].connection, serial});
     if (orders_[place].first != 0) by_first_serial_.erase(orders_[place].first);
@@ -518,7 +549,7 @@ void Switchboard::settle_amend(const Report& report, OpenOrder amend) {
         by_first_serial_[amend.first] = report.token.serial;
         successors_.add(amend.replaces, report.token.serial);
     }
-    end(std::exchange(amend.replaces, 0));
+    end(std::exchange(amend.replaces, 0), report.token.serial);
     find_or_add(report.token.serial) = amend;
     if (amend.filled >= amend.quantity) end(report.token.serial);
 }

@@ -146,6 +146,11 @@ private:
         std::uint64_t note = 0;
         std::uint32_t connection = 0;
         std::uint32_t filled = 0;  // Under this serial and the order's earlier ones.
+        Money unit_charge;
+        Price worst_price;
+        std::uint64_t successor = 0;  // The amend that took its place.
+        std::int32_t quantity = 0;
+        bool was_in_force = false;
     };
     struct Cancel {
         Token token;
@@ -184,7 +189,9 @@ private:
     void cancel(std::uint64_t serial, const OpenOrder& order, const Labels& labels);
     void answer(const Order& order, const Answer& answer);
     void settle(const Order& order, const Answer& answer, const Origin& origin, bool cancelling);
-    void end(std::uint64_t serial);
+    void end(std::uint64_t serial, std::uint64_t successor = 0);
+    // Those that took effect after this serial. Empty if some are forgotten.
+    std::optional<std::vector<lookup::Amendment>> amends_after(std::uint64_t serial);
     void tell_cancellers(const Report& report, std::uint64_t replaces);
     const EndedOrder* find_ended(std::uint64_t serial);
     void add_foreign_cancel(const ForeignCancel& cancel);

@@ -149,6 +149,8 @@ void Aftermath::list_trades(const Question& question, Reply& reply) const {
     if (found == trading_.end()) return;
     reply.trades = found->second.trades;
     reply.cause = found->second.cause;
+    if (reply.late_answer == LateAnswer::none && reply.trades.empty() && found->second.resting == 0)
+        reply.late_answer = LateAnswer::was_in_force;
     if (whole_ || found->second.filled == 0) return;
     reply.filled_before = found->second.filled_before.value_or(INT64_MAX);
 }

@@ -233,6 +233,7 @@ std::vector<Report> Follower::on_news(const Heard& heard, const News& news) {
 // It is then settled like any other. The records find it by its token alone.
 void Follower::add_amend(const std::shared_ptr<Followed>& order, const Report& amended) {
     ++order->amends_from;
+    order->may_lack_amends |= find(amended.token) == nullptr;  // Its sender may still be at work.
     on_approved({.id = order->first_id,
                  .account = order->account,
                  .quantity = amended.quantity,
@@ -246,7 +247,7 @@ void Follower::settle_amend(const std::shared_ptr<Followed>& order, const News& 
                             std::vector<Report>& reports) {
     auto& legs = order->legs;
     const Leg amend = legs[order->next_leg];
-    if (news.resting > 0 || !news.trades.empty()) {
+    if (news.resting > 0 || !news.trades.empty() || news.late_answer == LateAnswer::was_in_force) {
         tell(order, report_on(amend, ReportKind::amended), reports);
     } else if (news.late_answer == LateAnswer::awaited) {
         ++order->next_leg;

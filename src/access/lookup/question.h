@@ -48,8 +48,9 @@ struct Amendment {
 };
 
 // What a real venue has said of an amend that it had not answered when the login was closed. The
-// order goes on under its former token, whatever the answer.
-enum class LateAnswer : std::uint8_t { none, awaited, amended, rejected };
+// order goes on under its former token, whatever the answer. The last says instead that the token
+// came into force, though nothing rests or has traded under it.
+enum class LateAnswer : std::uint8_t { none, awaited, amended, rejected, was_in_force };
 
 struct Reply {
     Outcome outcome;
