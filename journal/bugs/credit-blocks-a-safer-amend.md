@@ -6,6 +6,6 @@
 
 **Cause.** The lots were charged again at the new price. The account's own check already spared such an amend.
 
-**Fix.** The order keeps its charge. Its new token names the higher one, so the agent takes whatever a later amend lacks. It can't stop a caller that sends its own orders, so those are still charged afresh. The audit counts by the same rule.
+**Fix.** The order keeps its charge. At first its new token named the higher one, which was [a bug of its own](free-amend-pays-for-the-next.md).
 
 **Test.** `Credit.ABidThatMovesAwayKeepsItsChargeAfterARise`.

@@ -366,6 +366,13 @@ TEST_P(Rule, AnOlderRunNeverReplacesANewerOne) {
     expect_if_planted("wrong_limit");
 }
 
+TEST_P(Rule, OnlyAnAmendThatAddsNothingKeepsItsCharge) {
+    const Money charge{10'000'000};
+    const auto first = scene.order(10, 2, {.unit_charge = charge});
+    scene.order(20, 1, {.through = pick(0.0, 1.0), .unit_charge = charge, .replaces = &first});
+    expect_if_planted("undercharge");
+}
+
 TEST_P(Rule, AChargeCoversTheWorstLoss) {
     scene.order(10, 1, {.unit_charge = {pick(10'000'000, 9'990'000)}});
     expect_if_planted("undercharge");

@@ -50,5 +50,28 @@ TEST_F(FirstTicks, AreOneForANameThatDoesNot) {
     EXPECT_LT(guesses_[0], -0.09);
 }
 
+using DriftedNames = FirstTicks;
+
+TEST_F(DriftedNames, TakeAQuietOneInTheirMiddleWithThem) {
+    prices_ = {100.01, 70, 80, 84, 87, 90, 110, 113, 116, 120, 130};
+    pass_a_second();
+    for (float& price : std::span(prices_).subspan(1)) price *= 0.92F;
+    pass_a_second();
+    EXPECT_NEAR(guesses_[0], -0.08, 0.002);
+}
+
+TEST_F(DriftedNames, AreNotMovedBySplits) {
+    prices_ = {100.01, 70, 80, 84, 87, 90, 110, 113, 116, 120, 130};
+    pass_a_second();
+    const std::vector<float> before = guesses_;
+    for (QuietNames::Slot slot = 6; slot < prices_.size(); ++slot) {
+        names_.revise(slot, {.scan_range = 0.1, .opening_price = price_near(prices_[slot] / 2)});
+        pass_a_second();
+        prices_[slot] /= 2;
+        pass_a_second();
+        EXPECT_EQ(guesses_[0], before[0]);
+    }
+}
+
 }  // namespace
 }  // namespace headroom::model

@@ -539,6 +539,41 @@ TEST_F(Client, AWithdrawalBeyondTheRoomIsRefusedUnlessItIsConfirmed) {
     EXPECT_TRUE(withdraws(1, /*is_confirmed=*/true));
 }
 
+TEST_F(Client, AConfirmedWithdrawalCancelsTheNewestBidsThatLackBuyingPower) {
+    start();
+    set({{margin, term::cash}});
+    pass(0, buy(150));
+    pass(1, buy(800));
+    command({.kind = CommandKind::transfer, .target = raw(client), .amount = money_below(-80'000)});
+    world().run_for(1s);
+    EXPECT_EQ(open_orders(), 1);
+    pass(1, buy(50));
+}
+
+TEST_F(Client, AJumpProvesNoLackOfBuyingPower) {
+    blueprint.settings.gain_wait = 10s;
+    start();
+    set({{margin, term::one / 2}});
+    pass(0, filling(buy(1500)));
+    cluster().market().set(acme, price_near(60));
+    world().run_for(1s);
+    EXPECT_EQ(verdict_of(answer(0, order(client, 100, delta))), Verdict::refuse_unavailable);
+}
+
+TEST_F(Client, AFalseGainHidesNoDailyLoss) {
+    blueprint.settings.gain_wait = 10s;
+    start();
+    pass(0, filling(buy(1000)));
+    pass(0, filling(order(client, 2000, alfa)));
+    world().run_for(5s);
+    set({{daily_loss_max, money_below(3000).micros}});
+    world().run_for(200ms);
+    cluster().market().set(acme, price_near(150));
+    cluster().market().set(alfa, price_near(97.5));
+    world().run_for(1s);
+    EXPECT_EQ(answer(0, order(client, 1, delta)), Reason::close_only);
+}
+
 struct Withdrawal : Client {
     bool withdraws(double amount) {
         cluster().tool().command({.kind = CommandKind::transfer,

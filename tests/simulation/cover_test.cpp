@@ -9,11 +9,11 @@ namespace {
 class Cover : public Scenario, public testing::WithParamInterface<const model::Model*> {
 protected:
     // The margins of these holdings add up as the stand-in's do, so the limit is about as given.
-    void start_with(double limit, std::vector<Position> positions) {
+    void start_with(double limit, std::vector<Position> positions, bool cancels = true) {
         blueprint.policies.model = GetParam();
         blueprint.run_time = 20ms;
         blueprint.run_time_per_holding = {};
-        client = add_account(blueprint.firm, limit, std::move(positions));
+        client = add_account(blueprint.firm, limit, std::move(positions), cancels);
         start();
         world().run_for(2s);
     }
@@ -157,12 +157,11 @@ TEST_P(Cover, AStopThatOnlyClosesStaysHoweverFarTheMarketIs) {
 }
 
 TEST_P(Cover, SpendsNoSlackThatAPaidOrderRestsOn) {
-    start_with(100'000, {{alfa, 0, 1000}});
+    start_with(100'000, {{alfa, 0, 1000}}, /*cancels=*/false);
     ASSERT_TRUE(passes(0, sale(client, 1900)));
     command({.kind = CommandKind::transfer, .target = raw(client), .amount = money_below(-99'900)});
-    const bool is_approved = ask(1, closing(client, 1000), 500ms).approved();
-    world().run_for(20ms);
-    EXPECT_LT(open_orders(), 2U) << is_approved;
+    world().run_for(1s);
+    EXPECT_FALSE(ask(1, closing(client, 1000), 500ms).approved());
 }
 
 TEST_P(Cover, IsVoidOncePricesHaveMoved) {

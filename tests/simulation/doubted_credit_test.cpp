@@ -49,6 +49,15 @@ TEST_F(DoubtedCredit, ACloseInAFallLowersTheUse) {
     rest(1, order(roomy_too, 4000, delta));
 }
 
+TEST_F(DoubtedCredit, ALowPrintMakesNoSaleSmaller) {
+    start();
+    set({unlimited, money_below(100'000)});
+    print(alfa, 10, 500ms);
+    EXPECT_EQ(verdict_of(reason(0, sale(roomy, 9000), 200ms)), Verdict::refuse_unavailable);
+    EXPECT_EQ(reason(0, sale(roomy, 11'000), 200ms), Reason::daily_value_limit);
+    rest(0, sale(roomy, 900));
+}
+
 TEST_F(DoubtedCredit, ALimitThatIsLiftedAndPutBackLendsAgain) {
     start_as_holder();
     command(credit_command({}));

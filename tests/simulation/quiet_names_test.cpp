@@ -49,6 +49,18 @@ protected:
     InstrumentId put{};
 };
 
+TEST_F(QuietNames, AWriterLosesTheMarginThatItsPutsWouldNeed) {
+    Contract far = blueprint.firm.contract(put);
+    far.strike = 85;
+    far.expiry_days = 10;
+    const InstrumentId far_put = blueprint.firm.add(Instrument{"FAR", "B", far}).value();
+    const AccountId writer = add_account(blueprint.firm, 30'000, {{far_put, 0, -30'000}});
+    start();
+    cluster().market().move(banks, 0.9, 4s);
+    world().run_for(5s);
+    EXPECT_FALSE(ask(0, order(writer, 100, mines[0]), 100ms).approved());
+}
+
 TEST_F(QuietNames, ANameThatHasNeverTickedIsChargedAsIfItMayHaveFollowedItsSector) {
     start();
     cluster().market().move(mines, 1.04, 500ms);

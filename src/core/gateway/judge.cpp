@@ -381,12 +381,42 @@ Reason Judge::spend(const Order& order, Answer& answer) {
                                         : spend_own(order, answer);
 }
 
+// What an order holds of a credit limit is never marked again, so it allows for a doubt of any
+// size.
+void Judge::allow_for(MarkSpan span, const Order& order, Price worst_price,
+                      CreditCheck::Pricing& pricing) const {
+    const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
+    ByKind least = no_limits;
+    Priced unused;
+    for (const float underlying : {span.low.underlying, span.high.underlying}) {
+        for (const float volatility : {span.low.volatility, span.high.volatility}) {
+            const model::LotQuote quote =
+                quote_at(instrument, {underlying, volatility}, order.side, unused);
+            const double value = instrument.is_option() ? quote.value : underlying;
+            least = {std::min(least.margin, model::unit_charge(quote, pricing.multiplier,
+                                                               order.side, charged_at_)),
+                     std::min(least.daily_value,
+                              value_of_lot(order.side, worst_price, value, pricing.multiplier))};
+            if (std::abs(value) > std::abs(pricing.market)) pricing.market = value;
+            if (!keeps_charge_)
+                pricing.margin_max =
+                    std::max(pricing.margin_max, money_above(quote.loss * pricing.multiplier));
+        }
+    }
+    pricing.least = least;
+}
+
 // An order that lacks credit is still put to its account, whose own block or fault comes first.
 Reason Judge::spend_with_credit(const Order& order, Answer& answer) {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const double market = instrument.is_option() ? priced_by_.value : basis_.mark.underlying;
-    const Reason above = credit_.take(order, replaced_, answer,
-                                      {market, instrument.multiplier(), board_.routes_orders()});
+    CreditCheck::Pricing pricing{market, instrument.multiplier(), board_.routes_orders()};
+    const MarkSpan span =
+        span_of(board_, board_.accounts[raw(order.account)].shard, order.instrument,
+                instrument.specification(), basis_.mark, model::sudden_ranges);
+    if (span.is_jump() || !is_sure_) [[unlikely]]
+        allow_for(span, order, answer.worst_price, pricing);
+    const Reason above = credit_.take(order, replaced_, answer, pricing);
     const Reason own = spend_own(order, answer);
     if (own == Reason::none) [[likely]]
         return own;

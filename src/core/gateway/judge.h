@@ -4,6 +4,7 @@
 #include "base/date.h"
 #include "gateway/borrower.h"
 #include "gateway/credit/check.h"
+#include "gateway/jump_charge.h"
 #include "gateway/rates.h"
 #include "gateway/scenario_check.h"
 #include "headroom/gateway.h"
@@ -122,6 +123,8 @@ private:
     void count_order(const Order& order);
     Reason spend_own(const Order& order, Answer& answer);
     Reason spend_with_credit(const Order& order, Answer& answer);
+    [[gnu::noinline]] void allow_for(MarkSpan span, const Order& order, Price worst_price,
+                                     CreditCheck::Pricing& pricing) const;
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     [[nodiscard]] bool still_hold(CoverGrounds grounds, const Order& order) const;

@@ -21,11 +21,13 @@ float loss_within(const model::Specification& specification, model::Mark mark, M
             // A bid high enough to trade there is already charged for all that it is above the
             // mark.
             if (side == Side::buy && truth.value >= marked.value) continue;
-            loss = std::max(loss, truth.loss + std::max(paid - sign * truth.value, 0.0));
+            // A passive order counts as if at the market, so its price is no gain.
+            const double charged = truth.loss + std::max(paid - sign * truth.value, 0.0);
+            loss = std::max(loss, charged);
             // An open order counts in each cell as its charge less the risks at the mark. Those may
             // be further apart than the true ones, and must leave what it would truly lose.
             for (int cell = 0; cell < model::cell_count; ++cell) {
-                const double there = paid - sign * truth.value + truth.loss - risks[cell];
+                const double there = charged - risks[cell];
                 if (there + through > 0) loss = std::max(loss, there + marked_risks[cell]);
             }
         }

@@ -32,13 +32,14 @@ float unproved_within(const InstrumentLine& line, Side side, const model::RoughC
 [[gnu::always_inline]] inline MarkSpan span_of(const Board& board, std::uint32_t shard,
                                                InstrumentId id,
                                                const model::Specification& specification,
-                                               model::Mark mark) {
+                                               model::Mark mark,
+                                               float ranges = model::jump_ranges) {
     MarkSpan span{mark, mark};
     const auto widen = [&](float model::Mark::*figure, std::uint32_t index, model::Scale scale)
         __attribute__((always_inline)) {
         const auto [told, is_disputed] = board.spans.of(shard, index);
         const FigureSpan shown = told.with(mark.*figure);
-        if (!is_disputed && !scale.exceeds(shown, model::jump_ranges)) [[likely]]
+        if (!is_disputed && !scale.exceeds(shown, ranges)) [[likely]]
             return;
         span.low.*figure = shown.low;
         span.high.*figure = shown.high;

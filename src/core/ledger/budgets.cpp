@@ -515,9 +515,11 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     closings_.trim(now);
     // Every gateway is waiting for the word on this look.
     if (!looked_.empty() || !debtors_.empty()) return true;
+    power_calls_.on_tick(now);
     if (const auto over = limits_.inquests().work(now)) {
         const auto& [id, evidence] = *over;
         review(now, id);
+        power_calls_.on_evidence(now, id, evidence);
         limits_.on_evidence(now, id, edit(id), evidence);
         revalue(now, id);
     }

@@ -12,6 +12,7 @@
 #include "ledger/failover/understudy.h"
 #include "ledger/holders/holders.h"
 #include "ledger/lending/bars.h"
+#include "ledger/limits/power_calls.h"
 #include "ledger/lookahead.h"
 #include "ledger/prices/awaited_fills.h"
 #include "ledger/terms/terms_teller.h"
@@ -42,7 +43,9 @@ public:
         if (CardWriter* cards = holders_.cards()) cards->on_prices(changed);
     }
     // See DoubtWatch::confirm().
-    void believe(std::optional<InstrumentId> id) { doubt_watch_.confirm(id); }
+    void believe(std::optional<InstrumentId> id, std::int64_t given_wall_ns) {
+        doubt_watch_.confirm(id, given_wall_ns);
+    }
     void on_run(Instant now, records::RunCompleted run);
     void on_orders(const OrdersAnswer& answer) { limits_.inquests().on_answer(answer); }
     // The books have just taken in this event of a drop copy.
@@ -63,6 +66,7 @@ public:
     void on_terms_changed(Instant now, std::span<const AccountId> unvalued);
     // The least in any scenario and at the worst of all doubts, as if it had no open order.
     [[nodiscard]] double room_of_positions(AccountBook book);
+    void on_withdrawal(Instant now, AccountId id) { power_calls_.on_withdrawal(now, id); }
     void before_login_closes(Instant now, Seat seat, std::uint32_t exchange);
     void before_reclaim(Instant now, Seat seat) {
         if (allotments_.may_have_relent(seat)) allotments_.hold_budgets(now, seat);
@@ -152,6 +156,7 @@ private:
     BlindSpots blind_spots_;
     AwaitedFills awaited_fills_{office_.books};
     Limits limits_;
+    PowerCalls power_calls_{office_, marks_, limits_.inquests()};
     Leveller leveller_;
     Closings closings_;
     TermsTeller terms_teller_{office_.books};

@@ -492,12 +492,14 @@ void Commands::carry_out(Instant now, Command command) {
             {command.scope, before == Halt::stop_and_cancel, command.target, command.desk}});
     }
     if (command.kind == CommandKind::restrict && command.flag == raw(Restriction::none)) {
-        budgets_.believe(InstrumentId{command.target});
+        budgets_.believe(InstrumentId{command.target}, command.wall_ns);
     }
+    if (command.kind == CommandKind::transfer && command.amount < Money{} && command.flag == 0)
+        budgets_.on_withdrawal(now, account_in(command));
     if (command.kind == CommandKind::confirm_prices) {
-        budgets_.believe(command.scope == Scope::firm
-                             ? std::nullopt
-                             : std::optional(InstrumentId{command.target}));
+        budgets_.believe(command.scope == Scope::firm ? std::nullopt
+                                                      : std::optional(InstrumentId{command.target}),
+                         command.wall_ns);
     }
     if ((command.kind == CommandKind::kill && command.flag != 0) ||
         command.kind == CommandKind::close_day || command.kind == CommandKind::revise) {
@@ -550,7 +552,11 @@ void Commands::on_request(Instant now, NodeId from, const CommandRequest& reques
         for (const AccountId id : changed) budgets_.on_account_changed(now, id);
     }
     reply.changed_nothing = std::ranges::count(idle_ids_, command.id) != 0;
-    reply.state = is_in_force(command) ? CommandState::in_force : CommandState::saved;
+    const bool awaits_feed =
+        (command.kind == CommandKind::revise || command.kind == CommandKind::open_day) &&
+        own_feeds.lag(now, office_.books.reference().edition());
+    reply.state =
+        is_in_force(command) && !awaits_feed ? CommandState::in_force : CommandState::saved;
     office_.send(from, reply);
 }
 

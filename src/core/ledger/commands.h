@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "ledger/prices/own_feeds.h"
 #include "ledger/terms/terms_watch.h"
 #include "ledger/traders.h"
 
@@ -19,6 +20,8 @@ public:
     void on_request(Instant now, NodeId from, const CommandRequest& request);
     // Cancels the open orders of whatever was halted with that option.
     void on_tick(Instant now);
+
+    OwnFeeds own_feeds;
 
 private:
     Result<> check(Instant now, const CommandRequest& request) const;

@@ -136,8 +136,9 @@ bool Covers::can_judge(Instant now, const ClosingKey& key) const {
         return false;
     }
     const Safety& safety = states_[books.place_of(key.account)].safety;
-    const double paid = std::max(safety.fit.claimed, to_double(book.claimed));
-    if (safety.pending_run || paid > std::max(safety.fit.capacity, 0.0)) return false;
+    const double by_scenario = std::max(safety.least - safety.capacity.all, 0.0);
+    const double paid = std::max(safety.fit.claimed, to_double(book.claimed)) + by_scenario;
+    if (safety.pending_run || paid > std::max(safety.fit.capacity + by_scenario, 0.0)) return false;
     if (!marks_.doubts.has_any(Grade::jump)) return true;
     const auto has_jumped = [&](InstrumentId id) {
         return grade_of(id, books.reference(), marks_) == Grade::jump;

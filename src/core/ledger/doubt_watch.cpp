@@ -11,6 +11,8 @@ constexpr Duration alert_interval = 10s;
 // Each change of the disputes costs a valuation of the whole shard, which takes half of this.
 constexpr Duration disputes_interval_per_account = 20us;
 constexpr Duration disputes_interval_max = 60ms;  // Most accounts of a large shard are dormant.
+// An operator's clock may be so far behind the ledger's.
+constexpr Duration clock_lag_max = 250ms;
 constexpr std::size_t named_max = 5;
 // To find those who wait takes a pass over all holdings, which must not stall the leader.
 constexpr std::size_t holdings_searched_max = 100'000;
@@ -27,6 +29,7 @@ std::string some_of(std::vector<std::string> names, bool is_whole) {
 
 DoubtWatch::DoubtWatch(Office& office, const prices::Client& market, Marks& marks)
     : office_(office), market_(market), marks_(marks) {
+    marks.doubts.set_wall_clock(office.host.wall_ns());
     marks.inherit(office.books.noted_figures());
     confirm_arrivals();
 }
@@ -47,6 +50,7 @@ bool DoubtWatch::on_tick(Instant now) {
     const Books& books = office_.books;
     Doubts& doubts = marks_.doubts;
     const bool is_fresh = marks_.are_fresh(now);
+    doubts.set_wall_clock(office_.host.wall_ns());
     const bool begins = is_fresh && !doubts.has_begun();
     if (begins) {
         doubts.begin(books.reference(), marks_.ticks(), marks_.place().life);
@@ -76,13 +80,27 @@ bool DoubtWatch::on_tick(Instant now) {
 }
 
 // The word is for a close too, and needs no feed.
-void DoubtWatch::confirm(std::optional<InstrumentId> id) {
+void DoubtWatch::confirm(std::optional<InstrumentId> id, std::int64_t given_wall_ns) {
+    std::vector<std::string> later;
     const Reference& reference = office_.books.reference();
     marks_.doubts.for_each_heard([&](InstrumentId each) {
         const bool is_named = id ? each == *id || reference.contract(each).underlying == *id
                                  : !office_.books.is_awaited(each);
-        if (is_named) marks_.doubts.confirm(index_of(each));
+        if (!is_named) return;
+        if (Duration{marks_.doubts.arrived_wall_ns(index_of(each)) - given_wall_ns} <=
+            clock_lag_max) {
+            marks_.doubts.confirm(index_of(each));
+        } else if (reference.is_listed(each) && grade_of(each, reference, marks_) != Grade::none) {
+            later.emplace_back(reference.symbol(each));
+        }
     });
+    if (!later.empty()) {
+        office_.host.log(
+            Severity::alert,
+            fmt::format("still in doubt: {}; this shard saw the move only after the confirmation "
+                        "was given, by the two clocks; confirm it again if it is real",
+                        some_of(later, true)));
+    }
     pass_on();
     records::ClosesDoubted left{office_.books.noted_figures().doubted_closes};
     if (std::erase_if(left.underlyings,

@@ -16,8 +16,8 @@ public:
     // True if rooms that were valued before may have missed a doubt.
     [[nodiscard]] bool on_tick(Instant now);
     // An operator has said that its figure is real, and so are those of the options on it. With no
-    // instrument, all are.
-    void confirm(std::optional<InstrumentId> id);
+    // instrument, all are. The word is not for a step that came after it was given.
+    void confirm(std::optional<InstrumentId> id, std::int64_t given_wall_ns);
 
     std::vector<InstrumentSpan> changed_spans;  // For all gateways. Their sender clears it.
 

@@ -112,6 +112,7 @@ void Leader::on_command(Instant now, NodeId from, const CommandRequest& request)
 // copies of it, and fall further behind. So it makes one pass at a time, and one for all the
 // copies.
 void Leader::on_shard_query(Instant now, NodeId from, const ShardQuery& query) {
+    commands_.own_feeds.on_query(now, query);
     if (query.brief != 0) return answer(now, from, query, {});
     const bool is_copy = std::ranges::any_of(passes_, [&](const Views::Pass& each) {
         return each.asker == from && each.query == query;

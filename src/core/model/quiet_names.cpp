@@ -10,33 +10,71 @@ constexpr std::size_t market_names_min = 5;
 // In scan ranges.
 constexpr float move_ignored = 0.02;
 constexpr float fall_max = 0.99;
+constexpr Duration lead_memory = 60s;
+
+float median_of(std::vector<float>& all) {
+    const auto middle = all.begin() + std::ssize(all) / 2;
+    std::ranges::nth_element(all, middle);
+    return *middle;
+}
 
 }  // namespace
 
-void QuietNames::Group::take_median() {
-    const auto median_of = [](std::vector<float>& all) {
-        const auto middle = all.begin() + std::ssize(all) / 2;
-        std::ranges::nth_element(all, middle);
-        return *middle;
+void QuietNames::Name::move_to(float to) {
+    const auto step_from = [&](float from) {
+        return from > 0 && to > 0 ? static_cast<float>(std::log(double{to} / from)) / scan_range
+                                  : 0;
     };
-    step = moved = 0;
-    if (levels.size() >= market_names_min) {
-        const float before = std::exchange(median, median_of(levels));
-        step = moved = median - before;
-        // One name in the middle, or some first ticks, can shift the median by themselves.
-        if (steps.size() >= market_names_min)
-            moved = std::clamp(median_of(steps), std::min(step, 0.0F), std::max(step, 0.0F));
+    step = step_from(std::exchange(price, to));
+    if (awaits_stated && std::abs(step_from(stated)) <= std::abs(step)) {
+        step = step_from(stated);
+        awaits_stated = false;
     }
-    levels.clear();
+}
+
+void QuietNames::Group::note(Name& name, Vote& vote, bool has_changed, bool is_fresh) {
+    if (has_changed) {
+        vote.level += name.step;
+        vote.is_new = true;
+        steps.push_back(name.step);
+    }
+    if (vote.is_new) votes.push_back(&vote);
+    ++opened;
+    fresh += is_fresh ? 1 : 0;
+}
+
+void QuietNames::Group::count_votes(Instant now) {
+    step = moved = 0;
+    if (opened < market_names_min || votes.size() < std::min(market_names_min, opened / 2 + 1))
+        return;
+    std::vector<float> figures(votes.size());
+    const auto median = [&](float Vote::*figure) {
+        std::ranges::transform(votes, figures.begin(), figure);
+        return median_of(figures);
+    };
+    const float before = std::exchange(level, median(&Vote::level) - median(&Vote::ahead));
+    step = moved = level - before;
+    // One name in the middle, or some first ticks, can shift the median by themselves.
+    if (steps.size() >= market_names_min)
+        moved = std::clamp(median_of(steps), std::min(step, 0.0F), std::max(step, 0.0F));
+    const double age = seconds_in(now - std::exchange(counted_at, now)) / seconds_in(lead_memory);
+    for (Vote* vote : votes) {
+        const auto ahead = static_cast<float>((vote->level - level) / (1 + age));
+        *vote = {level + ahead, ahead};
+    }
+}
+
+void QuietNames::Group::end_sweep() {
+    votes.clear();
     steps.clear();
-    fresh = 0;
+    opened = fresh = 0;
 }
 
 void QuietNames::add(Slot slot, const Contract& contract) {
     const auto sector = std::ranges::find(sector_ids_, contract.sector) - sector_ids_.begin();
     if (sector == std::ssize(sector_ids_)) {
         sector_ids_.push_back(contract.sector);
-        sectors_.push_back({.median = market_.median, .level = market_.median});
+        sectors_.push_back({.level = market_.level});
     }
     if (slot >= names_.size()) {
         names_.resize(slot + 1);
@@ -45,40 +83,49 @@ void QuietNames::add(Slot slot, const Contract& contract) {
     states_[slot] = State::still;
     const auto opening = static_cast<float>(to_double(contract.opening_price));
     names_[slot] = {.sector = static_cast<std::uint32_t>(sector),
-                    .opening = opening,
+                    .stated = opening,
                     .scan_range = static_cast<float>(contract.scan_range),
                     .price = opening,
-                    .followed = sectors_[sector].level};
+                    .followed = sectors_[sector].level,
+                    .in_sector = {sectors_[sector].level},
+                    .in_market = {market_.level}};
+}
+
+void QuietNames::revise(Slot slot, const Contract& contract) {
+    Name& name = names_[slot];
+    name.scan_range = static_cast<float>(contract.scan_range);
+    const auto stated = static_cast<float>(to_double(contract.opening_price));
+    if (std::exchange(name.stated, stated) != stated) name.awaits_stated = stated != name.price;
 }
 
 void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
+    std::size_t movers = 0;
     for (std::size_t slot = 0; slot < names_.size(); ++slot) {
         Name& name = names_[slot];
         if (states_[slot] == State::ticked || prices[slot] != name.price) {
             name.changed_at = now;
             name.has_ticked = true;
+            name.move_to(prices[slot]);
         }
-        if (!name.has_ticked || name.opening == 0) continue;
-        Group& sector = sectors_[name.sector];
-        sector.levels.push_back(name.level_at(prices[slot]));
-        sector.fresh += now - name.changed_at < age_max_ ? 1 : 0;
-        market_.levels.push_back(sector.levels.back());
-        if (name.changed_at != now) continue;
-        sector.steps.push_back(sector.levels.back() - name.level_at(name.price));
-        market_.steps.push_back(sector.steps.back());
+        if (!name.has_ticked || name.stated == 0) continue;
+        const bool is_fresh = now - name.changed_at < age_max_;
+        sectors_[name.sector].note(name, name.in_sector, name.changed_at == now, is_fresh);
+        market_.note(name, name.in_market, name.changed_at == now, is_fresh);
+        movers += std::abs(name.in_market.level) > move_ignored ? 1 : 0;
     }
-    const std::size_t opened = market_.levels.size();
-    const auto has_moved = [](float level) { return std::abs(level) > move_ignored; };
     awaits_opening_ =
-        opened + std::max(market_names_min, names_.size() * 4 / 5) <= names_.size() &&
-        4 * std::ranges::count_if(market_.levels, has_moved) > std::ssize(market_.levels);
-    market_.take_median();
+        market_.opened + std::max(market_names_min, names_.size() * 4 / 5) <= names_.size() &&
+        4 * movers > market_.opened;
+    market_.count_votes(now);
+    market_.end_sweep();
     for (Group& sector : sectors_) {
-        const bool is_small = sector.levels.size() < market_names_min;
-        const bool is_live = !is_small && 2 * sector.fresh >= sector.levels.size();
-        sector.take_median();
-        if (is_small) sector.moved = market_.moved;
-        sector.level = is_live ? sector.median : sector.level + market_.step;
+        if (sector.opened >= market_names_min && 2 * sector.fresh >= sector.opened) {
+            sector.count_votes(now);
+        } else {
+            sector.level += market_.step;
+            sector.moved = market_.moved;
+        }
+        sector.end_sweep();
     }
 }
 
@@ -87,7 +134,7 @@ void QuietNames::take_inherited(Instant now) {
     for (const auto [slot, move] : std::exchange(inherited_, {})) {
         Name& name = names_[slot];
         const float level = sectors_[name.sector].level;
-        const float behind = move / name.scan_range;
+        const float behind = std::log1p(move) / name.scan_range;
         if ((level - name.followed) / behind < 1) name.followed = level - behind;
         name.changed_at = now - age_max_;
     }
@@ -103,11 +150,9 @@ std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<co
         const Group& sector = sectors_[name.sector];
         if (name.changed_at == now) {
             // It may have stopped anywhere since the last sweep, so it is given what it has moved.
-            const float own_step = name.level_at(prices[slot]) - name.level_at(name.price);
             name.followed =
                 sector.level - sector.moved +
-                std::clamp(own_step, std::min(sector.moved, 0.0F), std::max(sector.moved, 0.0F));
-            name.price = prices[slot];
+                std::clamp(name.step, std::min(sector.moved, 0.0F), std::max(sector.moved, 0.0F));
         }
     }
     take_inherited(now);
@@ -117,7 +162,7 @@ std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<co
         const float behind = sector.level - name.followed;
         const bool is_fresh = name.has_ticked && now - name.changed_at < age_max_;
         const bool is_off = !is_fresh && std::abs(behind) > move_ignored;
-        const float guess = is_off ? std::max(behind * name.scan_range, -fall_max) : 0;
+        const float guess = is_off ? std::max(std::expm1(behind * name.scan_range), -fall_max) : 0;
         states_[slot] = is_off ? State::guessed : State::still;
         if (std::exchange(name.guess, guess) != guess)
             changed_.push_back({static_cast<Slot>(slot), guess});

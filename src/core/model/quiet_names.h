@@ -1,7 +1,9 @@
 // Guesses where a name would be that has stopped ticking, or never has, while its market moved.
 //
-// Its market is the median of its sector, or of all names while the sector is too small or is quiet
-// itself. A median, so that no single name's move can charge orders in another.
+// Its market is its sector, or all names while the sector is too small or is quiet itself. A market
+// moves as the median of its names that tick does, so that no single name can charge orders in
+// another. Names may make the same move at different times, so each keeps for a while how far it is
+// ahead of its market. A sum of median steps would miss such a move.
 #pragma once
 
 #include <span>
@@ -20,6 +22,8 @@ public:
     explicit QuietNames(Duration age_max) : age_max_(age_max) {}
 
     void add(Slot slot, const Contract& contract);
+    // The way to a price that has been stated, as at a split, is no move.
+    void revise(Slot slot, const Contract& contract);
     // Before the first sweep: another node had guessed this at the price that the name still has.
     void inherit(Slot slot, float move) { inherited_.push_back({slot, move}); }
     // True if the name had a guess, which is then void.
@@ -39,32 +43,42 @@ public:
 private:
     enum class State : std::uint8_t { still, ticked, guessed };  // Since the last sweep.
 
-    // Levels and moves are in scan ranges, since the opening.
+    // Levels and moves are logarithms, in scan ranges.
+    struct Vote {
+        float level = 0;  // Where its own moves have taken it.
+        float ahead = 0;  // Of its market, when that last moved with it.
+        bool is_new = false;
+    };
     struct Name {
         std::uint32_t sector = 0;
-        float opening = 0;
+        float stated = 0;
         float scan_range = 1;
         float price = 0;
         float followed = 0;  // The level of its market that its price has taken in.
+        Vote in_sector;
+        Vote in_market;
+        float step = 0;  // In the sweep in which it last changed.
         float guess = 0;
         Instant changed_at;
         bool has_ticked = false;
+        bool awaits_stated = false;
 
-        [[nodiscard]] float level_at(float at) const {
-            return opening == 0 ? 0 : (at - opening) / (std::abs(opening) * scan_range);
-        }
+        void move_to(float to);
     };
 
     struct Group {
-        std::vector<float> levels;  // These three are filled by a sweep.
-        std::vector<float> steps;   // Of the names that have changed since the sweep before.
+        float level = 0;
+        std::vector<Vote*> votes;  // The new ones. These four are filled by a sweep.
+        std::vector<float> steps;  // Of the names that have changed since the sweep before.
+        std::size_t opened = 0;
         std::size_t fresh = 0;
-        float median = 0;
-        float step = 0;   // Of the median, since the sweep before.
+        float step = 0;   // Of the level, since the sweep before.
         float moved = 0;  // As much of that as most of those names have made.
-        float level = 0;  // The median, or where the whole market has taken it since that was live.
+        Instant counted_at;
 
-        void take_median();
+        void note(Name& name, Vote& vote, bool has_changed, bool is_fresh);
+        void count_votes(Instant now);
+        void end_sweep();
     };
 
     void take_inherited(Instant now);

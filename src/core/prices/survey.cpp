@@ -68,6 +68,7 @@ bool Survey::learn(const Scales::Underlying& underlying) {
         quiet_.add(name.slot, contract);
         return false;
     }
+    quiet_.revise(name.slot, contract);
     // Ledgers differ in which older contracts they have seen, and orders may rest on any of those.
     measure.scale = {std::max(scale.staleness, before.scale.staleness),
                      std::min(scale.floor, before.scale.floor),

@@ -86,8 +86,9 @@ private:
         const Approval& old = orders_.approvals[amend.replaces];
         const bool is_bolder =
             amend.side == Side::buy ? amend.price > old.price : amend.price < old.price;
-        amend.keeps_charge =
-            !is_bolder && amend.quantity <= old.quantity && amend.unit_charge == old.unit_charge;
+        amend.keeps_charge = !is_bolder && amend.quantity <= old.quantity &&
+                             amend.unit_charge == old.unit_charge && old.is_described &&
+                             old.unit_charge != covered_charge;
     }
 
     void read_record(const ApprovalRecord& record) {

@@ -230,7 +230,7 @@ private:
 
     Verdict judge(const Step& now, const Change& change, std::int64_t called_ns, bool may_convict) {
         View view{use_.losses()};
-        use_.hold(now.time_ns, change.order, change.reserved.after, true);
+        use_.hold(now.time_ns, change.order, change.reserved.after, is_charged_afresh(now));
         view.after = use_.losses();
         ByScenario gains{};
         for (const Surprise& surprise : surprises_) {

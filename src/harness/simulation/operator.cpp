@@ -46,6 +46,9 @@ std::uint64_t Operator::command(Command command) {
     command.id = next_id_++;
     command.who = "simulator";
     command.why = "test";
+    const bool confirms =
+        command.kind == CommandKind::confirm_prices || command.kind == CommandKind::restrict;
+    if (confirms && command.wall_ns == 0) command.wall_ns = wall_origin_ns + world_.now().count();
     for (Revision& each : command.revision) {
         if (each.commands_seen == 0) each.commands_seen = UINT64_MAX;
     }

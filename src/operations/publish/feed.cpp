@@ -8,6 +8,7 @@
 #include "directory/member.h"
 #include "directory/quiet_thread.h"
 #include "operate/session.h"
+#include "protocol/feed_poll.h"
 #include "publish/tick_server.h"
 #include "runtime/clock.h"
 #include "runtime/standard_streams.h"
@@ -51,12 +52,12 @@ struct Feed::Parts {
           serving(directory::start_quiet_thread([this] { member->loop().run(server); })) {
         // So that a wrong symbol is refused at once, if the cluster is up.
         check_names();
-        following = directory::start_quiet_thread([this](const std::stop_token& stop) {
+        following = directory::start_quiet_thread([this, index](const std::stop_token& stop) {
             std::mutex mutex;
             std::unique_lock lock(mutex);
             std::condition_variable_any sleeper;
             while (!stop.stop_requested()) {
-                if (checks.done != 0) follow_ledger();
+                if (checks.done != 0) follow_ledger(index);
                 if (checks.done != checks.asked) check_names();
                 sleeper.wait_for(lock, stop, poll_interval, [] { return false; });
             }
@@ -64,9 +65,12 @@ struct Feed::Parts {
     }
     ~Parts() { member->loop().stop(); }
 
-    void follow_ledger() {
-        if (const auto reply = session.look({.brief = 1}, look_timeout))
-            inbox.follow(session.reference(), reply->message.awaited);
+    void follow_ledger(std::uint32_t index) {
+        const auto brief = static_cast<std::uint8_t>(brief_for_feed + index);
+        const auto reply = session.look({.brief = brief, .page = edition}, look_timeout);
+        if (!reply) return;
+        inbox.follow(session.reference(), reply->message.awaited);
+        edition = session.reference()->edition();
     }
 
     // Nodes keep an earlier feed's volatilities, so those that start later must hear them too.
@@ -86,6 +90,7 @@ struct Feed::Parts {
     }
 
     operate::Session session;
+    std::uint32_t edition = 0;  // The inbox has at least this one.
     std::shared_ptr<const Reference> founding;
     std::unique_ptr<directory::Member> member;
     publish::Inbox inbox;

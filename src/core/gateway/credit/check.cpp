@@ -32,7 +32,8 @@ Reason CreditCheck::take(const Order& order, const Standing& replaced, const Ans
     };
     const Money lot_value = value_at(answer.worst_price);
     // A client must be able to get out of a position.
-    const ByKind lot = slip_.lot = {order.closes ? Money{} : answer.token.unit_charge, lot_value};
+    const ByKind lot = slip_.lot = {
+        order.closes ? Money{} : std::max(answer.token.unit_charge, pricing.margin_max), lot_value};
     ByKind amount{for_lots(lot.margin, order.quantity), for_lots(lot_value, order.quantity)};
     ByKind proved = amount;
     if (order.replaces.token.serial != 0) [[unlikely]] {
@@ -49,6 +50,12 @@ Reason CreditCheck::take(const Order& order, const Standing& replaced, const Ans
             old.daily_value = headroom::lot_value(replaced.worst_price, pricing.multiplier);
         }
         amount = added_by(order, replaced.filled, old, lot);
+    }
+    if (pricing.least) [[unlikely]] {
+        const Quantity old_lots = order.replaces.token.serial != 0 ? order.replaces.quantity : 0;
+        const Quantity added = std::max<Quantity>(order.quantity - old_lots, 0);
+        for (const CreditKind kind : credit_kinds)
+            proved[kind] = std::min(proved[kind], for_lots((*pricing.least)[kind], added));
     }
     slip_.amount = amount;
 

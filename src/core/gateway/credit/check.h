@@ -37,6 +37,10 @@ public:
         double market = 0;
         double multiplier = 0;
         bool agent_may_reject = false;  // It can't if the caller sends its own orders.
+        // While its figures are in doubt: the most margin that a lot may come to book, and the
+        // least that it may use.
+        Money margin_max;
+        std::optional<ByKind> least;
     };
     [[nodiscard]] Reason take(const Order& order, const Standing& replaced, const Answer& answer,
                               Pricing pricing);

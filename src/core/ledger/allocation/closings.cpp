@@ -263,6 +263,7 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
     if (!powers.resting)
         instruments_valued_ += powers.resting.emplace(resting_power(key.account)).instruments();
     const Quantity most = powers.resting->lots_left(key.instrument, key.side, price_of(usage.bid));
+    if (powers.resting->has_jumps()) return;
     const Quantity free_max =
         left_within(0, key.with(Right::trade), std::bind_front(&Closings::resting_of, this));
     grant(session, 0,

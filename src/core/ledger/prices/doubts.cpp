@@ -89,6 +89,7 @@ void Doubts::inherit(std::uint32_t index, const NotedFigures& noted) {
         past_[index].push_back({stay});
     }
     figure.stay = course->stays.back();
+    figure.arrived_wall_ns = wall_ns_;
     figure.noted = figure.told = figure.stay.last;
     figure.spans_restart = course->spans_restart != 0;
     figure.is_restated = course->is_restated != 0;
@@ -137,6 +138,7 @@ void Doubts::step(std::uint32_t index, float value) {
         figure.stay = {value, value};
         figure.spans_restart = figure.spans_restart || is_restart;
     }
+    figure.arrived_wall_ns = wall_ns_;
     // Nothing has lasted while the figure leaps about.
     for (LeftStay& each : past) each.left_at = is_far || is_restart ? unstamped : each.left_at;
     figure.since = unstamped;

@@ -60,6 +60,12 @@ public:
     using Disputes = boost::unordered_flat_map<std::uint32_t, float>;
     [[nodiscard]] bool dispute(Disputes disputes);  // True if any span has changed.
     [[nodiscard]] const Disputes& disputes() const { return disputes_; }  // Those that are.
+    // Steps are stamped with this.
+    void set_wall_clock(std::int64_t wall_ns) { wall_ns_ = wall_ns; }
+    // When this leader first saw the figure about where it is, if it is in doubt.
+    [[nodiscard]] std::int64_t arrived_wall_ns(std::uint32_t index) const {
+        return figure_at(index).arrived_wall_ns;
+    }
     // The figure that it saw last is true.
     void confirm(std::uint32_t index);
     // Looks at the next few figures. One that can't be trusted now begins its wait again.
@@ -147,6 +153,7 @@ private:
         float noted = 0;      // What a successor, and gateways, have for `stay.last`.
         float told = 0;
         Instant since = unstamped;  // In doubt: since it left its first stay.
+        std::int64_t arrived_wall_ns = 0;
         Grade grade = Grade::none;
         bool spans_restart = false;  // These two are as in records::Course.
         bool is_restated = false;
@@ -222,6 +229,7 @@ private:
     std::array<std::size_t, raw(Grade::jump) + 1> at_least_{};
     std::vector<std::uint32_t> due_;
     std::uint64_t feed_life_ = 0;
+    std::int64_t wall_ns_ = 0;
     bool has_begun_ = false;
     std::uint64_t version_ = 0;
     std::size_t next_aged_ = 0;

@@ -15,14 +15,18 @@ void Guesses::take_in(const Reference& reference, const model::Underlyings& unde
     ids_.resize(moves_.size());
     ignored_.resize(moves_.size());
     for (const InstrumentId id : reference.underlyings()) {
-        if (reference.is_within(id, extent_)) continue;
         const Contract& contract = reference.contract(id);
         const Slot slot = underlyings.slot_of(id);
+        ignored_[slot] = scan_ranges_ignored * static_cast<float>(contract.scan_range);
+        if (reference.is_within(id, extent_)) {
+            names_.revise(slot, contract);
+            continue;
+        }
         names_.add(slot, contract);
         ids_[slot] = id;
-        ignored_[slot] = scan_ranges_ignored * static_cast<float>(contract.scan_range);
         set(slot, 0);
     }
+    edition_ = reference.edition();
     extent_ = reference.extent();
 }
 
@@ -32,7 +36,8 @@ records::GuessesNoted Guesses::follow(Instant now, const Reference& reference,
     records::GuessesNoted record;
     if (underlyings.extent() != reference.extent()) return record;
     const bool is_first = ids_.empty();
-    if (extent_ != reference.extent()) take_in(reference, underlyings);
+    if (extent_ != reference.extent() || edition_ != reference.edition())
+        take_in(reference, underlyings);
     for (auto each = noted.guesses.begin(); is_first && each != noted.guesses.end(); ++each) {
         const auto [id, move, price] = each->second;
         if (reference.is_listed(id) && ticks[index_of(id)] == price) {

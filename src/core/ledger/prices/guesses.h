@@ -37,6 +37,7 @@ private:
 
     model::QuietNames names_{quiet_after};
     Extent extent_;
+    std::uint32_t edition_ = 0;
     std::vector<float> moves_;  // These three are by slot.
     std::vector<InstrumentId> ids_;
     std::vector<float> ignored_;

@@ -68,29 +68,4 @@ double sudden_gain_on_run(const Basis& basis, const Doubts& doubts, std::span<co
     return gain;
 }
 
-double sudden_gain_in_run(const Basis& basis, const Doubts& doubts, std::span<const Price> ticks) {
-    double gain = 0;
-    double scan_range_max = 0;
-    for (const Holding& holding : basis.book.holdings) {
-        const auto lots = static_cast<double>(basis.lots_of(holding));
-        if (lots == 0) continue;
-        const InstrumentId id = holding.instrument;
-        const Contract& listed = basis.reference.contract(id);
-        const auto price = static_cast<float>(to_double(basis.price_of(holding, listed)));
-        const auto volatility = static_cast<float>(basis.as_run(holding, listed).volatility);
-        // In a shock most runs are from before it.
-        if (!doubts.is_step_to(listed.underlying, price) &&
-            !(listed.is_option() && doubts.is_step_to(id, volatility))) {
-            continue;
-        }
-        const Quote now = Quote::of(id, listed, ticks);
-        const double own =
-            lots * (gain_of(id, now, doubts, whole, whole) -
-                    gain_of(id, now, doubts, since_run(price), since_run(volatility)));
-        gain += own;
-        if (own > 0 && lots < 0) scan_range_max = std::max(scan_range_max, listed.scan_range);
-    }
-    return gain > 0 ? gain * (1 + scan_range_max) : gain;
-}
-
 }  // namespace headroom::ledger

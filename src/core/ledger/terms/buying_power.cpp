@@ -33,7 +33,8 @@ void BuyingPower::edit(Line& line, const auto& change) {
     excess_ += line.excess();
 }
 
-BuyingPower::BuyingPower(const Books& books, const Marks& marks, AccountId account)
+BuyingPower::BuyingPower(const Books& books, const Marks& marks, AccountId account,
+                         bool with_adopted)
     : reference_(books.reference()),
       marks_(marks),
       part_(1 - static_cast<double>(books.client_terms_of(account)[Term::margin]) / term::one),
@@ -44,7 +45,7 @@ BuyingPower::BuyingPower(const Books& books, const Marks& marks, AccountId accou
             edit(line_of(each.instrument), [&](Line& line) { line.held = each.quantity; });
     }
     for (const Lot& lot : book.resting) {
-        if (lot.seat != adopted_seat) continue;
+        if (lot.seat != adopted_seat || !with_adopted) continue;
         add(lot.instrument, lot.side, lot.quantity,
             lot.is_protective != 0 ? std::nullopt : std::optional(lot.bids));
     }
@@ -55,6 +56,8 @@ BuyingPower::BuyingPower(const Books& books, const Marks& marks, AccountId accou
 BuyingPower::Line& BuyingPower::line_of(InstrumentId id) {
     const auto [found, is_new] = lines_.try_emplace(id);
     if (!is_new) return found->second;
+    if (marks_.doubts.has_any(Grade::jump) && grade_of(id, reference_, marks_) == Grade::jump)
+        has_jumps_ = true;
     const Contract contract = reference_.contract(id);
     double part = contract.is_option() ? 1 : part_;
     if (contract.kind == InstrumentKind::future && part_ < 1) part = 0;

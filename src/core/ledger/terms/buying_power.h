@@ -22,7 +22,8 @@ LotWorth lot_worth(InstrumentId id, const Reference& reference, const Marks& mar
 class BuyingPower {
 public:
     // It begins with the positions and the orders that the ledger has adopted.
-    BuyingPower(const Books& books, const Marks& marks, AccountId account);
+    BuyingPower(const Books& books, const Marks& marks, AccountId account,
+                bool with_adopted = true);
 
     // `cost` is the sum of the lots' prices. Without one they count at the market.
     void add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost);
@@ -32,6 +33,8 @@ public:
     [[nodiscard]] std::size_t instruments() const { return lines_.size(); }
     // The equity that is left over. It may be negative.
     [[nodiscard]] double excess() const { return static_cast<double>(excess_); }
+    // Some price that it rests on has jumped, so it proves nothing.
+    [[nodiscard]] bool has_jumps() const { return has_jumps_; }
     // The most lots of one more order. Those that only close need no equity.
     [[nodiscard]] Quantity lots_left(InstrumentId id, Side side, double price);
 
@@ -63,6 +66,7 @@ private:
     const Marks& marks_;
     const double part_;
     std::map<InstrumentId, Line> lines_;
+    bool has_jumps_ = false;
     long double excess_;  // A running sum, which thousands of changes must not blur.
 };
 

@@ -20,6 +20,27 @@ double true_worth(const Lots& lots, double present) {
     return is_undone ? other : lots.shown;
 }
 
+// What a holding seems to have gained by its doubt. Lots that were traded since the step have
+// gained nothing by it, so only those count that a run from before it saw.
+double doubted_gain(const Holding& holding, const Basis& basis, const Marks& marks) {
+    const Quantity lots = std::clamp(holding.quantity, std::min<Quantity>(holding.in_run, 0),
+                                     std::max<Quantity>(holding.in_run, 0));
+    if (lots == 0 || !marks.doubts.has_any(Grade::sudden)) return 0;
+    const InstrumentId id = holding.instrument;
+    const Contract& listed = basis.reference.contract(id);
+    Quote lasted = Quote::of(id, listed, marks.ticks());
+    const auto [price, volatility] = QuoteDoubt::of(id, lasted, marks.doubts, Grade::sudden);
+    if (marks.doubts.is_step_to(listed.underlying,
+                                static_cast<float>(to_double(holding.run_price))) ||
+        (listed.is_option() &&
+         marks.doubts.is_step_to(id, static_cast<float>(basis.as_run(holding, listed).volatility))))
+        return 0;
+    if (price.grade != Grade::none) lasted.price = price_near(price.left_from);
+    if (volatility.grade != Grade::none) lasted.contract.volatility = volatility.left_from;
+    const LotWorth worth = lot_worth(id, basis.reference, marks);
+    return static_cast<double>(lots) * ((lots > 0 ? worth.most : worth.least) - lasted.lot_value());
+}
+
 }  // namespace
 
 records::StartingEquity start_of_day(const AccountBook& book) {
@@ -70,6 +91,8 @@ Money loss_since(const records::StartingEquity& start, const Books& books, const
     for (const Holding& each : book.holdings) {
         const auto own = unpriced.extract(each.instrument);
         add(each.instrument, each.quantity - (own ? own.mapped() : 0));
+        if (!own && !books.is_outdated(id))
+            equity -= doubted_gain(each, {books.reference(), book}, marks);
     }
     for (const auto& [instrument, lots] : unpriced) add(instrument, -lots);
     return start.priced - money_below(equity);

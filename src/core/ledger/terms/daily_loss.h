@@ -14,7 +14,7 @@ namespace headroom::ledger {
 records::StartingEquity start_of_day(const AccountBook& book);
 // Prices the lots that it can, which needs fresh marks. True if it has changed anything.
 bool price_start(records::StartingEquity& start, const Books& books, const Marks& marks);
-// The least that it can be, wherever doubted prices truly are. Unpriced lots have made none.
+// A price in doubt makes no loss, and no gain that could hide one. Unpriced lots have made none.
 Money loss_since(const records::StartingEquity& start, const Books& books, const Marks& marks,
                  AccountId id);
 

@@ -81,7 +81,6 @@ void TermsWatch::watch_losses(Instant now) {
     if (!reached.accounts.empty()) office_.commit(reached);
 }
 
-// Only a loss that holds wherever doubted prices truly are can reach the limit.
 std::size_t TermsWatch::watch_loss(AccountId id, records::DaysStarted& starts,
                                    records::LossesReached& reached) {
     const Books& books = office_.books;

@@ -1,7 +1,6 @@
 #include "ledger/valuation/valuation.h"
 
-#include "ledger/prices/doubted_room.h"
-#include "ledger/prices/sudden_gains.h"
+#include "ledger/prices/other_market.h"
 #include "model/lot.h"
 
 namespace headroom::ledger {
@@ -178,46 +177,47 @@ struct Valuer {
         });
     }
 
-    // A gain that is in doubt is no room, but the want of it proves no deficit either.
-    void withhold_gains(double run_over_cap, double unearned) {
-        const Doubts& doubts = marks.doubts;
-        double gain = 0;
-        if (doubts.has_any(Grade::sudden)) {
-            // Equity above a cap is no room anyway.
-            gain = sudden_gain_in_run(basis, doubts, marks.ticks());
-            gain -= std::clamp(run_over_cap, 0.0, std::max(gain, 0.0));
-            if (exposure.rest.size() > 0)
-                gain += sudden_gain_on_fills(basis, doubts, marks.ticks());
-        }
-        if (gain > 0) gain += std::min(sudden_gain_on_run(basis, doubts, marks.ticks()), 0.0);
-        gain = std::max(gain, 0.0) + marks.discounts.beyond_run(basis) - unearned;
+    // What the market doesn't pay is no room, but the want of it proves no deficit either.
+    void withhold_discounts(double unearned) {
+        const double gain = marks.discounts.beyond_run(basis) - unearned;
         if (gain <= 0) return;
         out.unseen += gain;
         model::for_scenarios([&](std::size_t scenario) { out.room[scenario] -= gain; });
     }
 
-    // What quiet holdings would lose by following their markets, and the margin that a rise would
-    // add.
+    // What quiet holdings would lose, and need, by following their markets.
     void take_guesses() {
         if (!marks.guesses.has_any()) return;
-        double loss = 0;
-        for (const Holding& holding : basis.book.holdings) {
-            const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
-            const double move = marks.guesses.move_of(slot);
-            if (move == 0) continue;
-            out.has_guesses = true;
-            const Contract contract =
-                marks.live(holding.instrument, basis.reference.contract(holding.instrument));
-            const double last = to_double(marks.price(slot));
-            const double units = static_cast<double>(holding.quantity) * contract.multiplier;
-            const double change =
-                model::value_of(contract, price_near(last + move * std::abs(last))) -
-                model::value_of(contract, marks.price(slot));
-            loss -= units * change * (move > 0 ? 1 + contract.scan_range : 1);
+        const std::optional<OtherMarket> market = guessed_market(basis, marks);
+        if (!market) return;
+        out.has_guesses = true;
+        const auto loss_in = [&lost = market->lost](std::size_t s) {
+            return lost[s] > 0 ? lost[s] : 0;
+        };
+        out.overstated += model::most_of(loss_in);
+        model::for_scenarios([&](std::size_t s) { out.room[s] -= loss_in(s); });
+    }
+
+    // The room must also hold in each market that a sudden step has left, so those count as costs.
+    // The want of that room proves no deficit. `over_cap` is the present equity less the cap.
+    bool add_markets_left(model::Losses& costs, double over_cap, double gain_on_fills) {
+        if (!marks.doubts.has_any(Grade::sudden)) return false;
+        model::Losses fear{};
+        for (const OtherMarket& market : markets_left(basis, marks)) {
+            // Equity above the cap bears a loss on fills only through a run.
+            const double unborne = std::max(market.on_fills - std::max(gain_on_fills, 0.0), 0.0);
+            const double borne =
+                std::max(over_cap, 0.0) - std::max(over_cap - market.equity + unborne, 0.0);
+            for (std::size_t s = 0; s < scenarios_max; ++s)
+                fear[s] = std::max(fear[s], market.lost[s] - borne);
         }
-        if (!(loss > 0)) return;
-        out.overstated += loss;
-        model::for_scenarios([&](std::size_t scenario) { out.room[scenario] -= loss; });
+        const double taken = model::most_of([&](std::size_t s) {
+            return std::max(costs[s] + fear[s], 0.0) - std::max(costs[s], 0.0);
+        });
+        if (!(taken > 0)) return false;
+        out.unseen += taken;
+        model::for_scenarios([&](std::size_t s) { costs[s] += fear[s]; });
+        return true;
     }
 
     // `present` is the positions' room at present prices, with all gains. Orders may use what can't
@@ -306,7 +306,7 @@ struct Valuer {
         spare(Part::moves, moved.losses);
         if (has_cover || !book.resting.empty()) out.by_run.least = take_use();
         set_probes(book, has_cover);
-        withhold_gains(run_over_cap, unearned);
+        withhold_discounts(unearned);
 
         const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
         const bool counts = out.largest_move >= basis.threshold || exposure.rest.size() > 0;
@@ -321,12 +321,14 @@ struct Valuer {
         out.prospect = -model::most_of([&](std::size_t s) { return costs[s] - out.room[s]; });
         out.let_pass =
             counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
+        const bool has_left = add_markets_left(costs, over_cap - moved.equity, gain);
+        if (has_left) out.let_pass = 0;
         if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
         model::Losses present;
         if (doubted.grade() != Grade::none)
             model::for_scenarios(
                 [&](std::size_t s) { present[s] = out.room[s] - costs[s] + use[s]; });
-        if (counts && out.largest_move > 0)
+        if (has_left || (counts && out.largest_move > 0))
             take_costs(costs, use, moved.at_risk * model::price_doubt);
         take_guesses();
         if (doubted.grade() != Grade::none) {

@@ -1,0 +1,117 @@
+#include "ledger/prices/other_market.h"
+
+namespace headroom::ledger {
+namespace {
+
+constexpr model::Cell still = model::cell_of({});
+
+// The low and the high end of a sudden doubt. One that is no step away gives way to the other.
+std::array<float, 2> ends_of(const Doubt& doubt, float present, model::Scale scale) {
+    const auto [lasted, low, high] = doubt.span;
+    const float far = present - low > high - present ? low : high;
+    const auto unless_near = [&](float end) {
+        return scale.is_near(present, end, model::sudden_ranges) ? far : end;
+    };
+    return {unless_near(low), unless_near(high)};
+}
+
+Quote at_end(Quote quote, const QuoteDoubt& doubt, std::size_t end) {
+    Contract& contract = quote.contract;
+    if (doubt.price.grade == Grade::sudden) {
+        const model::Scale scale{static_cast<float>(contract.scan_range),
+                                 static_cast<float>(model::price_floor(contract))};
+        quote.price = price_near(
+            ends_of(doubt.price, static_cast<float>(to_double(quote.price)), scale)[end]);
+    }
+    if (doubt.volatility.grade == Grade::sudden)
+        contract.volatility =
+            ends_of(doubt.volatility, static_cast<float>(contract.volatility), {})[end];
+    return quote;
+}
+
+bool are_near(const Quote& one, const Quote& other) {
+    const model::Scale scale{static_cast<float>(one.contract.scan_range),
+                             static_cast<float>(model::price_floor(one.contract))};
+    const auto is_near = [](model::Scale by, double from, double to) {
+        return by.is_near(static_cast<float>(from), static_cast<float>(to), model::sudden_ranges);
+    };
+    return is_near(scale, to_double(one.price), to_double(other.price)) &&
+           is_near({}, one.contract.volatility, other.contract.volatility);
+}
+
+}  // namespace
+
+void OtherMarket::add(const Basis& basis, const Holding& holding, const Quote& now,
+                      const Quote& there, const Marks& marks) {
+    const auto lots = static_cast<double>(holding.quantity);
+    model::CellLosses cells{};
+    if (!now.contract.is_option()) {
+        (model::Line::of(now.contract, now.price, lots) -
+         model::Line::of(now.contract, there.price, lots))
+            .spread(cells);
+    } else if (basis.is_large()) {
+        cells.fill(lots * (now.lot_value() - there.lot_value()));
+    } else {
+        model::CellLosses other{};
+        model::value_by_cell(now.contract, now.price, lots, cells);
+        model::value_by_cell(there.contract, there.price, lots, other);
+        for (int cell = 0; cell < model::cell_count; ++cell) cells[cell] -= other[cell];
+        cells.set_worst();
+    }
+    model::add(lost, cells,
+               marks.underlyings().cells(marks.underlyings().slot_of(holding.instrument)));
+    equity += cells[still];
+    if (const Quantity filled = holding.quantity - basis.lots_of(holding);
+        filled != 0 && basis.is_capped())
+        on_fills += static_cast<double>(filled) * (now.lot_value() - there.lot_value());
+}
+
+std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks) {
+    const auto for_each_sudden = [&](auto visit) {
+        for (const Holding& holding : basis.book.holdings) {
+            const InstrumentId id = holding.instrument;
+            const Quote now = Quote::of(id, basis.reference.contract(id), marks.ticks());
+            const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::sudden);
+            if (doubt.price.grade == Grade::sudden || doubt.volatility.grade == Grade::sudden)
+                visit(holding, now, std::array{at_end(now, doubt, 0), at_end(now, doubt, 1)});
+        }
+    };
+    std::size_t count = 0;
+    for_each_sudden(
+        [&](const Holding& holding, const Quote& /*now*/, const std::array<Quote, 2>& ends) {
+            const Contract& listed = basis.reference.contract(holding.instrument);
+            if (!are_near(ends[0], ends[1])) {
+                count = 2;
+            } else if (count == 0 && (holding.quantity != basis.lots_of(holding) ||
+                                      (holding.quantity != 0 &&
+                                       !are_near(ends[0], {basis.as_run(holding, listed),
+                                                           basis.price_of(holding, listed)})))) {
+                count = 1;
+            }
+        });
+    std::vector<OtherMarket> markets(count);
+    if (count == 0) return markets;
+    for_each_sudden(
+        [&](const Holding& holding, const Quote& now, const std::array<Quote, 2>& ends) {
+            for (std::size_t end = 0; end < count; ++end)
+                markets[end].add(basis, holding, now, ends[end], marks);
+        });
+    return markets;
+}
+
+std::optional<OtherMarket> guessed_market(const Basis& basis, const Marks& marks) {
+    std::optional<OtherMarket> market;
+    for (const Holding& holding : basis.book.holdings) {
+        const InstrumentId id = holding.instrument;
+        const double move = marks.guesses.move_of(marks.underlyings().slot_of(id));
+        if (move == 0) continue;
+        const Quote now = Quote::of(id, basis.reference.contract(id), marks.ticks());
+        const double last = to_double(now.price);
+        (market ? *market : market.emplace())
+            .add(basis, holding, now, {now.contract, price_near(last + move * std::abs(last))},
+                 marks);
+    }
+    return market;
+}
+
+}  // namespace headroom::ledger

@@ -1,0 +1,28 @@
+// What an account's holdings would be worth less, in each scenario, in a whole other market.
+//
+// All names are there together, so they net against each other. Name by name, a shock of the whole
+// market would stop every hedged book.
+#pragma once
+
+#include "ledger/prices/doubted_room.h"
+
+namespace headroom::ledger {
+
+struct OtherMarket {
+    model::Losses lost{};
+    double equity = 0;    // What is lost with no shock,
+    double on_fills = 0;  // and the part of that on lots which the run did not see.
+
+    void add(const Basis& basis, const Holding& holding, const Quote& now, const Quote& there,
+             const Marks& marks);
+};
+
+// The markets that sudden steps have left. There are two only if some figure has come from both
+// sides. There is none if the run's own room is as good: it is from before them, with no fill
+// since.
+std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks);
+
+// With each quiet name where its market has gone. Empty if the account holds none.
+std::optional<OtherMarket> guessed_market(const Basis& basis, const Marks& marks);
+
+}  // namespace headroom::ledger

@@ -1,0 +1,77 @@
+// A false step of under one scan range makes no room, wherever the price has been before.
+#include "bad_print.h"
+
+namespace headroom::sim {
+namespace {
+
+class SmallPrint : public BadPrint {
+protected:
+    void buy(AccountId account) { ASSERT_TRUE(insist(0, filling(order(account, 1000)), 1s)); }
+    // It needs about 3,750. The tries have the account run, if it may be.
+    bool comes_to_spend(AccountId account) {
+        return insist(0, order(account, 500, delta), 3s) != nullptr;
+    }
+};
+
+TEST_F(SmallPrint, FreesNoMarginOfAWriter) {
+    const Contract far{.underlying = alfa,
+                       .kind = InstrumentKind::put,
+                       .multiplier = 100,
+                       .scan_range = 0.12,
+                       .strike = 85,
+                       .expiry_days = 10,
+                       .volatility = 0.25};
+    const InstrumentId put =
+        blueprint.firm.add(Instrument{"FAR", blueprint.firm.instrument(alfa).sector, far}).value();
+    const AccountId account = add_account(blueprint.firm, 500, {{put, 0, -800}});
+    start();
+    print(alfa, 111, 100ms);
+    EXPECT_FALSE(comes_to_spend(account));
+    confirm(0s);
+    EXPECT_TRUE(comes_to_spend(account));
+}
+
+TEST_F(SmallPrint, MakesNoRoomAfterARealFall) {
+    const AccountId account = add_account(blueprint.firm, 12'000, {});
+    start();
+    print(alfa, 89, 500ms);
+    buy(account);
+    world().run_for(2s);
+    print(alfa, 96.5, 100ms);
+    EXPECT_FALSE(comes_to_spend(account));
+}
+
+TEST_F(SmallPrint, UndoesNoLossOnFills) {
+    const AccountId account = add_account(blueprint.firm, 22'000, {});
+    blueprint.settings.topology.risk_workers = 1;
+    start();
+    cluster().apply(Fault::kill, {Role::risk, 0});
+    buy(account);
+    print(alfa, 90, 100ms);
+    confirm(500ms);
+    print(alfa, 96.5, 100ms);
+    EXPECT_FALSE(comes_to_spend(account));
+    cluster().apply(Fault::start, {Role::risk, 0});
+}
+
+TEST_F(SmallPrint, IsNotConfirmedByAWordThatWasGivenBeforeIt) {
+    const AccountId account = add_account(blueprint.firm, 500, {{alfa, 0, 1000}});
+    start();
+    const auto set_ledgers = [&](Fault fault) {
+        for (std::uint32_t each = 0; each < blueprint.settings.topology.ledgers; ++each)
+            cluster().apply(fault, {Role::ledger, each});
+    };
+    set_ledgers(Fault::kill);
+    const std::int64_t given_ns = wall_origin_ns + world().now().count();
+    world().run_for(1s);
+    print(alfa, 110, 100ms);
+    set_ledgers(Fault::start);
+    world().run_for(2s);
+    command({.kind = CommandKind::confirm_prices, .scope = Scope::firm, .wall_ns = given_ns});
+    EXPECT_FALSE(comes_to_spend(account));
+    confirm(0s);
+    EXPECT_TRUE(comes_to_spend(account));
+}
+
+}  // namespace
+}  // namespace headroom::sim
