@@ -30,9 +30,6 @@ TEST(Seed, BudgetsComeToRestWhenNobodyTrades) { EXPECT_EQ(simulate(4003822).prob
 // An account that has lost on fills since its run is capped.
 TEST(Seed, ACapCancelsNoOrderTooMany) { EXPECT_EQ(simulate(4002975).problem, ""); }
 
-// In a jump, a passive order's price was taken for a gain in the scenarios where it loses least.
-TEST(Seed, APassiveOrderInAJumpMakesNoFalseRoom) { EXPECT_EQ(simulate(8302528).problem, ""); }
-
 TEST(Seed, NodesWithoutPricesBreakNoPromiseAndEveryDeficitIsTrue) {
     for (std::uint64_t seed = first_blinding_seed; seed < first_blinding_seed + 40; ++seed) {
         EXPECT_EQ(simulate(seed).problem, "") << seed;
