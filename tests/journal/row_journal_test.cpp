@@ -103,6 +103,27 @@ TEST_F(RowJournals, AHolderThatIsCutOffFromTheKeepersGivesUp) {
     EXPECT_TRUE(becomes(first, State::lost));
 }
 
+TEST_F(RowJournals, ItStaysForAsLongAsItsStandbySaysThatItHasNoBooksEither) {
+    const Process first = start(false);
+    Process standby{.node = {Role::standby, 0}};
+    world.add(standby.node, [&](Host& host) {
+        auto made = std::make_unique<RowJournal>(
+            host, site.settings, RowJournal::Seat{.is_standby = true, .has_rival = true});
+        standby.journal = made.get();
+        return std::make_unique<ToolNode<RowJournal>>(std::move(made));
+    });
+    ASSERT_TRUE(becomes(first, State::held, 5s) && saves(first, 1, 10));
+    for (const std::uint32_t index : {0, 1}) world.pause(keeper(index));
+    EXPECT_FALSE(becomes(first, State::lost, 3s));
+    for (const std::uint32_t index : {0, 1}) {
+        world.cut(first.node, keeper(index));
+        world.resume(keeper(index));
+    }
+    world.cut(first.node, keeper(2));
+    ASSERT_TRUE(becomes(standby, State::held, 3s));
+    EXPECT_TRUE(becomes(first, State::lost, 200ms));
+}
+
 TEST_F(RowJournals, OldEntriesAreDroppedAndAStandbyThatMissedThemKeepsNoErasedRow) {
     const Process first = start(false), standby = start(true);
     ASSERT_TRUE(becomes(first, State::held, 5s));

@@ -44,7 +44,8 @@ private:
 };
 
 RowJournal::RowJournal(Host& host, const Settings& settings, Seat seat)
-    : seat_(seat),
+    : host_(host),
+      seat_(seat),
       tenure_(host, settings, journal::journal_of_adapter(seat.exchange), seat.is_standby ? 1 : 0,
               /*may_begin=*/true),
       codec_(std::make_unique<Codec>()),
@@ -56,7 +57,16 @@ RowJournal::RowJournal(Host& host, const Settings& settings, Seat seat)
 RowJournal::~RowJournal() = default;
 
 bool RowJournal::on_message(Instant now, NodeId from, Frame frame) {
-    return state_ <= State::held && tenure_.on_message(now, from, frame);
+    if (frame.type != RivalState::type)
+        return state_ <= State::held && tenure_.on_message(now, from, frame);
+    if (const auto rival = wire::decode<RivalState>(frame.body)) on_rival(now, from, *rival);
+    return true;
+}
+
+// Only the holder can pass a kill's cancels on, so it stays while nobody can replace it.
+void RowJournal::on_rival(Instant now, NodeId from, RivalState rival) {
+    rival_follows_until_ = rival.is_following ? now + silence_max : now;
+    if (seat_.is_standby) host_.send(from, RivalState{state_ == State::following});
 }
 
 void RowJournal::on_tick(Instant now) {
@@ -68,8 +78,12 @@ void RowJournal::on_tick(Instant now) {
         tenure_.allow_bid(!seat_.is_standby || rows_.bytes() != 0);
         round_due_ = now + round_every;
     }
-    const bool is_cut_off =
-        state_ == State::held && seat_.has_rival && tenure_.unanswered_for() > silence_max;
+    if (seat_.has_rival && !seat_.is_standby && now >= rival_due_) {
+        rival_due_ = now + silence_max / 5;
+        host_.send({Role::standby, seat_.exchange}, RivalState{state_ == State::following});
+    }
+    const bool is_cut_off = now >= rival_follows_until_ && state_ == State::held &&
+                            seat_.has_rival && tenure_.unanswered_for() > silence_max;
     if (is_cut_off || tenure_.state() == journal::Tenure::State::lost) state_ = State::lost;
     if (state_ != State::held) return;
     for (; !unsaved_.empty() && unsaved_.front() <= tenure_.saved(); ++saved_) unsaved_.pop_front();

@@ -11,6 +11,12 @@
 
 namespace headroom::broker {
 
+// From an exchange node's own process to its standby's, which answers in kind.
+struct RivalState {
+    static constexpr MessageType type = 489;
+    bool is_following = false;
+};
+
 // A part of a node, like the classes in journal.h. Tick it at least every 10 ms.
 class RowJournal {
 public:
@@ -21,7 +27,9 @@ public:
     struct Seat {
         std::uint32_t exchange = 0;
         bool is_standby = false;  // It never begins a journal, as old books would be the other's.
-        bool has_rival = false;   // So it gives up if it is cut off from the keepers.
+        // So it gives up if it is cut off from the keepers, unless the rival says that it has no
+        // books either.
+        bool has_rival = false;
     };
 
     RowJournal(Host& host, const Settings& settings, Seat seat);
@@ -48,10 +56,12 @@ private:
         bool is_whole = false;
     };
 
+    void on_rival(Instant now, NodeId from, RivalState rival);
     [[nodiscard]] bool read();
     void write(Instant now, Bytes changes);
     void shorten(Instant now);
 
+    Host& host_;
     Seat seat_;
     journal::Tenure tenure_;
     State state_ = State::following;
@@ -64,6 +74,8 @@ private:
     std::optional<Round> round_;
     std::size_t growth_ = 0;  // In bytes of changes, since the last round.
     Instant round_due_;
+    Instant rival_due_;
+    Instant rival_follows_until_;
 };
 
 }  // namespace headroom::broker

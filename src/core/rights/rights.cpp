@@ -145,7 +145,8 @@ bool is_part_of_role(NodeId holder, NodeId to, Frame frame) {
         case Role::standby:
             return is_any<prices::Ping, ClockReading>(frame) ||
                    (is_in(Range::exchanges, frame) &&
-                    (to.role == Role::ledger || to.role == Role::gateway));
+                    (to.role == Role::ledger || to.role == Role::gateway ||
+                     to == NodeId{Role::standby, holder.index}));
         default:
             return false;
     }
