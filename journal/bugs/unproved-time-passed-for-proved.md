@@ -6,8 +6,8 @@
 
 **Cause.** Only a lower number counted as a reset, and only once the session was in step. A missing fill of ours counted for a skipped number. The list began five minutes before the gap, and only its first side was read.
 
-**Fix.** `Gaps` keeps the last number of ours that the venue has answered, and a request for that is a reset. So is a high Logon after a missed `reset_at`. Numbers that went back are a gap at once. No fill clears a gap. The list begins a day earlier, and each side is compared. A low Logon alone is still not followed with a reset, as that would wipe a standby venue's queue.
+**Fix.** `Gaps` keeps the last number of ours that the venue has answered, and a request for that is a reset. So is a high Logon after a missed `reset_at`. Numbers that went back are a gap at once. No fill clears a gap, though as many fills as it has messages still let a load through. The seeded test then showed that the answer to a reset must count too, or a crash just after one hid the next. The list begins a day earlier, and each side is compared. A low Logon alone is still not followed with a reset, as that would wipe a standby venue's queue.
 
-**Test.** `DropCopyGaps.*`, `Matrices.AGapIsNotSettledByAFillThatMayHaveLaggedBehindIt`, `Matrices.EachSideOfAListedTradeIsCompared`.
+**Test.** The seeded `ProvedTime.HasNoTradeThatNeverCame`, `DropCopyGaps.*`, `Matrices.AGapIsNotSettledByAFillThatMayHaveLaggedBehindIt`, `Matrices.EachSideOfAListedTradeIsCompared`.
 
 **Cost.** Longer lists. At a venue that gap-fills trades and lists none, each such gap needs an operator. A trade that is over a day late, or older than the last 500,000, can still be lost in a gap.

@@ -514,6 +514,9 @@ TEST_F(Matrices, AGapIsNotSettledByAFillThatMayHaveLaggedBehindIt) {
     says("150=F|39=1|32=1|31=100|14=3|151=7|60=20270115-08:00:00");
     EXPECT_EQ(position(), 3);
     EXPECT_EQ(command(VenueAction::list).count, 1);
+    says("150=4|39=4|14=3");
+    find_rest();
+    EXPECT_EQ(wire::decode<RestAnswer>(tool_got_).value().cause, "");
     EXPECT_TRUE(is_stopped());
 }
 

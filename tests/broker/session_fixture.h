@@ -34,13 +34,16 @@ protected:
     bool poll_until(const std::function<bool()>& holds) {
         return eventually([&] { return session_->poll(), holds(); }, 20s);
     }
-    fix::Incoming next_logon() {
-        poll_until([&] {
-            link_ = Descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK));
-            return static_cast<bool>(link_);
-        });
+    bool take_call() {
+        Descriptor call(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK));
+        if (!call) return false;
+        link_ = std::move(call);
         unread_.clear();
         framer_ = {};
+        return true;
+    }
+    fix::Incoming next_logon() {
+        poll_until([&] { return link_ = {}, take_call(); });
         return next("A");
     }
     std::optional<fix::Incoming> take_message() {

@@ -34,6 +34,7 @@ void Gaps::on_message(const fix::Incoming& message, fix::Sequence next) {
     const fix::Sequence sequence = fix::sequence_in(message, tag::msg_seq_num);
     if (const fix::Sequence call = std::exchange(call_, 0); call != 0) {
         on_answered(call);
+        if (type == "A" && call == 1 && first_wanted_by(message) != 1) notes_.answered = 1;
         // Each refused call uses up some of them, until one fits. And a new day's may have
         // passed the old day's.
         if (type == "A" && (sequence < next || (has_missed_reset_ && sequence > next)))
@@ -78,7 +79,8 @@ std::vector<fix::Incoming> Gaps::on_skipped(fix::Sequence first, fix::Sequence e
 
 Gap Gaps::on_reset(std::int64_t wall_ms) {
     early_.clear();
-    const GapNotes before = std::exchange(notes_, {.complete_ms = wall_ms});
+    is_unjudged_ = false;
+    const GapNotes before = std::exchange(notes_, {.complete_ms = wall_ms, .answered = 1});
     return {before.complete_ms, wall_ms, 0, "its numbers were reset"};
 }
 

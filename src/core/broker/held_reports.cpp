@@ -8,14 +8,23 @@ namespace {
 using adapter::Event;
 
 constexpr int retries_per_tick_max = 256;
+// In place of a gap's count of messages, once as many overdue fills have come.
+constexpr Quantity may_be_explained = -1;
+
+bool is_likely_empty(const Event& event) {
+    return event.news == adapter::News::missed && event.quantity == may_be_explained;
+}
 
 std::string text_of(const HeldReports::Held& held) {
     const Event& event = held.arrival.event;
     if (event.news == adapter::News::missed) {
         return fmt::format(
             "report {} is held, and stops every account, as trades from outside may be lost ({}); "
-            "ask the venue for them, `correct` the positions, and dismiss it",
-            held.number, held.cause);
+            "ask the venue for them, `correct` the positions, and dismiss it{}",
+            held.number, held.cause,
+            is_likely_empty(event)
+                ? "; fills that came late may explain it, and a later statement may have the rest"
+                : "");
     }
     constexpr std::array kinds{"fill", "bust", "correction", "trade"};
     const adapter::Security& security = event.security;
@@ -42,7 +51,7 @@ auto under(const Index& index, std::uint64_t key) {
 
 void HeldReports::on_report(Instant now, const Arrival& arrival) {
     if (follows_v1_ && has_copy(arrival.event)) return;
-    const bool was_overdue = follows_v5_ && !held_.empty() && bookings_.is_overdue(arrival.event);
+    const bool was_overdue = !held_.empty() && bookings_.is_overdue(arrival.event);
     const Trades::Number next = bookings_.trades().next();
     const Result<> booked = bookings_.book(now, arrival);
     if (booked) {
@@ -110,7 +119,8 @@ void HeldReports::drop_overruled(const Event& event, std::uint64_t before) {
     }
 }
 
-// Only for the inputs of old books. It proves nothing, as the fill may have lagged behind the gap.
+// It proves nothing, as the fill may have lagged behind the gap. So the gap still stops every
+// account, and only lets the night's work go on. One with no time may be of any later moment.
 void HeldReports::count_as_found(const Event& fill) {
     const auto gap = std::ranges::find_if(held_, [&](const auto& each) {
         const Event& event = each.second.arrival.event;
@@ -120,6 +130,8 @@ void HeldReports::count_as_found(const Event& fill) {
     if (gap == held_.end()) return;
     touched_.note(gap->first);
     if (--gap->second.arrival.event.quantity > 0) return;
+    gap->second.arrival.event.quantity = may_be_explained;
+    if (!follows_v5_) return;
     host_.log(
         Severity::info,
         fmt::format("report {} is settled, as the trades that were missed have come", gap->first));
@@ -222,9 +234,11 @@ void HeldReports::stop(Held& held, const std::vector<AccountId>& accounts) {
 }
 
 std::string HeldReports::doubt() const {
-    if (held_.empty()) return {};
+    const auto first = std::ranges::find_if_not(
+        held_, [](const auto& each) { return is_likely_empty(each.second.arrival.event); });
+    if (first == held_.end()) return {};
     return fmt::format("has {} unbooked, which `headroom venue list` shows; {}", held_.size(),
-                       text_of(held_.begin()->second));
+                       text_of(first->second));
 }
 
 std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
