@@ -2,11 +2,11 @@
 
 **Found by** an outside test.
 
-**How it showed.** The books had 0 for 9,000 shares, with no alert, if the trade came wrapped in another message type, inside a Canceled report, or in a retired sibling's instrument. A report of over 4,096 bytes was booked by its head, so calls became shares. A spread lost a leg unnoticed, and a stock was booked in the future that had its symbol. A sibling's spread was held for good.
+**How it showed.** The books had 0 for 9,000 shares, with no alert, if the trade came wrapped in another message type, inside a Canceled report, or in a retired sibling's instrument. A report of over 4,096 bytes was booked by its head, so calls became shares. A spread lost a leg unnoticed, and a stock was booked in the future that had its symbol, or in the common shares though it had another ISIN. A sibling's spread was held for good.
 
 **Cause.** Each reader listed what it knew to be a trade, and ignored the rest. A summary needed one leg, and only one that this adapter booked. Siblings came from the cluster file alone.
 
-**Fix.** Only listed harmless types are ignored. A venue's messages are read whole up to 1 MiB. An outside trade is indexed by its OrderID and CumQty, which an order's end must match. A summary needs every leg, whoever books it. A stated stock matches only a stock, and shard 0 says which siblings are retired.
+**Fix.** Only listed harmless types are ignored. A venue's messages are read whole up to 1 MiB. An outside trade is indexed by its OrderID and CumQty, which an order's end must match. A summary needs every leg, whoever books it. A stated stock matches only a stock, each id must agree with the listing, and shard 0 says which siblings are retired.
 
 **Test.** `Unread.*`, `VenueSession.ReadsALongReportWhole`.
 

@@ -557,7 +557,7 @@ TEST_F(Matrices, ADismissedFillOfARestingOrderCountsForIt) {
     EXPECT_TRUE(is_at_rest());
 }
 
-TEST_F(Matrices, ADismissedFillWithNoPriceCountsOnceAndIsNotTold) {
+TEST_F(Matrices, ADismissedFillWithNoPriceCountsOnceAndIsToldAtItsLimit) {
     says("17=a|150=F|39=1|32=2|14=2|151=8");
     says("17=a|150=F|39=1|32=2|31=0|14=2|151=8");
     says("150=I|39=1|14=4|151=6");
@@ -567,7 +567,8 @@ TEST_F(Matrices, ADismissedFillWithNoPriceCountsOnceAndIsNotTold) {
     says("150=F|39=1|32=2|31=100|14=4|151=6");
     EXPECT_FALSE(is_stopped());
     says("150=4|39=4|14=4");
-    EXPECT_EQ(new_reports(), (Lines{"fill 1 x2", "cancelled 1 x8"}));
+    EXPECT_EQ(new_reports(), (Lines{"fill 1 x2", "fill 1 x2", "cancelled 1 x6"}));
+    EXPECT_EQ(reports_.front().price, price_near(100));
     EXPECT_EQ(position(), 2);
 }
 

@@ -37,14 +37,24 @@ TEST_F(Uncharged, AnAmendThatOutlivesItsOrdersLastFillStopsTheAccountUntilItsAns
 }
 
 TEST_F(Uncharged, LotsThatAnOperatorHasBookedCountForTheDayAndEnlargeNoAmend) {
-    says("150=F|39=1|32=4|31=10000|14=4|151=6");
-    expect_held("another unit");
+    says("150=F|39=1|32=4|31=100|54=2|14=4|151=6");
+    expect_held("its side");
     const auto counted = std::ranges::find(drops_[0], DropKind::counted, &DropEvent::kind);
     ASSERT_NE(counted, drops_[0].end());
     EXPECT_EQ(counted->quantity, 4);
     EXPECT_EQ(counted->price, price_near(100));
     ask(amend(2, 1, 10));
     EXPECT_EQ(new_reports(), Lines{"amend_rejected 2 x10"});
+}
+
+TEST_F(Uncharged, TheEndOfAReplacedNameIsOnlyAskedAbout) {
+    ask(amend(2, 1, 20));
+    says("11=@1-1|41=@1|150=5|39=0|151=20");
+    says("150=4|39=4");
+    EXPECT_EQ(control().open_orders, 1);
+    EXPECT_THAT(new_requests(), Contains("status 1-1"));
+    says("11=@1-1|150=I|39=4");
+    EXPECT_EQ(control().open_orders, 0);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // What may carry a trade is booked exactly, or held.
 #include "broker/matrices_fixture.h"
 #include "broker/orphans.h"
+#include "fix_venue/listed_ids.h"
 #include "fix_venue/order_list.h"
 #include "fix_venue/requests.h"
 
@@ -96,6 +97,24 @@ TEST_F(Unread, ALoadsCutoffIsOnTheVenuesClock) {
     }
     EXPECT_EQ(position(), 5);
     expect_held("10:00:59");
+}
+
+TEST_F(Unread, EachIdOfATradeMustAgreeWithItsListing) {
+    const frontend::Listings listings{.by_id = {{InstrumentId{0}, {.cusip = "C1", .isin = "US1"}}}};
+    const auto news_with = [&](std::vector<fix::Field> fields) {
+        Event trade{.security = {"S"}};
+        fix_venue::check_listed_ids({std::move(fields)}, listed_, listings, trade);
+        return trade.news;
+    };
+    EXPECT_EQ(news_with({{22, "4"}, {48, "US1"}, {455, "R"}, {456, "5"}}), News::fill);
+    EXPECT_EQ(news_with({{22, "4"}, {48, "US2"}}), News::unreadable);
+    EXPECT_EQ(news_with({{22, "4"}, {48, "US1"}, {455, "C2"}, {456, "1"}}), News::unreadable);
+}
+
+TEST(Suffix, IsPartOfAnOptionsRoot) {
+    const fix::Incoming call{
+        {{35, "8"}, {150, "F"}, {55, "S"}, {65, "B"}, {201, "1"}, {202, "90"}, {541, "20270319"}}};
+    EXPECT_EQ(fix_venue::events_in(call).at(0).security.underlying, "S.B");
 }
 
 TEST(Orphan, ItsCancelHasTheVenuesOwnTerms) {

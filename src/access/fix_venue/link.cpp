@@ -5,6 +5,7 @@
 #include "adapter/quick_link.h"
 #include "fix_codec/tags.h"
 #include "fix_venue/bookmark.h"
+#include "fix_venue/listed_ids.h"
 #include "fix_venue/order_list.h"
 #include "fix_venue/reports.h"
 #include "fix_venue/requests.h"
@@ -45,6 +46,7 @@ public:
           price_step_(file.price_step),
           currency_(file.currency),
           whole_symbols_(file.whole_symbols),
+          listings_(file.listings),
           founding_(places.founding),
           orders_(file.orders, places.orders, *this),
           drop_copy_(file.drop_copy, places.drop_copy, *this, std::move(places.gaps)),
@@ -74,6 +76,8 @@ public:
     }
 
     [[nodiscard]] bool sends_ahead() const override { return sends_ahead_; }
+
+    void begin(const Reference& reference) override { reference_ = &reference; }
 
     void note_open_orders(std::uint64_t count) override {
         orders_.keep_spare_numbers(spare_numbers +
@@ -171,6 +175,7 @@ private:
                                      : is_shadow_ ? events_in_shadow_copy(message)
                                                   : events_in_copy(message)) {
             read_units(message, currency_, event);
+            check_listed_ids(message, *reference_, listings_, event);
             event.clock_lead_s = from.clock_lead_s();
             if (is_trade(event.news) && !place_after_founding(message, event)) continue;
             if (event.news == News::missed || (event.news == News::unreadable && type != "AE")) {
@@ -216,6 +221,8 @@ private:
     Price price_step_;
     std::string currency_;
     std::vector<std::string> whole_symbols_;
+    const frontend::Listings& listings_;
+    const Reference* reference_ = nullptr;
     Founding founding_;
     Session orders_;
     Session drop_copy_;

@@ -75,12 +75,15 @@ bool is_spread(const fix::Incoming& message) {
            message.field(tag::cfi_code).starts_with("MR");
 }
 
+std::string symbol_in(const fix::Incoming& message) {
+    const std::string& suffix = message.field(tag::symbol_sfx);
+    return suffix.empty() ? message.field(tag::symbol) : message.field(tag::symbol) + "." + suffix;
+}
+
 // Whatever else goes by a stock's Symbol, such as its warrants or a spread, gets a name that no
 // instrument has.
 adapter::Security stock_in(const fix::Incoming& message) {
-    const std::string& suffix = message.field(tag::symbol_sfx);
-    std::string symbol = message.field(tag::symbol);
-    if (!suffix.empty()) symbol += "." + suffix;
+    std::string symbol = symbol_in(message);
     const std::string& type = message.field(tag::security_type);
     const std::string& code = message.field(tag::cfi_code);
     constexpr std::array<std::string_view, 8> types{"", "CS", "PS", "MF", "ETF", "EQ", "NONE", "?"};
@@ -104,7 +107,7 @@ std::string futures_expiry(const std::string& month, const std::string& day) {
 }
 
 adapter::Security security_in(const fix::Incoming& message) {
-    const std::string& symbol = message.field(tag::symbol);
+    const std::string symbol = symbol_in(message);
     const std::string& type = message.field(tag::security_type);
     const std::string& code = message.field(tag::cfi_code);
     const std::string& month = message.field(tag::maturity_month_year);

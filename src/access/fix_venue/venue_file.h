@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "fix_venue/hours.h"
+#include "frontend/listings.h"
 #include "headroom/adapter.h"
 #include "runtime/address.h"
 #include "runtime/tls.h"
@@ -42,6 +43,7 @@ struct VenueFile {
     std::vector<std::string> whole_symbols;  // Futures whose names only look like a root and month.
     bool is_shadow = false;
     bool has_only_trades = false;
+    frontend::Listings listings;  // These are the cluster's.
 };
 
 // It holds passwords, so it is refused if other users have access to it.

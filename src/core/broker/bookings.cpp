@@ -675,19 +675,24 @@ void Bookings::count_for_order(Instant now, const Arrival& arrival) {
     Ticket& ticket = *order.ticket;
     const OrderRequest& terms = ticket.terms.request;
     if (!ticket.has_room_for(event.quantity, event.filled)) return;
-    if (event.news != News::fill || !ticket.is_open() || !attribution_.check_terms(event, ticket) ||
-        !check_price(event, terms.instrument, &ticket)) {
+    if (!ticket.is_open() || !attribution_.check_terms(event, ticket) ||
+        (follows_v5_ &&
+         (event.news != News::fill || !check_price(event, terms.instrument, &ticket)))) {
         return orders_.count_by_hand(now, ticket, event.quantity);
     }
+    // Its client must hear of the lots. For want of a sound price they have the worst that they
+    // can.
+    Event fill = event;
+    if (!check_price(event, terms.instrument, &ticket)) fill.price = terms.price;
     // Only a fill that reaches the ledger settles its charge, so it is booked and taken back.
-    const Trade trade{.price = event.price,
+    const Trade trade{.price = fill.price,
                       .account = terms.account,
                       .instrument = terms.instrument,
-                      .quantity = static_cast<std::int32_t>(event.quantity),
+                      .quantity = static_cast<std::int32_t>(fill.quantity),
                       .side = terms.side};
     if (check_not_late(arrival, &ticket))
-        orders_.count_for_the_day(ticket, event.quantity, event.price);
-    orders_.on_fill(now, order, event, FillRole::transfer);
+        orders_.count_for_the_day(ticket, fill.quantity, fill.price);
+    orders_.on_fill(now, order, fill, FillRole::transfer);
     post(now, opposite_of(trade), FillRole::transfer);
 }
 

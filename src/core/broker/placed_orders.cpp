@@ -25,6 +25,14 @@ bool is_named_by_v1(const Ticket& ticket) {
     return !RequestName::is_signed(Tickets::id_of(ticket, 0));
 }
 
+// Some venues say so of each order that they replace, and others name any end by the first ClOrdID.
+// Only a status tells.
+bool is_end_of_former_terms(const Ticket& ticket, std::uint64_t version,
+                            const adapter::Event& event) {
+    return event.news == News::ended && event.is_verbatim && !event.is_latest &&
+           event.trade.empty() && ticket.is_open() && version < ticket.terms.version;
+}
+
 }  // namespace
 
 PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
@@ -462,21 +470,28 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
     } else if (event.news == News::rejected) {
         on_rejected(now, ticket, version);
     } else if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
-        ticket.reported = event.quantity;
-        ticket.has_ended = ticket.is_open();
-        // An end with more filled than stands may be from before the bust that reopened it.
-        if (ticket.stage == Stage::stray && (follows_v1_ || !ticket.lacks_fills())) {
-            on_ended(now, ticket);
-        }
-        // An end in a report of its own would have shown the amend's terms. A trade need not.
-        if (!follows_v5_ && ticket.is_amending() && event.trade.empty()) {
-            review(now, ticket);
-            if (!ticket.is_open()) settle_amend(now, ticket, false);
-        }
+        on_end_told(now, ticket, version, event);
     } else {
         on_open(now, ticket, shown, event);
     }
     review(now, ticket);
+}
+
+void PlacedOrders::on_end_told(Instant now, Ticket& ticket, std::uint64_t version,
+                               const adapter::Event& event) {
+    if (is_end_of_former_terms(ticket, version, event) && !follows_v5_)
+        return tickets_.make_due(ticket);
+    ticket.reported = event.quantity;
+    ticket.has_ended = ticket.is_open();
+    // An end with more filled than stands may be from before the bust that reopened it.
+    if (ticket.stage == Stage::stray && (follows_v1_ || !ticket.lacks_fills())) {
+        on_ended(now, ticket);
+    }
+    // An end in a report of its own would have shown the amend's terms. A trade need not.
+    if (!follows_v5_ && ticket.is_amending() && event.trade.empty()) {
+        review(now, ticket);
+        if (!ticket.is_open()) settle_amend(now, ticket, false);
+    }
 }
 
 Quantity PlacedOrders::net_count(const Ticket& ticket, Quantity count, Quantity booked) const {

@@ -166,6 +166,8 @@ private:
     std::optional<adapter::Event> with_net_count(const Ticket& ticket, const adapter::Event& said);
     // The open orders that a fill may be of, if it names none.
     std::vector<Slot> slots_like(const adapter::Event& fill);
+    void on_end_told(Instant now, Ticket& ticket, std::uint64_t version,
+                     const adapter::Event& event);
     void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
     // The version that a report of an open order speaks of, given the one that it names.
     std::uint64_t version_shown(Instant now, Ticket& ticket, std::uint64_t named,

@@ -37,10 +37,10 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
     }
     auto venue = fix_venue::load_venue_file(folder / placement.venue_file, file.settings.shadow);
     if (!venue) return tl::unexpected(venue.error());
+    const auto listings = frontend::load_listings(file);
+    if (!listings) return tl::unexpected(listings.error());
+    venue->listings = *listings;
     if (venue->currency.empty()) {
-        const auto listings =
-            frontend::load_listings(file.reference_folder, folder / "listings.csv");
-        if (!listings) return tl::unexpected(listings.error());
         // The files' "usd" is a venue's USD, but their GBp is not its GBP.
         const bool is_lower = boost::to_lower_copy(listings->currency) == listings->currency;
         venue->currency = is_lower ? boost::to_upper_copy(listings->currency) : listings->currency;
