@@ -10,4 +10,4 @@
 
 **Test.** `Unread.*`, `VenueSession.ReadsALongReportWhole`.
 
-**Cost.** More holds: at a venue that sends allocations or private messages, and once for an outside order that filled in part before the founding or the upgrade and is then cancelled.
+**Cost.** More holds: at a venue that sends allocations or private messages. At first every end of an outside order was compared, which held sound ones whose fills were from before the founding or had another OrderID. So an end with no LastQty is compared only if the order is immediate.

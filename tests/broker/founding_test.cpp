@@ -92,6 +92,12 @@ TEST(Founding, NoTradeOfAnEarlierDayIsBooked) {
         EXPECT_EQ(undated.judge(trade, {}), in_positions);
     }
     EXPECT_EQ(dated.judge({}, first_sent_at(evening_s)), in_positions);
+    EXPECT_EQ(dated.judge({.day = today - 1, .time_s = midnight_s, .is_listed = true}, {}),
+              unclear);
+    const Founding on_a_close = Founding::at_first_start(today - 1, reset_s, {});
+    EXPECT_EQ(on_a_close.from_s, midnight_s);
+    EXPECT_EQ(on_a_close.judge({.day = today - 1}, first_sent_at(evening_s)), unclear);
+    EXPECT_EQ(on_a_close.judge({.day = today}, first_sent_at(midnight_s)), later);
 }
 
 TEST(Founding, EachTradeOfItsDayOrSinceTheFirstStartIsBooked) {

@@ -121,6 +121,15 @@ TEST_F(Mirrored, APendingOrderWaitsForTheVenueWhichMayRejectItLater) {
     EXPECT_EQ(new_reports(), Lines{"cancelled 1 x10"});
 }
 
+TEST_F(Mirrored, APendingAmendIsOverOnceItsOrderStandsAsBefore) {
+    copy(order(1, 10));
+    venue_says(News::accepted, 1);
+    copy(amend(2, 1, 90));
+    venue_says(News::listed, 2, {.venue_id = "V1", .replaces = "1"});
+    venue_says(News::described, 1);
+    EXPECT_EQ(new_reports(), Lines{"amend_rejected 2 x90"});
+}
+
 TEST_F(Mirrored, AnAmendDoesNotShowThatItsOrderWasSent) {
     for (const int name : {1, 3}) {
         copy(order(name, 10));

@@ -29,7 +29,10 @@ TEST_F(Unread, AnOutsideOrderThatEndsWithMoreFilledThanHasComeIsHeld) {
     says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9");
     says("11=|37=W|150=4|39=4|32=3|31=100|14=3");
     EXPECT_FALSE(is_stopped());
-    says("11=|37=X|150=4|39=4|14=5");
+    says("11=|37=OLD|150=4|39=4|14=5");
+    says("11=|37=RENAMED|150=5|39=1|32=3|14=3|151=9");
+    EXPECT_FALSE(is_stopped());
+    says("11=|37=X|150=4|39=4|59=3|14=5");
     EXPECT_TRUE(is_stopped());
     says("11=|37=X|150=F|39=1|32=5|31=100|14=5|151=7");
     EXPECT_FALSE(is_stopped());
@@ -47,6 +50,29 @@ TEST_F(Unread, ASummaryWaitsForEachLegOfEachPart) {
         outside(count + "|442=2|55=T|54=2");
         EXPECT_FALSE(is_stopped());
     }
+}
+
+TEST_F(Unread, ABookedSpreadMayHaveOneLegCorrectedAndBeListedTheNextDay) {
+    list({"T", "all", {.scan_range = 0.1, .opening_price = price_near(100)}});
+    for (const std::string part : {"17=a|442=2", "442=2|55=T", "17=s|442=3"})
+        outside(part + "|32=5");
+    for (const std::string part : {"19=a|442=2", "19=s|442=3"})
+        outside(part + "|150=G|32=5|31=101");
+    open_day("2027-01-22");
+    outside("35=AE|568=q|17=s|442=3|32=5");
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Unread, AListedBustIsHeldOnlyIfItsTradeStillStands) {
+    outside("17=a|32=5");
+    outside("17=b|19=a|150=H");
+    outside("17=c|32=5");
+    outside("17=d|19=c|150=G|32=4");
+    for (const std::string line : {"17=a|487=1|32=5", "17=b|487=1|32=5", "17=c|487=2|32=4"})
+        outside("35=AE|568=q|" + line);
+    EXPECT_FALSE(is_stopped());
+    outside("35=AE|568=q|17=c|487=1|32=4");
+    expect_held("TradeCaptureReport");
 }
 
 TEST_F(Unread, AStockIsNotTheFutureThatHasItsSymbol) {
@@ -100,10 +126,10 @@ TEST_F(Unread, ALoadsCutoffIsOnTheVenuesClock) {
 }
 
 TEST_F(Unread, EachIdOfATradeMustAgreeWithItsListing) {
-    const frontend::Listings listings{.by_id = {{InstrumentId{0}, {.cusip = "C1", .isin = "US1"}}}};
+    const frontend::Listings listings{.by_symbol = {{"S", {.cusip = "C1", .isin = "US1"}}}};
     const auto news_with = [&](std::vector<fix::Field> fields) {
         Event trade{.security = {"S"}};
-        fix_venue::check_listed_ids({std::move(fields)}, listed_, listings, trade);
+        fix_venue::check_listed_ids({std::move(fields)}, listings, trade);
         return trade.news;
     };
     EXPECT_EQ(news_with({{22, "4"}, {48, "US1"}, {455, "R"}, {456, "5"}}), News::fill);

@@ -4,7 +4,6 @@
 #include <stdexcept>
 
 #include "headroom/adapter.h"
-#include "protocol/reference.h"
 
 namespace headroom::adapter {
 
@@ -14,8 +13,6 @@ public:
     // Orders and cancels may then be sent before they are saved. The venue must take one session at
     // a time, and tell the next of every order that it has had. See broker/handover.h.
     [[nodiscard]] virtual bool sends_ahead() const = 0;
-    // Before the first poll(). It follows the cluster's, for as long as the adapter lives.
-    virtual void begin(const Reference& reference) = 0;
     // Before each poll(). It must be able to cancel so many with no save.
     virtual void note_open_orders(std::uint64_t count) = 0;
     // After each run of send().

@@ -13,7 +13,9 @@ Founding Founding::at_first_start(std::int32_t business_date, std::int64_t wall_
                            : cctz::civil_day(business_date / 10'000, business_date / 100 % 100,
                                              business_date % 100);
     const std::int64_t start_s =
-        cctz::convert(cctz::civil_second(day), zone).time_since_epoch().count();
+        cctz::convert(cctz::civil_second(day < today ? day + 1 : day), zone)
+            .time_since_epoch()
+            .count();
     return {business_date,
             static_cast<std::int32_t>(today.year()) * 10'000 + today.month() * 100 + today.day(),
             wall_s, std::min(start_s, wall_s)};
@@ -32,12 +34,15 @@ Founding::Verdict Founding::judge(const adapter::Event& trade, const fix::Incomi
     };
     if (!is_before(time_s, first_start_s) && !is_before(trade.day, first_day))
         return Verdict::later;
-    const bool is_dated = business_date != 0;
-    const bool is_earlier = trade.day != 0 ? trade.day < (is_dated ? business_date : first_day)
-                                           : is_before(time_s, from_s);
-    if (!is_earlier) return Verdict::later;
-    return trade.is_listed || (is_dated && is_before(sent_s, from_s)) ? Verdict::in_positions
-                                                                      : Verdict::unclear;
+    const bool is_past = business_date != 0 && business_date < first_day;
+    const std::int32_t first_open_day =
+        business_date == 0 ? first_day : business_date + (is_past ? 1 : 0);
+    if (trade.day != 0 ? trade.day >= first_open_day : !is_before(time_s, from_s))
+        return Verdict::later;
+    if (trade.is_listed) return trade.time_s < from_s ? Verdict::in_positions : Verdict::unclear;
+    constexpr std::int64_t day_s = 86'400;
+    const bool is_sure = business_date != 0 && is_before(sent_s, from_s - (is_past ? day_s : 0));
+    return is_sure ? Verdict::in_positions : Verdict::unclear;
 }
 
 }  // namespace headroom::fix_venue

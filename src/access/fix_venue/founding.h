@@ -1,6 +1,7 @@
 // Where the founding positions end, and the drop copy takes over. They have all trades of the days
 // before their business date, so the drop copy must bring that date's, and none before it may be
-// booked. With no date, the day of the adapter's first start stands in for it.
+// booked. With no date, the day of the adapter's first start stands in for it. A date that is over
+// by then is taken for that of a close, and its trades are held.
 #pragma once
 
 #include "fix_codec/codec.h"

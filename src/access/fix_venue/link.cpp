@@ -77,8 +77,6 @@ public:
 
     [[nodiscard]] bool sends_ahead() const override { return sends_ahead_; }
 
-    void begin(const Reference& reference) override { reference_ = &reference; }
-
     void note_open_orders(std::uint64_t count) override {
         orders_.keep_spare_numbers(spare_numbers +
                                    numbers_per_order * static_cast<fix::Sequence>(count));
@@ -175,9 +173,11 @@ private:
                                      : is_shadow_ ? events_in_shadow_copy(message)
                                                   : events_in_copy(message)) {
             read_units(message, currency_, event);
-            check_listed_ids(message, *reference_, listings_, event);
+            check_listed_ids(message, listings_, event);
             event.clock_lead_s = from.clock_lead_s();
-            if (is_trade(event.news) && !place_after_founding(message, event)) continue;
+            if ((is_trade(event.news) || event.filled != 0) &&
+                !place_after_founding(message, event))
+                continue;
             if (event.news == News::missed || (event.news == News::unreadable && type != "AE")) {
                 adapter_.log(Level::alert,
                              fmt::format("{}: can't book {:?}", from.name(), text_of(message)));
@@ -194,6 +194,10 @@ private:
     // False if it is to be left out.
     bool place_after_founding(const fix::Incoming& message, adapter::Event& trade) {
         const Founding::Verdict verdict = founding_.judge(trade, message);
+        if (!is_trade(trade.news)) {
+            if (verdict != Founding::Verdict::later) trade.filled = 0;
+            return true;
+        }
         if (verdict == Founding::Verdict::unclear) {
             trade.news = News::unreadable;
             trade.cause = "it is from before the founding positions, which may have it already";
@@ -222,7 +226,6 @@ private:
     std::string currency_;
     std::vector<std::string> whole_symbols_;
     const frontend::Listings& listings_;
-    const Reference* reference_ = nullptr;
     Founding founding_;
     Session orders_;
     Session drop_copy_;

@@ -1,5 +1,7 @@
 #include "fix_venue/listed_ids.h"
 
+#include <fmt/format.h>
+
 namespace headroom::fix_venue {
 namespace {
 
@@ -26,16 +28,15 @@ std::string other_id_in(const fix::Incoming& message, const frontend::Listing& l
 }  // namespace
 
 // Its new name keeps it apart from a copy on the other session that has no such id.
-void check_listed_ids(const fix::Incoming& message, const Reference& reference,
-                      const frontend::Listings& listings, adapter::Event& trade) {
+void check_listed_ids(const fix::Incoming& message, const frontend::Listings& listings,
+                      adapter::Event& trade) {
     if (trade.news != adapter::News::fill && trade.news != adapter::News::correction) return;
     const std::string& symbol = trade.security.symbol;
-    const auto id = reference.find_instrument(symbol);
+    const auto listed = listings.by_symbol.find(symbol);
     // A derivative may go by its stock's symbol.
-    if (!id || (trade.security.kind != adapter::SecurityKind::stock &&
-                reference.contract(*id).kind == InstrumentKind::stock))
+    if (listed == listings.by_symbol.end() || trade.security.kind != adapter::SecurityKind::stock)
         return;
-    const std::string other = other_id_in(message, listings.of(*id, symbol));
+    const std::string other = other_id_in(message, listed->second);
     if (other.empty()) return;
     trade.news = adapter::News::unreadable;
     trade.trade += "/id";

@@ -310,6 +310,11 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
         message.field(tag::cum_qty).empty() && message.field(tag::ord_status) == "2";
     const int filled_tag = is_whole ? tag::order_qty : tag::cum_qty;
     state.quantity = (micros_in(message, filled_tag).value_or(0) + one_lot - 1) / one_lot;
+    // Any other end may count trades from before the founding, or under a former OrderID.
+    if (is_among(type, "4C") && (quantity_in(message, tag::last_qty) != 0 ||
+                                 is_among(letter_in(message, tag::time_in_force), "34"))) {
+        state.filled = state.quantity;
+    }
     state.price = {micros_in(message, tag::price).value_or(0)};
     if (message.field(tag::leaves_qty).empty() && adapter::is_open(*news)) {
         state.open = std::max<Quantity>(
@@ -349,8 +354,12 @@ Event side_in_capture(const fix::Incoming& message) {
     }
     // With an ExecID of its own, it has the name of its ExecutionReport too.
     const std::string& undone = message.field(tag::exec_ref_id);
-    if (undone.empty() || undone == message.field(tag::exec_id))
-        trade.trade += "/" + message.field(tag::trade_report_id);
+    if (!undone.empty() && undone != message.field(tag::exec_id)) return trade;
+    const bool corrects =
+        message.field(tag::exec_type) == "G" || message.field(tag::trade_report_trans_type) == "2";
+    if (trade.is_listed) trade.undoes = trade.trade;
+    trade.trade +=
+        "/" + message.field(tag::trade_report_id) + (trade.is_listed && !corrects ? "/bust" : "");
     return trade;
 }
 

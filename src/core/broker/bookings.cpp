@@ -40,7 +40,8 @@ std::uint64_t key_within(const Ticket* ticket, const Event& event, std::string_v
 }
 
 std::uint64_t key_of_legs(const Event& event) {
-    return Trades::key_of(event.venue_id, ~std::uint64_t{raw(event.news)});
+    return Trades::key_of(event.venue_id,
+                          ~std::uint64_t{raw(event.is_listed ? News::fill : event.news)});
 }
 
 // Of the trade with which an order from outside has filled so much.
@@ -180,11 +181,12 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
         return failure("it has the name of an earlier trade, and may or may not be that");
     // A busy day's list goes back further than the trades that are remembered.
     if (event.is_listed && may_be_forgotten(arrival)) return {};
+    if (event.is_listed && has_been_undone(event, order.ticket)) return {};
     if (event.news == News::unreadable) return tl::unexpected(event.cause);
     if (may_be_forgotten(arrival)) {
         return failure("it may be a repeat of a trade before the last {}", Trades::remembered);
     }
-    if (is_summary) return failure("it sums up a spread, none of whose legs is booked");
+    if (is_summary) return failure("it sums up a spread, not all of whose legs are booked");
     if (event.quantity < 0 || event.quantity > order_quantity_max) {
         return failure("its quantity is out of range");
     }
@@ -349,7 +351,8 @@ bool Bookings::has_legs(const Arrival& summary) {
     const Trades& trades = trades_;
     const auto legs = trades.named(0, key_of_legs(event));
     const auto is_of_its_day = [&](const Trade& leg) {
-        return !is_of_another_day(leg, event) && leg.business_date == summary.business_date;
+        return !is_of_another_day(leg, event) &&
+               (event.is_listed || leg.business_date == summary.business_date);
     };
     if (follows_v5_) return !legs.empty() && is_of_its_day(trades[legs.front()]);
     std::map<InstrumentId, Quantity> lots;
@@ -365,7 +368,24 @@ bool Bookings::has_legs(const Arrival& summary) {
     const bool is_later = event.news == News::fill && event.filled > event.quantity;
     count += std::ranges::count_if(
         lots, [&](const auto& each) { return !is_later || each.second >= event.filled; });
-    return count >= std::max<std::int64_t>(2, event.legs);
+    return count >= (event.news == News::correction ? 1 : std::max<int>(2, event.legs));
+}
+
+// A list may give a bust or correction its own ExecID, or its trade's.
+bool Bookings::has_been_undone(const Event& listed, const Ticket* ticket) const {
+    if (listed.undoes.empty()) return false;
+    const auto numbers =
+        trades_.named(Trades::key_of(listed.undoes), key_within(ticket, listed, listed.undoes));
+    return std::ranges::any_of(numbers, [&](Trades::Number number) {
+        const Trades::Number first = trades_.fill_of(number);
+        if (first == 0 || trades_[first].is_corrected == 0) return false;
+        const Trade& fill = trades_[first];
+        const bool stands = fill.quantity == listed.quantity && fill.price == listed.price;
+        return fill.quantity == 0 ||
+               (!listed.trade.ends_with("/bust") &&
+                (stands || (number != first && trades_[number].first_terms ==
+                                                   hash_terms(listed.quantity, listed.price))));
+    });
 }
 
 // A trade with no CumQty leaves nothing to compare.
@@ -376,7 +396,7 @@ bool Bookings::has_count(const Event& event) const {
 
 std::optional<Event> Bookings::lack_in(const Event& state) {
     Tickets& tickets = orders_.tickets();
-    if (follows_v5_ || !state.is_verbatim || state.quantity <= 0 || !state.trade.empty() ||
+    if (follows_v5_ || !state.is_verbatim || state.filled <= 0 || !state.trade.empty() ||
         (state.news != News::ended && state.news != News::rumour) || state.part != Part::whole ||
         tickets.is_an_adapters(state.id) || tickets.is_an_adapters(state.replaces) ||
         tickets.find_by_venue_id(state.venue_id) != nullptr || attribution_.sibling_of(state)) {
@@ -384,8 +404,8 @@ std::optional<Event> Bookings::lack_in(const Event& state) {
     }
     Event lack = state;
     lack.news = News::unreadable;
-    lack.trade = fmt::format("{}/filled/{}", state.venue_id, state.quantity);
-    lack.filled = state.quantity;
+    lack.trade = fmt::format("{}/filled/{}", state.venue_id, state.filled);
+    lack.quantity = state.filled;
     lack.cause = lacks_trades;
     return has_count(lack) ? std::nullopt : std::optional(std::move(lack));
 }

@@ -76,6 +76,7 @@ private:
     [[nodiscard]] bool needs_placing(const adapter::Event& event) const;
     void overrule_before(Trades::Number undoing);
     bool would_change(const Trade& fill, const adapter::Event& event);
+    [[nodiscard]] bool has_been_undone(const adapter::Event& listed, const Ticket* ticket) const;
     bool has_legs(const Arrival& summary);
     [[nodiscard]] bool has_count(const adapter::Event& event) const;
     Result<bool> is_for_sibling(const adapter::Event& event);

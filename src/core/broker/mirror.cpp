@@ -139,6 +139,7 @@ void Mirror::apply(Order& order, Event event) {
     if (!is_awaited && event.id == order.in_force.name) {
         // Only an ExecutionReport is verbatim, and it rejects the whole order.
         if (event.news == News::rejected && event.is_verbatim) return end(order, News::ended);
+        if (is_open(event.news)) drop_pending(order);
     } else if (!event.id.empty()) {
         order.shown[event.id] = stands ? News::accepted : event.news;
         if (!settle(order, event.venue_id)) return;
@@ -149,6 +150,15 @@ void Mirror::apply(Order& order, Event event) {
         tell_(without_counts(std::move(event)));
     }
     if (ends) end(order, News::ended);
+}
+
+// The order stands under its former name with nothing pending. A drop copy may have no cancel
+// rejects.
+void Mirror::drop_pending(Order& order) {
+    for (auto& [name, news] : order.shown) {
+        if (news == News::listed) news = News::rejected;
+    }
+    settle(order, {});
 }
 
 // An amend that is in force shows that its order was.

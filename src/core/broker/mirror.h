@@ -57,6 +57,7 @@ private:
     Order* order_of(const adapter::Request& request);
     Order* order_of(const adapter::Event& event);
     void apply(Order& order, adapter::Event event);
+    void drop_pending(Order& order);
     // It may end the order, and is then false.
     bool settle(Order& order, const std::string& venue_id);
     void accept(Order& order, std::size_t count, const std::string& venue_id);

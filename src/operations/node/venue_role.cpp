@@ -37,7 +37,7 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
     }
     auto venue = fix_venue::load_venue_file(folder / placement.venue_file, file.settings.shadow);
     if (!venue) return tl::unexpected(venue.error());
-    const auto listings = frontend::load_listings(file);
+    const auto listings = frontend::load_listings(file.reference_folder, folder / "listings.csv");
     if (!listings) return tl::unexpected(listings.error());
     venue->listings = *listings;
     if (venue->currency.empty()) {
