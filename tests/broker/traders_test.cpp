@@ -70,6 +70,11 @@ TEST_F(OrdersTrader, IsKilledUnderEitherNameWhileAnAmendIsUnanswered) {
     }
 }
 
+TEST_F(OrdersTrader, IsFoundThoughItsNameWasStoredWithPadding) {
+    ask_as("ann   ", order(2, 10));
+    EXPECT_TRUE(has_order("ann"));
+}
+
 TEST(AmendLabels, EachThatIsLeftOutIsTheOrdersButForAFormerTrader) {
     const std::string order =
         pack({.trader = "T",

@@ -109,6 +109,20 @@ TEST_F(Unread, ATradeThatComesJustBeforeTheWordOfALoadIsHeld) {
     expect_held("may have it already");
 }
 
+TEST_F(Unread, AListedTradeFromBeforeBothTheLoadAndTheGapIsInTheStatement) {
+    says("150=4|39=4");
+    load();
+    for (const char* time : {"20270121-09:00:00", "20270121-11:00:00"}) {
+        link(Reported{{.news = News::unreadable,
+                       .trade = time,
+                       .account = "A",
+                       .time_s = seconds_at(time),
+                       .may_be_repeat = true,
+                       .is_listed = true}});
+    }
+    expect_held("11:00:00");
+}
+
 TEST_F(Unread, ALoadsCutoffIsOnTheVenuesClock) {
     says("150=4|39=4");
     load();

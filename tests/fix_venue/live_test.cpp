@@ -124,7 +124,7 @@ TEST_F(VenueTest, ADeadGatewaysOrdersStayChargedUntilTheyEnd) {
 
     venue("fill 4");
     ASSERT_TRUE(wait([&] { return client.cancel(kept, first_account); }));
-    expect_story(kept, "cancelled");
+    expect_story(kept, "fill4 cancelled");
     EXPECT_EQ(venue("open"), "1");
     venue("fill 100");
     expect_agreement();

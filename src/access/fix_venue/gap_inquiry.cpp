@@ -97,7 +97,7 @@ void GapInquiry::ask(std::int64_t wall_ms) {
         }
     }
     const std::string id = fmt::format("{}-{}", wall_ms, ++questions_);
-    Question& question = question_.emplace(Question{.id = id});
+    Question& question = question_.emplace(Question{.id = id, .from_ms = from_ms});
     for (const Witness& each : witnesses_) {
         const bool is_asked_for =
             each.time_ms > from_ms - witness_margin / 1ms && each.time_ms <= to_ms;

@@ -53,11 +53,17 @@ public:
 
     // A gap is neither proved nor held, so no order may go.
     [[nodiscard]] bool is_waiting() const { return !notes_.unheld.empty(); }
+    // A listed trade of this time was most likely reported before the gap.
+    [[nodiscard]] bool is_long_before_gap(std::int64_t time_s) const {
+        return question_ && time_s != 0 &&
+               time_s * 1000 < question_->from_ms - witness_margin / 1ms;
+    }
     [[nodiscard]] const InquiryNotes& notes() const { return notes_; }
 
 private:
     struct Question {
         std::string id;
+        std::int64_t from_ms = 0;
         std::optional<std::size_t> total;
         std::set<std::string> reports;
         std::set<std::string> lacks;  // The ExecIDs that it must have, until they have come.

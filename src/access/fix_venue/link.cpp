@@ -174,6 +174,8 @@ private:
                                                   : events_in_copy(message)) {
             read_units(message, currency_, event);
             check_listed_ids(message, listings_, event);
+            if (event.is_listed && inquiry_.is_long_before_gap(event.time_s))
+                event.may_be_repeat = true;
             event.clock_lead_s = from.clock_lead_s();
             if ((is_trade(event.news) || event.filled != 0) &&
                 !place_after_founding(message, event))

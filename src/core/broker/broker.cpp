@@ -463,6 +463,11 @@ private:
     }
 
     void on_trade(Instant now, const adapter::Event& event) {
+        // A statement has it, and its account may have come to the drop copy only with that.
+        if (event.is_listed && event.may_be_repeat && event.time_s != 0 &&
+            event.time_s < late_.cutoffs().load.time_s) {
+            return;
+        }
         const Arrival arrival{
             event, reference_.date(),
             may_be_late(event) ? Arrival::before_the_night : reference_.edition()};

@@ -6,6 +6,7 @@
 #include "broker/terms_shown.h"
 #include "broker/ticket_words.h"
 #include "protocol/labels.h"
+#include "protocol/trader_name.h"
 
 namespace headroom::broker {
 namespace {
@@ -23,6 +24,17 @@ constexpr std::uint64_t versions_skipped = 10;
 
 bool is_named_by_v1(const Ticket& ticket) {
     return !RequestName::is_signed(Tickets::id_of(ticket, 0));
+}
+
+// Earlier releases stored a trader's name as it was given.
+bool has_padded_trader(const Ticket& ticket) {
+    return trader_name(trader_in(ticket.labels)) != trader_in(ticket.labels);
+}
+
+void trim_trader(Ticket& ticket) {
+    Labels labels = unpack_labels(ticket.labels);
+    labels.trader = trader_name(labels.trader);
+    ticket.labels = pack(labels);
 }
 
 // Some venues say so of each order that they replace, and others name any end by the first ClOrdID.
@@ -1071,6 +1083,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
             if (slot == venue::no_slot) return false;
             if (slot >= numbers_.size()) numbers_.resize(slot + 1);
             open += std::exchange(numbers_[slot], ticket.number) == 0 ? 1 : 0;
+            if (has_padded_trader(ticket)) trim_trader(tickets_.at(ticket.number));
             note_trader(slot, ticket.labels);
             note_heir(slot, ticket.amend_labels);
             if (follows_v1_) tickets_.at(ticket.number).filled = book_[slot].filled;
