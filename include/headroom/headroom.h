@@ -145,6 +145,9 @@ headroom_gateway* headroom_open(const char* cluster_file, uint32_t index, uint32
                                 char* error, size_t error_size);
 void headroom_close(headroom_gateway* gateway);
 bool headroom_wait_until_ready(headroom_gateway* gateway, int64_t timeout_ns);
+// With HEADROOM_LOOK_UP_AT_ONCE, call it before you look up the names of a mass cancel. It waits
+// for every ledger, and is false if none has been heard.
+bool headroom_wait_for_names(headroom_gateway* gateway, int64_t timeout_ns);
 
 bool headroom_find_account(headroom_gateway* gateway, const char* name, uint32_t* account);
 bool headroom_find_instrument(headroom_gateway* gateway, const char* symbol, uint32_t* instrument);

@@ -8,8 +8,11 @@
 also walked all of its searches every 10 ms.
 
 **Fix.** The reply for the version in force says which former ones have traded, and only those are asked about. Forgotten replacements are sought once.
-A turn lasts while it makes progress, and only unfinished searches are walked.
+Only unfinished searches are walked.
 
-**Test.** `FixRequests.AnOrphanIsSettledWithNoQuestionAboutVersionsThatNeverTraded`.
+On busy cores the last hundred orders still stalled. Their two replies came in alternate turns, and repeated questions made each round of the look-up slower.
+A turn that has had a reply now waits 3 s for the rest, and a round answers each question once.
+
+**Test.** `FixRequests.AnOrphanIsSettledWithNoQuestionAboutVersionsThatNeverTraded`, `FixRequests.AnOrphanIsSettledThoughItsRepliesComeFarApart`.
 
 **Cost.** None.

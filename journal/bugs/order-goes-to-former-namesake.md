@@ -9,7 +9,7 @@ approved, and the shares were booked to the renamed account.
 gateway that had just started also answered from the founding files.
 
 **Fix.** The copy is dropped at any new reference data, which one atomic pointer shows. The first look-up of a C++ or C program waits for the ledgers, as
-it may keep the id. Python and the standalone gateway look up each order's names afresh, and don't wait.
+it may keep the id. Python and the standalone gateway look up each order's names afresh, and don't wait. Python's `cancel_all` waits up to 5 s, as it needs no lease to be carried out.
 
 **Test.** `Embedding.AFormerNameIsNotFoundByARunningGatewayNorByOneThatStarts`.
 

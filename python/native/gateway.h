@@ -61,6 +61,7 @@ public:
     }
 
     py::object cancel_all(py::handle name, py::handle symbol) {
+        await_names();
         const auto known = [](std::uint32_t id, const std::string& kind, py::handle text) {
             if (id != unknown_id) return id;
             throw py::value_error("there is no " + kind + " " + std::string(py::repr(text)));
@@ -113,10 +114,22 @@ public:
 private:
     // The check blocks it, with the reason.
     static constexpr std::uint32_t unknown_id = UINT32_MAX;
+    static constexpr std::int64_t names_wait_ns = 5'000'000'000;
     static constexpr std::size_t events_max = 1024;
     static constexpr headroom_answer queue_is_full{
         .verdict = HEADROOM_REFUSE_UNAVAILABLE,
         .reason = static_cast<std::uint8_t>(Reason::journal_behind)};
+
+    // Unlike an order, a mass cancel is carried out though its names are still the founding's.
+    void await_names() {
+        headroom_gateway* gateway = gateway_.get();
+        if (!knows_names_) {
+            const py::gil_scoped_release others_run;
+            knows_names_ = headroom_wait_for_names(gateway, names_wait_ns);
+        }
+        if (!knows_names_)
+            fail("no ledger has been heard yet, so the name may be another's by now");
+    }
 
     // No id is kept: a symbol that is listed again has a new one, as does an account that returns.
     std::uint32_t find(decltype(headroom_find_account) look_up, py::handle name) const {
@@ -151,6 +164,7 @@ private:
 
     py::object on_answer(const headroom_order& order, const headroom_answer& answer) {
         standings_.on_answer(order, answer);
+        knows_names_ |= answer.verdict == HEADROOM_APPROVE;
         std::int64_t room = 0;
         const bool is_known = answer.verdict == HEADROOM_BLOCK &&
                               headroom_room_left(gateway_.get(), &order, &answer, &room);
@@ -184,6 +198,7 @@ private:
     std::uint64_t sequence_ = 0;
     std::unordered_map<std::uint64_t, py::object> waiting_;  // By sequence.
     Standings standings_;
+    bool knows_names_ = false;
 };
 
 }  // namespace headroom::python

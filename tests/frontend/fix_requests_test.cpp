@@ -182,5 +182,16 @@ TEST_F(FixRequests, ABustNamesTheRightOneOfEqualFills) {
     EXPECT_THAT(replies({150, 19}), ElementsAre("8 H " + fills.at(1)[17]));
 }
 
+TEST_F(FixRequests, AnOrphanIsSettledThoughItsRepliesComeFarApart) {
+    replace("b", "a");
+    const std::vector<Order> legs = backend->checked;
+    start(102);
+    log_on();
+    backend->records = {{legs[0].id, {Fate::approved, true}}};
+    for (int tick = 0; tick < 50; ++tick) run();
+    backend->records = {{legs[1].id, {Fate::approved, true}}};
+    EXPECT_THAT(replies({150}), ElementsAre("A", "8 4"));
+}
+
 }  // namespace
 }  // namespace headroom::frontend

@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <thread>
 #include <vector>
 
 #include "base/units.h"
@@ -189,6 +190,14 @@ headroom_gateway* headroom_open(const char* cluster_file, uint32_t index, uint32
 }
 
 void headroom_close(headroom_gateway* gateway) { delete gateway; }
+
+bool headroom_wait_for_names(headroom_gateway* gateway, int64_t timeout_ns) {
+    constexpr Duration nap = std::chrono::milliseconds(1);
+    for (Duration left{timeout_ns}; left > Duration{} && !gateway->gateway.has_leases();
+         left -= nap)
+        std::this_thread::sleep_for(nap);
+    return gateway->gateway.knows_kills();
+}
 
 bool headroom_wait_until_ready(headroom_gateway* gateway, int64_t timeout_ns) {
     return gateway->gateway.wait_until_ready(Duration{timeout_ns});

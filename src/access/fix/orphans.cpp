@@ -5,6 +5,8 @@ namespace {
 
 // The search goes on without it, and its next turn finds the reply.
 constexpr int ticks_per_turn_max = 4;
+// A reply is given once, so a turn that has had one waits longer for the others.
+constexpr int ticks_after_reply_max = 300;
 
 bool is_settled(const lookup::Reply& leg) {
     const Outcome& outcome = leg.outcome;
@@ -96,7 +98,7 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
         ++questions;
         if (is_settled(replies[place])) return;
         replies[place] = ask_about(ticket, place, with_amends);
-        if (is_settled(replies[place])) turn.ticks = 0;
+        if (is_settled(replies[place])) turn.ticks = ticks_per_turn_max - ticks_after_reply_max;
         if (with_amends) lifecycle_.recall_replacements(ticket, replies[place]);
         replies.resize(ticket.legs.size());
     };

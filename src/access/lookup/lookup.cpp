@@ -77,10 +77,13 @@ private:
         std::erase_if(repeated_, [&](const auto& each) {
             return now > each.second.until || answer(now, each.second.asked);
         });
-        questions_.consume_all([&](const Asked& asked) {
-            if (answer(now, asked) || repeated_.size() >= repeated_max) return;
-            repeated_[asked.question] = {asked, now + repeated_for};
-        });
+        // Questions are repeated while a round is slow, which must not make the next one slower.
+        std::map<Question, Asked> latest;
+        questions_.consume_all([&](const Asked& asked) { latest[asked.question] = asked; });
+        for (const auto& [question, asked] : latest) {
+            if (answer(now, asked) || repeated_.size() >= repeated_max) continue;
+            repeated_[question] = {asked, now + repeated_for};
+        }
         rounds_.fetch_add(1, std::memory_order_relaxed);
         return inquests_.on_tick(now) ? now : now + tick_every;
     }
