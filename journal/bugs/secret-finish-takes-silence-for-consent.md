@@ -8,7 +8,8 @@ were restarted. It also called the former secret void while etcd still took its 
 **Cause.** It looked only at the nodes that answered, and never at etcd.
 
 **Fix.** Every node must show a key from the new secret, and every etcd member must take the new login, unless `--off` names it.
+`key revoke` and `key issue` took silent keepers for a lack of earlier revocations, and now ask the other nodes then.
 
-**Test.** `SomeNodes.AChangeOfSecretIsFinishedOnlyOnEveryonesWord`.
+**Test.** `SomeNodes.AChangeOfSecretIsFinishedOnlyOnEveryonesWord`, `SomeNodes.ASecondMachineRevokesTheLatestKeyWhileTheKeepersAreSilent`.
 
 **Cost.** The operator must name nodes that are stopped.

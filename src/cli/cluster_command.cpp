@@ -12,6 +12,8 @@
 #include "config/node_keys.h"
 #include "csv/reference_files.h"
 #include "node/run.h"
+#include "operate/session.h"
+#include "runtime/clock.h"
 
 namespace headroom::cli {
 namespace {
@@ -91,7 +93,15 @@ Result<int> run_up(const Arguments& arguments) {
         arguments.file.empty() ? create_if_missing(default_cluster_file) : Result<>{};
     auto file = exists.and_then([&] { return config::load(arguments.path()); });
     if (!file) return tl::unexpected(file.error());
-    return cluster::up(*file, arguments.selection, arguments.timeout_s * 1s)
+    // A console does this by itself, and gateways are usually ready sooner.
+    std::optional<Instant> repair_at;
+    const auto repair = [&] {
+        if (!repair_at) repair_at = runtime::now() + 2s;
+        if (runtime::now() < repair_at) return;
+        repair_at.reset();
+        if (auto session = operate::Session::open_without_reference(*file)) session->repair();
+    };
+    return cluster::up(*file, arguments.selection, arguments.timeout_s * 1s, repair)
         .and_then([&](std::size_t count) {
             fmt::print("up: started {} processes; data and logs are in {}\n{}", count,
                        file->data_folder.string(), cluster::entrances(*file));

@@ -3,8 +3,10 @@
 
 #include "cluster/children.h"
 #include "cluster/node_lock.h"
+#include "cluster/probes.h"
 #include "cluster/rig.h"
 #include "config/files.h"
+#include "config/founding.h"
 #include "directory/member.h"
 #include "disk/lock.h"
 #include "headroom/gateway.h"
@@ -111,6 +113,27 @@ TEST_F(Commands, TwoUpsAtOnceBothSucceed) {
     EXPECT_THAT(run_shell(R"("$0" up --only keeper,risk & "$0" up --only keeper,risk; wait $!)"),
                 succeeds());
     EXPECT_THAT(run("up --only keeper,risk"), HasSubstr("started 0 processes"));
+}
+
+TEST_F(Commands, UpFinishesAChangeThatOnlyShardZeroHas) {
+    allow_stalls();
+    ASSERT_THAT(run("up --except gateway,console,etcd"), succeeds());
+    const Reference firm = must(config::founding_reference(file()));
+    Revision revision{.extent = firm.extent(), .commands_seen = UINT64_MAX};
+    for (const InstrumentId id : firm.ids_beyond({})) {
+        Contract contract = firm.contract(id);
+        contract.volatility *= 2;
+        if (contract.is_option()) revision.contracts.push_back({id, 0, contract});
+    }
+    runtime::Client client = must(connect(file()));
+    const CommandRequest request{
+        .command = {
+            .id = 1, .kind = CommandKind::revise, .who = "a", .why = "b", .revision = {revision}}};
+    const auto reply = client.ask<CommandReply>(file().nodes(Role::ledger), request, 30s);
+    ASSERT_TRUE(reply);
+    ASSERT_EQ(reply.value_or(runtime::Reply<CommandReply>{}).message.error, "");
+    EXPECT_THAT(run("up --except console,etcd --timeout 1"), testing::Not(succeeds()));
+    EXPECT_THAT(run("up --except console,etcd"), succeeds());
 }
 
 TEST_F(Commands, ALeaderIsRestartedWhileTheFeedIsOff) {

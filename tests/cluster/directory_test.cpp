@@ -1,8 +1,10 @@
 #include "directory/directory.h"
 
 #include "cluster/rig.h"
+#include "config/files.h"
 #include "config/secrets.h"
 #include "directory/member.h"
+#include "support/known_issue.h"
 
 namespace headroom::cluster {
 namespace {
@@ -20,6 +22,18 @@ TEST(Listing, GrowsOnlyWithoutGapsAndNamesTheHighestEpoch) {
     EXPECT_EQ(listing.leader(0), (NodeId{Role::ledger, 0}));
     EXPECT_EQ(listing.leader(1), (NodeId{Role::ledger, 1}));
     EXPECT_EQ(listing.leader(2), std::nullopt);
+}
+
+TEST_F(ClusterTest, AGatewaysKeyFileLacksTheLoginOfEtcdsMembers) {
+    create({});
+    const config::ClusterFile& file = cluster_->file();
+    const runtime::Secret secret = must(config::read_secret(file.secret_path()));
+    config::KeyFile gateways{.key =
+                                 runtime::issue_key(secret, {Role::gateway, 0}, 0, std::nullopt)};
+    directory::add_tls(file, secret, gateways);
+    const std::string members = must(config::read_file(must(directory::prepare_tls(file)).key));
+    support::known_issue("one login to etcd", gateways.etcd.key == members,
+                         {.right = false, .wrong = true});
 }
 
 struct Etcd : ClusterTest {

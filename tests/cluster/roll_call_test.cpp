@@ -5,7 +5,10 @@
 #include "cluster/rig.h"
 #include "cluster/setups.h"
 #include "config/founding.h"
+#include "config/node_keys.h"
+#include "config/secrets.h"
 #include "config/terms.h"
+#include "runtime/keyring.h"
 
 namespace headroom::cluster {
 namespace {
@@ -45,6 +48,25 @@ TEST_F(SomeNodes, AChangeOfSecretIsFinishedOnlyOnEveryonesWord) {
     for (const char* name : {"etcd:0", "risk:0"}) must(cluster_->kill(name));
     start_both();
     EXPECT_TRUE(eventually([&] { return finish_secret_change(file, off).has_value(); }));
+}
+
+TEST_F(SomeNodes, ASecondMachineRevokesTheLatestKeyWhileTheKeepersAreSilent) {
+    create({.etcd_members = 0});
+    constexpr NodeId worker{Role::risk, 0}, gateway{Role::gateway, 0};
+    const auto secret = must(config::read_secret(cluster_->file().secret_path()));
+    must(runtime::save_revocation(config::revoked_folder(cluster_->file()),
+                                  runtime::revoke_key(secret, gateway, 0)));
+    start({"risk:0"});
+    ASSERT_TRUE(answers(worker));
+    config::ClusterFile second = cluster_->file();
+    second.secret_file = second.secret_path();
+    second.data_folder = folder_ / "second";
+    EXPECT_TRUE(eventually([&] {
+        remove_all(second.data_folder);
+        must(revoke(second, gateway));
+        const auto made = must(runtime::read_revocations(config::revoked_folder(second)));
+        return std::ranges::count(made, 1U, &runtime::Revocation::generation) != 0;
+    }));
 }
 
 TEST_F(SomeNodes, EachIsToBeRestartedForTheKeysThatItReads) {

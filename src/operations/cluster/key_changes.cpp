@@ -55,7 +55,9 @@ Result<std::vector<runtime::Revocation>> known_revocations(const config::Cluster
     auto known = runtime::read_revocations(config::revoked_folder(file));
     auto client = connect(file);
     if (!known || !client) return known;
-    for (const auto& [node, setup] : ask_setups(*client, file.nodes(Role::keeper)))
+    Setups setups = ask_setups(*client, file.nodes(Role::keeper));
+    if (setups.empty()) setups = ask_setups(*client, all_nodes(file));
+    for (const auto& [node, setup] : setups)
         known->insert(known->end(), setup.revoked.begin(), setup.revoked.end());
     return known;
 }

@@ -85,7 +85,7 @@ Result<> start_missing(const config::ClusterFile& file, Names names, Children& s
 // A part of a cluster can't open by itself, so then it is enough that its nodes answer, and that
 // its gateways listen. It stops waiting if the keepers find a loss, and puts that in `loss`.
 Result<> wait_ready(const config::ClusterFile& file, const Names& names, Children& started,
-                    Duration timeout, Result<>& loss) {
+                    Duration timeout, const std::function<void()>& repair, Result<>& loss) {
     std::vector<NodeId> nodes, gateways;
     for (const std::string& name : names) {
         const auto node = runtime::parse_node(name);
@@ -116,7 +116,7 @@ Result<> wait_ready(const config::ClusterFile& file, const Names& names, Childre
         return check_opened(*client, file).and_then([&] {
             // A firm's feed can start only once the cluster is founded. The caller tells of it.
             if (file.feeds == 0 && !check_own_feed(*client, file)) return Result<>{};
-            return check_ready(*client, gateways);
+            return check_ready(*client, gateways).or_else([&](const std::string&) { repair(); });
         });
     });
 }
@@ -215,7 +215,8 @@ Result<> restart_by(const std::string& command, const config::ClusterFile& file,
 
 }  // namespace
 
-Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Duration timeout) {
+Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Duration timeout,
+                       const std::function<void()>& repair) {
     if (selection.host.empty() && selection.only.empty() && !file.is_on_one_machine()) {
         const auto all = file.process_names();
         const auto elsewhere = [&](const auto& name) {
@@ -235,7 +236,7 @@ Result<std::size_t> up(config::ClusterFile& file, const Selection& selection, Du
     Result<> loss;
     const Result<> ready =
         start_missing(file, *names, started, timeout)
-            .and_then([&] { return wait_ready(file, *names, started, timeout, loss); })
+            .and_then([&] { return wait_ready(file, *names, started, timeout, repair, loss); })
             .and_then([&] { return check_model(file, started, timeout); });
     for (auto& [name, child] : started) ready ? child.release() : child.stop(stop_patience);
     if (ready && !loss) return failure("the nodes are running, but {}", loss.error());
