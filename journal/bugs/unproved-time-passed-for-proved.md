@@ -10,4 +10,4 @@
 
 **Test.** The seeded `ProvedTime.HasNoTradeThatNeverCame`, `DropCopyGaps.*`, `Matrices.AGapIsNotSettledByAFillThatMayHaveLaggedBehindIt`, `Matrices.EachSideOfAListedTradeIsCompared`.
 
-**Cost.** Longer lists. At a venue that gap-fills trades and lists none, each such gap needs an operator. A trade that is over a day late, or older than the last 500,000, can still be lost in a gap.
+**Cost.** Longer lists, during which every account is stopped: 23 s for 20,000 trades at 1,000 a second, against 3 s. Asking for five minutes first would shorten that, but would let orders pass a late trade meanwhile. At a venue that gap-fills trades and lists none, each such gap needs an operator. A trade that is over a day late, or older than the last 500,000, can still be lost in a gap.
