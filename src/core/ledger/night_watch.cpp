@@ -81,6 +81,7 @@ void NightWatch::follow_superseded(records::StocksFollowed& record) {
     }
     for (auto& [id, padding, last] : superseded_) {
         if (record.outlived.size() == followed_at_once) break;
+        if (office_.books.awaits_stated_price(id)) continue;  // It may be quoted in the old shares.
         const Contract& stock = reference.contract(id);
         const Price price = market_.prices()[index_of(id)];
         if (std::exchange(last, price) != price && leaves_superseded(stock, price))

@@ -258,6 +258,29 @@ Result<> check_unseen_closes(std::span<const Position> positions, const Referenc
     return {};
 }
 
+void check_expiries_at(Plan& plan, const Firm& firm, InstrumentId stock, Price close,
+                       Price stated) {
+    const Date today = firm.reference.date();
+    const std::int32_t night = today == Date::unknown ? 1 : next_weekday(today) - today;
+    const auto ends_otherwise = [&](const Position& each) {
+        const Contract& option = firm.reference.contract(each.instrument);
+        const Contract ended = aged(option, static_cast<std::uint32_t>(night));
+        if (option.underlying != stock || option.retired != 0 || ended.retired == 0) return false;
+        const double by_close = lot_value(ended, close);
+        const double by_split = lot_value(ended, stated);
+        return option.pays_cash ? by_close != by_split : (by_close > 0) != (by_split > 0);
+    };
+    for (const AccountDetail& book : firm.books) {
+        const auto found = std::ranges::find_if(book.positions, ends_otherwise);
+        if (found == book.positions.end()) continue;
+        plan.objections.push_back(fmt::format(
+            "{}: it would expire tonight at {}, but the close was {}; give that as the price",
+            firm.reference.symbol(found->instrument), client::decimal_of(stated.micros),
+            client::decimal_of(close.micros)));
+        return;
+    }
+}
+
 std::string unused_root(const Reference& reference, InstrumentId stock) {
     std::set<std::string_view> used;
     for (const InstrumentId id : reference.ids_beyond({})) {

@@ -125,6 +125,10 @@ Result<> check_settlements(const Plan& plan, const Reference& reference, const M
 Result<> check_unseen_closes(std::span<const Position> positions, const Reference& before,
                              const Reference& after, const Market& market);
 
+// A split's price takes the close's place. Objects if a held option would expire otherwise for
+// that.
+void check_expiries_at(Plan& plan, const Firm& firm, InstrumentId stock, Price close, Price stated);
+
 // The first of ACME1, ACME2 and so on that none of the stock's options has.
 std::string unused_root(const Reference& reference, InstrumentId stock);
 

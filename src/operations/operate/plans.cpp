@@ -398,9 +398,19 @@ Result<Plan> Planner::split(const std::string& symbol, std::uint32_t after, std:
                         symbol, client::decimal_of((day_is_dated_ ? booked : believed).micros),
                         client::decimal_of(last_price.micros)));
     }
+    if (prices->has_closes && !prices->unseen_closes.contains(*stock) && !day_is_dated_) {
+        const bool closed_split = awaiting(*stock, last_price, price).is_met_by(booked);
+        const Price close = closed_split ? price_near(to_double(booked) * ratio) : booked;
+        check_expiries_at(*plan, {*reference_, *ours, *prices}, *stock, close, last_price);
+    }
+    // A dividend that the books have already goes on displacing the feed's close, in the new
+    // shares.
     Contract contract = reference_->contract(*stock);
-    contract.opening_price = price;
-    contract.strike = 0;
+    const bool is_ex_dividend =
+        contract.superseded_price() != Price{} && !outlived_.contains(*stock);
+    contract.opening_price =
+        is_ex_dividend ? price_near(to_double(contract.opening_price) / ratio) : price;
+    contract.strike = is_ex_dividend ? contract.strike / ratio : 0;
     plan->revision.splits.push_back({*stock, after, before, 0, price});
     plan->differences.push_back(fmt::format("{}: {} lots for each {}", symbol, after, before));
     change_contract(*plan, symbol, *stock, reference_->contract(*stock), contract);

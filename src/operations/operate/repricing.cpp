@@ -84,9 +84,15 @@ public:
                 find_write_down(id);
                 continue;
             }
+            const double close = closed_at(id);
             const bool has_split = find_split(id);
             check_tonights_split(id, has_split);
             if (!has_split && closed_at(id) > stated(id) * (1 + close_noise)) fallen.push_back(id);
+            if (has_split && close > believed(id) * (1 + close_noise) &&
+                is_near(price_near(close), believed_[index_of(id)])) {
+                closes_before_splits_[id] = close;
+                fallen.push_back(id);
+            }
         }
         std::vector<double> unexplained(firm_.books.size());
         for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
@@ -327,12 +333,28 @@ private:
         }
     }
 
+    [[nodiscard]] bool expires_unadjusted(InstrumentId id) const {
+        if (!firm_.reference.is_listed(id)) return false;
+        const Contract last = in_delivered_units(firm_.reference.contract(id));
+        const Contract next = in_delivered_units(loaded_.reference.contract(id));
+        const auto split = splits_.find(last.underlying);
+        return last.is_option() && last.retired == 0 && next.retired != 0 &&
+               last.strike == next.strike && split != splits_.end() && split->second;
+    }
+
     // With their old strikes, they would be charged as if they were far from the money.
     Result<> stop_left_out_options() {
         if (splits_.empty()) return {};
         std::set<InstrumentId> held;
         for (const AccountDetail& book : loaded_.books) {
             for (const Position& each : book.positions) held.insert(each.instrument);
+        }
+        for (const InstrumentId id : held) {
+            if (!expires_unadjusted(id)) continue;
+            return failure(
+                "'{}' is held and expires, and the files split {} but not its strike; adjust it "
+                "there",
+                symbol(id), symbol(loaded_.reference.contract(id).underlying));
         }
         for (const InstrumentId id : loaded_.left_out_options) {
             const Contract& contract = loaded_.reference.contract(id);
@@ -373,17 +395,20 @@ private:
     }
 
     [[nodiscard]] double fall_of(InstrumentId id) const {
-        return (closed_at(id) - stated(id)) * firm_.reference.contract(id).multiplier;
+        const auto split = closes_before_splits_.find(id);
+        const double fall = split != closes_before_splits_.end() ? split->second - believed(id)
+                                                                 : closed_at(id) - stated(id);
+        return fall * firm_.reference.contract(id).multiplier;
     }
     // Takes its dividend, so many times over, from what each holder has unexplained.
     void explain(InstrumentId id, double times, std::vector<double>& unexplained) {
-        for (const Holder& each : holders_[id])
+        for (const Holder& each : after_exercises_[id])
             unexplained[each.account] -= times * each.lots * fall_of(id);
     }
     // What its holders would then have unexplained, together.
     double left_after(InstrumentId id, double times, const std::vector<double>& unexplained) {
         double sum = 0;
-        for (const Holder& each : holders_[id])
+        for (const Holder& each : after_exercises_[id])
             sum += std::abs(unexplained[each.account] - times * each.lots * fall_of(id));
         return sum;
     }
@@ -392,7 +417,7 @@ private:
     void find_dividends(const std::vector<InstrumentId>& fallen, std::vector<double>& unexplained) {
         std::vector<InstrumentId> rest;
         for (const InstrumentId id : fallen) {
-            const std::vector<Holder>& all = holders_[id];
+            const std::vector<Holder>& all = after_exercises_[id];
             const auto is_paid = [&](const Holder& each) {
                 return unexplained[each.account] / each.lots > fall_of(id) / 2;
             };
@@ -438,7 +463,10 @@ private:
         }
         in_force_[index_of(id)] = loaded_.prices[index_of(id)];
         Contract contract = loaded_.reference.contract(id);
-        contract.strike = std::max(contract.strike, believed(id));
+        const auto split = closes_before_splits_.find(id);
+        contract.strike = split != closes_before_splits_.end()
+                              ? split->second * stated(id) / believed(id)
+                              : std::max(contract.strike, believed(id));
         plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
         plan_.differences.push_back(
             fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",
@@ -456,7 +484,8 @@ private:
     std::map<InstrumentId, std::vector<Holder>> left_out_holders_;
     std::map<InstrumentId, std::vector<Holder>> after_exercises_;  // The stated holders, then.
     std::map<InstrumentId, double> strike_ratios_;  // Old to new, of some option on the stock.
-    std::map<InstrumentId, bool> splits_;           // True if more than the price shows it.
+    std::map<InstrumentId, double> closes_before_splits_;  // Of those that have fallen besides.
+    std::map<InstrumentId, bool> splits_;                  // True if more than the price shows it.
 };
 
 }  // namespace

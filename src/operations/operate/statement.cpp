@@ -419,13 +419,23 @@ private:
         }
     }
 
-    // Of one that expires with this load.
-    void take_settlement_time(InstrumentId own, const Contract& before, const Contract& stated) {
-        if (ours_.contract(own).retired != 0 || stated.settles_at_open == stated.settles_at_close)
-            return;
+    // Of one that expires with this load. Its positions and its underlying's price are the files'.
+    void take_last_terms(const std::string& symbol, InstrumentId own, const Contract& before,
+                         const Contract& stated) {
+        if (ours_.contract(own).retired != 0) return;
         Contract next = before;
-        next.settles_at_open = stated.settles_at_open;
-        next.settles_at_close = stated.settles_at_close;
+        next.multiplier = stated.multiplier;
+        if (before.is_option()) next.strike = stated.strike;
+        if (statement_.with_settlement.contains(symbol)) next.pays_cash = stated.pays_cash;
+        if (statement_.with_deliverable.contains(symbol) || next.multiplier != before.multiplier) {
+            next.part_over = stated.part_over;
+            next.part_under = stated.part_under;
+            next.has_own_root |= stated.has_own_root;
+        }
+        if (stated.settles_at_open != stated.settles_at_close) {
+            next.settles_at_open = stated.settles_at_open;
+            next.settles_at_close = stated.settles_at_close;
+        }
         change_contract(plan_, listed_.instrument(own).symbol, own, before, next);
     }
 
@@ -434,7 +444,7 @@ private:
         const Contract before = aged(ours_.contract(own), plan_.revision.days);
         // The underlying's symbol may have passed to a later month.
         if (contract.kind == before.kind && contract.retired != 0 && before.retired != 0) {
-            take_settlement_time(own, before, contract);
+            take_last_terms(symbol, own, before, contract);
             return {};
         }
         if (contract.kind != before.kind || contract.underlying != before.underlying) {
@@ -532,8 +542,40 @@ private:
         return model::opening_cash(after, account);
     }
 
+    // Takes out what an earlier night has settled, as that night's price would settle it again.
+    // Whatever the files value it at then counts as cash.
+    std::vector<InstrumentId> take_settled(Account& account) const {
+        std::vector<InstrumentId> settled;
+        std::erase_if(account.positions, [&](const Position& each) {
+            const auto own = ids_[index_of(each.instrument)];
+            if (!own || !ours_.is_listed(*own) || stated_.contract(each.instrument).retired == 0)
+                return false;
+            const Contract& known = ours_.contract(*own);
+            if (known.retired == 0 || awaits_settlement(known) ||
+                (firm_.day_is_dated && known.retired == 1))
+                return false;
+            settled.push_back(*own);
+            return true;
+        });
+        return settled;
+    }
+
+    void check_deliveries_stand(const std::string& name, std::span<const InstrumentId> settled,
+                                const Adjustment& adjustment) {
+        for (const InstrumentId id : settled) {
+            const InstrumentId underlying = ours_.contract(id).underlying;
+            if (std::ranges::count(adjustment.positions, underlying, &Position::instrument) == 0)
+                continue;
+            plan_.objections.push_back(fmt::format(
+                "{}: the files still have {}, which was settled on an earlier night, and "
+                "differ in {}",
+                name, ours_.symbol(id), ours_.symbol(underlying)));
+        }
+    }
+
     // Leaves in `books` what the account will have.
     Result<> load_account(Account account, const Reference& after, std::span<AccountDetail> books) {
+        const std::vector<InstrumentId> settled = take_settled(account);
         const Money cash = translate(account, after);
         const auto id = ours_.find_account(account.name);
         if (!id) {
@@ -564,6 +606,7 @@ private:
                                                     both.second));
         }
         check_night(account.name, book.night, adjustment, after);
+        check_deliveries_stand(account.name, settled, adjustment);
         book.row.cash = cash;
         book.positions = std::move(account.positions);
         if (adjustment.cash != Money{} || !adjustment.positions.empty()) {

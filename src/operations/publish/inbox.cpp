@@ -189,7 +189,7 @@ void Inbox::set_price(InstrumentId id, Price price) {
     Quote& quote = quotes_[index_of(id)];
     quote.given = price;
     const Price old = contract.superseded_price();
-    if (old != Price{} && old != quote.outlived) {
+    if (old != Price{} && old != quote.outlived && is_in_present_shares(id, price)) {
         if (leaves_superseded(contract, price)) {
             quote.outlived = old;
         } else {
@@ -270,11 +270,10 @@ bool Inbox::is_priced(InstrumentId id) const {
 }
 
 // An option's strike is in the books' shares, and after a split the source may still quote others.
-bool Inbox::is_in_present_shares(InstrumentId underlying) const {
+bool Inbox::is_in_present_shares(InstrumentId underlying, Price price) const {
     const auto found =
         std::ranges::lower_bound(awaited_, underlying, {}, &AwaitedPrice::underlying);
-    return found == awaited_.end() || found->underlying != underlying ||
-           found->is_met_by(quotes_[index_of(underlying)].price);
+    return found == awaited_.end() || found->underlying != underlying || found->is_met_by(price);
 }
 
 FeedResult Inbox::put_price(Instant now, std::string_view symbol, Price price) {
@@ -303,7 +302,8 @@ FeedResult Inbox::take_price(std::string_view symbol, Price price, Instant alive
 
 FeedResult Inbox::take_option_price(InstrumentId id, Price price) {
     const Contract contract = as_quoted(id);
-    if (!is_priced(contract.underlying) || !is_in_present_shares(contract.underlying))
+    if (!is_priced(contract.underlying) ||
+        !is_in_present_shares(contract.underlying, quotes_[index_of(contract.underlying)].price))
         return FeedResult::no_underlying_price;
     const Price underlying = quotes_[index_of(contract.underlying)].price;
     const auto volatility = model::implied_volatility(contract, underlying, price);

@@ -83,7 +83,7 @@ private:
     void take_discount(InstrumentId option, Price underlying, Price price);
     void follow_discounts();
     void make_new(InstrumentId id);
-    [[nodiscard]] bool is_in_present_shares(InstrumentId underlying) const;
+    [[nodiscard]] bool is_in_present_shares(InstrumentId underlying, Price price) const;
     [[nodiscard]] bool was_misread(const Quote& option, const Contract& before) const;
     [[nodiscard]] bool is_priced(InstrumentId id) const;
     [[nodiscard]] Contract as_quoted(InstrumentId option) const;

@@ -1,0 +1,75 @@
+// Nights on which an expiry, a split and a dividend meet.
+#include "days/night.h"
+
+namespace headroom::operate {
+namespace {
+
+using testing::Contains;
+
+std::string listed(double price, double strike) {
+    return fmt::format(
+        "ACME,,tech,stock,1,{0},0.12\nC,ACME,,call,100,,,{1},2027-03-19,0.2\n"
+        "P,ACME,,put,100,,,{1},2027-03-19,0.2\n",
+        price, strike);
+}
+
+TEST_F(Night, OptionsExpireAtTheStrikesOfTheFilesSplit) {
+    const Files old{.instruments = listed(100, 90), .positions = "A,ACME,1000\nA,C,-3\nA,P,5\n"};
+    found(old);
+    Files split{.instruments = listed(50, 45), .positions = "A,ACME,2000\nA,C,-6\nA,P,10\n"};
+    EXPECT_THAT(load(split).objections, IsEmpty());
+    EXPECT_EQ(lots("ACME"), 1400);
+    found(old);
+    split.instruments = listed(50, 90);
+    EXPECT_THAT([&] { load(split); },
+                testing::ThrowsMessage<std::exception>(HasSubstr("not its strike")));
+}
+
+TEST_F(Night, AnAssignedWriterHidesNoDividend) {
+    const std::string accounts = "A,d,client,250000\nB,d,client,250000\n";
+    found({listed(100, 70), accounts, "A,ACME,5000\nB,ACME,5000\nB,C,-50\n"});
+    EXPECT_THAT(load({listed(98, 70), accounts, "A,ACME,5000\n"}).objections, IsEmpty());
+    EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100));
+}
+
+TEST_F(Night, ADividendWithASplitDisplacesTheAdjustedClose) {
+    found({});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    EXPECT_THAT(load({.instruments = "ACME,,tech,stock,1,49,0.12\n", .positions = "A,ACME,2000\n"})
+                    .objections,
+                IsEmpty());
+    inbox.follow(std::make_shared<Reference>(ours()), books_->standing().turnover.awaited);
+    for (const auto& [given, published] : {std::pair{100, 100}, {50, 49}}) {
+        inbox.put_price({}, "ACME", price_near(given));
+        std::vector<prices::Tick> ticks;
+        inbox.take_ticks(ticks);
+        EXPECT_EQ(ticks.at(0).price, price_near(published));
+    }
+}
+
+TEST_F(Night, WhatAnEarlierNightSettledIsNotSettledAgain) {
+    for (const auto& [held, objections] : {std::pair{"A,P,-10\n", 0U}, {"A,C,10\n", 1U}}) {
+        found({.instruments = listed(100, 99), .positions = held});
+        load({.instruments = listed(100, 99), .positions = held});
+        trade_a_day();
+        const Plan plan = load({.instruments = listed(97, 99), .positions = held}, monday + 1);
+        EXPECT_EQ(plan.objections.size(), objections) << held;
+        EXPECT_THAT(books_->account({}).positions(), IsEmpty());
+        EXPECT_EQ(cash(), 100'000);
+    }
+}
+
+TEST_F(Night, ASplitsPriceDecidesNoExpiryUnasked) {
+    found({.instruments = listed(100, 105), .positions = "A,C,1\n"});
+    const std::vector<AccountDetail> books = details();
+    const Market market(ours(), feed_);
+    for (const int stated : {104, 106}) {
+        Plan plan;
+        check_expiries_at(plan, {ours(), books, market}, {}, price_near(100), price_near(stated));
+        EXPECT_THAT(plan.objections,
+                    Contains(HasSubstr("the close was 100")).Times(stated > 105 ? 1 : 0));
+    }
+}
+
+}  // namespace
+}  // namespace headroom::operate
