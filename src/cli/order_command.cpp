@@ -264,11 +264,13 @@ Result<int> show_order(const Errand& errand) {
 using Task = std::function<Result<int>(const Errand&)>;
 
 // It talks to one gateway: the one that an id or a token names, or the chosen one, or the next up.
+// An order may have outlived the removal of its own.
 Result<int> run(const Arguments& arguments, const Task& task) {
     const auto token = client::parse_token(arguments.id);
     const std::uint32_t first = token ? gateway_of(token->incarnation) : arguments.gateway;
     const auto options = config::load(arguments.cluster).and_then([&](const auto& file) {
-        return frontend::local_client(file, arguments.client, first);
+        return frontend::local_client(file, arguments.client,
+                                      token && first >= file.count(Role::gateway) ? 0 : first);
     });
     if (!options) return tl::unexpected(options.error());
     std::string error;

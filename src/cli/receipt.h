@@ -20,8 +20,9 @@ inline Result<int> report(operate::Receipt receipt) {
     fmt::print("{}\n", operate::describe(receipt));
     if (receipt.is_shadow) fmt::print("this is a SHADOW cluster, so no real order is affected\n");
     if (!receipt.state) return exit_unknown;
-    return receipt.state == CommandState::in_force && !receipt.cancels_are_lost ? 0
-                                                                                : exit_not_in_force;
+    return receipt.state == CommandState::in_force && receipt.not_cancelled_at.empty()
+               ? 0
+               : exit_not_in_force;
 }
 
 }  // namespace headroom::cli

@@ -1,6 +1,7 @@
 // Repeats, races and refusals: each gives what one command after the other would.
 #include <future>
 
+#include "client/names.h"
 #include "days/days.h"
 #include "operate/changes.h"
 #include "operate/exchanges.h"
@@ -192,6 +193,24 @@ TEST_F(Decisions, ACommandReachesThePresentHolderOfItsName) {
     const Command late =
         signed_as(2, {.kind = CommandKind::transfer, .target = raw(former), .amount = Money{1}});
     EXPECT_TRUE(session_->submit({.command = late, .account = "A005"}, 30s).is_overtaken);
+}
+
+TEST_F(Decisions, ADenialNamesTheLimitThatBlockedIt) {
+    order("controls --value-max 5000000");
+    order("controls --account A001 --quantity-max 500");
+    ASSERT_EQ(reason({.quantity = 501}), "order_too_large");
+    Ran told;
+    ASSERT_TRUE(eventually(
+        [&] { return (told = run("explain " + client::text_of(last_id_))).exit_code == 0; }));
+    EXPECT_THAT(told.output, HasSubstr("control   quantity_max 500 of account A001"));
+
+    write("credit.csv", "name,level,parent,margin,daily_value\nG,group,,1,\nA001,account,G,,\n");
+    order("set-credit credit.csv");
+    ASSERT_EQ(reason({}), "credit_limit");
+    EXPECT_TRUE(eventually([&] {
+        return run("account A001").output.find("beyond the margin limit 1 of group G") !=
+               std::string::npos;
+    }));
 }
 
 TEST_F(Decisions, ATermIsNotSaidToBeLiftedWhileItBinds) {
@@ -460,10 +479,12 @@ TEST_F(Decisions, NoCommandTakesAnAbsentExchangesOrdersForCancelled) {
     ASSERT_TRUE(open_orders_become(2));
     const auto names = cluster_->file().nodes(Role::exchange);
     for (const NodeId node : names) must(cluster_->kill(node_name(node)));
-    EXPECT_THAT(order("kill account A001 --cancel"), HasSubstr("may still be live"));
+    const Ran killed = run("kill account A001 --cancel --why drill");
+    EXPECT_THAT(killed.output, HasSubstr("may still be live"));
+    EXPECT_EQ(killed.exit_code, 3);
     EXPECT_THAT(refusal("revive account A001 --timeout 1"), HasSubstr("has not confirmed"));
     order("revive account A001 --confirm");
-    order("kill desk futures --cancel");
+    EXPECT_EQ(run("kill desk futures --cancel --why drill").exit_code, 3);
     act("close-day");
     EXPECT_THAT(refusal("open-day --timeout 1"), HasSubstr("has not confirmed"));
     for (const NodeId node : names) must(cluster_->start(node_name(node)));

@@ -1,5 +1,7 @@
 #include "gateway/denials.h"
 
+#include "gateway/credit/check.h"
+
 namespace headroom::gateway {
 
 Probes advice_on(const Board& board, AccountId account) {
@@ -46,11 +48,11 @@ void Denials::prefetch(AccountId account, int stage) const {
     prefetch_whole(list.kept[list.count % list.kept.size()]);
 }
 
-void Denials::add(const RingRecord& denial, Money free) {
+void Denials::add(const RingRecord& denial, Money free, const Blocker& blocker) {
     List& list = lists_[raw(denial.account) % lists_.size()];
     const bool is_advised = denial.reason == Reason::no_headroom;
     list.kept[list.count++ % list.kept.size()] = {
-        denial, free, is_advised ? advice_on(board_, denial.account) : Probes{}};
+        denial, free, is_advised ? advice_on(board_, denial.account) : Probes{}, blocker};
 }
 
 std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t wall_ns) const {
@@ -70,7 +72,12 @@ std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t 
                         .instrument = record.instrument,
                         .quantity = record.quantity,
                         .side = record.side,
-                        .reason = record.reason});
+                        .reason = record.reason,
+                        .blocker = kept.blocker});
+        if (kept.blocker.control == Control::credit_margin ||
+            kept.blocker.control == Control::daily_value)
+            rows.back().limit_of =
+                name_of(board_.credit, static_cast<CreditNodeId>(kept.blocker.owner));
     }
     return rows;
 }

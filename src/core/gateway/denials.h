@@ -27,7 +27,7 @@ public:
 
     // These two for a known account. The second stage needs what the first has fetched.
     void prefetch(AccountId account, int stage) const;
-    void add(const RingRecord& denial, Money free);
+    void add(const RingRecord& denial, Money free, const Blocker& blocker);
     [[nodiscard]] std::vector<DenialRow> of(AccountId account, Instant now,
                                             std::int64_t wall_ns) const;
     // The wall time from which of() has all of the account's.
@@ -41,6 +41,7 @@ private:
         RingRecord record;
         Money free;
         Probes advice{};
+        Blocker blocker;
     };
     struct List {
         std::uint64_t count = 0;

@@ -203,7 +203,8 @@ void OrderFlow::reject_amend(std::uint64_t serial, const RingRecord& record) {
 
 void OrderFlow::on_shortage(std::uint64_t serial, const RingRecord& record) {
     if (raw(record.account) >= around_.board.accounts.size()) return;
-    if (record.entry != Entry::wish) around_.denials.add(record, purses_[record.account].free());
+    if (record.entry != Entry::wish)
+        around_.denials.add(record, purses_[record.account].free(), recorder_.last_blocker());
     if (index_of(record.instrument) >= around_.board.instrument_count.load()) return;
     const bool asks = record.entry == Entry::wish || record.reason == Reason::budget_elsewhere ||
                       record.reason == Reason::price_move || record.reason == Reason::recalled;

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/blocker.h"
 #include "protocol/cutoffs.h"
 #include "protocol/locates.h"
 #include "protocol/node.h"
@@ -417,7 +418,8 @@ struct DenialRow {
     std::int32_t quantity = 0;
     Side side = Side::buy;
     Reason reason = Reason::none;
-    std::uint8_t padding[2]{};
+    Blocker blocker;
+    std::string limit_of;  // For a credit limit, such as "group FUNDS".
 };
 struct ActivityView {
     static constexpr MessageType type = 609;

@@ -72,6 +72,20 @@ std::vector<std::string> stops_over(const Session& session, const Record& denial
 
 }  // namespace
 
+std::string limit_behind(const DenialRow& denial) {
+    const Blocker& blocker = denial.blocker;
+    if (blocker.control <= Control::kill) return {};
+    return fmt::format("{} of {}", control_text(blocker),
+                       denial.limit_of.empty()
+                           ? fmt::format("the {}", scope_names.at(raw(blocker.scope)))
+                           : denial.limit_of);
+}
+
+bool is_for_want_of_budget(const DenialRow& denial) {
+    return verdict_of(denial.reason) != Verdict::block || denial.reason == Reason::no_headroom ||
+           denial.reason == Reason::deficit;
+}
+
 std::vector<std::string> blockers_of(const Session& session, const Record& denial) {
     if (denial.blocker.control != Control::none) {
         return {fmt::format("{} of {}", control_text(denial.blocker),

@@ -9,5 +9,9 @@ namespace headroom::operate {
 // Such as "quantity_max 500 of desk EQUITIES". A gateway isn't told why an account is stopped, so
 // that comes from the commands that the session has heard. Empty if it was no control.
 std::vector<std::string> blockers_of(const Session& session, const records::Record& denial);
+// Such as "the margin limit 400000 of group FUNDS". Empty unless the gateway has named a limit.
+std::string limit_behind(const DenialRow& denial);
+// Whether its charge and the gateway's free budget had a part in it.
+bool is_for_want_of_budget(const DenialRow& denial);
 
 }  // namespace headroom::operate

@@ -5,6 +5,7 @@
 
 #include "base/parse.h"
 #include "client/names.h"
+#include "config/node_keys.h"
 #include "operate/exchanges.h"
 #include "operate/kept_kill.h"
 #include "operate/known_login.h"
@@ -15,6 +16,7 @@
 #include "operate/words.h"
 #include "protocol/client_terms.h"
 #include "runtime/clock.h"
+#include "runtime/keyring.h"
 
 namespace headroom::operate {
 namespace {
@@ -246,11 +248,16 @@ std::string wider_stop(Session& session, const Command& undo) {
     return stop;
 }
 
-// One may have been added since this process read the cluster file.
+// One may have been added since this process read the cluster file. One that was removed has a
+// revoked key, and may have left orders behind.
 bool has_gateway(Session& session, std::uint32_t gateway) {
     if (gateway < session.file().count(Role::gateway)) return true;
     const auto file = config::load(session.file().path);
     if (file && gateway < file->count(Role::gateway)) return true;
+    const auto revoked = runtime::read_revocations(config::revoked_folder(session.file()));
+    if (revoked && std::ranges::count(*revoked, NodeId{Role::gateway, gateway},
+                                      &runtime::Revocation::holder) != 0)
+        return true;
     for (std::uint32_t shard = session.shards(); shard-- > 0;) {
         const auto reply = session.look({.shard = shard}, 1s);
         if (!reply) continue;
@@ -437,7 +444,10 @@ Result<Receipt> kill(Session& session, const Request& request, Duration timeout)
         command->scope == Scope::login ? find_login(session, command->desk) : true;
     if (!is_known) return tl::unexpected(is_known.error());
     Result<Receipt> receipt = insist_on_kill(session, request, *command, timeout);
-    if (receipt) receipt->may_be_mistyped = !*is_known;
+    if (receipt) {
+        receipt->may_be_mistyped =
+            command->scope == Scope::trader ? !find_trader(session, command->desk) : !*is_known;
+    }
     return receipt;
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "client/names.h"
+#include "operate/blockers.h"
 #include "operate/terms_words.h"
 
 namespace headroom::operate {
@@ -159,6 +160,8 @@ std::string describe(const TraderRow& trader) {
 }
 
 std::string describe(const DenialRow& denial) {
+    if (const std::string limit = limit_behind(denial); !limit.empty()) return "beyond " + limit;
+    if (!is_for_want_of_budget(denial)) return "margin had no part in it";
     return fmt::format(
         "needed {}; the gateway had {} free{}", money_text(denial.charge), money_text(denial.free),
         denial.room == money_max ? "" : ", and the account at most " + money_text(denial.room));
@@ -242,7 +245,7 @@ std::string describe(const Receipt& receipt) {
         Receipt rest = receipt;
         rest.may_be_mistyped = false;
         return describe(rest) +
-               "; but no gateway has said that it has that login, so check the name";
+               "; but no gateway has said that it knows that login or trader, so check the name";
     }
     if (!receipt.shards_keeping.empty()) {
         Receipt rest = receipt;

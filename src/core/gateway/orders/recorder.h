@@ -23,6 +23,7 @@ public:
     // Before the Board's prices change: keeps those that the unread answers were given at.
     void note_prices();
     void add(std::uint64_t serial, const RingRecord& record);
+    [[nodiscard]] const Blocker& last_blocker() const { return answer_.blocker; }
     // Those of the last answer that was added, if its venue needs any.
     [[nodiscard]] const std::string& venue_labels() const { return venue_labels_; }
     // Those of the last cancel that was labelled, if it is for this serial.
