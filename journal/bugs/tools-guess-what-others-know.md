@@ -13,4 +13,4 @@ the limit behind each recent denial. Unconfirmed cancels exit with 3.
 **Test:** `Decisions.ADenialNamesTheLimitThatBlockedIt`,
 `Decisions.NoCommandTakesAnAbsentExchangesOrdersForCancelled`.
 
-**Cost:** A kill waits up to 3 s for cancels, and not 1 s, while the exchanges answer.
+**Cost:** A kill waits up to 5 s for cancels, and not 1 s, while the exchanges answer.

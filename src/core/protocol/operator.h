@@ -163,6 +163,9 @@ struct CommandRequest {
         0;  // It is only checked. Any state but `rejected` means that it passed.
     // The name by which the operator gave its one account. It is refused if that has another now.
     std::string account;
+    // All copies of one request share it, so that none follows a rejection. Zero for a shard's
+    // copy.
+    std::uint64_t attempt = 0;
 };
 
 enum class CommandState : std::uint8_t {

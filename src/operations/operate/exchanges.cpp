@@ -14,7 +14,6 @@
 namespace headroom::operate {
 namespace {
 
-constexpr const char* any_exchange = "an exchange";
 constexpr Duration ask_again_after = 20ms;
 constexpr Duration cancel_patience = 1s;
 constexpr Duration cancels_repeated_within = 2200ms;
@@ -110,7 +109,7 @@ std::string who_has_not_confirmed(Session& session, const Command& halt, Duratio
         } else if (left == Left::none || (left == Left::unknown && now >= heard_by)) {
             return {};
         }
-        if (now >= deadline) return waiting.empty() ? any_exchange : node_name(waiting.front());
+        if (now >= deadline) return waiting.empty() ? "an exchange" : node_name(waiting.front());
         std::this_thread::sleep_for(ask_again_after);
     }
 }
@@ -118,10 +117,10 @@ std::string who_has_not_confirmed(Session& session, const Command& halt, Duratio
 }  // namespace
 
 std::string who_has_not_cancelled(Session& session, const Command& kill) {
-    // Exchanges that answer get longer, as the orders that are left may only be many.
-    const std::string who = who_has_not_confirmed(session, kill, cancel_patience, {});
-    return who == any_exchange ? who_has_not_confirmed(session, kill, cancels_repeated_within, {})
-                               : who;
+    constexpr Duration longer_while_all_answer = 4s;
+    std::string who = who_has_not_confirmed(session, kill, cancel_patience, {});
+    if (who.empty() || !cluster::check_answering(session.client(), session.exchanges())) return who;
+    return who_has_not_confirmed(session, kill, longer_while_all_answer, {});
 }
 
 std::optional<NodeId> adapter_without_books(const config::ClusterFile& file) {

@@ -355,7 +355,7 @@ Result<> let_cancels_finish(Session& session, const Request& request, const Comm
 }
 
 void check_cancels(Session& session, const Command& command, Receipt& receipt) {
-    if (command.kind == CommandKind::kill && command.flag != 0 &&
+    if (command.kind == CommandKind::kill && command.flag != 0 && !session.file().settings.shadow &&
         receipt.state == CommandState::in_force)
         receipt.not_cancelled_at = who_has_not_cancelled(session, command);
     if (!receipt.not_cancelled_at.empty()) {

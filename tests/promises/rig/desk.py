@@ -84,7 +84,8 @@ class Operator:
         why, began, in_force = f"test-{identity}-end", time.monotonic(), []
         while len(in_force) < times:
             done = self._layout.command(*words, "--why", why, "--id", identity, "--timeout", 3)
-            if done.returncode == 0:
+            # A kill binds even while an exchange has yet to confirm its cancels.
+            if done.returncode == 0 or done.stdout.startswith("in force everywhere"):
                 in_force.append(time.monotonic())
             elif time.monotonic() > began + PATIENCE_S:
                 raise RuntimeError(f"{words} never took effect: {done.stdout}{done.stderr}")
