@@ -10,7 +10,8 @@ and whether the file was whole.
 
 **Fix:** They have no vote. For a rename they count only in its favour, since shares that they still have do
 show one.
+They also show a split of a stock that nobody else holds, which the first try missed.
 
-**Test:** `Night.AnAccountThatSettlesAgainstPaymentIsNoWitness`.
+**Test:** `Night.AnAccountThatSettlesAgainstPaymentIsNoWitness`, `Night.SuchAnAccountShowsASplitThatNobodyElseCan`.
 
-**Cost:** A small split of a stock that only such accounts hold must be entered with `split`.
+**Cost:** None.

@@ -7,6 +7,7 @@
 #include "operate/exchanges.h"
 #include "operate/plans.h"
 #include "runtime/clock.h"
+#include "support/known_issue.h"
 
 namespace headroom::operate {
 namespace {
@@ -211,6 +212,25 @@ TEST_F(Decisions, ADenialNamesTheLimitThatBlockedIt) {
         return run("account A001").output.find("beyond the margin limit 1 of group G") !=
                std::string::npos;
     }));
+}
+
+TEST_F(Decisions, ASnapshotTakesNoSideInADoubt) {
+    ASSERT_EQ(reason({}), "none");
+    ASSERT_EQ(run("move-prices 0.6 ACME").exit_code, 0);
+    ASSERT_TRUE(eventually([&] {
+        return !must(session_->look({.brief = 1, .with_market = 1}, 30s))
+                    .message.before_jumps.empty();
+    }));
+    EXPECT_THAT(run("snapshot books").output, HasSubstr("may be a bad print"));
+    order("confirm-prices");
+    EXPECT_EQ(run("snapshot books --timeout 40").exit_code, 0);
+}
+
+TEST_F(Decisions, OneIdIsNotTakenForAccountsOnTwoShards) {
+    order("deposit A002 5 --id 7");
+    support::known_issue("one_id_on_two_shards",
+                         run("deposit A003 5 --id 7 --why drill --timeout 40").exit_code,
+                         {.right = 1, .wrong = 0});
 }
 
 TEST_F(Decisions, ATermIsNotSaidToBeLiftedWhileItBinds) {

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "days/night.h"
+#include "support/known_issue.h"
 
 namespace headroom::operate {
 namespace {
@@ -159,6 +160,22 @@ TEST_F(Night, AnAccountThatSettlesAgainstPaymentIsNoWitness) {
     const Plan plan = load({"ACME,,tech,stock,1,99,0.12\n", accounts, "A,ACME,40000\n"});
     EXPECT_THAT(plan.objections, IsEmpty());
     EXPECT_THAT(plan.differences, Contains(HasSubstr("its holders have a dividend")));
+}
+
+TEST_F(Night, SuchAnAccountShowsASplitThatNobodyElseCan) {
+    found({});
+    dvp_ = {AccountId{}};
+    load({.instruments = "ACME,,tech,stock,1,80,0.12\n", .positions = "A,ACME,1250\n"});
+    EXPECT_TRUE(books_->is_awaited(id_of("ACME")));
+}
+
+TEST_F(Night, APositionsFileThatLacksItsLastRowNeedsConfirming) {
+    Files files{.instruments = acme + "BOLT,,tech,stock,1,100,0.12\n",
+                .positions = "A,ACME,1000\nA,BOLT,1000\n"};
+    found(files);
+    files.positions = "A,ACME,1000\n";
+    support::known_issue("positions_cut_short", load(files).objections.size(),
+                         {.right = 1, .wrong = 0});
 }
 
 TEST_F(Night, ASplitInTheFilesEndsTheLocatesButNotInAnOldJournal) {

@@ -140,9 +140,7 @@ Result<Revision> Planner::replace_closed(Revision import) {
 }
 
 Result<Reference> Planner::snapshot() {
-    const auto prices = begin()
-                            .and_then([&](const Plan&) { return market(&Market::is_fresh); })
-                            .map([](Market found) { return std::move(found).without_jumps(); });
+    const auto prices = begin().and_then([&](const Plan&) { return market(&Market::is_fresh); });
     const auto ours = prices.and_then([&](const auto&) { return books(); });
     if (!ours) return tl::unexpected(ours.error());
     if (session_.reference() != reference_) {
@@ -156,6 +154,13 @@ Result<Reference> Planner::snapshot() {
                 return failure("an import is under way");
             held.insert({each.instrument, reference_->contract(each.instrument).underlying});
         }
+    }
+    for (const UnderlyingPrice& each : prices->before_jumps) {
+        if (!held.contains(each.underlying)) continue;
+        return failure(
+            "'{}' has jumped, which may be a bad print; wait for gain_wait, or give "
+            "`confirm-prices` if the move is real",
+            reference_->symbol(each.underlying));
     }
     Reference stated;
     stated.set_date(reference_->date());

@@ -36,12 +36,14 @@ public:
           in_force_(for_old_books_) {
         std::ranges::copy(believed_, in_force_.begin());
         for (std::uint32_t account = 0; account < firm.books.size(); ++account) {
-            // Its trades are settled overnight, so neither its shares nor its cash show anything.
-            if (firm.books[account].row.is_dvp != 0) continue;
             const bool is_stated = !is_left_out(account);
             std::map<InstrumentId, double> next;
             for (const Position& each : loaded.books[account].positions) {
                 next[each.instrument] = static_cast<double>(each.quantity);
+            }
+            if (firm.books[account].row.is_dvp != 0) {
+                if (is_stated) add_unsettled(account, next);
+                continue;
             }
             std::map<InstrumentId, Holder> stocks;
             for (const auto& [id, padding, quantity] : firm.books[account].positions) {
@@ -183,6 +185,14 @@ private:
             .equity;
     }
 
+    // Its trades are settled overnight, so only shares that it still has show anything.
+    void add_unsettled(std::uint32_t account, const std::map<InstrumentId, double>& next) {
+        for (const auto& [id, padding, quantity] : firm_.books[account].positions) {
+            const auto lots = static_cast<double>(quantity);
+            if (next.contains(id)) dvp_holders_[id].push_back({account, lots, next.at(id) / lots});
+        }
+    }
+
     double usual_ratio(InstrumentId id, std::vector<Holder>& all) {
         if (all.empty()) return strike_ratios_.contains(id) ? strike_ratios_[id] : 1;
         const auto middle = all.begin() + std::ssize(all) / 2;
@@ -274,6 +284,7 @@ private:
         const double ratio = usual_ratio(id, holders_[id]);
         std::optional<Price> unsplit = before_split(id, holders_[id]);
         if (!unsplit) unsplit = before_split(id, after_exercises_[id]);
+        if (!unsplit && holders_[id].empty()) unsplit = before_split(id, dvp_holders_[id]);
         const bool has_split = unsplit.has_value();
         if (!has_split &&
             (!looks_like_split(believed_[index], price) || is_near(price, last_stated))) {
@@ -482,6 +493,7 @@ private:
     std::vector<Price> in_force_;                          // After the load.
     std::map<InstrumentId, std::vector<Holder>> holders_;  // Only these tell what has happened.
     std::map<InstrumentId, std::vector<Holder>> left_out_holders_;
+    std::map<InstrumentId, std::vector<Holder>> dvp_holders_;
     std::map<InstrumentId, std::vector<Holder>> after_exercises_;  // The stated holders, then.
     std::map<InstrumentId, double> strike_ratios_;  // Old to new, of some option on the stock.
     std::map<InstrumentId, double> closes_before_splits_;  // Of those that have fallen besides.
