@@ -8,6 +8,7 @@
 #include "console/credit_page.h"
 #include "console/json.h"
 #include "model/run.h"
+#include "operate/blockers.h"
 #include "operate/fields.h"
 #include "operate/terms_words.h"
 #include "operate/words.h"
@@ -279,9 +280,8 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
     };
     const auto denial_json = [&](const DenialRow& denial) {
         // Beside any other limit, the account's own margin would seem to say that the order fits.
-        const bool is_of_margin = verdict_of(denial.reason) != Verdict::block ||
-                                  denial.reason == Reason::no_headroom ||
-                                  denial.reason == Reason::deficit;
+        const bool is_of_margin = operate::is_for_want_of_budget(denial);
+        const std::string limit = operate::limit_behind(denial);
         return Json{{"order", client::text_of(operate::order_id_of(denial))},
                     {"time", operate::time_text(denial.wall_ns)},
                     {"side", side_name(denial.side)},
@@ -290,6 +290,7 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
                     {"price", known_if(denial.price != market_price, to_double(denial.price))},
                     {"reason", name_of(denial.reason)},
                     {"meaning", operate::meaning_of(denial.reason)},
+                    {"limit", known_if(!limit.empty(), limit)},
                     {"needed", known_if(is_of_margin, to_double(denial.charge))},
                     {"gateway_free", known_if(is_of_margin, to_double(denial.free))},
                     {"room", known_if(denial.room != money_max, to_double(denial.room))}};

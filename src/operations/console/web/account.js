@@ -64,6 +64,7 @@ const showDenials = table(
     ["Needed", "number", (each) => whole(each.needed)],
     ["Room left", "number", (each) => whole(each.room)],
     ["Free at its gateway", "number", (each) => whole(each.gateway_free)],
+    ["Beyond", "", (each) => each.limit ?? ""],
   ],
 );
 
