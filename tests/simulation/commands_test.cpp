@@ -29,6 +29,32 @@ TEST_F(Commanding, OnlyAReviveEndsTheCancelsOfAKill) {
     }
 }
 
+TEST_F(Commanding, ACopyOfARejectedRequestIsRejectedByEveryLeader) {
+    blueprint.settings.topology.shards = 1;
+    start();
+    CommandRequest withdrawal{.command = {.id = 777,
+                                          .kind = CommandKind::transfer,
+                                          .flag = 1,
+                                          .target = raw(tight),
+                                          .amount = money_below(-5000),
+                                          .who = "desk",
+                                          .why = "test"},
+                              .attempt = 1};
+    const auto cash_after_a_copy = [&] {
+        world().host(Operator::id).send(cluster().leader(0), withdrawal);
+        world().run_for(200ms);
+        return to_double(detail(tight).row.cash);
+    };
+    EXPECT_EQ(cash_after_a_copy(), 1300);
+    command({.kind = CommandKind::transfer, .target = raw(tight), .amount = money_below(9000)});
+    EXPECT_EQ(cash_after_a_copy(), 10'300);
+    cluster().apply(Fault::kill, cluster().leader(0));
+    world().run_for(1s);
+    EXPECT_EQ(cash_after_a_copy(), 10'300);
+    ++withdrawal.attempt;
+    EXPECT_EQ(cash_after_a_copy(), 5300);
+}
+
 TEST_F(Commanding, ARevivalEndsAStopgapOnlyIfItsSenderHadSeenIt) {
     start();
     command({.scope = Scope::firm, .amount = Money{1}, .wall_ns = 500});

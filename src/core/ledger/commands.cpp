@@ -521,10 +521,18 @@ static bool may_change_rooms(const Command& command) {
 void Commands::on_request(Instant now, NodeId from, const CommandRequest& request) {
     const Command& command = request.command;
     CommandReply reply{.shard = office_.shard, .id = command.id};
+    if (const auto* earlier = office_.books.rejections().find(request.attempt)) {
+        reply.error = earlier->error;
+        reply.is_overtaken = earlier->is_overtaken;
+        return office_.send(from, reply);
+    }
     if (!office_.books.commands().has(command)) {
         if (const Result<> valid = check(now, request); !valid) {
             reply.error = valid.error();
             reply.is_overtaken = is_overtaken(request);
+            if (request.attempt != 0)
+                office_.commit(
+                    records::AttemptRejected{request.attempt, reply.error, reply.is_overtaken});
             return office_.send(from, reply);
         }
         if (request.is_trial != 0) {

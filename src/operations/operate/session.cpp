@@ -511,6 +511,7 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
     if (!unused)
         return {.id = command.id, .state = CommandState::rejected, .error = unused.error()};
     request.unused_until = *unused;
+    request.attempt = client_.loop().random() | 1;
     if (command.kind == CommandKind::revive && !for_one) name_stopgaps(request.command);
     Receipt receipt =
         decide(request, std::max(timeout - (runtime::now() - start), attempt_timeout));
