@@ -40,6 +40,45 @@ TEST_F(PositionLimit, CountsThePositionAndOpenOrdersOfEachSideAndInstrument) {
     EXPECT_EQ(reason(1, order(investor, 10), 100ms), Reason::none);
 }
 
+TEST_F(PositionLimit, ANewLeaderAndAGatewaySayNothingOfRightsThatHaveEnded) {
+    start();
+    limit(1500);
+    const Token ended = rest(0, order(investor, 1500, delta));
+    cluster().gateway(0).cancel(ended);
+    rest(0, order(investor, 500));
+    world().run_for(1s);
+    std::set<InstrumentId> named;
+    world().on_send = [&](NodeId /*from*/, NodeId /*to*/, Frame frame) {
+        const auto note = [&]<class Message>(Message none) {
+            if (frame.type != Message::type) return;
+            const Message message = wire::decode<Message>(frame.body).value_or(none);
+            for (const auto& each : message.closings) named.insert(each.key.instrument);
+        };
+        note(BudgetReport{});
+        note(BudgetUpdate{});
+        return true;
+    };
+    const NodeId leader = cluster().leader(cluster().settings().topology.shard_of(investor));
+    cluster().apply(Fault::kill, leader);
+    world().run_for(1s);
+    world().on_send = nullptr;
+    EXPECT_EQ(named, std::set{alfa});
+    cluster().apply(Fault::start, leader);
+    EXPECT_EQ(reason(1, order(investor, 1), 1s), Reason::position_limit);
+}
+
+TEST_F(PositionLimit, ARightComesBackThoughTheLeaderThatWasToldIsLost) {
+    start();
+    limit(1500);
+    const Token ended = rest(0, order(investor, 500));
+    const NodeId leader = cluster().leader(cluster().settings().topology.shard_of(investor));
+    cluster().apply(Fault::kill, leader);
+    cluster().gateway(0).cancel(ended);
+    world().run_for(1s);
+    cluster().apply(Fault::start, leader);
+    expect_left(1, 500);
+}
+
 TEST_F(PositionLimit, CountsOrdersThatWereOpenBeforeItUntilTheyEnd) {
     start();
     const Token early = rest(0, order(investor, 400));

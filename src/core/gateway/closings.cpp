@@ -106,6 +106,8 @@ void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     if (key.right == Right::bid) return;
     Quantity added = grant.granted - std::exchange(totals_[key].granted, grant.granted);
     const bool is_news = added != 0;
+    // A new session leaves out what has ended, unless its leader has missed that.
+    if (totals_[key].has_ended() && grant.order_max == any_quantity) due_.try_emplace(key);
     if (Posted* each = posted(key); each != nullptr && grant.errand == Errand::recall) {
         each->is_stock = false;
     }
@@ -169,7 +171,9 @@ void Closings::expire(Instant now) {
 }
 
 void Closings::report_all() {
-    for (const auto& [key, totals] : totals_) due_.try_emplace(key);
+    for (const auto& [key, totals] : totals_) {
+        if (!totals.has_ended()) due_.try_emplace(key);
+    }
 }
 
 void Closings::take_usage(std::uint32_t shard, std::vector<ClosingUsage>& usage) {

@@ -48,6 +48,10 @@ private:
         Bid bid;
         CoverGrounds grounds;
         bool has_asked_for_cost = false;
+
+        [[nodiscard]] bool has_ended() const {
+            return granted == returned && resting == 0 && cost == 0;
+        }
     };
     struct Wish {
         Need sum;

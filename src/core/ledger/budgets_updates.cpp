@@ -69,7 +69,7 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     ahead().each(std::span(due).subspan(first), seat, std::identity{}, [&](AccountId id) {
         if (!add_budget(seat, id, draft)) return;
         for (const ClosingStake& stake : office_.books.account(id).closings) {
-            if (stake.incarnation == session.incarnation)
+            if (stake.incarnation == session.incarnation && stake.held() != 0)
                 draft.closings.push_back({stake.key, stake.granted});
         }
     });

@@ -392,7 +392,9 @@ bool Closings::stop_beyond_limit(AccountId id) {
     bool found = false;
     std::optional<ClosingKey> last;
     for (const ClosingStake& stake : office_.books.account(id).closings) {
-        if (!is_to_trade(stake.key.right) || std::exchange(last, stake.key) == stake.key) continue;
+        if (!is_to_trade(stake.key.right) || stake.held() <= 0 ||
+            std::exchange(last, stake.key) == stake.key)
+            continue;
         if (left_to_grant(stake.key) < 0 && take_back_stocks(stake.key, {.keep = 0})) found = true;
     }
     return found;
