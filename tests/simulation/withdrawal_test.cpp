@@ -49,6 +49,40 @@ TEST_F(DoubtedWithdrawal, CountsTheLossOfACrashThatIsInDoubt) {
     EXPECT_FALSE(withdraws(100));
 }
 
+// The ledgers start again in a closed day, and hear no price.
+class NightWithdrawal : public DoubtedWithdrawal {
+protected:
+    void close_at(double price) {
+        buy();
+        print(alfa, price, 200ms);
+        confirm(200ms);
+        command({.kind = CommandKind::close_day, .scope = Scope::firm});
+        world().run_for(2s);
+        cluster().apply(Fault::pause, feed);
+        for (const Fault fault : {Fault::kill, Fault::start}) {
+            for (const NodeId node : world().nodes()) {
+                if (node.role == Role::ledger || node.role == Role::prices)
+                    cluster().apply(fault, node);
+            }
+        }
+        world().run_for(4s);
+    }
+    void TearDown() override {
+        cluster().apply(Fault::resume, feed);
+        command({.kind = CommandKind::open_day, .scope = Scope::firm});
+        DoubtedWithdrawal::TearDown();
+    }
+
+    const NodeId feed{Role::feed, 0};
+};
+
+// The fall leaves 14,000 of equity, and 11,280 of margin.
+TEST_F(NightWithdrawal, IsJudgedAtTheClose) {
+    close_at(94);
+    EXPECT_FALSE(withdraws(2800));
+    EXPECT_TRUE(withdraws(1900));
+}
+
 TEST_F(DoubtedWithdrawal, WaitsForAHeldFill) {
     add_late_entries(blueprint);
     const InstrumentId unknown{blueprint.firm.extent().instruments - 1};

@@ -97,14 +97,6 @@ void Budgets::on_terms_changed(Instant now, std::span<const AccountId> unvalued)
     if (!unvalued.empty()) on_standing_changed(now);
 }
 
-double Budgets::room_of_positions(AccountBook book) {
-    book.resting.clear();
-    book.closings.clear();
-    Room room;
-    room.value({office_.books.reference(), book}, marks_);
-    return model::least(room.by_scenario());
-}
-
 void Budgets::on_session(Instant now, Seat seat, AccountId id) {
     if (!is_awake(id)) return;
     Allocation& allocation = edit(id).allocation;

@@ -64,8 +64,6 @@ public:
     // The caller revalues the accounts that have a new cap or backing. It names them if it needs
     // several calls for that.
     void on_terms_changed(Instant now, std::span<const AccountId> unvalued);
-    // The least in any scenario and at the worst of all doubts, as if it had no open order.
-    [[nodiscard]] double room_of_positions(AccountBook book);
     void on_withdrawal(Instant now, AccountId id) { power_calls_.on_withdrawal(now, id); }
     void before_login_closes(Instant now, Seat seat, std::uint32_t exchange);
     void before_reclaim(Instant now, Seat seat) {
@@ -107,6 +105,7 @@ public:
     [[nodiscard]] const Closings& closings() const { return closings_; }
     [[nodiscard]] const Covers& covers() const { return covers_; }
     [[nodiscard]] const Marks& marks() const { return marks_; }
+    [[nodiscard]] Marks& marks() { return marks_; }
     [[nodiscard]] bool is_deaf() const { return blind_spots_.is_deaf(); }
     // Many accounts are being stopped for prices, so this is no time for a change of leader.
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }

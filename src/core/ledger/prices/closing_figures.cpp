@@ -76,6 +76,28 @@ void note_last_prices(Office& office, const Marks& marks) {
     if (doubted.underlyings != books.noted_figures().doubted_closes) office.commit(doubted);
 }
 
+std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Books& books, const Marks& marks,
+                                                            AccountId id) {
+    const std::vector<float>& volatilities = books.noted_volatilities().by_index;
+    std::vector<UnderlyingPrice> figures;
+    if (marks.doubts.has_begun()) return figures;
+    if (marks.ticks().size() < books.reference().extent().instruments) return std::nullopt;
+    for (const Position& held : books.account(id).positions()) {
+        const InstrumentId underlying = books.reference().contract(held.instrument).underlying;
+        const std::uint32_t index = index_of(held.instrument);
+        if (std::ranges::binary_search(books.noted_figures().doubted_closes, underlying))
+            return std::nullopt;
+        if (!last_price_of(underlying, books, marks) &&
+            books.close_of(underlying) != marks.ticks()[index_of(underlying)])
+            figures.push_back({underlying, 0, books.close_of(underlying)});
+        if (held.instrument != underlying && marks.ticks()[index] <= Price{} &&
+            index < volatilities.size() && volatilities[index] != 0 &&
+            volatilities[index] != marks.volatilities()[index])
+            figures.push_back({held.instrument, 0, price_near(volatilities[index])});
+    }
+    return figures;
+}
+
 void note_closing_figures(Instant now, Office& office, const Marks& marks) {
     const Reference& reference = office.books.reference();
     const bool is_fresh = marks.are_fresh(now);

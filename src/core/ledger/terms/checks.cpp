@@ -1,5 +1,6 @@
 #include "ledger/terms/checks.h"
 
+#include "ledger/prices/closing_figures.h"
 #include "ledger/valuation/unknown_room.h"
 
 namespace headroom::ledger {
@@ -65,6 +66,36 @@ Result<> check_part(const KeptTerms::Upload& upload, const TermsChange& change) 
     return {};
 }
 
+// The least in any scenario and at the worst of all doubts, as if it had no open order. Neither a
+// cap nor the firm's backing is money.
+double room_of_positions(const Books& books, AccountId id, Marks& marks) {
+    AccountBook book = books.account(id);
+    book.cap = money_max;
+    book.backing = {};
+    book.resting.clear();
+    book.closings.clear();
+    Room room;
+    room.value({books.reference(), book}, marks);
+    return model::least(room.by_scenario());
+}
+
+// A noted volatility may be older or newer than a stated one, so the worse counts.
+double room_at_noted(const Books& books, AccountId id, const Marks& marks,
+                     std::span<const UnderlyingPrice> figures) {
+    std::vector<Price> ticks(marks.ticks().begin(), marks.ticks().end());
+    double least = HUGE_VAL;
+    for (const bool are_options : {false, true}) {
+        for (const auto& [instrument, padding, figure] : figures) {
+            if (books.reference().contract(instrument).is_option() == are_options)
+                ticks[index_of(instrument)] = figure;
+        }
+        Marks noted(marks.model);
+        noted.extend(books.reference(), ticks);
+        least = std::min(least, room_of_positions(books, id, noted));
+    }
+    return least;
+}
+
 }  // namespace
 
 Result<> check_terms(const Office& office, const Command& command) {
@@ -107,15 +138,17 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     if (books.account(id).run_completed == 0) return unknown_until("its next risk run");
     if (!is_room_known(books, id)) return unknown_until(room_unknown_until(books, id));
     // A feed may rest while the day is closed.
-    const bool is_stale = !books.standing().day_closed && !budgets.marks().are_fresh(now);
-    if (books.awaits_price(id) || (is_stale && !books.account(id).positions().empty()))
+    Marks& marks = budgets.marks();
+    std::optional<std::vector<UnderlyingPrice>> unheard(std::in_place);
+    if (!marks.are_fresh(now) && !books.account(id).positions().empty())
+        unheard = books.standing().day_closed ? unheard_figures(books, marks, id) : std::nullopt;
+    const bool has_buying_power = books.client_terms_of(id).has_buying_power();
+    if (books.awaits_price(id) || !unheard || (has_buying_power && !unheard->empty()))
         return unknown_until("its holdings have prices");
-    // Neither a cap nor the firm's backing is money.
-    AccountBook book = books.account(id);
-    book.cap = money_max;
-    book.backing = {};
-    double free = budgets.room_of_positions(book) - to_double(book.in_transit);
-    if (books.client_terms_of(id).has_buying_power()) {
+    double free = (unheard->empty() ? room_of_positions(books, id, marks)
+                                    : room_at_noted(books, id, marks, *unheard)) -
+                  to_double(books.account(id).in_transit);
+    if (has_buying_power) {
         const std::optional<double> excess = budgets.closings().excess_of(id);
         if (!excess) return unknown_until("the ledger has heard of all its orders and fills");
         free = std::min(free, *excess);
