@@ -148,6 +148,25 @@ TEST_F(Client, ACashAccountBuysWhatItCanPayForAndIsNeverShort) {
     EXPECT_EQ(approved_of_rivals(buy(1000), 1s), 1000);
 }
 
+TEST_F(Client, ACashAccountPaysForAFutureBelowZeroAsItWouldHoldIt) {
+    const Contract contract{.kind = InstrumentKind::future,
+                            .multiplier = 1000,
+                            .scan_range = 0.1,
+                            .opening_price = price_near(-20)};
+    const InstrumentId crude = blueprint.firm.add(Instrument{"CRUDE", "oil", contract}).value();
+    start();
+    set({{margin, term::cash}});
+    const auto bid = [&](Quantity lots) {
+        return Order{.account = client,
+                     .instrument = crude,
+                     .quantity = lots,
+                     .price = contract.opening_price};
+    };
+    EXPECT_EQ(answer(0, bid(6)), Reason::buying_power);
+    pass(0, bid(4));
+    EXPECT_EQ(answer(1, bid(2)), Reason::buying_power);
+}
+
 TEST_F(Client, AnAccountAtHalfBuysOrShortsTwiceItsEquity) {
     start();
     set({{margin, term::one / 2}});
@@ -433,6 +452,17 @@ TEST_F(DailyLoss, IsNotHiddenByAFalsePrintAtTheOpen) {
     move(alfa, 0.99);
     move(acme, 1 / 0.83);
     EXPECT_NEAR(loss(), 1000, 1);
+}
+
+TEST_F(DailyLoss, IsNotMadeByAFalsePrintThatANewLeaderHearsFirst) {
+    begin();
+    world().run_for(2s);
+    lose_leader();
+    move(acme, 0.1);
+    world().run_for(700ms);
+    move(acme, 10);
+    world().run_for(3s);
+    EXPECT_FALSE(is_close_only());
 }
 
 TEST_F(DailyLoss, CountsWhileAHoldingAwaitsItsPrice) {

@@ -49,7 +49,7 @@ void DoubtWatch::on_prices(std::span<const InstrumentId> changed) {
 bool DoubtWatch::on_tick(Instant now) {
     const Books& books = office_.books;
     Doubts& doubts = marks_.doubts;
-    const bool is_fresh = marks_.are_fresh(now);
+    const bool is_fresh = marks_.are_recent(now);
     doubts.set_wall_clock(office_.host.wall_ns());
     const bool begins = is_fresh && !doubts.has_begun();
     if (begins) {

@@ -30,8 +30,12 @@ public:
               FeedPlace place);
 
     void keep_fresh(Instant until) { fresh_until_ = until; }
-    // Stale prices may be the opening ones. They can stop an account, and nothing else.
-    [[nodiscard]] bool are_fresh(Instant now) const { return now < fresh_until_; }
+    [[nodiscard]] bool are_recent(Instant now) const { return now < fresh_until_; }
+    // Stale prices may be the opening ones, and a leader's first may be bad prints until it has
+    // judged them. Either can stop an account, and nothing else.
+    [[nodiscard]] bool are_fresh(Instant now) const {
+        return are_recent(now) && doubts.has_begun();
+    }
 
     [[nodiscard]] const model::Underlyings& underlyings() const { return underlyings_; }
     [[nodiscard]] Price price(Slot slot) const { return prices_[slot]; }

@@ -69,8 +69,10 @@ void BuyingPower::add(InstrumentId id, Side side, Quantity lots, std::optional<d
     edit(line_of(id), [&](Line& line) {
         (side == Side::buy ? line.bought : line.sold) += lots;
         if (side == Side::sell) return;
-        line.cost += std::max(
-            0.0, cost ? *cost * line.multiplier : static_cast<double>(lots) * line.worth.most);
+        // Below zero, a lot is paid for as it will be held.
+        line.cost +=
+            std::max(static_cast<double>(lots) * std::max(0.0, -line.worth.least),
+                     cost ? *cost * line.multiplier : static_cast<double>(lots) * line.worth.most);
     });
 }
 
@@ -101,9 +103,10 @@ Quantity BuyingPower::lots_left(InstrumentId id, Side side, double price) {
         std::max<Quantity>(0, side == Side::buy ? -line.held - line.bought : line.held - line.sold);
     const double left = excess() + rounding;
     if (line.part != 0 && left < 0) return closing;
-    const double each = line.part * (side == Side::buy ? price * line.multiplier
-                                                       : std::max(std::abs(line.worth.least),
-                                                                  std::abs(line.worth.most)));
+    const double each =
+        line.part * (side == Side::buy
+                         ? std::max(price * line.multiplier, -line.worth.least)
+                         : std::max(std::abs(line.worth.least), std::abs(line.worth.most)));
     if (each <= 0) return any_quantity;
     return closing +
            static_cast<Quantity>(std::min((left - line.excess() + line.excess(side)) / each, 1e15));
