@@ -11,4 +11,5 @@ rejected. They still lapse: keeping one open would mean keeping its uploads and 
 
 **Test.** `KeptProposals.ARestartLeavesNoneUnrecorded`.
 
-**Cost.** A sync for each step of a proposal. Nothing can be proposed while the console's disk is full.
+**Cost.** A sync for each step of a proposal. Refusing a proposal that could not be saved stopped two-operator commands on a full disk, so there it is
+only in memory.

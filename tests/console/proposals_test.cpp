@@ -24,6 +24,13 @@ TEST(Proposals, OneIsRejectedOnlyIfNoApprovalCanHaveReachedTheLedger) {
     EXPECT_EQ(proposals.reject(1, "bob"), not_waiting);
 }
 
+TEST(KeptProposals, AreTakenThoughTheirFileCannotBeWritten) {
+    const support::TemporaryFolder folder;
+    Proposals proposals;
+    ASSERT_TRUE(proposals.keep_in(folder / "missing" / "proposals"));
+    EXPECT_TRUE(proposals.add({.id = 1, .wall_ns = runtime::wall_ns()}));
+}
+
 TEST(KeptProposals, ARestartLeavesNoneUnrecorded) {
     const support::TemporaryFolder folder;
     Proposals before;

@@ -52,21 +52,21 @@ Result<> Proposals::keep_in(config::Path file) {
              wall_ns != 0 ? wall_ns : runtime::wall_ns()});
         used_ids_.insert(id);
     }
-    std::ignore = save();
+    save();
     return {};
 }
 
 // One that is being approved may be in force, and then has its own record.
-Result<> Proposals::save() const {
-    if (file_.empty()) return {};
+void Proposals::save() const {
+    if (file_.empty()) return;
     std::vector<Kept> all;
     std::ranges::transform(dropped_, std::back_inserter(all), kept_of);
     for (const Proposal& each : waiting_) {
         if (each.approvals == 0) all.push_back(kept_of({each}));
     }
     const Buffer bytes = wire::encode(all);
-    return config::replace_file(file_, std::string(format_mark).append(bytes.begin(), bytes.end()),
-                                config::Readers::owner);
+    std::ignore = config::replace_file(
+        file_, std::string(format_mark).append(bytes.begin(), bytes.end()), config::Readers::owner);
 }
 
 std::unique_lock<std::mutex> Proposals::lock_unexpired() {
@@ -92,16 +92,14 @@ Result<> Proposals::add(Proposal proposal) {
         return failure("the id {:016x} has been proposed before", proposal.id);
     }
     waiting_.push_back(std::move(proposal));
-    return save().or_else([&](const std::string&) {
-        used_ids_.erase(waiting_.back().id);
-        waiting_.pop_back();
-    });
+    save();
+    return {};
 }
 
 void Proposals::remove(std::uint64_t id) {
     const auto lock = lock_unexpired();
     std::erase_if(waiting_, [&](const Proposal& each) { return each.id == id; });
-    std::ignore = save();
+    save();
 }
 
 Proposals::Rejection Proposals::reject(std::uint64_t id, const std::string& who) {
@@ -111,7 +109,7 @@ Proposals::Rejection Proposals::reject(std::uint64_t id, const std::string& who)
     if (found->approvals != 0) return Rejection::too_late;
     dropped_.push_back({std::move(*found), who, runtime::wall_ns()});
     waiting_.erase(found);
-    std::ignore = save();
+    save();
     return Rejection::done;
 }
 
@@ -119,7 +117,7 @@ bool Proposals::begin_approval(std::uint64_t id) {
     const auto lock = lock_unexpired();
     const auto found = std::ranges::find(waiting_, id, &Proposal::id);
     if (found != waiting_.end()) ++found->approvals;
-    std::ignore = save();
+    save();
     return found != waiting_.end();
 }
 
@@ -127,7 +125,7 @@ void Proposals::withdraw_approval(std::uint64_t id) {
     const auto lock = lock_unexpired();
     const auto found = std::ranges::find(waiting_, id, &Proposal::id);
     if (found != waiting_.end()) --found->approvals;
-    std::ignore = save();
+    save();
 }
 
 std::optional<Proposal> Proposals::find(std::uint64_t id) {
@@ -149,7 +147,7 @@ std::vector<DroppedProposal> Proposals::dropped() {
 void Proposals::on_noted(std::uint64_t id) {
     const auto lock = lock_unexpired();
     std::erase_if(dropped_, [&](const DroppedProposal& each) { return each.proposal.id == id; });
-    std::ignore = save();
+    save();
 }
 
 }  // namespace headroom::console

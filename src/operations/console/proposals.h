@@ -53,8 +53,8 @@ public:
 
 private:
     std::unique_lock<std::mutex> lock_unexpired();
-    // Only a new proposal waits for it to succeed. Any other change is saved with the next.
-    Result<> save() const;
+    // Commands must go on beside a full disk, so what can't be saved goes with the next change.
+    void save() const;
 
     config::Path file_;
     std::mutex mutex_;
