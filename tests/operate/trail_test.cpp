@@ -1,6 +1,7 @@
 // Who sent an order, at what market, and who ended it.
 #include "client/names.h"
 #include "csv/reader.h"
+#include "journal/messages.h"
 #include "operate/floor.h"
 #include "operate/journals.h"
 #include "venue/script.h"
@@ -15,7 +16,8 @@ protected:
         Token token;
     };
 
-    Trail() : Floor(1) {}
+    explicit Trail(const std::function<void(config::ClusterFile&)>& adjust = {})
+        : Floor(1, 1, adjust) {}
 
     Sent rest(const Ticket& ticket) {
         const Answer answer = send(ticket);
@@ -177,6 +179,112 @@ TEST_F(Trail, TheArchiveFolderHasACancelFromBeforeTheReclaim) {
         EXPECT_THAT(archived({{"event"}, {"quantity"}}),
                     testing::UnorderedElementsAre("approve|7|", "approve|10|", "cancelled|7|"));
     }
+}
+
+TEST_F(Trail, ARetiredExchangesOrdersEndInTheArchiveFolder) {
+    const std::string exchange = std::to_string(cluster_->file().settings.topology.exchange_of(
+        session_->reference()->find_instrument("ACME").value_or(InstrumentId{})));
+    rest({.quantity = 7});
+    rest({.quantity = 8, .gateway = 1});
+    ASSERT_TRUE(open_orders_become(2));
+    entrances_[0] = {};
+    ASSERT_TRUE(eventually([&] { return account("A001").adopted.size() == 1; }));
+    must(cluster_->kill("exchange:" + exchange));
+    entrances_[1] = {};
+    entrances_[1].gateway = std::make_unique<Gateway>(GatewayOptions{cluster_->file().path, 1});
+    ASSERT_TRUE(
+        eventually([&] { return run("retire-exchange --why gone " + exchange).exit_code == 0; }));
+    const auto rows = [&] { return archived({{"event"}, {"quantity"}}); };
+    EXPECT_TRUE(eventually([&] { return rows().size() >= 4; }));
+    EXPECT_THAT(rows(), testing::UnorderedElementsAre("approve|7|", "approve|8|", "cancelled|7|",
+                                                      "cancelled|8|"));
+}
+
+class UnsavedTrail : public Trail {
+protected:
+    UnsavedTrail()
+        : Trail([](config::ClusterFile& file) { file.settings.unsaved_age_max = 60s; }) {}
+};
+
+TEST_F(UnsavedTrail, TheArchiveFolderHasAnApprovalThatOnlyTheExchangeKnew) {
+    rest({.quantity = 7});
+    const NodeId keepers{Role::keeper, runtime::Faults::every_index};
+    must(cluster_->inject("gateway:0", {.cut_out = true, .peer_count = 1, .peers = {keepers}}));
+    const auto rows = [&] { return archived({{"event"}, {"account"}, {"quantity"}}); };
+    ASSERT_EQ(send({.quantity = 8}).verdict, Verdict::approve);
+    ASSERT_TRUE(open_orders_become(2));
+    entrances_[0] = {};
+    EXPECT_TRUE(eventually([&] { return rows().size() >= 2; }));
+    EXPECT_THAT(rows(), testing::UnorderedElementsAre("approve|A001|7|", "approve|A001|8|"));
+}
+
+TEST_F(Trail, AChangeOfLeaderIsNoGapInTheArchiveFolder) {
+    for (std::size_t round = 1; round <= 2; ++round) {
+        rest({.handling = {.cancel_on_disconnect = true}});
+        ASSERT_TRUE(open_orders_become(1));
+        restart();
+        ASSERT_TRUE(eventually([&] { return archived({{"event"}}).size() >= 2 * round; }));
+    }
+    for (const auto& file : std::filesystem::directory_iterator(folder_ / "old"))
+        EXPECT_THAT(file.path().string(), Not(HasSubstr("-from-")));
+}
+
+class ShortTrail : public Trail {
+protected:
+    ShortTrail()
+        : Trail([](config::ClusterFile& file) {
+              file.small_files = true;
+              file.settings.additions_max = 1;
+          }) {}
+
+    // All that has happened so far.
+    void delete_records() {
+        const auto list = [&] {
+            const NodeId keeper{Role::keeper, 0};
+            return cluster_->client()
+                .ask_each<journal::Listing>({keeper}, journal::List{}, 30s)[keeper]
+                .journals;
+        };
+        for (std::uint32_t shard = 0; shard < session_->shards(); ++shard) {
+            journal::Index last = 0;
+            must(read_from(
+                *session_, journal::journal_of_shard(shard), 1,
+                [&](const journal::Entry& entry) { return last = entry.index, Result<>{}; }));
+            ASSERT_TRUE(eventually([&] { return run("trim"), list().at(shard).dropped >= last; }));
+        }
+        must(cluster_->wipe("archiver:0"));
+        must(cluster_->start("archiver:0"));
+    }
+};
+
+TEST_F(ShortTrail, NewRecordsNeedNoDeletedOnes) {
+    const auto import = [&](const std::string& row) {
+        write("new.csv", "account,desk,kind,equity\n" + row + "\n");
+        return eventually(
+            [&] { return run("import --accounts new.csv --why test").exit_code == 0; });
+    };
+    ASSERT_TRUE(import("OLD,equities,client,0"));
+    ASSERT_EQ(run("close-account OLD --why test").exit_code, 0);
+    act("close-day");
+    ASSERT_TRUE(import("NEW,equities,client,1000000"));
+    act("open-day");
+    rest({.quantity = 7});
+    ASSERT_TRUE(open_orders_become(1));
+    entrances_[0] = {};
+    ASSERT_TRUE(eventually([&] { return account("A001").adopted.size() == 1; }));
+    const auto rows = [&] { return archived({{"event"}, {"account"}, {"quantity"}}); };
+    ASSERT_THAT(rows(), testing::Contains("approve|A001|7|"));
+    delete_records();
+
+    ASSERT_EQ(run("kill account A001 --cancel --why test").exit_code, 0);
+    EXPECT_TRUE(eventually([&] { return std::ranges::count(rows(), "cancelled|A001|7|") == 1; }));
+    rest({.account = "NEW", .venue_data = venue::fill_after(0, 10), .gateway = 1});
+    std::string lines;
+    ASSERT_TRUE(eventually([&] {
+        lines = run("stream --no-follow --only fills").output;
+        return lines.find("quantity") != std::string::npos;
+    }));
+    EXPECT_THAT(lines, HasSubstr(R"("account":"NEW")"));
 }
 
 TEST_F(Trail, AnEmbeddedGatewayFollowsTheOrdersOfOneThatHasEnded) {

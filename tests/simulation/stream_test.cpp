@@ -34,6 +34,14 @@ protected:
         world().heal_all();
         cluster().apply(Fault::start, gateway_node(0));
     }
+    stream::Merger& open(stream::Start start) {
+        const NodeId tool{Role::tool, 77};
+        world().add(tool, [this, start](Host& host) {
+            return std::make_unique<stream::Merger>(host, cluster().settings(), stream::Cursor{},
+                                                    start);
+        });
+        return dynamic_cast<stream::Merger&>(*world().node(tool));
+    }
     StreamWatch::Counts checked(StreamWatch& watch) {
         EXPECT_TRUE(cluster().settle());
         const auto counts = watch.check();
@@ -123,6 +131,58 @@ TEST_F(Streaming, ACursorOfAnotherHistoryIsRefused) {
         EXPECT_FALSE(merger.take(nothing, 1 << 20));
         EXPECT_TRUE(merger.is_of_another_history());
     }
+}
+
+TEST_F(Streaming, AnOldMachinesRingRepeatsNothing) {
+    start();
+    StreamWatch watch(cluster(), 110ms);
+    const auto move = [&] {
+        cluster().apply(Fault::kill, gateway_node(0));
+        world().heal_all();
+        cluster().gateway(0).change_machine();
+        cluster().apply(Fault::start, gateway_node(0));
+        trade(2s);
+    };
+    trade(200ms);
+    for (const bool are_saved : {true, false}) cut_keepers(are_saved), trade(40ms);
+    move();
+    for (int lives = 0; lives < 6; ++lives) crash(Fault::kill), trade(400ms);
+    move();
+    EXPECT_GT(checked(watch).from_exchanges, 0);
+}
+
+struct Ignored final : stream::Sink {
+    void on_decision(const records::Record&, stream::Source) override {}
+    void on_fill(const stream::Fill&) override {}
+    void on_gap(journal::JournalId) override {}
+};
+
+TEST_F(Streaming, ACursorFromNowHasAWitnessOfEachShard) {
+    start();
+    stream::Merger& merger = open(stream::Start::now);
+    Ignored sink;
+    ASSERT_TRUE(world().run_until([&] { return merger.has_place() || !merger.take(sink, 1); }, 2s));
+    for (const stream::ShardPlace& place : merger.cursor().shards)
+        EXPECT_GE(place.witness + 1, place.next);
+}
+
+TEST_F(Streaming, OneJournalThatCannotBeReadShowsThoughOthersGoOn) {
+    blueprint.settings.archivers = 1;
+    blueprint.settings.trim_after = {};
+    blueprint.replica_sizes = {1 << 30};  // So the keepers drop only the gateways' entries.
+    start();
+    trade(3s);
+    world().pause({Role::archiver, 0});
+    stream::Merger& merger = open(stream::Start::at_the_cursor);
+    Ignored sink;
+    const auto read = [&] {
+        for (int turn = 0; turn < 100; ++turn, trade(20ms)) ASSERT_TRUE(merger.take(sink, 1 << 20));
+    };
+    read();
+    EXPECT_GT(merger.stalled_for(), 1500ms);
+    world().resume({Role::archiver, 0});
+    read();
+    EXPECT_LT(merger.stalled_for(), 200ms);
 }
 
 TEST(StreamCursor, ItsTextIsReadOnlyWhenWhole) {

@@ -30,6 +30,7 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
     std::optional<Item> next();
+    [[nodiscard]] bool has_ready() const { return !ready_.empty(); }
     [[nodiscard]] Index next_index() const {
         return ready_.empty() ? wanted_ : ready_.front().stamp.index;
     }

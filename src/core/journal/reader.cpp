@@ -1,6 +1,7 @@
 #include "journal/reader.h"
 
 #include <map>
+#include <utility>
 
 #include "journal/ballot.h"
 #include "journal/cursor.h"
@@ -92,13 +93,20 @@ public:
     void on_tick(Instant now) override {
         ballot_.on_tick(now);
         cursor_.on_tick(now);
+        // A pause of its own node does not count.
+        const Duration passed = std::min(now - std::exchange(ticked_at_, now), ask_interval);
+        stalled_for_ = cursor_.has_ready() ? Duration{} : stalled_for_ + passed;
     }
 
     std::optional<Entry> next() override {
         while (auto item = cursor_.next()) {
             epoch_read_ = item->stamp.epoch;
             losses_ += item->follows_loss;
-            if (!item->bytes.empty()) return Entry{item->stamp.index, std::move(item->bytes)};
+            follows_loss_ = follows_loss_ || item->follows_loss;
+            stalled_for_ = {};
+            if (item->bytes.empty()) continue;
+            return Entry{item->stamp.index, std::move(item->bytes), epoch_read_,
+                         std::exchange(follows_loss_, false)};
         }
         return std::nullopt;
     }
@@ -111,12 +119,14 @@ public:
         return losses_ + (at_end() && cursor_.next_follows_loss() ? 1 : 0);
     }
     [[nodiscard]] bool has_sifted() const override { return cursor_.has_sifted(); }
+    [[nodiscard]] Duration stalled_for() const override { return stalled_for_; }
 
 private:
     void on_vote() {
         for (const Vote& vote : ballot_.votes()) cursor_.note_dropped(vote.state.dropped);
         const auto best = ballot_.best_of_quorum([](const Vote&) { return true; });
         if (!best) return;
+        if (cursor_.next_index() > ballot_.highest_saved()) stalled_for_ = {};
         Lineage lineage = ballot_.votes()[*best].state.lineage;
         end_ = std::min(end_.value_or(lineage.end()), lineage.end());
         // A writer that has died never told the keepers that its last entries were saved.
@@ -130,6 +140,9 @@ private:
     std::optional<Stamp> end_;
     Epoch epoch_read_ = 0;
     std::size_t losses_ = 0;
+    bool follows_loss_ = false;
+    Instant ticked_at_;
+    Duration stalled_for_{};
 };
 
 class JournalDropper final : public Dropper {

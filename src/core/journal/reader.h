@@ -36,6 +36,8 @@ std::unique_ptr<Lister> make_lister(Host& host, const Settings& settings);
 struct Entry {
     Index index = 0;
     Buffer bytes;
+    std::uint64_t epoch = 0;    // No other history of the journal has it at this index.
+    bool follows_loss = false;  // Entries just before it are neither kept nor archived.
 };
 
 // Streams saved entries in order, from whichever copies answer, and follows a live journal. What
@@ -56,6 +58,8 @@ public:
     [[nodiscard]] virtual std::size_t losses() const = 0;
     // Whether it has passed over any because of its sieve.
     [[nodiscard]] virtual bool has_sifted() const = 0;
+    // For how long it has had nothing to give, and no word from the keepers that there is no more.
+    [[nodiscard]] virtual Duration stalled_for() const = 0;
 };
 // With a sieve it may leave out entries that have none of its marks, but never the last entry.
 std::unique_ptr<Reader> make_reader(Host& host, const Settings& settings, JournalId journal,

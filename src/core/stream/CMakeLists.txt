@@ -1,1 +1,1 @@
-headroom_module(stream hr_journal hr_records)
+headroom_module(stream hr_archive)

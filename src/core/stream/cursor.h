@@ -42,7 +42,8 @@ struct GatewayPlace {
 
 struct ShardPlace {
     journal::Index next = 1;
-    // An entry that it has read. After a restore from a backup, another has that index.
+    // An entry that it has read. After a restore from a backup, another has that index. The digest
+    // is of its epoch or, from an earlier release, of its bytes.
     journal::Index witness = 0;
     std::uint32_t digest = 0;
     std::vector<Numbers> fills;  // By exchange.

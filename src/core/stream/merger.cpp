@@ -13,70 +13,15 @@ constexpr Duration tick_every = 5ms;
 // Shards tell of a new journal at once. A listing finds those whose gateways have reached none.
 constexpr Duration list_every = 500ms;
 constexpr Duration list_later_per_journal = 100us;
-constexpr std::size_t voided_runs_max = 1024;
 
-// A salvaged answer's time is worked out again, and comes out the same to within this.
-constexpr std::int64_t retimed_ms_max = 200;
-
-// A denial has the incarnation that its client named. If that had another ring, its own answers
-// have the same serials, and only the time tells this from one of them.
-bool may_be_misnamed(const Record& record) {
-    return record.reason == Reason::stale_connection || record.token.incarnation == Incarnation{};
+void take_as_witness(ShardPlace& place, const journal::Entry& entry) {
+    place.witness = entry.index;
+    place.digest = digest_of(wire::encode(entry.epoch));
 }
 
-bool covers(const Span& span, const Record& record) {
-    const std::uint64_t serial = record.token.serial;
-    if (!record.is_answer()) return span.voided.has(serial);
-    const std::int64_t time_ms = record.wall_us / 1000;
-    const bool is_in_time =
-        span.earliest_ms - retimed_ms_max <= time_ms && time_ms <= span.latest_ms + retimed_ms_max;
-    return span.low <= serial && serial <= span.high && (is_in_time || !may_be_misnamed(record));
-}
-
-// The places that may have given a record already: those of its gateway's lives.
-class Kin {
-public:
-    Kin(const Cursor& cursor, Incarnation any) {
-        for (const GatewayPlace& place : cursor.gateways) {
-            if (gateway_of(place.incarnation) == gateway_of(any)) places_.push_back(&place);
-        }
-    }
-
-    [[nodiscard]] bool has_given(const Record& record, const GatewayPlace* apart_from) const {
-        const auto [owner, serial, charge] = record.token;
-        const bool voids = !record.is_answer();
-        for (const GatewayPlace* place : places_) {
-            const bool is_owners = place->incarnation == owner;
-            if (is_owners && !voids && place->listed.has(serial)) return true;
-            if (place == apart_from) continue;
-            for (const Span& span : place->spans) {
-                if (span.owner == (raw(owner) ^ raw(place->incarnation)) && covers(span, record))
-                    return true;
-            }
-        }
-        return false;
-    }
-
-private:
-    std::vector<const GatewayPlace*> places_;
-};
-
-void note_read(GatewayPlace& place, const Record& record) {
-    const std::uint64_t serial = record.token.serial;
-    const std::uint64_t owner = raw(record.token.incarnation) ^ raw(place.incarnation);
-    auto span = std::ranges::find(place.spans, owner, &Span::owner);
-    if (span == place.spans.end()) span = place.spans.insert(span, {owner});
-    if (record.is_answer()) {
-        const std::int64_t time_ms = record.wall_us / 1000;
-        if (span->high == 0 && owner != 0) span->low = serial, span->earliest_ms = time_ms;
-        span->high = serial;
-        span->earliest_ms = std::min(span->earliest_ms, time_ms);
-        span->latest_ms = std::max(span->latest_ms, time_ms);
-        return;
-    }
-    span->voided.add(serial);
-    auto& runs = span->voided.runs;
-    if (runs.size() > voided_runs_max) runs.erase(runs.begin());
+bool is_witness(const ShardPlace& place, const journal::Entry& entry) {
+    return place.digest == digest_of(wire::encode(entry.epoch)) ||
+           place.digest == digest_of(entry.bytes);
 }
 
 }  // namespace
@@ -115,6 +60,7 @@ void Merger::on_message(Instant now, NodeId from, Frame frame) {
     if (lister_ && lister_->on_message(now, from, frame)) return;
     for (auto& [journal, reading] : readings_) {
         if (reading.reader->on_message(now, from, frame)) return;
+        if (reading.recollection && reading.recollection->on_message(now, from, frame)) return;
     }
 }
 
@@ -126,7 +72,10 @@ Instant Merger::on_tick(Instant now) {
         list_at_ = now + list_every + std::ssize(journals) * list_later_per_journal;
         on_listing(journals);
     }
-    for (auto& [journal, reading] : readings_) reading.reader->on_tick(now);
+    for (auto& [journal, reading] : readings_) {
+        reading.reader->on_tick(now);
+        if (reading.recollection) reading.recollection->on_tick(now);
+    }
     return now + tick_every;
 }
 
@@ -142,8 +91,10 @@ void Merger::on_listing(const std::vector<journal::JournalInfo>& journals) {
             ended_before_start_.insert(incarnation);
         }
     }
-    for (std::uint32_t shard = 0; skips && shard < cursor_.shards.size(); ++shard)
-        open(journal::journal_of_shard(shard), cursor_.shards[shard].next);
+    for (std::uint32_t shard = 0; skips && shard < cursor_.shards.size(); ++shard) {
+        open(journal::journal_of_shard(shard), cursor_.shards[shard].next - 1);
+        unwitnessed_.insert(shard);
+    }
 }
 
 GatewayPlace* Merger::find(Incarnation incarnation) {
@@ -180,9 +131,19 @@ bool Merger::has_backlog_of_journals() const {
     return std::ranges::count_if(cursor_.gateways, is_unread) > settings_.topology.gateways;
 }
 
+Duration Merger::stalled_for() const {
+    Duration longest{};
+    for (const auto& [journal, reading] : readings_) {
+        longest = std::max(longest, reading.reader->stalled_for());
+        if (reading.recollection) longest = std::max(longest, reading.recollection->stalled_for());
+    }
+    return longest;
+}
+
 bool Merger::has_caught_up() const {
-    return list_at_ && unproven_.empty() && std::ranges::all_of(readings_, [](const auto& each) {
-               return each.second.reader->at_end();
+    return list_at_ && has_place() && unproven_.empty() &&
+           std::ranges::all_of(readings_, [](const auto& each) {
+               return each.second.reader->at_end() && !each.second.held;
            });
 }
 
@@ -202,13 +163,23 @@ Result<std::size_t> Merger::take(Sink& sink, std::size_t bytes_enough) {
     return status_.map([&] { return bytes; });
 }
 
+// A place with no witness would pass for one of a restored cluster's history.
+void Merger::find_witness(std::uint32_t shard) {
+    const JournalId journal = journal::journal_of_shard(shard);
+    const auto entry = readings_.at(journal).reader->next();
+    if (!entry) return;
+    take_as_witness(cursor_.shards[shard], *entry);
+    unwitnessed_.erase(shard);
+    open(journal, cursor_.shards[shard].next);
+}
+
 Result<> Merger::check_witness(std::uint32_t shard, const std::optional<journal::Entry>& entry) {
     const ShardPlace& place = cursor_.shards[shard];
     const journal::Reader& reader = *readings_.at(journal::journal_of_shard(shard)).reader;
     if (!entry && !reader.at_end()) return {};
     unproven_.erase(shard);
     const bool is_found = entry && entry->index == place.witness;
-    if (is_found ? digest_of(entry->bytes) == place.digest : reader.losses() != 0) return {};
+    if (is_found ? is_witness(place, *entry) : reader.losses() != 0) return {};
     is_of_another_history_ = true;
     return failure(
         "the cursor has passed records that this cluster lacks, as after a restore from a backup; "
@@ -216,23 +187,20 @@ Result<> Merger::check_witness(std::uint32_t shard, const std::optional<journal:
 }
 
 Result<std::size_t> Merger::take_from_shard(Sink& sink, std::uint32_t shard) {
+    if (unwitnessed_.contains(shard)) find_witness(shard);
+    if (!has_place()) return 0;
     const bool is_unproven = unproven_.contains(shard);
     if (!is_unproven && (!unproven_.empty() || has_backlog_of_journals())) return 0;
     const JournalId journal = journal::journal_of_shard(shard);
-    auto& [reader, losses] = readings_.at(journal);
-    const auto entry = reader->next();
+    const auto entry = readings_.at(journal).reader->next();
     if (auto same = is_unproven ? check_witness(shard, entry) : Result<>{}; !same)
         return tl::unexpected(same.error());
     if (!entry) return 0;
     ShardPlace& place = cursor_.shards[shard];
-    const bool follows_loss = std::exchange(losses, reader->losses()) != reader->losses();
     if (entry->index < place.next) return entry->bytes.size();
-    if (follows_loss && entry->index > place.next) sink.on_gap(journal);
+    if (entry->follows_loss && entry->index > place.next) sink.on_gap(journal);
     place.next = entry->index + 1;
-    if (entry->bytes.size() > sizeof records::shard_format) {
-        place.witness = entry->index;
-        place.digest = digest_of(entry->bytes);
-    }
+    take_as_witness(place, *entry);
     return read_lives(sink, shard, entry->bytes)
         .and_then([&] { return read_fills(sink, shard, *entry); })
         .map([&] { return entry->bytes.size(); });
@@ -274,12 +242,47 @@ Result<> Merger::read_fills(Sink& sink, std::uint32_t shard, const journal::Entr
     });
 }
 
+Result<bool> Merger::knows_lives_in(Reading& reading) {
+    if (reading.recollection) {
+        if (auto done = reading.recollection->finish(); done != true) return done;
+        const GatewayPlace& past = reading.recollection->place();
+        if (past.sealed_by != 0 && find(past.incarnation) == nullptr)
+            cursor_.gateways.push_back(past);
+        recollected_.insert(past.incarnation);
+        reading.recollection.reset();
+    }
+    Incarnation known{};
+    const auto visit = [&](const Record& record) {
+        const Incarnation owner = record.token.incarnation;
+        if (owner == known || reading.recollection || !is_decision(record) ||
+            may_be_misnamed(record))
+            return;
+        known = owner;
+        if (find(owner) == nullptr && !recollected_.contains(owner) &&
+            journal::Placement(settings_.topology, journal::journal_of(owner)).valid()) {
+            reading.recollection =
+                std::make_unique<Recollection>(host_, settings_, cursor_, record.token);
+        }
+    };
+    if (!reading.held) return true;
+    return records::visit_entry(reading.held->bytes, visit).map([&] {
+        return !reading.recollection;
+    });
+}
+
 Result<std::size_t> Merger::take_from_gateway(Sink& sink, Incarnation incarnation) {
-    if (!unproven_.empty()) return 0;
+    if (!unproven_.empty() || !has_place()) return 0;
     const JournalId journal = journal::journal_of(incarnation);
-    auto& [reader, losses] = readings_.at(journal);
-    const auto entry = reader->next();
-    if (std::exchange(losses, reader->losses()) != reader->losses()) sink.on_gap(journal);
+    Reading& reading = readings_.at(journal);
+    const auto& reader = reading.reader;
+    if (!reading.held) reading.held = reader->next();
+    if (std::exchange(reading.losses, reader->losses()) != reader->losses()) sink.on_gap(journal);
+    // What a life has found in its ring comes before its own approvals.
+    if (!reading.has_own_approvals) {
+        const auto is_ready = knows_lives_in(reading);
+        if (is_ready != true) return is_ready.map([](bool) { return std::size_t{0}; });
+    }
+    const auto entry = std::exchange(reading.held, std::nullopt);
     GatewayPlace& place = *find(incarnation);
     if (!entry) {
         if (place.sealed_by == 0 || !reader->at_end()) return 0;
@@ -291,7 +294,9 @@ Result<std::size_t> Merger::take_from_gateway(Sink& sink, Incarnation incarnatio
     place.next = entry->index + 1;
     const Kin kin(cursor_, incarnation);
     const auto visit = [&](const Record& record) {
-        if (!record.is_answer() && record.kind != records::Kind::voided) return;
+        if (!is_decision(record)) return;
+        if (record.kind == records::Kind::approval && record.token.incarnation == incarnation)
+            reading.has_own_approvals = true;
         note_read(place, record);
         if (kin.has_given(record, &place)) return;
         const bool is_own = record.token.incarnation == incarnation || may_be_misnamed(record);

@@ -14,6 +14,7 @@
 #include "records/codec.h"
 #include "stream/cursor.h"
 #include "stream/fills.h"
+#include "stream/repeats.h"
 
 namespace headroom::stream {
 
@@ -43,12 +44,16 @@ public:
     // many it took. After a failure, only an earlier cursor is of any use.
     Result<std::size_t> take(Sink& sink, std::size_t bytes_enough);
     // With Start::now, cursor() has no place until the keepers have answered.
-    [[nodiscard]] bool has_place() const { return start_ == Start::at_the_cursor; }
+    [[nodiscard]] bool has_place() const {
+        return start_ == Start::at_the_cursor && unwitnessed_.empty();
+    }
     [[nodiscard]] const Cursor& cursor() const { return cursor_; }
     // It has given all that was saved when it was made.
     [[nodiscard]] bool has_caught_up() const;
     // It lasts for a round trip, unless too few keepers answer.
     [[nodiscard]] bool awaits_listing() const { return lister_ != nullptr; }
+    // The longest that any one journal has been out of reach.
+    [[nodiscard]] Duration stalled_for() const;
     // It has failed because the cursor is from before a restore.
     [[nodiscard]] bool is_of_another_history() const { return is_of_another_history_; }
 
@@ -56,6 +61,9 @@ private:
     struct Reading {
         std::unique_ptr<journal::Reader> reader;
         std::size_t losses = 0;
+        std::optional<journal::Entry> held;  // It waits for this.
+        std::unique_ptr<Recollection> recollection;
+        bool has_own_approvals = false;
     };
 
     void on_listing(const std::vector<journal::JournalInfo>& journals);
@@ -65,10 +73,13 @@ private:
     void on_sealed(Incarnation incarnation, std::uint32_t shard);
     [[nodiscard]] bool has_backlog_of_journals() const;
     Result<std::size_t> take_from_shard(Sink& sink, std::uint32_t shard);
+    void find_witness(std::uint32_t shard);
     Result<> check_witness(std::uint32_t shard, const std::optional<journal::Entry>& entry);
     Result<> read_lives(Sink& sink, std::uint32_t shard, Bytes entry);
     Result<> read_fills(Sink& sink, std::uint32_t shard, const journal::Entry& entry);
     Result<std::size_t> take_from_gateway(Sink& sink, Incarnation incarnation);
+    // Whether the cursor has every life of which the held entry might repeat something.
+    Result<bool> knows_lives_in(Reading& reading);
 
     Host& host_;
     const Settings settings_;
@@ -83,6 +94,8 @@ private:
     std::set<std::uint32_t> unproven_;  // The shards whose witnesses are still to be read.
     std::set<Incarnation> sealed_;      // A listing may be older than their sealing.
     std::set<Incarnation> ended_before_start_;
+    std::set<std::uint32_t> unwitnessed_;  // With Start::now, the shards that have none yet.
+    std::set<Incarnation> recollected_;
 };
 
 }  // namespace headroom::stream

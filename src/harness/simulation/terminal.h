@@ -33,6 +33,8 @@ public:
     // A new process. It finds the last one's ring, unless the machine was lost in between.
     [[nodiscard]] std::unique_ptr<Node> boot(Host& host);
     void lose_machine();
+    // While it is down: it moves to its other machine, and leaves the ring behind.
+    void change_machine() { std::swap(memory_, other_memory_); }
     // While set, pausing the node stops only the agent, and checks go on.
     void set_agent_only_pause(bool set) { agent_only_pause_ = set; }
     // For so long, orders are refused on the client's side.
@@ -76,6 +78,7 @@ private:
     std::deque<Ticket> tickets_;
     struct Memory;
     std::unique_ptr<Memory> memory_;
+    std::unique_ptr<Memory> other_memory_;
     Process* process_ = nullptr;
     Duration clients_away_until_{};
     bool agent_only_pause_ = false;

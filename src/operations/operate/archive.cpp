@@ -11,6 +11,7 @@
 #include "operate/approvals.h"
 #include "operate/archive_folder.h"
 #include "operate/cancellers.h"
+#include "operate/filed_approvals.h"
 #include "operate/journals.h"
 #include "operate/late_reports.h"
 #include "operate/table.h"
@@ -60,25 +61,41 @@ void write_subject(csv::Writer& out, const Reference& reference, const Record& r
 }
 
 void write_event(csv::Writer& out, const Reference& reference, const Record& record,
-                 const Record* approval, const Cancellers& cancellers) {
+                 const Record* approval, const FiledApprovals& filed,
+                 const Cancellers& cancellers) {
+    const FiledApprovals::Row* row = filed.find(record.token);
     const bool cancels = record.kind == Kind::report && record.report == ReportKind::cancelled &&
                          record.cause != CancelCause::unrecorded;
     out.text(event_name(record)).text(cancels ? name_of(record.cause) : "");
-    write_subject(out, reference, record, approval);
+    if (row != nullptr) {
+        row->write(out, {"token", "order"}).text(time_text(record.wall_us * 1000));
+        row->write(out, {"gateway", "account", "symbol", "side"});
+    } else {
+        write_subject(out, reference, record, approval);
+    }
     out.integer(record.quantity).price(record.price).blank().blank();
-    out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
-    write_handling(out, approval);
+    if (row != nullptr) {
+        row->write(out, joined({{"short_sale"}, handling_columns()}));
+    } else {
+        out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
+        write_handling(out, approval);
+    }
     const Labels labels = unpack_labels(record.labels);
     Cancellers::Canceller canceller{Cancellers::sender_in(labels), labels.text};
+    const auto owner =
+        row != nullptr ? reference.find_account(row->fields.at("account")) : std::nullopt;
     if (cancels)
-        canceller =
-            cancellers.of(record, approval != nullptr ? *approval : Record{.account = any_account});
+        canceller = cancellers.of(record, approval != nullptr
+                                              ? *approval
+                                              : Record{.account = owner.value_or(any_account)});
     out.text(canceller.who).text(canceller.why);
-    out.text(fix_fields_of(record.kind == Kind::cancel_request ? &record : approval));
+    const Record* request = record.kind == Kind::cancel_request ? &record : approval;
+    out.text(request == nullptr && row != nullptr ? row->fields.at("fix_fields")
+                                                  : fix_fields_of(request));
 }
 
-Result<> write_records(Session& session, Incarnation writer, const std::vector<Record>& all,
-                       Table& table) {
+Result<> write_records(Session& session, const ArchiveFolder& folder, Incarnation writer,
+                       const std::vector<Record>& all, Table& table) {
     if (auto named = learn_new_names(session); !named) return named;
     Approvals approvals;
     Cancellers cancellers(session);
@@ -88,6 +105,13 @@ Result<> write_records(Session& session, Incarnation writer, const std::vector<R
     }
     for (const Record& record : all) approvals.offer(record);
     if (auto found = approvals.search(session); !found) return found;
+    FiledApprovals filed;
+    for (const Record& record : all) {
+        if (!record.is_answer() && record.token.serial != 0 &&
+            approvals.find(record.token) == nullptr)
+            filed.want(record.token);
+    }
+    if (auto found = filed.search(folder, archive_columns()); !found) return found;
     csv::Writer& out = table.out;
     for (const Record& record : all) {
         if (record.is_answer()) {
@@ -99,7 +123,7 @@ Result<> write_records(Session& session, Incarnation writer, const std::vector<R
             out.blank().text(record.kind == Kind::denial ? unpack_labels(record.labels).text : "");
             out.text(fix_fields_of(&record));
         } else {
-            write_event(out, *session.reference(), record, approvals.find(record.token),
+            write_event(out, *session.reference(), record, approvals.find(record.token), filed,
                         cancellers);
         }
         write_venue_ids(out, {});
@@ -171,7 +195,7 @@ Result<std::uint64_t> copy_stretch(Session& session, journal::JournalId journal,
             done = read_from(session, journal, std::max(first, copied.last + 1), collect, is_full);
             has_more = !resumes && is_full();
             if (!done || batch.empty()) continue;
-            done = write_records(session, journal::incarnation_of(journal),
+            done = write_records(session, folder, journal::incarnation_of(journal),
                                  std::exchange(batch, {}), table);
         }
         return done;
@@ -208,23 +232,26 @@ Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
     const journal::JournalId journal = journal::journal_of_shard(shard);
     std::uint64_t total = 0;
     for (Stretch wanted : folder.lacking(journal)) {
-        for (journal::Index kept = wanted.first - 1; wanted.first <= wanted.last;) {
+        // Where the entries resumed, if some have been lost since the last file.
+        std::optional<journal::Index> resumed;
+        while (wanted.first <= wanted.last) {
             const auto late = find_late_reports(session, shard, wanted);
             if (!late) return tl::unexpected(late.error());
             Stretch read = late->entries;
             if (read.last == 0) break;
+            if (late->follows_loss) resumed = read.first;
             wanted.first = late->is_cut_short ? read.last + 1 : wanted.last + 1;
             read.last = late->last_timed.index;
             if (late->reports.empty() && late->names.empty() &&
                 read.last < read.first + entries_worth_a_file)
                 continue;
             auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
-                return write_records(session, Incarnation{}, late->reports, table).and_then([&] {
-                    return write_names(session, late->names, table);
-                });
+                return write_records(session, folder, Incarnation{}, late->reports, table)
+                    .and_then([&] { return write_names(session, late->names, table); });
             });
             if (!rows) return rows;
-            const bool follows = std::exchange(kept, read.last) + 1 == read.first;
+            read.first = resumed.value_or(read.first);
+            const bool follows = !std::exchange(resumed, std::nullopt);
             if (auto done = folder.keep_draft(journal, read, follows, late->last_timed.digest);
                 !done)
                 return tl::unexpected(done.error());

@@ -74,6 +74,7 @@ void ArchiveFolder::note(const std::string& name) {
     const journal::JournalId journal{take_number(rest, 16)};
     const journal::Index last = take(rest, "-") ? take_number(rest, 10) : 0;
     if (last == 0) return;
+    if (name.ends_with(".csv.zst")) paths_[journal].insert(path_ / name);
     files_[journal][last] = take(rest, first_mark) ? take_number(rest, 10) : 0;
     if (take(rest, digest_mark) && last > witnesses_[journal].index)
         witnesses_[journal] = {last, static_cast<std::uint32_t>(take_number(rest, 16))};
@@ -95,6 +96,12 @@ std::vector<Stretch> ArchiveFolder::lacking(journal::JournalId journal) const {
     }
     stretches.push_back({next, journal::index_max});
     return stretches;
+}
+
+std::vector<config::Path> ArchiveFolder::files_of(journal::JournalId journal) const {
+    const auto found = paths_.find(journal);
+    if (found == paths_.end()) return {};
+    return {found->second.begin(), found->second.end()};
 }
 
 config::Path ArchiveFolder::draft(journal::JournalId journal) const {

@@ -4,8 +4,8 @@
 #include "ledger/books/books.h"
 #include "lookup/aftermath.h"
 #include "operate/approvals.h"
+#include "operate/holders.h"
 #include "operate/journals.h"
-#include "operate/reassignments.h"
 #include "operate/table.h"
 #include "operate/venue_names.h"
 #include "operate/words.h"
@@ -21,36 +21,6 @@ using stream::Fill;
 // A leader answers for this many accounts in well under a millisecond.
 constexpr std::size_t accounts_per_query = 128;
 
-using DropVisitor = std::function<void(const records::Dropped&, const DropEvent&)>;
-
-AccountId full_id_in(const DropEvent& event, const Generations& generations) {
-    const auto stated = event.generation();
-    return stated ? full_id(event.account, *stated) : generations.full_id_at(event.account);
-}
-
-// The events come with their accounts' full ids.
-Result<> visit_drops(Bytes entry, Generations& generations, const DropVisitor& visit) {
-    return generations.follow(entry).and_then([&] {
-        return for_each<records::Dropped>(entry, [&](const records::Dropped& dropped) {
-            for (DropEvent event : dropped.events) {
-                event.account = full_id_in(event, generations);
-                visit(dropped, event);
-            }
-        });
-    });
-}
-
-Result<> read_drop_copies(Session& session, const DropVisitor& visit) {
-    for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
-        Generations generations;
-        auto read = read_entries(session, journal::journal_of_shard(shard), [&](Bytes entry) {
-            return visit_drops(entry, generations, visit);
-        });
-        if (!read) return read;
-    }
-    return {};
-}
-
 // What is not in its own journal is at most a ring's worth for each crash, so it fits in memory.
 // The rest does not, which is why the journals are read twice.
 struct Strays {
@@ -64,14 +34,31 @@ struct Strays {
     bool has_venue = false;                        // Some order has gone to a real one.
 };
 
+Result<> find_listed(Session& session, std::uint32_t shard, Strays& strays) {
+    std::vector<std::pair<journal::Index, DropEvent>> unsaved;
+    auto read = read_from(session, journal::journal_of_shard(shard), 1, [&](const auto& entry) {
+        return for_each<records::Dropped>(entry.bytes, [&](const records::Dropped& dropped) {
+            for (const DropEvent& event : dropped.events) {
+                strays.has_venue = strays.has_venue || event.kind == DropKind::named;
+                if (event.kind == DropKind::unsaved) unsaved.emplace_back(entry.index, event);
+            }
+        });
+    });
+    Holders holders(session);
+    for (auto each = unsaved.begin(); read && each != unsaved.end(); ++each) {
+        read = holders.approval_of(each->second, shard, each->first).map([&](const Record& found) {
+            strays.approvals[Strays::key_of(found.token)] = {found, "exchange"};
+            strays.listed.insert(Strays::key_of(found.token));
+        });
+    }
+    return read;
+}
+
 Result<Strays> find_strays(Session& session, const std::vector<journal::JournalInfo>& journals) {
     Strays strays;
-    auto read = read_drop_copies(session, [&](const auto&, const DropEvent& event) {
-        strays.has_venue = strays.has_venue || event.kind == DropKind::named;
-        if (event.kind != DropKind::unsaved) return;
-        strays.approvals[Strays::key_of(event.token)] = {lookup::approval_of(event), "exchange"};
-        strays.listed.insert(Strays::key_of(event.token));
-    });
+    Result<> read;
+    for (std::uint32_t shard = 0; read && shard < session.shards(); ++shard)
+        read = find_listed(session, shard, strays);
     for (auto each = journals.begin(); read && each != journals.end(); ++each) {
         const Incarnation writer = journal::incarnation_of(each->journal);
         const auto last = read_gateway_records(session, writer, [&](const Record& record, auto) {
@@ -135,7 +122,8 @@ void add_row(Fill fill, std::vector<Fill>& fills) {
         trade->event.token = fill.event.token;
 }
 
-Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& table) {
+Result<> write_fills(Session& session, Holders& holders, const std::vector<Fill>& fills,
+                     Table& table) {
     if (auto named = learn_new_names(session); !named) return named;
     Approvals approvals;
     for (const Fill& fill : fills) approvals.want(fill.event.token);
@@ -143,8 +131,10 @@ Result<> write_fills(Session& session, const std::vector<Fill>& fills, Table& ta
     const Reference& reference = *session.reference();
     for (const Fill& fill : fills) {
         const auto& [shard, exchange, entry, wall_ns, event, ids] = fill;
+        const auto account = holders.of(event, shard, entry);
+        if (!account) return tl::unexpected(account.error());
         table.out.text(fill.name()).integer(exchange);
-        table.out.text(recorded_name(reference, event.account));
+        table.out.text(recorded_name(reference, *account));
         table.out.text(symbol_of(reference, event.instrument)).text(side_name(event.side));
         table.out.integer(event.quantity).price(event.price);
         table.out.text(event.token.incarnation == Incarnation{} ? ""
@@ -206,23 +196,20 @@ Result<std::uint64_t> export_fills(Session& session, const config::Path& file) {
     return write_export(session, file, header, [&](Table& table) -> Result<> {
         for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
             std::vector<Fill> fills;
-            Generations generations;
+            Holders holders(session);
             const auto keep_new = [&](std::vector<Fill> found) {
                 for (Fill& fill : found) {
                     if (!seen[{shard, fill.exchange}].note_fill(fill.event.id)) continue;
-                    fill.event.account = full_id_in(fill.event, generations);
                     add_row(std::move(fill), fills);
                 }
             };
             auto written = read_in_batches(
                 session, journal::journal_of_shard(shard), 1,
                 [&](const journal::Entry& entry) {
-                    return generations.follow(entry.bytes).and_then([&] {
-                        return stream::fills_in(shard, entry).map(keep_new);
-                    });
+                    return stream::fills_in(shard, entry).map(keep_new);
                 },
                 [&] { return fills.size() >= Approvals::batch_rows; },
-                [&] { return write_fills(session, std::exchange(fills, {}), table); });
+                [&] { return write_fills(session, holders, std::exchange(fills, {}), table); });
             if (!written) return written;
         }
         return {};

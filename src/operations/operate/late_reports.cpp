@@ -6,7 +6,9 @@
 
 #include "archive/topics.h"
 #include "operate/approvals.h"
+#include "operate/holders.h"
 #include "operate/journals.h"
+#include "operate/retirements.h"
 #include "operate/unheard_ends.h"
 
 namespace headroom::operate {
@@ -101,14 +103,22 @@ bool has_a_time(const journal::Entry& entry) {
 
 class Search {
 public:
-    Search(Session& session, std::uint32_t shard)
-        : session_(session), shard_(shard), journal_(journal::journal_of_shard(shard)) {}
+    Search(Session& session, std::uint32_t shard, std::span<const journal::JournalInfo> journals)
+        : session_(session),
+          shard_(shard),
+          journal_(journal::journal_of_shard(shard)),
+          journals_(journals) {}
 
     Result<LateReports> run(Stretch wanted) && {
-        Result<> done = find_lives(wanted).and_then([&] { return find_closings(); });
+        Result<> done = find_lives(wanted)
+                            .and_then([&] { return settle_estates(); })
+                            .and_then([&] { return find_closings(); })
+                            .map([&] {
+                                add_deleted_closings();
+                            });
         for (auto each = closings_.begin(); done && each != closings_.end(); ++each)
             done = add_reports(each->first, each->second);
-        return done.map([&] { return std::move(late_); });
+        return done.and_then([&] { return add_approvals(); }).map([&] { return std::move(late_); });
     }
 
 private:
@@ -121,16 +131,19 @@ private:
             late_.names.push_back(record);
         };
         const auto visit = [&](const journal::Entry& entry) -> Result<> {
-            has_ended = entry.index > wanted.last ||
-                        (read.last != 0 && entry.index != read.last + 1) ||
+            has_ended = entry.index > wanted.last || (read.last != 0 && entry.follows_loss) ||
                         names >= Approvals::batch_rows;
             if (has_ended) return {};
+            if (read.last == 0) late_.follows_loss = entry.follows_loss;
             read = {read.last == 0 ? entry.index : read.first, entry.index};
             if (has_a_time(entry)) late_.last_timed = {entry.index, digest_of(entry)};
             if (auto kept = for_each<records::VenueNamed>(entry.bytes, keep_names); !kept)
                 return kept;
             return for_each_event(entry, [&](Index, const Dropped&, const DropEvent& event) {
                 lives_.insert(event.token.incarnation);
+                if (event.kind == DropKind::unsaved)
+                    unsaved_.try_emplace({event.token.incarnation, event.token.serial}, entry.index,
+                                         event);
             });
         };
         return read_from(session_, journal_, wanted.first, visit, [&] { return has_ended; });
@@ -145,15 +158,76 @@ private:
         return read_what_is_left(session_, journal_, visit_entry, std::move(sieve));
     }
 
+    Result<> settle_estates() {
+        const auto found = find_retirements(session_, shard_, late_.entries.last);
+        if (!found) return tl::unexpected(found.error());
+        for (const Retirement& each : *found) {
+            if (each.entry < late_.entries.first) continue;
+            const auto estate = find_estate(session_, shard_, each);
+            if (!estate) return tl::unexpected(estate.error());
+            std::ranges::copy(estate->cancels, std::back_inserter(late_.reports));
+        }
+        return {};
+    }
+
     Result<> find_closings() {
         if (lives_.empty()) return {};
         journal::Sieve sieve;
         for (const Incarnation each : lives_) sieve.push_back(archive::about_life(each));
-        return read_events(sieve, [&](Index at, const Dropped& dropped, const DropEvent& event) {
+        const auto on_event = [&](Index at, const Dropped& dropped, const DropEvent& event) {
             if (!closes_login(event.kind) || !lives_.contains(event.token.incarnation)) return;
             closings_[event.token.incarnation].try_emplace(dropped.exchange, at);
             if (at >= late_.entries.first) closing_now_.insert(event.token.incarnation);
-        });
+        };
+        const auto visit = [&](const journal::Entry& entry) {
+            has_loss_ = has_loss_ || entry.follows_loss;
+            const auto on_sealed = [&](const auto& record) { sealed_.insert(record.incarnation); };
+            return for_each<records::Sealed>(entry.bytes, on_sealed).and_then([&] {
+                return entry.index > late_.entries.last ? Result<>{}
+                                                        : for_each_event(entry, on_event);
+            });
+        };
+        return read_what_is_left(session_, journal_, visit, std::move(sieve));
+    }
+
+    // A life that the keepers know to have ended, with no word of that in what is left of the
+    // shard's journal, ended in what has been deleted.
+    void add_deleted_closings() {
+        if (!has_loss_) return;
+        for (const journal::JournalInfo& info : journals_) {
+            const Incarnation life = journal::incarnation_of(info.journal);
+            if (!info.sealed || !lives_.contains(life) || sealed_.contains(life)) continue;
+            for (std::uint32_t each = 0; each < session_.file().settings.topology.exchanges; ++each)
+                closings_[life].try_emplace(each, 0);
+        }
+    }
+
+    // Those that an exchange has listed, unless some life of their gateway has saved them.
+    Result<> add_approvals() {
+        std::map<std::uint32_t, journal::Sieve> sieves;
+        for (const auto& [key, found] : unsaved_)
+            sieves[gateway_of(key.first)].push_back(archive::about_token(found.second.token));
+        const auto strike = [&](const journal::Entry& entry) {
+            return records::visit_entry(entry.bytes, [&](const Record& record) {
+                if (record.kind == records::Kind::approval)
+                    unsaved_.erase({record.token.incarnation, record.token.serial});
+            });
+        };
+        for (const journal::JournalInfo& info : journals_) {
+            const auto sieve = sieves.find(gateway_of(journal::incarnation_of(info.journal)));
+            if (sieve == sieves.end() || unsaved_.empty()) continue;
+            if (auto read = read_what_is_left(session_, info.journal, strike, sieve->second); !read)
+                return read;
+        }
+        Holders holders(session_);
+        std::vector<Record> approvals;
+        for (const auto& [key, found] : unsaved_) {
+            const auto approval = holders.approval_of(found.second, shard_, found.first);
+            if (!approval) return tl::unexpected(approval.error());
+            approvals.push_back(*approval);
+        }
+        late_.reports.insert(late_.reports.begin(), approvals.begin(), approvals.end());
+        return {};
     }
 
     Result<> add_reports(Incarnation incarnation, const Closings& closings) {
@@ -191,7 +265,11 @@ private:
     Session& session_;
     std::uint32_t shard_;
     journal::JournalId journal_;
+    std::span<const journal::JournalInfo> journals_;  // The gateways'.
     LateReports late_;
+    bool has_loss_ = false;
+    std::set<Incarnation> sealed_;
+    std::map<std::pair<Incarnation, std::uint64_t>, std::pair<Index, DropEvent>> unsaved_;
     std::set<Incarnation> lives_;  // That the stretch says anything about.
     std::map<Incarnation, Closings> closings_;
     std::set<Incarnation> closing_now_;  // The stretch has the end of its sums or of a list.
@@ -200,7 +278,8 @@ private:
 }  // namespace
 
 Result<LateReports> find_late_reports(Session& session, std::uint32_t shard, Stretch wanted) {
-    return Search(session, shard).run(wanted);
+    return list_gateway_journals(session).and_then(
+        [&](const auto& journals) { return Search(session, shard, journals).run(wanted); });
 }
 
 }  // namespace headroom::operate

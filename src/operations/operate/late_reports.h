@@ -1,4 +1,5 @@
-// The fills, busts and cancels that no gateway's journal has, as their orders' gateway had ended.
+// The approvals, fills, busts and cancels that no gateway's journal has, as their orders' gateway
+// had ended.
 //
 // A gateway hears nothing once an exchange has closed its login. It may have ended well before
 // that, and its journal is sealed by then. So a closing is the time to compare the two journals,
@@ -17,6 +18,7 @@ struct LateReports {
     // The last of them with a drop copy's events or a command. Its time tells it from any other
     // history's, and no report follows it.
     Witness last_timed;
+    bool follows_loss = false;               // Those before them that were wanted are gone.
     bool is_cut_short = false;               // More entries follow them.
     std::vector<records::Record> reports;    // With the times at which they were booked.
     std::vector<records::VenueNamed> names;  // No gateway hears of these.

@@ -109,7 +109,7 @@ Result<> Stream::turn(stream::Sink& sink) {
     client_.loop().turn(merger_, *taken != 0 ? Instant{} : began + turn_wait);
     const bool is_well = *taken != 0 || (merger_.has_caught_up() && !merger_.awaits_listing());
     stuck_for_ = is_well ? Duration{} : stuck_for_ + std::min(runtime::now() - began, turn_wait);
-    if (stuck_for_ < stuck_max) return {};
+    if (std::max(stuck_for_, merger_.stalled_for()) < stuck_max) return {};
     return failure("too few keepers or archivers answer; go on from the last cursor");
 }
 

@@ -2,7 +2,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "archive/topics.h"
 #include "client/names.h"
 #include "lookup/aftermath.h"
 #include "operate/journals.h"
@@ -87,25 +86,11 @@ void StreamText::add_names(AccountId full, InstrumentId instrument, bool is_deni
     add_text("symbol", known.second);
 }
 
-// An adapter says whom it means. For any other fill, the journal does.
 AccountId StreamText::holder_for(const stream::Fill& fill) {
-    const AccountId place = fill.event.account;
-    if (const auto stated = fill.event.generation()) return full_id(place, *stated);
-    const Reference& reference = *session_.reference();
-    if (reference.generation_at(place) == 0) return place;
-    Holders& holders = holders_[fill.shard];
-    if (std::exchange(holders.edition, reference.edition()) != reference.edition() && status_) {
-        const auto follow = [&](const journal::Entry& entry) {
-            Generations after = holders.from.rbegin()->second;
-            return after.follow(entry.bytes).map([&] {
-                if (after != holders.from.rbegin()->second) holders.from[entry.index] = after;
-            });
-        };
-        status_ = read_from(session_, journal::journal_of_shard(fill.shard),
-                            holders.from.rbegin()->first + 1, follow, {},
-                            {archive::about_reassignments()});
-    }
-    return std::prev(holders.from.upper_bound(fill.entry))->second.full_id_at(place);
+    const auto holder =
+        status_.and_then([&] { return holders_.of(fill.event, fill.shard, fill.entry); });
+    if (!holder) status_ = tl::unexpected(holder.error());
+    return holder.value_or(fill.event.account);
 }
 
 void StreamText::add_handling(const Handling& handling) {

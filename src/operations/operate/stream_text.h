@@ -1,7 +1,7 @@
 // The stream's records as lines of JSON, with the names of their accounts and instruments.
 #pragma once
 
-#include "operate/reassignments.h"
+#include "operate/holders.h"
 #include "stream/merger.h"
 
 namespace headroom::operate {
@@ -19,12 +19,6 @@ public:
     Result<std::string> take_page(std::string_view cursor);
 
 private:
-    // Who held each place of a shard, from each entry of its journal on.
-    struct Holders {
-        std::uint32_t edition = 0;
-        std::map<journal::Index, Generations> from{{0, {}}};
-    };
-
     void begin(std::string_view type, std::int64_t wall_us);
     void add_raw(std::string_view name, std::string_view value);
     void add_number(std::string_view name, std::int64_t number);
@@ -40,7 +34,7 @@ private:
     Result<> status_;
     Instant refresh_at_;
     std::shared_ptr<const Reference> recalled_;  // The last that was given every former name.
-    std::map<std::uint32_t, Holders> holders_;
+    Holders holders_{session_};
     bool has_asked_ = false;  // These two are for this page.
     std::set<std::pair<AccountId, InstrumentId>> nameless_;
     std::int64_t second_ = -1;
