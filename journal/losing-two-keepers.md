@@ -29,7 +29,7 @@ two later surveys, the keepers stop.
 Having new keepers wait for every node's word would close the last gap, a witness that is down. But then no cluster could be founded with a machine missing.
 
 Consent is refused while a ledger or an archiver still attests. It holds another history than the rest would go on from, and its folder is the only
-trace of what was lost, so the operator moves it aside.
+trace of what was lost, so the operator moves it aside. An archiver is now [cut back](bugs/accept-loss-rewound-only-keepers.md) instead.
 
 ## Wrong guesses
 

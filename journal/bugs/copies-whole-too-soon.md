@@ -15,5 +15,5 @@ that can't be read is copied into a new pack. It is not ready meanwhile.
 
 **Test.** `Replacement.AKeeperThatSaysItIsWholeMakesAnyOtherDiskNeedless`, `Archiving.APackThatIsGoneOrDamagedIsCopiedFromTheOtherArchiver`.
 
-**Cost.** Replacements and `restart` wait for the copying. An archiver with a gap archives no more of that journal until the other answers; the keepers
-drop nothing then anyway. Damage counts only once it has been read, which takes a pass of the scrubber.
+**Cost.** Replacements and `restart` wait for the copying. An archiver with a gap is not ready until the other answers. At first it also
+archived nothing meanwhile, which an outside test found; it now goes on after a second, and comes back to the gap. Damage counts only once it has been read, which takes a pass of the scrubber.

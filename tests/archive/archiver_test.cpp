@@ -1,6 +1,7 @@
 // Archiving and trimming in a simulated cluster. Each test ends with an audit, which reads every
 // approval back, and so from the archive.
 #include "archive/pack.h"
+#include "journal/keeper_view.h"
 #include "journal/messages.h"
 #include "journal/users.h"
 #include "lookup/inquests.h"
@@ -19,7 +20,7 @@ constexpr NodeId keeper{Role::keeper, 0};
 class Inquirer final : public Node {
 public:
     Inquirer(Host& host, const Settings& settings, lookup::Question question, Outcome& outcome)
-        : inquests_(host, settings), question_(question), outcome_(outcome) {}
+        : inquests_(host, settings), question_(std::move(question)), outcome_(outcome) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         inquests_.on_message(now, from, frame);
@@ -610,6 +611,92 @@ TEST_F(Retention, CountsNoLongGapBetweenPacks) {
     EXPECT_FALSE(packs().contains(archive::pack_file(0)));
 }
 
+// Two keepers are lost, while the third lacks fills, a gateway's end and changes of leader.
+class AcceptedLoss : public Archiving, public testing::WithParamInterface<int> {
+protected:
+    void TearDown() override {}  // The audit would miss what is lost.
+
+    template <class Answer, class Question>
+    Answer put(NodeId node, const Question& question) {
+        const NodeId tool{Role::tool, 999};
+        std::optional<Answer> answer;
+        world().on_send = [&](NodeId, NodeId to, Frame frame) {
+            if (to == tool && frame.type == Answer::type) answer = wire::decode<Answer>(frame.body);
+            return true;
+        };
+        for (int asked = 0; asked < 100 && !answer; ++asked) {
+            world().host(tool).send(node, question);
+            world().run_for(20ms);
+        }
+        world().on_send = {};
+        EXPECT_TRUE(answer);
+        return answer.value_or(Answer{});
+    }
+    void start_again(Fault fault, Role role, std::uint32_t count) {
+        for (const Fault each : {fault, Fault::start}) {
+            for (std::uint32_t index = 0; index < count; ++index)
+                cluster().apply(each, {role, index});
+        }
+    }
+    void accept_loss() {
+        archive::Rewind rewind{.is_decided = 1};
+        for (std::uint32_t shard = 0; shard < blueprint.settings.topology.shards; ++shard) {
+            rewind.shards.push_back(
+                put<journal::Vote>(last_keeper,
+                                   journal::Canvass{1, journal::journal_of_shard(shard)})
+                    .state);
+        }
+        EXPECT_EQ(put<archive::Rewound>(archiver, rewind).suffices,
+                  std::vector<std::uint8_t>(rewind.shards.size(), 1));
+        world().run_for(1500ms);
+        for (const std::uint32_t index : {0, 1, 2})
+            put<journal::KeeperView>({Role::keeper, index},
+                                     journal::KeeperQuery{.accepts_loss = 1});
+    }
+
+    static constexpr NodeId last_keeper{Role::keeper, 2};
+};
+
+TEST_P(AcceptedLoss, TheFirmGoesOnFromTheLastRecordThatIsLeft) {
+    const bool ends_a_gateway = (GetParam() & 1) != 0;
+    const int leaders_lost = GetParam() & 2;
+    if ((GetParam() & 4) != 0) blueprint.archiver_sizes = {};  // It has written no pack yet.
+    start();
+    trade(3s);
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    const JournalId orders = gateways_journal();
+    cluster().apply(Fault::kill, last_keeper);
+    trade(1s);
+    if (ends_a_gateway) replace_gateway();
+    for (int count = 0; count < leaders_lost; ++count) {
+        start_again(Fault::kill, Role::ledger, 3);
+        world().run_for(1s);
+    }
+    start_again(Fault::wipe, Role::keeper, 2);
+    start_again(Fault::wipe, Role::ledger, 3);
+    cluster().apply(Fault::start, last_keeper);
+    world().run_for(2s);
+    for (std::uint32_t index = 0; index < blueprint.settings.topology.gateways; ++index)
+        cluster().apply(Fault::kill, gateway_node(index));
+    accept_loss();
+    start_again(Fault::kill, Role::gateway, blueprint.settings.topology.gateways);
+    world().run_for(6s);
+    EXPECT_EQ(position(roomy), held);
+    for (const auto& holder : detail(roomy).holders) EXPECT_EQ(holder.state, HolderState::leased);
+    ASSERT_TRUE(insist(0, filling(order(roomy, 7)), 3s));
+    world().run_for(4s);
+    EXPECT_EQ(position(roomy), held + 7);
+    EXPECT_TRUE(read_whole(orders));
+
+    restart(archiver, packs());
+    start_again(Fault::wipe, Role::ledger, 3);
+    world().run_for(5s);
+    EXPECT_EQ(position(roomy), held + 7);
+}
+
+INSTANTIATE_TEST_SUITE_P(InAnyMix, AcceptedLoss, testing::Range(0, 8));
+
 TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {
     blueprint.settings.archivers = 2;
     start();
@@ -678,6 +765,23 @@ TEST_F(Archiving, APackThatIsGoneOrDamagedIsCopiedFromTheOtherArchiver) {
             ASSERT_TRUE(read_whole(journal)) << round;
         std::swap(harmed, other);
     }
+}
+
+TEST_F(Archiving, OneWithAGapGoesOnWithoutTheOtherAndFillsItLater) {
+    blueprint.settings.archivers = 2;
+    start();
+    trade(3s);
+    world().kill(second_archiver);
+    restart(archiver, {});
+    trade(3s);
+    const std::size_t files = packs().size();
+    trade(3s);
+    EXPECT_GT(packs().size(), files);
+    EXPECT_FALSE(is_whole(archiver));
+    world().start(second_archiver);
+    ASSERT_TRUE(becomes_whole(archiver));
+    restart(second_archiver, {});
+    EXPECT_TRUE(read_whole(gateways_journal()));
 }
 
 TEST_F(Archiving, KeepersWhoseDisksAreFullAreFreedByADrop) {

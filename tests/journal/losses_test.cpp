@@ -1,6 +1,8 @@
 // More disks are lost than three copies allow.
 #include "journal/keeper_view.h"
+#include "journal/messages.h"
 #include "journal/site.h"
+#include "support/known_issue.h"
 
 namespace headroom::journal {
 namespace {
@@ -264,6 +266,23 @@ void lose_two_keepers_beside_a_writer(std::uint64_t seed) {
 
 TEST(LostDisksOfAGateway, LeaveNoHoleThoughItRunsOn) {
     for_each_seed(10, lose_two_keepers_beside_a_writer);
+}
+
+TEST_F(LostDisks, ConsentGivesUpAHoleThatTheLastKeeperHadYetToFill) {
+    site.crash(keeper(1));
+    world.run_for(1s);
+    world.on_send = [](NodeId from, NodeId, Frame frame) {
+        return from != keeper(1) || frame.type != Fetch::type;
+    };
+    world.start(keeper(1));
+    world.run_for(1s);
+    lose_all_but_a_stale_keeper(Harm::emptied, Harm::emptied);
+    world.on_send = nullptr;
+    start_all();
+    world.run_for(1s);
+    accept_loss();
+    support::known_issue("hole after accept-loss", finds_a_leader(),
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(LostDisks, FullOnesSaySo) {

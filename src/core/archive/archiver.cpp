@@ -20,6 +20,7 @@ constexpr Duration list_interval = 100ms;
 constexpr std::uint64_t full_list_one_in = 50;
 constexpr Duration trim_interval = 500ms;
 constexpr Duration busy_tick = 10ms;
+constexpr Duration gap_patience = 1s;
 constexpr Duration hurry_for = 1s;
 constexpr Duration hurried_pack_age = 100ms;
 constexpr Duration copied_pack_age = 1s;  // Of one with entries that the keepers no longer have.
@@ -37,6 +38,8 @@ struct Source {
     Draft draft;
     Index taken = 0;    // Up to here the archive lacks nothing that can still be had.
     Index in_pack = 0;  // The same, for what is on disk or on its way there.
+    std::optional<Instant> at_gap_since;
+    bool has_passed_gap = false;  // The other archiver did not say whether it can fill it.
     bool stopped = false;
     bool is_foreign = false;
 
@@ -64,6 +67,10 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (!loaded_) return shelves_.on_message(now, from, frame);
+        if (from.role == Role::archiver && frame.type == ArchiveView::type) {
+            peer_heard_at_ = now;
+            return_to_gaps();
+        }
         const auto recall = [&](journal::Recall& got) { on_recall(now, from, std::move(got)); };
         const auto query = [&](const ArchiveQuery& got) { on_query(now, from, got); };
         const auto listing = [&](const journal::Listing& got) { on_listing(got); };
@@ -125,7 +132,8 @@ private:
         for (const auto& [journal, source] : sources_) {
             view.safe.emplace_back(journal, trimmer_.safe(journal));
             view.entries_behind += source.entries_behind();
-            if (source.lacks_dropped() || !secure_base(source)) view.is_whole = 0;
+            if (source.has_passed_gap || source.lacks_dropped() || !secure_base(source))
+                view.is_whole = 0;
         }
         host_.send(from, view);
     }
@@ -218,9 +226,7 @@ private:
             return false;
         }
         // It begins at the first gap, which the other archiver may be able to fill.
-        const Index expired = retention_.expired(row.journal);
-        journal::Stamp last = shelves_.catalog(row.journal).last_before_gap(expired);
-        if (last.index < expired) last = {.index = expired};
+        const journal::Stamp last = before_gap(row.journal, retention_.expired(row.journal));
         if (row.is_spent() && last.index >= row.saved) return false;
         Source& source = sources_[row.journal];
         source.listed = row;
@@ -229,7 +235,31 @@ private:
         return true;
     }
 
-    // An entry that has expired has no epoch.
+    // The entry before the first gap beyond this one. It has no epoch unless it is here.
+    [[nodiscard]] journal::Stamp before_gap(JournalId journal, Index beyond) const {
+        const journal::Stamp last = shelves_.catalog(journal).last_before_gap(beyond);
+        return last.index < beyond ? journal::Stamp{.index = beyond} : last;
+    }
+
+    // New entries must not wait for an archiver that is down.
+    void pass_lasting_gap(Instant now, Source& source) {
+        if (!source.cursor->is_denied()) return source.at_gap_since.reset();
+        if (!source.at_gap_since) source.at_gap_since = now;
+        if (now - *source.at_gap_since < gap_patience || now - peer_heard_at_ < gap_patience)
+            return;
+        source.has_passed_gap = true;
+        shelves_.add(source.listed.journal, source.draft);
+        resume(source, before_gap(source.listed.journal, source.listed.dropped));
+    }
+
+    void return_to_gaps() {
+        for (auto& [journal, source] : sources_) {
+            if (!std::exchange(source.has_passed_gap, false)) continue;
+            shelves_.add(journal, source.draft);
+            resume(source, before_gap(journal, retention_.expired(journal)));
+        }
+    }
+
     void resume(Source& source, journal::Stamp last) {
         source.taken = last.index;
         if (last.epoch != 0) source.unchecked = last;
@@ -253,6 +283,7 @@ private:
                 take(now, source, *item);
             }
             if (!source.stopped && source.entries_behind() > 0) source.cursor->on_tick(now);
+            if (!source.stopped) pass_lasting_gap(now, source);
             served_last_ = at->first;
             if (bytes >= bytes_per_tick_max) return true;
         }
@@ -335,7 +366,8 @@ private:
             const journal::ListedJournal& listed = at->second.listed;
             secure_base(at->second);
             trimmer_.trim(now, listed, now < hurry_until_);
-            const bool is_over = listed.is_spent() && trimmer_.safe(at->first) >= listed.saved;
+            const bool is_over = !at->second.has_passed_gap && listed.is_spent() &&
+                                 trimmer_.safe(at->first) >= listed.saved;
             if (is_over) trimmer_.forget(at->first);
             at = is_over ? sources_.erase(at) : std::next(at);
         }
@@ -361,6 +393,7 @@ private:
     bool writes_copies_ = false;
     std::uint64_t lists_ = 0;
     std::optional<Instant> oldest_unpacked_;
+    Instant peer_heard_at_;
     Instant list_at_;
     Instant trim_at_;
     Instant hurry_until_;

@@ -41,11 +41,13 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     Stream& stream = streams_[exchange];
     stream.clock = batch.clock;
     stream.clock_read_at = now;
+    if (batch.gone.position > books.cursor(exchange).position) skip(exchange, batch.gone);
     const std::uint64_t position = books.cursor(exchange).position;
     const auto fresh = fresh_part(position, batch.first, batch.events);
     // A gap that stays open, or repeats that go on, show that our confirmations don't arrive. Their
     // route is then as good as silent.
-    stream.has_gap = fresh.empty() && (stream.has_gap || batch.first > position);
+    stream.has_gap =
+        fresh.empty() && (stream.has_gap || batch.first > position) && batch.gone.position == 0;
     if (!batch.events.empty() && batch.first < stream.left) stream.repeated_at = now;
     if (!stream.has_gap && now - stream.repeated_at > silence_max / 2) {
         stream.heard_at = now;
@@ -59,6 +61,21 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
         take(now, exchange, fresh.subspan(first, count),
              {from(position + first), from(position + first + count)});
     }
+}
+
+// Some leader has confirmed those events. If that was a successor, this record is never saved.
+void DropCopies::skip(std::uint32_t exchange, const DropsGone& gone) {
+    const auto fills_seen = [&] {
+        const DropCursor& cursor = office_.books.cursor(exchange);
+        return cursor.fills_through + cursor.fills_ahead.size();
+    };
+    const std::uint64_t before = fills_seen();
+    office_.commit(records::DropsSkipped{exchange, gone});
+    office_.host.log(
+        Severity::alert,
+        fmt::format("shard {} has lost reports of exchange {}, with {} fills among them; compare "
+                    "`export positions` with the clearer's files, and book the rest with `correct`",
+                    office_.shard, exchange, fills_seen() - before));
 }
 
 void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,

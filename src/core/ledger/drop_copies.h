@@ -42,6 +42,7 @@ private:
     [[nodiscard]] ExchangeRoute route_of(Instant now, const Stream& stream) const;
     void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,
               std::vector<NamedEvent> names);
+    void skip(std::uint32_t exchange, const DropsGone& gone);
     void prepare(DropEvent& event);
     void alert_unbooked(const DropEvent& fill) const;
     [[nodiscard]] Money unit_charge_of(const DropEvent& event) const;

@@ -334,6 +334,13 @@ struct NamedEvent {
     DropEvent event;
     VenueIds ids;
 };
+// The events before `position` were confirmed, and are no longer kept. The fills among them have
+// the ids up to `fills`, except for those in `kept`.
+struct DropsGone {
+    std::uint64_t position = 0;
+    std::uint64_t fills = 0;
+    std::vector<std::uint64_t> kept;  // Ascending.
+};
 struct DropBatch {
     static constexpr MessageType type = 403;
     std::uint32_t shard = 0;
@@ -341,6 +348,7 @@ struct DropBatch {
     std::vector<DropEvent> events;
     Instant clock;                  // The exchange's, by which the leader dates its cancels.
     std::vector<NamedEvent> names;  // Ascending, for those of `events` that have any.
+    DropsGone gone;  // Only for a leader that keeps asking for those, as after `accept-loss`.
 };
 
 // Closes the login for good, even one never seen, and answers once in this shard's drop copy. Its

@@ -311,6 +311,12 @@ struct AttemptRejected {
     std::uint8_t is_overtaken = 0;
 };
 
+// The shard goes on after events of a drop copy that it had booked in entries which are lost.
+struct DropsSkipped {
+    std::uint32_t exchange = 0;
+    DropsGone gone;
+};
+
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
@@ -320,7 +326,7 @@ using ShardRecord =
                  SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
                  CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed, CreditCounted,
                  CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
-                 LossesReached, AttemptRejected>;
+                 LossesReached, AttemptRejected, DropsSkipped>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

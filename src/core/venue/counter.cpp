@@ -216,7 +216,7 @@ void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
 void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {
     if (request.shard >= settings_.topology.shards) return host_.reject_frame();
     Login& login = logins_.named(request.login);
-    if (login.answered(request.shard)) return;
+    if (login.answered(request.shard)) return orders().list_again(login, request.shard);
     if (login.session) orders().cancel_on_disconnect(now, login);
     if (!orders().may_close(login)) return;
     if (login.session) {

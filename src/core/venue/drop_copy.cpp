@@ -2,6 +2,19 @@
 
 namespace headroom::venue {
 
+namespace {
+// Epochs and positions go back only if a shard has lost the end of its journal. Nothing else keeps
+// that up for so long: a deposed leader confirms nothing more, and late messages soon end.
+constexpr Duration gone_back_after = 500ms;
+constexpr std::uint64_t gone_back_after_confirms = 10;
+}  // namespace
+
+bool DropCopy::Spell::lasts(Instant now, bool holds) {
+    if (!holds) confirms = 0;
+    if (holds && confirms++ == 0) since = now;
+    return confirms >= gone_back_after_confirms && now - since >= gone_back_after;
+}
+
 void DropCopy::release_held(Instant until) {
     while (!held_.empty() && held_.begin()->first <= until) {
         stream_.push(held_.begin()->second);
@@ -16,7 +29,12 @@ void DropCopy::name_last(const DropEvent& event, VenueIds ids) {
 }
 
 void DropCopy::on_confirm(Instant now, NodeId from, const DropConfirm& confirm) {
-    if (confirm.epoch < epoch_) return;
+    if (!lower_.lasts(now, confirm.epoch < epoch_) && confirm.epoch < epoch_) return;
+    if (behind_.lasts(now, confirm.saved < stream_.first())) {
+        behind_ = {};
+        has_gone_back_ = true;
+        batch_.gone = gone();
+    }
     stream_.confirm(now, confirm.saved);
     while (!names_.empty() && names_.front().place < stream_.first()) names_.pop_front();
     if (confirm.epoch > epoch_ || leader_ != from) stream_.rewind();
@@ -37,8 +55,20 @@ void DropCopy::flush(Instant now, Host& host) {
         };
         batch_.names.assign(from(batch_.first), from(batch_.first + batch_.events.size()));
         host.send(*leader_, batch_);
+        batch_.gone = {};
         sent_at_ = now;
     }
+}
+
+DropsGone DropCopy::gone() const {
+    DropsGone gone{stream_.first(), fills_};
+    for (const DropEvent& event : save().events) {
+        if (event.kind == DropKind::fill) gone.kept.push_back(event.id);
+    }
+    std::ranges::sort(gone.kept);
+    for (; !gone.kept.empty() && gone.kept.back() >= gone.fills; gone.kept.pop_back())
+        gone.fills = gone.kept.back() - 1;
+    return gone;
 }
 
 std::optional<std::vector<DropEvent>> DropCopy::fills_after(std::uint64_t id) const {

@@ -38,6 +38,8 @@ public:
 
     [[nodiscard]] const StreamSender<DropEvent>& stream() const { return stream_; }
     [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
+    // Its shard has lost events that it had confirmed.
+    [[nodiscard]] bool has_gone_back() const { return has_gone_back_; }
     [[nodiscard]] std::uint64_t fills() const { return fills_; }
     // Each fill with a higher id, once. Empty if some are no longer kept, or this id is unknown.
     [[nodiscard]] std::optional<std::vector<DropEvent>> fills_after(std::uint64_t id) const;
@@ -48,6 +50,15 @@ public:
     void restore(const Saved& saved);
 
 private:
+    struct Spell {
+        Instant since;
+        std::uint64_t confirms = 0;
+
+        bool lasts(Instant now, bool holds);
+    };
+
+    [[nodiscard]] DropsGone gone() const;
+
     StreamSender<DropEvent> stream_;
     std::multimap<Instant, DropEvent> held_;
     std::deque<NamedEvent> names_;
@@ -56,6 +67,9 @@ private:
     std::uint64_t fills_ = 0;
     DropBatch batch_;
     Instant sent_at_;
+    Spell lower_;   // It hears only of lower epochs,
+    Spell behind_;  // or only of positions that it has left behind.
+    bool has_gone_back_ = false;
 };
 
 }  // namespace headroom::venue

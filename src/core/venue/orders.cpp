@@ -395,6 +395,24 @@ void Orders::list_orders(const Login& login, const CloseLogin& request, bool wit
     listings_.push_back(std::move(listing));
 }
 
+void Orders::list_again(Login& login, std::uint32_t shard) {
+    DropCopy& copy = clearing_.drop_copy(shard);
+    if (!copy.has_gone_back() || (login.shards_reminded >> shard & 1) != 0) return;
+    const auto is_under_way = [&](const Listing& each) {
+        return each.login == login.place && each.shard == shard;
+    };
+    const auto ends_list = [&](const DropEvent& each) {
+        return each.kind == DropKind::login_closed && each.token.incarnation == login.id;
+    };
+    if (std::ranges::any_of(listings_, is_under_way) ||
+        std::ranges::any_of(copy.stream().unconfirmed(), ends_list))
+        return;
+    login.shards_reminded |= 1U << shard;
+    copy.release_held(Instant::max());
+    const Listing listing = take_listing(login, shard);
+    list_part(listing, listing.slots.size(), [&](const auto& each) { copy.push(each); });
+}
+
 // A closed login gets no new order, so a slot that has one of its orders has the same as before.
 template <class Visit>
 void Orders::visit_part(const Listing& listing, std::size_t end, Visit&& visit) const {

@@ -65,6 +65,8 @@ public:
     // Puts the answer to a CloseLogin on the shard's drop copy. After sums, the list itself is left
     // to continue_lists(), which adds to it as fast as the shard saves it.
     void list_orders(const Login& login, const CloseLogin& request, bool with_sums);
+    // For a shard that may have lost the first list. It takes no harm from a second.
+    void list_again(Login& login, std::uint32_t shard);
     // As a579be9 did. A replay of its inputs must put as many events on the drop copies.
     void sum_all_orders_alike() { sums_alike_ = true; }
     void sum_without_marks() { sums_have_marks_ = false; }  // Likewise, as bcb2ba6 did.

@@ -127,6 +127,7 @@ public:
     void apply(const records::CeilingSet& record);
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
+    void apply(const records::DropsSkipped& record);
     void apply(const records::LoansBarred& record) { barred_ = record.gateways; }
     void apply(const records::VenueNamed& /*record*/) {}
     void apply(const records::RunStarted& record);

@@ -140,6 +140,14 @@ void Books::apply(const records::Dropped& record) {
     }
 }
 
+void Books::apply(const records::DropsSkipped& record) {
+    DropCursor& cursor = state_.cursors.at(record.exchange);
+    cursor.position = record.gone.position;
+    for (std::uint64_t id = cursor.fills_through + 1; id <= record.gone.fills; ++id) {
+        if (!std::ranges::binary_search(record.gone.kept, id)) cursor.note_fill(id);
+    }
+}
+
 void Books::apply(const records::HeldFillsBooked& record) {
     auto charge = record.unit_charges.begin();
     for (HeldFill& fill : std::exchange(state_.held_fills, {})) {
