@@ -113,9 +113,7 @@ public:
         Result<> done = find_lives(wanted)
                             .and_then([&] { return settle_estates(); })
                             .and_then([&] { return find_closings(); })
-                            .map([&] {
-                                add_deleted_closings();
-                            });
+                            .map([&] { add_deleted_closings(); });
         for (auto each = closings_.begin(); done && each != closings_.end(); ++each)
             done = add_reports(each->first, each->second);
         return done.and_then([&] { return add_approvals(); }).map([&] { return std::move(late_); });
