@@ -210,6 +210,7 @@ TEST_F(VenueTest, AHeldReportStopsItsAccountUntilAnOperatorDismissesIt) {
     const auto held = [&] { return must(session.details(0, {first_account}, 30s)).at(0).row; };
     venue("outside 7 1=A001|55=BOLT|167=WAR|54=1|44=2");
     EXPECT_TRUE(wait([&] { return held().held_fills == 1 && held().stop == Reason::recalled; }));
+    EXPECT_EQ(must(session.details(0, {first_account}, 30s)).at(0).adapters_stops, 1U);
     EXPECT_TRUE(command("list"));
     EXPECT_FALSE(command("dismiss 2 --why warrants"));
     EXPECT_TRUE(command("dismiss 1 --why warrants"));

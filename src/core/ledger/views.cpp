@@ -329,6 +329,10 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
     view.edition = reference.edition();
     const std::vector<HolderRow> holders = empty_holders(now);
     const std::map<AccountId, Night>& nights = office_.books.standing().nights;
+    std::map<AccountId, std::uint32_t> adapters_stops;
+    for (const HeldFill& each : office_.books.held_fills()) {
+        if (each.event.kind == DropKind::doubted) ++adapters_stops[each.event.account];
+    }
     std::size_t positions = 0;
     for (const AccountId id : query.accounts) {
         if (positions >= positions_per_view) break;
@@ -347,6 +351,7 @@ AccountView Views::of_accounts(Instant now, const AccountQuery& query) const {
             detail.adopted_use = money_near(by_run.least_without_adopted - by_run.least);
         }
         if (const auto night = nights.find(id); night != nights.end()) detail.night = night->second;
+        if (detail.row.held_fills != 0) detail.adapters_stops = adapters_stops[id];
         positions += detail.positions.size() + detail.adopted.size();
         add_to_holders(id, detail.holders);
         drop_vacant(detail.holders);

@@ -356,6 +356,7 @@ struct AccountDetail {
     Money adopted_use;  // Their part of `unabsorbed`.
     Night night;
     Buffer terms;  // An AccountTermsView, if it has any terms and no other account was asked for.
+    std::uint32_t adapters_stops = 0;  // So many of the row's held fills are only these.
 };
 struct AccountView {
     static constexpr MessageType type = 605;

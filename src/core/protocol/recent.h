@@ -57,8 +57,8 @@ struct Recent {
     std::int64_t dated_wall_ns = 0;
     std::int64_t opened_wall_ns = 0;  // Of the last `open-day`.
     // One that knew no last business day took bare `expiry_days` as of its own date.
-    bool had_undated_load = false;
-    bool is_closed = false;  // An `open-day` changes nothing while the day is open.
+    std::uint8_t had_undated_load = 0;
+    std::uint8_t is_closed = 0;  // An `open-day` changes nothing while the day is open.
     std::vector<DatedImport> imports;
     // The loads whose day has been opened. Only the last night's keep their positions' digest, as
     // a firm may well come back to those of an earlier one.

@@ -302,13 +302,15 @@ double lot_value(const Contract& contract, Price underlying_price) {
            std::max(0.0, contract.kind == InstrumentKind::call ? gain : -gain);
 }
 
+// An adapter that stops an account says itself whether it has anything yet to book.
 void check_held_fills(Plan& plan, const Reference& reference,
                       std::span<const AccountDetail> books) {
     for (const AccountDetail& book : books) {
-        if (book.row.held_fills == 0) continue;
-        plan.objections.push_back(fmt::format(
-            "{}: {} fills are held, and would be booked on top of this",
-            std::string(reference.account_name(book.row.account)), book.row.held_fills));
+        const std::uint32_t held = book.row.held_fills - book.adapters_stops;
+        if (held == 0) continue;
+        plan.objections.push_back(
+            fmt::format("{}: {} fills are held, and would be booked on top of this",
+                        std::string(reference.account_name(book.row.account)), held));
     }
 }
 

@@ -85,7 +85,8 @@ class Operator:
         while len(in_force) < times:
             done = self._layout.command(*words, "--why", why, "--id", identity, "--timeout", 3)
             # A kill binds even while an exchange has yet to confirm its cancels.
-            if done.returncode == 0 or done.stdout.startswith("in force everywhere"):
+            is_unconfirmed = done.returncode == 3 and "has not confirmed the cancels" in done.stdout
+            if done.returncode == 0 or is_unconfirmed:
                 in_force.append(time.monotonic())
             elif time.monotonic() > began + PATIENCE_S:
                 raise RuntimeError(f"{words} never took effect: {done.stdout}{done.stderr}")
