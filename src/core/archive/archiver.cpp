@@ -94,7 +94,7 @@ public:
         retention_.on_tick(now, [this](JournalId shard, Index last) {
             const auto source = sources_.find(shard);
             return source != sources_.end() && last <= source->second.listed.dropped &&
-                   bases_.cover(raw(shard), last);
+                   bases_.cover(raw(shard), last, /*may_be_unsaved=*/true);
         });
         bases_.on_tick(now);
         if (mender_.on_tick(now)) note_copy(now);

@@ -33,10 +33,12 @@ void Bases::on_tick(Instant now) {
     }
 }
 
-bool Bases::cover(std::uint32_t shard, journal::Index entry) {
+bool Bases::cover(std::uint32_t shard, journal::Index entry, bool may_be_unsaved) {
     if (shard >= shards_.size()) return true;
     shards_[shard].wanted = std::max(shards_[shard].wanted, entry);
-    return shards_[shard].checkpoints.on_disk() >= entry;
+    // On a full disk, packs must go before the checkpoint can be saved.
+    const journal::Checkpoints& own = shards_[shard].checkpoints;
+    return (may_be_unsaved && !own.saving() ? own.index() : own.on_disk()) >= entry;
 }
 
 bool Bases::rewind(std::uint32_t shard, journal::Index last) {

@@ -19,7 +19,8 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
     // Whether the disk has a checkpoint that includes this entry. If not, it looks for one.
-    bool cover(std::uint32_t shard, journal::Index entry);
+    // With `may_be_unsaved`, one in memory will do if the disk has refused it.
+    bool cover(std::uint32_t shard, journal::Index entry, bool may_be_unsaved = false);
     [[nodiscard]] journal::Index index(std::uint32_t shard) const {
         return shards_[shard].checkpoints.index();
     }
