@@ -34,6 +34,7 @@ public:
     [[nodiscard]] bool at_end() const override { return !stalled_ && next_ > end_; }
     [[nodiscard]] std::size_t losses() const override { return losses_; }
     [[nodiscard]] bool has_sifted() const override { return false; }
+    [[nodiscard]] Duration stalled_for() const override { return {}; }
 
 private:
     const std::vector<Buffer>& entries_;
