@@ -3,7 +3,7 @@
 # named on the patch's "Caught as:" line. A patch that no longer applies fails the build.
 # A bug that seeds hardly ever meet names a file and a test of tests/simulation on a "Script:" line.
 # One that needs the faults of later seeds has a "First seed:" line. One that a second guard
-# would hide has NAME.also, which patches another file.
+# would hide has NAME.also, which patches another file, and so on with NAME.2.also.
 if(HEADROOM_SANITIZE)
     return()
 endif()
@@ -21,7 +21,7 @@ foreach(patch ${patches})
     set(expected "${CMAKE_MATCH_1}")
 
     add_executable(planted_${name})
-    file(GLOB second ${name}.also)
+    file(GLOB second ${name}.*also)
     foreach(part ${patch} ${second})
         get_filename_component(copy ${part} NAME)
         file(READ ${part} hunks)

@@ -160,21 +160,28 @@ struct Valuer {
         return filled;
     }
 
-    // There are two rooms, the run's and the one at present prices, and an order must fit both.
-    // Where one is in deficit it may use what can't deepen that deficit, but not what only the
-    // other's allows.
-    void take_costs(const model::Losses& costs, const model::Losses& adopted, double unsure) {
-        const double run_deficit = std::max(0.0, -out.by_run.least_without_adopted);
-        const double deficit_now = std::max(0.0, unsure + model::most_of([&](std::size_t s) {
-                                                     return costs[s] - out.room[s] - adopted[s];
-                                                 }));
-        const double deficit = out.depth_max = std::max(run_deficit, deficit_now);
+    // There are several rooms: the run's, and one with each of these costs. An order must fit all.
+    // Where one is in deficit it may use what can't deepen that deficit, but not what only
+    // another's allows.
+    void take_costs(std::initializer_list<const model::Losses*> markets,
+                    const model::Losses& adopted, double unsure) {
+        double deficit = std::max(0.0, -out.by_run.least_without_adopted);
+        model::Losses usable;
+        model::for_scenarios([&](std::size_t s) { usable[s] = out.room[s] + deficit; });
+        for (const model::Losses* market : markets) {
+            const model::Losses& costs = *market;
+            const double its_deficit = std::max(0.0, unsure + model::most_of([&](std::size_t s) {
+                                                         return costs[s] - out.room[s] - adopted[s];
+                                                     }));
+            model::for_scenarios([&](std::size_t s) {
+                const double there = out.room[s] - costs[s] - unsure + its_deficit;
+                usable[s] = usable[s] < there ? usable[s] : there;
+            });
+            deficit = std::max(deficit, its_deficit);
+        }
+        out.depth_max = deficit;
         out.is_cut = deficit > 0;
-        model::for_scenarios([&](std::size_t scenario) {
-            const double by_run = out.room[scenario] + run_deficit;
-            const double now = out.room[scenario] - costs[scenario] - unsure + deficit_now;
-            out.room[scenario] = (by_run < now ? by_run : now) - deficit;
-        });
+        model::for_scenarios([&](std::size_t s) { out.room[s] = usable[s] - deficit; });
     }
 
     // What the market doesn't pay is no room, but the want of it proves no deficit either.
@@ -198,10 +205,12 @@ struct Valuer {
         model::for_scenarios([&](std::size_t s) { out.room[s] -= loss_in(s); });
     }
 
-    // The room must also hold in each market that a sudden step has left, so those count as costs.
-    // The want of that room proves no deficit. `over_cap` is the present equity less the cap.
-    bool add_markets_left(model::Losses& costs, double over_cap, double gain_on_fills) {
-        if (!marks.doubts.has_any(Grade::sudden)) return false;
+    // The room must also hold in each market that a sudden step has left, so this gives the costs
+    // there. The want of that room proves no deficit. `over_cap` is the present equity less the
+    // cap.
+    std::optional<model::Losses> in_markets_left(const model::Losses& costs, double over_cap,
+                                                 double gain_on_fills) {
+        if (!marks.doubts.has_any(Grade::sudden)) return std::nullopt;
         model::Losses fear{};
         for (const OtherMarket& market : markets_left(basis, marks)) {
             // Equity above the cap bears a loss on fills only through a run.
@@ -214,10 +223,10 @@ struct Valuer {
         const double taken = model::most_of([&](std::size_t s) {
             return std::max(costs[s] + fear[s], 0.0) - std::max(costs[s], 0.0);
         });
-        if (!(taken > 0)) return false;
+        if (!(taken > 0)) return std::nullopt;
         out.unseen += taken;
-        model::for_scenarios([&](std::size_t s) { costs[s] += fear[s]; });
-        return true;
+        model::for_scenarios([&](std::size_t s) { fear[s] += costs[s]; });
+        return fear;
     }
 
     // `present` is the positions' room at present prices, with all gains. Orders may use what can't
@@ -321,15 +330,20 @@ struct Valuer {
         out.prospect = -model::most_of([&](std::size_t s) { return costs[s] - out.room[s]; });
         out.let_pass =
             counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
-        const bool has_left = add_markets_left(costs, over_cap - moved.equity, gain);
-        if (has_left) out.let_pass = 0;
+        const auto left = in_markets_left(costs, over_cap - moved.equity, gain);
+        const model::Losses& feared = left ? *left : costs;
+        if (left) out.let_pass = 0;
         if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
         model::Losses present;
         if (doubted.grade() != Grade::none)
             model::for_scenarios(
-                [&](std::size_t s) { present[s] = out.room[s] - costs[s] + use[s]; });
-        if (has_left || (counts && out.largest_move > 0))
-            take_costs(costs, use, moved.at_risk * model::price_doubt);
+                [&](std::size_t s) { present[s] = out.room[s] - feared[s] + use[s]; });
+        const double unsure = moved.at_risk * model::price_doubt;
+        if (left) {
+            take_costs({&costs, &feared}, use, unsure);
+        } else if (counts && out.largest_move > 0) {
+            take_costs({&costs}, use, unsure);
+        }
         take_guesses();
         if (doubted.grade() != Grade::none) {
             out.has_doubts = true;
