@@ -52,3 +52,17 @@ Eight pairs of nine are worse, by 1.5 to 2.6 times, and nearly all of the rise i
 One profile of `experiment_storms --workload day --seed 7101 --seconds 2 --gateways 12 --rate 300000 --accounts 3000 --tick-rate 500000`, on a busy machine, had the ledgers at 5.1 cores, for 2.8 before.
 Valuations took over twice as long, and `DoubtedRoom::add_holdings` as much again. From reading, `Doubts::version()` is one number for all names, so any change of a wide span has every
 account with such a name valued again. Each name [now has its own](ledger-cost.md).
+
+## The fixes since 0.4.0
+
+`1fbdca7` and `3551da1` in turn, in the same way, on seeds 7101, 7103 and 7105. The host was slower than that of [Performance](../docs/performance.md). No run had a violation.
+
+| | Missed per million | Denied | `shock_yield_1s` | `local_check_ns` p99 | Over the true limit after 5 ms |
+| --- | --- | --- | --- | --- | --- |
+| `shock`, before | 106,437; 95,675; 79,653 | 77,847; 54,918; 51,202 | 0.56; 0.66; 0.72 | 3,407; 2,975; 3,407 | 0; 0; 0 |
+| `shock`, after | 97,415; 90,107; 94,150 | 71,788; 61,840; 60,720 | 0.60; 0.71; 0.67 | 3,391; 2,719; 3,519 | 2, both by passed bids; 0; 0 |
+| `day`, before | 365,668; 272,746; 293,786 | 334,626; 241,466; 257,920 | 0.56; 0.70; 0.57 | 3,679; 3,519; 3,791 | 0; 10; 0 |
+| `day`, after | 378,157; 224,960; 315,908 | 342,666; 196,582; 287,026 | 0.44; 0.80; 0.48 | 3,871; 3,471; 3,743 | 1; 0; 0 |
+
+This step has the fixes for free amends, credit slips, doubts of open orders, and small doubts as whole markets. Each workload denied more on two seeds of three, by 2 to 19%, and less on the third.
+Each median of missed and denied orders is within the release's range. The one approval over the true limit on `day` was not traced.
