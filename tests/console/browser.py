@@ -9,7 +9,8 @@ import sys
 from pathlib import Path
 
 from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
+from selenium.common.exceptions import (ElementNotInteractableException,
+                                        StaleElementReferenceException)
 from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -56,7 +57,8 @@ class Page:
             "return document.querySelector(arguments[0])?.textContent ?? ''", selector)
 
     def wait(self, holds, what):
-        patience = WebDriverWait(self.browser, 30, 0.1, [StaleElementReferenceException])
+        not_yet = [StaleElementReferenceException, ElementNotInteractableException]
+        patience = WebDriverWait(self.browser, 30, 0.1, not_yet)
         patience.until(lambda _: holds(), what)
 
     def shows(self, selector, text):
