@@ -66,3 +66,6 @@ account with such a name valued again. Each name [now has its own](ledger-cost.m
 
 This step has the fixes for free amends, credit slips, doubts of open orders, and small doubts as whole markets. Each workload denied more on two seeds of three, by 2 to 19%, and less on the third.
 Each median of missed and denied orders is within the release's range. The one approval over the true limit on `day` was not traced.
+
+`peak --credit-used 0.8`, with `11d31b1` in place of `3551da1`, missed 29,814, 33,508 and 33,483 per million, against the release's 40,879, 39,085 and 55,476. Of those it denied 10,722, 14,330 and 15,746,
+against 19,526, 17,270 and 35,989. The host kept the release's runs waiting longer for cores, so this shows no cost, but proves no gain. The check's p99 was 2,399 to 2,495 ns, against 2,319 to 2,607.
