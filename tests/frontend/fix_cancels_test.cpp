@@ -33,6 +33,17 @@ TEST_F(FixCancels, OneRightBehindAWaitingOrderWaitsForItsAnswer) {
     EXPECT_THAT(backend->cancelled, ElementsAre(backend->token(1)));
 }
 
+TEST_F(FixCancels, AReplaceOfAnOrderWhoseAnswerACrashHasLostIsRejectedForGood) {
+    send('D', "11=a|38=10|20002=1000|" + terms);
+    EXPECT_THAT(replies(), IsEmpty());
+    start(102);
+    log_on();
+    replies();
+    send('G', "11=b|41=a|38=20|" + terms);
+    EXPECT_THAT(replies({11, 39}), ElementsAre("9 b A"));
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
 TEST_F(FixCancels, AMassCancelFindsItsOrdersAmongThoseOfAnEarlierProcessAndThisOne) {
     backend->instruments.emplace_back("ABC", "stock");
     send('D', "11=old|38=10|" + terms);

@@ -230,7 +230,9 @@ void Blotter::on_change(const Incoming& message, Change change) {
         return turn_away(message, Reason::id_too_old, long_ended);
     }
     if (ticket == nullptr) return refuse(Objection::unknown_order, "unknown order");
-    if (ticket->status == Status::unanswered && change == Change::replace) {
+    // An earlier process may have answered it, and this request too. That needs a final rejection.
+    if (ticket->status == Status::unanswered && change == Change::replace &&
+        ticket->in_force().id.connection == connection_) {
         return turn_away(message, Reason::invalid_order, still_in_doubt);
     }
     if (ticket->ended()) return refuse(Objection::too_late, "the order has ended");

@@ -30,6 +30,7 @@ Status status_of(const Ticket& ticket) {
         return Status::cancelled;
     if (ticket.ended()) return ticket.status;
     if (!ticket.cancel_name.empty()) return Status::pending_cancel;
+    if (ticket.status == Status::unanswered) return Status::pending_new;
     const bool approved = ticket.replacing && ticket.legs.back().token != Token{};
     if (approved) return Status::pending_replace;
     return ticket.status == Status::partly_filled && traded == 0 ? Status::open : ticket.status;
