@@ -160,16 +160,15 @@ struct Valuer {
         return filled;
     }
 
-    // There are several rooms: the run's, and one with each of these costs. An order must fit all.
-    // Where one is in deficit it may use what can't deepen that deficit, but not what only
-    // another's allows.
-    void take_costs(std::initializer_list<const model::Losses*> markets,
+    // There are the run's room, the one at present prices, and perhaps one in a market that was
+    // `left`. An order must fit all. Where one is in deficit it may use what can't deepen that
+    // deficit, but not what only another's allows.
+    void take_costs(const model::Losses& present, const std::optional<model::Losses>& left,
                     const model::Losses& adopted, double unsure) {
         double deficit = std::max(0.0, -out.by_run.least_without_adopted);
         model::Losses usable;
         model::for_scenarios([&](std::size_t s) { usable[s] = out.room[s] + deficit; });
-        for (const model::Losses* market : markets) {
-            const model::Losses& costs = *market;
+        const auto fit = [&](const model::Losses& costs) {
             const double its_deficit = std::max(0.0, unsure + model::most_of([&](std::size_t s) {
                                                          return costs[s] - out.room[s] - adopted[s];
                                                      }));
@@ -178,7 +177,9 @@ struct Valuer {
                 usable[s] = usable[s] < there ? usable[s] : there;
             });
             deficit = std::max(deficit, its_deficit);
-        }
+        };
+        fit(present);
+        if (left) fit(*left);
         out.depth_max = deficit;
         out.is_cut = deficit > 0;
         model::for_scenarios([&](std::size_t s) { out.room[s] = usable[s] - deficit; });
@@ -257,6 +258,13 @@ struct Valuer {
         out.overstated += taken + out.hope;
     }
 
+    [[nodiscard]] model::Losses room_after(const model::Losses& costs,
+                                           const model::Losses& adopted) const {
+        model::Losses room;
+        model::for_scenarios([&](std::size_t s) { room[s] = out.room[s] - costs[s] + adopted[s]; });
+        return room;
+    }
+
     void leave_none() {
         out.by_run = {-to_double(money_max), -to_double(money_max)};
         out.by_run.probes.fill(out.by_run.least);
@@ -331,19 +339,12 @@ struct Valuer {
         out.let_pass =
             counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
         const auto left = in_markets_left(costs, over_cap - moved.equity, gain);
-        const model::Losses& feared = left ? *left : costs;
         if (left) out.let_pass = 0;
         if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
         model::Losses present;
-        if (doubted.grade() != Grade::none)
-            model::for_scenarios(
-                [&](std::size_t s) { present[s] = out.room[s] - feared[s] + use[s]; });
-        const double unsure = moved.at_risk * model::price_doubt;
-        if (left) {
-            take_costs({&costs, &feared}, use, unsure);
-        } else if (counts && out.largest_move > 0) {
-            take_costs({&costs}, use, unsure);
-        }
+        if (doubted.grade() != Grade::none) present = room_after(left ? *left : costs, use);
+        if (left || (counts && out.largest_move > 0))
+            take_costs(costs, left, use, moved.at_risk * model::price_doubt);
         take_guesses();
         if (doubted.grade() != Grade::none) {
             out.has_doubts = true;
