@@ -9,6 +9,10 @@
 **Fix.** A load needs confirming if it has no positions, or if more than one account and a hundredth of the holders
 would lose all of theirs.
 
-**Test.** `Night.PositionsThatAreCutShortNeedConfirming`.
+**A file that lost only its last rows still passed.** Asking about every position that goes would stop ordinary nights, as accounts move to other brokers. So the reader notes
+where the file ends, and which order its rows keep. A load needs confirming if a live position goes whose row would come after the last, and no exercise or new stock explains that.
+So it does if the file stops within a quantity.
 
-**Cost.** A file that loses only its last few rows still passes, and shows only in the differences.
+**Test.** `Night.PositionsThatAreCutShortNeedConfirming`, `OnlyRowsThatAreMissingAtTheEndNeedConfirmingInAnyOrder` and `APositionsFileThatStopsWithinANumberNeedsConfirming`.
+
+**Cost.** If the last account really gives a position up overnight, that needs `--confirm` or a row of 0. In a file in no order of account or symbol, only the last account's rows are missed.

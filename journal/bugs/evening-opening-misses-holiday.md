@@ -11,6 +11,9 @@ start of that day.
 **Fix:** Shard 0 alerts once an open day's date is over by six hours in UTC. It refuses no order, as a clock
 is only a witness.
 
-**Test:** `DateAlert.*`.
+The hour of the last opening tells the two apart, though. If that was on the eve, `open-day` asks for the date from two hours
+before that time of day. A holiday that was opened on its own eve, with no command after it, still has only the alert.
+
+**Test:** `DateAlert.*`, and `Calendar.AFirmThatOpensOnTheEveIsAskedOnTheEveningOfAHoliday`.
 
 **Cost:** A cluster that is left open overnight gets the alert too.

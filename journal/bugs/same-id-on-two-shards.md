@@ -13,4 +13,7 @@ rejects one, the copier first gives it what earlier releases passed over.
 **Test.** `Decisions.AnIdThatOneShardHasUsedHidesNothingAndMeansOneThing` and
 `Decisions.AShardThatWasPassedOverForItsOwnIdIsCaughtUp`.
 
-**Cost.** None known.
+**The second command still took effect.** Now a tool that is given an id first asks the other shards whether they have it. `Decisions.OneIdIsNotTakenForAccountsOnTwoShards` shows that.
+
+**Cost.** A silent shard delays such a command by up to a second, and then passes for not having the id. So do two commands at the same moment, and a kill asks nobody. To close that, one shard
+would have to decide every id, and its outage would stop the deposits of all.

@@ -172,7 +172,10 @@ void add_revise_commands(Commands& commands) {
     add("expire", "Pay out what expired at this morning's prices")
         .needs("symbol", "The underlying, or one option")
         .needs("--price", "The underlying's settlement price");
-    add("correct", "Add lots to a position, or take some").needs("account").trades();
+    add("correct", "Add lots to a position, or take some")
+        .flag("--uncounted", "It uses no daily value or locate, as it is no new trade")
+        .needs("account")
+        .trades();
     add("move-position", "Move lots between two accounts").needs("from").needs("to").trades();
     add("exercise", "Book an option's early exercise")
         .needs("account")

@@ -242,6 +242,17 @@ TEST(Dates, AreReadAsSpreadsheetsWriteThem) {
                              "2027-Oct-08", "10/8/27 16:00", "2027-10-08T16:00"}) {
         EXPECT_THAT(readings_of(text), testing::Contains(day)) << text;
     }
+    for (const char* text :
+         {"Fri Oct 8 06:00:00 2027", "Fri Oct  8 06:00:00 EDT 2027", "20271008-06:00:00",
+          "20271008-06:00:00.123", "20271008060000", "20271008T060000Z", "08OCT2027:06:00:00",
+          "Fri, 08 Oct 2027 06:00:00 +0000", "Fri Oct 8 06:00:00 -0400 2027", "6:00 AM Oct 8, 2027",
+          "08-OCT-27 06.00.00.000 AM", "2027-10-08T06:00:00-04:00", "2027-10-08-06:00",
+          "2027/10/8"}) {
+        EXPECT_THAT(readings_of(text), testing::ElementsAre(day)) << text;
+        EXPECT_TRUE(is_same_day(text, "20271008 07:15")) << text;
+        EXPECT_FALSE(is_same_day(text, "20271007 06:00")) << text;
+    }
+    EXPECT_THAT(readings_of("Oct 8 06:00"), testing::IsEmpty());
     EXPECT_THAT(readings_of("today"), testing::IsEmpty());
 }
 

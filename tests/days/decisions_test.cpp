@@ -7,7 +7,6 @@
 #include "operate/exchanges.h"
 #include "operate/plans.h"
 #include "runtime/clock.h"
-#include "support/known_issue.h"
 
 namespace headroom::operate {
 namespace {
@@ -59,6 +58,12 @@ private:
 TEST_F(Decisions, AnIdThatOneShardHasUsedHidesNothingAndMeansOneThing) {
     act("close-day");
     order("deposit A002 5 --id 7");
+    // As when A002's shard is silent.
+    give_only(2,
+              signed_as(7, {.kind = CommandKind::transfer, .target = 2, .amount = money_below(6)}));
+    Command open = signed_as(7, {.kind = CommandKind::open_day});
+    must(add_next_day(*session_, open, {}, 30s));
+    give_only(0, open);
     order("deposit A003 6 --id 7");
     EXPECT_EQ(run("open-day --id 7 --why drill").exit_code, 0);
     const std::string actions = run("actions").output;
@@ -226,11 +231,41 @@ TEST_F(Decisions, ASnapshotTakesNoSideInADoubt) {
     EXPECT_EQ(run("snapshot books --timeout 40").exit_code, 0);
 }
 
+TEST_F(Decisions, ASnapshotHasTheLastBelievedPriceOfWhatNobodyHolds) {
+    ASSERT_EQ(reason({}), "none");
+    ASSERT_EQ(run("move-prices 0.6 CRUDE").exit_code, 0);
+    ASSERT_TRUE(eventually([&] {
+        return !must(session_->look({.brief = 1, .with_market = 1}, 30s))
+                    .message.before_jumps.empty();
+    }));
+    const Reference stated = must(Planner(*session_, 30s).snapshot());
+    const InstrumentId id = stated.find_instrument("CRUDE").value_or(InstrumentId{});
+    EXPECT_NEAR(to_double(stated.contract(id).opening_price), 80, 10);
+}
+
 TEST_F(Decisions, OneIdIsNotTakenForAccountsOnTwoShards) {
     order("deposit A002 5 --id 7");
-    support::known_issue("one_id_on_two_shards",
-                         run("deposit A003 5 --id 7 --why drill --timeout 40").exit_code,
-                         {.right = 1, .wrong = 0});
+    order("deposit A001 5 --id 8");
+    for (const char* other : {"deposit A003 5 --id 7", "close-day --id 7", "cap A002 5 --id 8",
+                              "correct A002 ACME 1 --price 180 --id 7"})
+        EXPECT_THAT(refusal(other), HasSubstr("another command"));
+    order("deposit A002 5 --id 7");
+}
+
+TEST_F(Decisions, WhatAnEarlierNightSettledIsValuedAtThatNightsPrice) {
+    write("more.csv",
+          "symbol,underlying,sector,kind,multiplier,price,scan_range\nOLD,,x,stock,1,100,0.1\n");
+    order("import --instruments more.csv");
+    act("close-day");
+    order("delist OLD --price 50000");
+    act("open-day");
+    for (const std::string verb : {"correct A002", "move-position A001 A002"})
+        EXPECT_THAT(refusal(verb + " OLD 100 --price 100"), HasSubstr("CHECK A002: equity"));
+    order("correct A002 OLD 100 --price 50000");
+    write("new.csv", "account,desk,kind,equity\nNEW,d,client,1000\n");
+    write("held.csv", "account,symbol,quantity\nNEW,OLD,1\n");
+    order("import --accounts new.csv --positions held.csv");
+    EXPECT_TRUE(eventually([&] { return positions("NEW").empty() && cash("NEW") == 1000; }));
 }
 
 TEST_F(Decisions, ATermIsNotSaidToBeLiftedWhileItBinds) {

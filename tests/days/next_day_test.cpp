@@ -176,6 +176,19 @@ TEST(Calendar, ADayThatTheClockHasPassedIsNotOpenedUnnamed) {
     EXPECT_TRUE(opens(wall_at(monday, 21), wall_at(monday, 22)));
 }
 
+TEST(Calendar, AFirmThatOpensOnTheEveIsAskedOnTheEveningOfAHoliday) {
+    for (int hour = 0; hour < 24; ++hour) {
+        const std::int64_t last = wall_at(friday + -1, hour);
+        const auto opens = [&](Date day, int at) {
+            const Recent recent{.dated_wall_ns = last, .opened_wall_ns = last};
+            return check_unnamed_day(friday, monday, recent, wall_at(day, at)).has_value();
+        };
+        for (const Date day : {friday, monday + -1}) EXPECT_TRUE(opens(day, hour)) << hour;
+        EXPECT_TRUE(opens(monday, hour - 6)) << hour;
+        EXPECT_FALSE(opens(monday, hour - 1)) << hour;
+    }
+}
+
 TEST(Calendar, AnImportsWeekendIsNotCountedAsOneDay) {
     for (const Date day : {friday + -1, friday}) {
         const Recent recent{.imports = {{day}}};

@@ -2,7 +2,7 @@
 #include <random>
 
 #include "days/night.h"
-#include "support/known_issue.h"
+#include "protocol/past.h"
 
 namespace headroom::operate {
 namespace {
@@ -174,8 +174,68 @@ TEST_F(Night, APositionsFileThatLacksItsLastRowNeedsConfirming) {
                 .positions = "A,ACME,1000\nA,BOLT,1000\n"};
     found(files);
     files.positions = "A,ACME,1000\n";
-    support::known_issue("positions_cut_short", load(files).objections.size(),
-                         {.right = 1, .wrong = 0});
+    EXPECT_THAT(load(files).objections, ElementsAre(HasSubstr("the BOLT that A holds")));
+}
+
+TEST_F(Night, OnlyRowsThatAreMissingAtTheEndNeedConfirmingInAnyOrder) {
+    using Rows = std::vector<std::string>;
+    for (const Rows& rows : {Rows{"A10,ACME", "A10,BOLT", "A8,ACME", "A8,BOLT", "A9,BOLT"},
+                             Rows{"A8,BOLT", "A8,ACME", "A9,BOLT", "A9,ACME", "A10,ACME"},
+                             Rows{"A9,ACME", "A8,ACME", "A10,ACME", "A9,BOLT", "A8,BOLT"}}) {
+        const auto files = [&](std::size_t first, std::size_t end) {
+            Files some{acme + "BOLT,,tech,stock,1,50,0.12\n",
+                       "A8,d,client,1e5\nA9,d,client,1e5\nA10,d,client,1e5\n", ""};
+            while (first < end) some.positions += rows[first++] + ",100\n";
+            return some;
+        };
+        found(files(0, rows.size()));
+        EXPECT_THAT(plan_of(files(1, rows.size())).objections, IsEmpty()) << rows[0];
+        for (std::size_t end = 0; end <= rows.size(); ++end)
+            EXPECT_EQ(plan_of(files(0, end)).objections.empty(), end == rows.size())
+                << rows[0] << end;
+    }
+}
+
+TEST_F(Night, APositionsFileThatStopsWithinANumberNeedsConfirming) {
+    found({});
+    const std::vector<AccountDetail> books = details();
+    const Market market(ours(), feed_);
+    for (const std::string last : {"10", "10\n", "1000"}) {
+        put("positions.csv", "account,symbol,quantity\nA,ACME," + last);
+        Plan plan{.revision = {ours().extent(), ours().edition(), 1, 3, monday}};
+        must(plan_load(plan, {ours(), books, market}, must(csv::read_statement(folder_, monday))));
+        EXPECT_EQ(plan.objections.size(), last == "10" ? 1 : 0) << last;
+    }
+}
+
+TEST_F(Night, ATradeByHandUsesTheDaysLimitsOnceThoughItsHeldReportIsDismissed) {
+    for (const std::string steps : {"c", "d", "cd", "dc", "cu"}) {
+        found({.positions = "A,ACME,200\n"});
+        books_->apply(Command{.kind = CommandKind::open_day});
+        books_->apply(Command{.kind = CommandKind::locate,
+                              .body = wire::encode(std::vector{LocateRow{.located = 5000}})});
+        const Revision sale{.adjustments = {{{}, money_below(50'000), {{{}, 0, -500}}}}};
+        const DropEvent held{.price = price_near(100),
+                             .quantity = 500,
+                             .kind = DropKind::counted,
+                             .side = Side::sell,
+                             .short_sale = ShortSale{1}};
+        for (const char step : steps) {
+            if (step == 'd') {
+                books_->apply(records::Dropped{.events = {held}});
+            } else {
+                const std::uint8_t flag = step == 'c' ? books_a_trade : 0;
+                books_->apply(
+                    Command{.kind = CommandKind::revise, .flag = flag, .revision = {sale}});
+            }
+            const Buffer checkpoint = checkpoint_of(*std::exchange(books_, new_books()));
+            must(books_->restore(checkpoint));
+        }
+        EXPECT_EQ(to_double(books_->credit().traded_by(0)), 50'000) << steps;
+        EXPECT_EQ(books_->standing().locates.row_of({}, {}).sold,
+                  steps.find('d') == std::string::npos ? 300 : 500)
+            << steps;
+    }
 }
 
 TEST_F(Night, ASplitInTheFilesEndsTheLocatesButNotInAnOldJournal) {

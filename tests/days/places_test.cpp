@@ -215,7 +215,19 @@ TEST_F(Places, AnExpiredOptionKeepsItsPlaceForAsLongAsItIsHeld) {
     pass_days(1);
     act("close-day");
     split_acme();
-    order("correct A001 OLD 1 --price 0");
+    EXPECT_THAT(refusal("correct A001 OLD 1 --price 0"), HasSubstr("can no longer be settled"));
+    // As an earlier release allowed.
+    const Position lot{id_of("OLD"), 0, 1};
+    const Revision correction{.extent = session_->reference()->extent(),
+                              .edition = session_->reference()->edition(),
+                              .commands_seen = session_->commands_seen(0),
+                              .adjustments = {{.positions = {lot}}}};
+    const Command command{.id = 1,
+                          .kind = CommandKind::revise,
+                          .who = "ops",
+                          .why = "drill",
+                          .revision = {correction}};
+    ASSERT_EQ(session_->submit({.command = command}, 40s).state, CommandState::in_force);
     pass_days(3);
     EXPECT_EQ(positions("A001").at("OLD"), 1);
     EXPECT_THAT(refusal(listing("NEW,BOLT,,put,10,,,50,90,0.3")), HasSubstr("additions_max"));

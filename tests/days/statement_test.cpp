@@ -141,8 +141,11 @@ TEST_F(Night, LastNightsFilesNeedConfirmingOnceTheirDayHasTraded) {
 
 TEST_F(Night, PositionsThatAreCutShortNeedConfirming) {
     const std::string accounts = "A,d,client,100000\nB,d,client,100000\nC,d,client,100000\n";
-    for (const auto& [positions, objections] :
-         {std::pair{"", 1U}, {"A,ACME,9\n", 1U}, {"A,ACME,9\nB,ACME,9\n", 0U}}) {
+    for (const auto& [positions, objections] : {std::pair{"", 1U},
+                                                {"A,ACME,9\n", 1U},
+                                                {"A,ACME,9\nB,ACME,9\n", 1U},
+                                                {"A,ACME,9\nC,ACME,9\n", 0U},
+                                                {"A,ACME,9\nB,ACME,9\nC,ACME,0\n", 0U}}) {
         found({acme, accounts, "A,ACME,9\nB,ACME,9\nC,ACME,9\n"});
         EXPECT_EQ(load({acme, accounts, positions}).objections.size(), objections) << positions;
     }

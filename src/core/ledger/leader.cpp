@@ -24,7 +24,8 @@ Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
       commands_(office_, sessions_, budgets_, terms_, counts_),
       revisions_(office_, sessions_, budgets_, prices),
       views_(office_, budgets_, recovery_),
-      unannounced_node_(node) {}
+      unannounced_node_(node),
+      elected_at_(now) {}
 
 // Each of these messages begins with its shard. That is read in place, since a node that leads
 // several would otherwise decode each message once for each.
@@ -65,6 +66,7 @@ bool Leader::on_message(Instant now, NodeId from, Frame frame) {
            take(now, from, frame, &Leader::on_shard_query) ||
            take(now, from, frame, &Leader::on_account_query) ||
            take(now, from, frame, &Leader::on_room_query) ||
+           take(now, from, frame, &Leader::on_past_query) ||
            take(now, from, frame, &Leader::on_terms_query) ||
            recovery_.on_message(now, from, frame) || roll_call_.on_message(now, from, frame) ||
            left_out_.on_message(now, from, frame) || editions_.on_message(from, frame) ||
@@ -102,6 +104,10 @@ void Leader::on_probe(Instant now, NodeId from, const LeaderProbe& probe) {
 }
 
 void Leader::on_command(Instant now, NodeId from, const CommandRequest& request) {
+    // Until then every exchange passes for heard, and the sender asks again.
+    if (request.command.kind == CommandKind::retire_exchange && office_.shard == 0 &&
+        now - elected_at_ < 2 * drop_silence_max)
+        return;
     // The opening runs of a large import take a while, and a kill switch needs none of them.
     if (!runs_.is_opening(now) || request.command.kind == CommandKind::kill) {
         commands_.on_request(now, from, request);
@@ -152,6 +158,16 @@ void Leader::on_room_query(Instant now, NodeId from, const RoomQuery& query) {
     if (!office_.books.owns(query.account)) return;
     budgets_.revalue(now, query.account);
     office_.send(from, views_.of_room(now, query));
+}
+
+void Leader::on_past_query(Instant /*now*/, NodeId from, const PastQuery& query) {
+    const Books& books = office_.books;
+    PastView view{query, books.commands().find(query.command_id).has_value()};
+    for (const InstrumentId id : query.ended) {
+        if (const auto found = books.final_prices().find(id); found != books.final_prices().end())
+            view.final_prices.push_back({id, 0, found->second});
+    }
+    office_.send(from, view);
 }
 
 Instant Leader::on_tick(Instant now) {

@@ -15,6 +15,7 @@
 #include "ledger/unsettled_alert.h"
 #include "ledger/views.h"
 #include "prices/client.h"
+#include "protocol/past.h"
 
 namespace headroom::ledger {
 
@@ -58,6 +59,7 @@ private:
     void on_account_query(Instant now, NodeId from, const AccountQuery& query);
     void on_terms_query(Instant now, NodeId from, const TermsQuery& query);
     void on_room_query(Instant now, NodeId from, const RoomQuery& query);
+    void on_past_query(Instant now, NodeId from, const PastQuery& query);
 
     Office office_;
     prices::Client& prices_;
@@ -79,6 +81,7 @@ private:
     Views views_;
     std::deque<Views::Pass> passes_;
     std::optional<std::uint32_t> unannounced_node_;
+    Instant elected_at_;
     Instant work_due_;
     int readings_ = 0;     // Rounds in a row that have left the budgets alone, as reports waited.
     BudgetReport report_;  // Kept for its memory.

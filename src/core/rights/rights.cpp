@@ -17,6 +17,7 @@
 #include "protocol/kept_kill.h"
 #include "protocol/login_query.h"
 #include "protocol/open_lots.h"
+#include "protocol/past.h"
 #include "protocol/positions.h"
 #include "protocol/price_view.h"
 #include "protocol/requests_end.h"
@@ -58,7 +59,7 @@ bool only_asks(Role to, Frame frame) {
            (to == Role::archiver && is_any<archive::ArchiveQuery>(frame)) ||
            is_any<Fetch, List, Recall, ShardQuery, AccountQuery, ledger::RoomQuery, GatewayQuery,
                   ActivityQuery, OpenLotsQuery, PriceQuery, FeedQuery, LinkQuery, EditionQuery,
-                  TraderQuery, LoginQuery, CreditQuery, TermsQuery>(frame);
+                  TraderQuery, LoginQuery, CreditQuery, TermsQuery, PastQuery>(frame);
 }
 
 // For a frame to a keeper. Each of these begins with its journal, or with a client and then that.

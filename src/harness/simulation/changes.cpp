@@ -26,14 +26,7 @@ Result<> retire_exchange(Cluster& cluster, Traders& traders, Random& random) {
         cluster.apply(Fault::start, {Role::gateway, 0});
     });
     world.run_for(2s);
-    const Command retirement{.kind = CommandKind::retire_exchange, .target = 1};
-    const std::uint64_t first = cluster.tool().command(retirement);
-    const auto met_new_leader = [&, since = world.now() - drop_silence_max] {
-        return std::ranges::any_of(cluster.traces(), [&](const Traced& each) {
-            return each.trace.kind == TraceKind::leading && each.trace.subject == 0 &&
-                   each.time >= since;
-        });
-    };
+    cluster.tool().command({.kind = CommandKind::retire_exchange, .target = 1});
     const auto is_free = [&](std::uint32_t shard) {
         const auto view = cluster.tool().shard(shard);
         return view && std::ranges::all_of(view->holders, [](const HolderRow& each) {
@@ -46,10 +39,6 @@ Result<> retire_exchange(Cluster& cluster, Traders& traders, Random& random) {
     };
     for (int tries = 0; tries < 10; ++tries) {
         world.run_for(1500ms);
-        // A leader that has just taken office can't yet know that the exchange has stopped.
-        if (tries == 0 && met_new_leader() &&
-            cluster.tool().error_of(first).starts_with("exchange:1 is still running"))
-            cluster.tool().command(retirement);
         const auto accounts = cluster.tool().accounts(1);
         if (is_free(0) && is_free(topology.shards - 1) && is_empty(0) && is_empty(1) && accounts &&
             accounts->front().adopted.empty()) {

@@ -10,6 +10,7 @@
 #include "operate/reassignments.h"
 #include "operate/terms_file.h"
 #include "operate/words.h"
+#include "protocol/past.h"
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -22,6 +23,7 @@ struct Change {
     std::function<Result<Plan>(Planner&)> plan;
     std::string splits;         // The symbol, if it is a split.
     Result<std::string> files;  // What stands for the contents of those that it reads.
+    bool is_trade = false;
 };
 
 struct Given {
@@ -118,9 +120,13 @@ Change correct(Given& given) {
     const std::string symbol = given.fields.text("symbol");
     const Quantity lots = given.lots();
     const auto price = given.price();
+    const bool is_trade = !given.fields.flag("uncounted");
     return {
-        fmt::format("correct {} by {:+} {} at {}", account, lots, symbol, price.second),
-        [=](Planner& planner) { return planner.trade(account, {}, symbol, lots, price.first); }};
+        .words = fmt::format("correct {} by {:+} {} at {}{}", account, lots, symbol, price.second,
+                             is_trade ? "" : ", uncounted"),
+        .plan =
+            [=](Planner& planner) { return planner.trade(account, {}, symbol, lots, price.first); },
+        .is_trade = is_trade};
 }
 
 Change move_position(Given& given) {
@@ -210,6 +216,7 @@ public:
         const Change change = revisions.at(request_.action)(given_);
         command_.kind = CommandKind::revise;
         report_.what = command_.desk = change.words;
+        if (change.is_trade) command_.flag = books_a_trade;
         const bool has_id = request_.fields.contains("id");
         auto is_repeat = given_.finish().and_then(
             [&] { return has_id ? session_.has_taken(command_.id, timeout_) : false; });
@@ -345,7 +352,7 @@ private:
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
         if (command_.why.ends_with(more_follows)) command_.why += '.';
         command_.target = plan->stated_positions;
-        command_.flag = plan->night_days;
+        if (!change.is_trade) command_.flag = plan->night_days;
         command_.revision = {std::move(plan->revision)};
         auto later = take_instalments(command_.revision.front(), *session_.reference());
         if (!later) return tl::unexpected(later.error());

@@ -6,6 +6,7 @@
 #include "csv/reader.h"
 #include "operate/calendar.h"
 #include "operate/morning.h"
+#include "operate/settled.h"
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -29,6 +30,12 @@ void for_each_on(const Reference& reference, InstrumentId underlying, const Visi
 Result<> check_price(const std::string& symbol, const Contract& contract, Price price) {
     if (price >= Price{} || contract.kind == InstrumentKind::future) return {};
     return failure("'{}' is not a future, so its price can't be negative", symbol);
+}
+
+bool takes_away(const AccountDetail& book, InstrumentId id, Quantity lots) {
+    const auto held = std::ranges::find(book.positions, id, &Position::instrument);
+    return held != book.positions.end() &&
+           std::abs(held->quantity + lots) + std::abs(lots) == std::abs(held->quantity);
 }
 
 // For a cluster's first date. An import's that is far from it was a slip, or this one is.
@@ -474,7 +481,13 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
     const auto prices =
         check_price(symbol, contract, price).and_then([&] { return believable_market(); });
     if (!prices) return tl::unexpected(prices.error());
-    const double fair = prices->value_of_lot(*instrument, contract);
+    const auto asked = is_settled(contract) ? final_price_of(session_, *instrument, timeout_)
+                                            : std::optional<Price>{};
+    if (!asked) return tl::unexpected(asked.error());
+    const std::optional<Price> final_price = *asked;
+    const double fair = final_price ? settled_value(*reference_, *instrument, *final_price,
+                                                    prices->believed[index_of(contract.underlying)])
+                                    : prices->value_of_lot(*instrument, contract);
     const long double micros = static_cast<long double>(lots) * price.micros * contract.multiplier;
     if (lots == 0 || lots > adjusted_quantity_max || lots < -adjusted_quantity_max ||
         std::abs(micros) > money_max.micros) {
@@ -482,7 +495,9 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
     }
     const auto add = [&](const std::string& name, std::int64_t way) {
         const auto book = account_named(name).and_then([&](AccountId id) { return book_of(id); });
-        return book.map([&](const AccountDetail& found) {
+        return book.and_then([&](const AccountDetail& found) -> Result<> {
+            if (is_settled(contract) && !final_price && !takes_away(found, *instrument, way * lots))
+                return failure("'{}' can no longer be settled; book what it came to", symbol);
             const AccountId id = found.row.account;
             const Money cash{-way * std::llround(micros)};
             check_holder(*plan, found, *prices,
@@ -490,6 +505,7 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
             plan->revision.adjustments.push_back({id, cash, {{*instrument, 0, way * lots}}});
             plan->differences.push_back(fmt::format("{}: {} {:+}, cash {}", name, symbol,
                                                     way * lots, client::decimal_of(cash.micros)));
+            return {};
         });
     };
     return add(account, 1)

@@ -6,6 +6,7 @@
 #include "operate/plans.h"
 #include "operate/reassignments.h"
 #include "operate/request.h"
+#include "operate/settled.h"
 #include "operate/statement.h"
 #include "operate/terms_file.h"
 
@@ -123,8 +124,20 @@ Result<> Planner::restate_equities(std::span<Account> imported, const Reference&
             if (!price || !tick) {
                 return failure("'{}' holds {}", account.name, (price ? tick : price).error());
             }
-            gained += static_cast<double>(each.quantity) * contract.multiplier *
-                      (model::value_of(model::at_tick(contract, *tick), *price) - listed);
+            double value =
+                contract.multiplier * model::value_of(model::at_tick(contract, *tick), *price);
+            if (is_settled(contract)) {
+                const auto asked = final_price_of(session_, each.instrument, timeout_);
+                if (!asked) return tl::unexpected(asked.error());
+                const std::optional<Price> final_price = *asked;
+                if (!final_price) {
+                    return failure(
+                        "'{}' holds {}, which can no longer be settled; give what it came to",
+                        account.name, all.symbol(each.instrument));
+                }
+                value = settled_value(all, each.instrument, *final_price, *price);
+            }
+            gained += static_cast<double>(each.quantity) * (value - contract.multiplier * listed);
         }
         account.equity = account.equity - money_above(gained);
     }
@@ -140,7 +153,9 @@ Result<Revision> Planner::replace_closed(Revision import) {
 }
 
 Result<Reference> Planner::snapshot() {
-    const auto prices = begin().and_then([&](const Plan&) { return market(&Market::is_fresh); });
+    const auto prices = begin()
+                            .and_then([&](const Plan&) { return market(&Market::is_fresh); })
+                            .map([](Market found) { return std::move(found).without_jumps(); });
     const auto ours = prices.and_then([&](const auto&) { return books(); });
     if (!ours) return tl::unexpected(ours.error());
     if (session_.reference() != reference_) {

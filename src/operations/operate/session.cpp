@@ -7,6 +7,7 @@
 #include "config/node_keys.h"
 #include "operate/journals.h"
 #include "protocol/editions.h"
+#include "protocol/past.h"
 #include "runtime/clock.h"
 
 namespace headroom::operate {
@@ -18,6 +19,7 @@ constexpr Duration attempt_timeout = 250ms;
 constexpr Duration attempt_timeout_max = 2s;  // A slower shard can keep no lease going.
 constexpr Duration ask_again_after = 2ms;
 constexpr Duration stopgap_after = 1s;
+constexpr Duration others_patience = 1s;  // It outlasts a failover.
 // A leader values every account that it is asked about, and answers nobody meanwhile.
 constexpr std::ptrdiff_t positions_per_query = 1 << 16;
 
@@ -38,6 +40,25 @@ Result<Amendments> fetch_amendments(runtime::Client& client, const std::vector<N
         if (!reply) return failure("shard 0 has no leader; is the cluster up?");
         if (auto whole = follower.take(known, std::move(reply->message))) return std::move(*whole);
     }
+}
+
+// A silent shard must not hold up the others' commands, so it passes for not having the id.
+bool is_taken_elsewhere(Session& session, const CommandRequest& request, Duration timeout) {
+    const auto has_it = [&](std::uint32_t shard, Duration patience) -> std::optional<bool> {
+        const PastQuery query{shard, request.command.id};
+        const auto reply = session.client().ask<PastView>(
+            session.file().nodes(Role::ledger), query, patience,
+            [&](const PastView& view) { return view.query == query; });
+        return reply ? std::optional(reply->message.has_command != 0) : std::nullopt;
+    };
+    const Instant deadline = runtime::now() + std::min(timeout / 4, others_patience);
+    for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
+        const Duration patience = std::max(deadline - runtime::now(), attempt_timeout / 5);
+        // Its own shard is asked last, as the other may have a copy of this very command.
+        if (shard != request.shard && has_it(shard, patience) == true)
+            return has_it(request.shard, timeout) == false;
+    }
+    return false;
 }
 
 }  // namespace
@@ -510,6 +531,13 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
     if (!unused && cut_off_) return {.id = command.id};
     if (!unused)
         return {.id = command.id, .state = CommandState::rejected, .error = unused.error()};
+    if (may_be_old && command.kind != CommandKind::kill &&
+        !lists_[request.shard].ids.contains(command.id) &&
+        is_taken_elsewhere(*this, request, timeout)) {
+        return {.id = command.id,
+                .state = CommandState::rejected,
+                .error = fmt::format("the id {:016x} belongs to another command", command.id)};
+    }
     request.unused_until = *unused;
     request.attempt = client_.loop().random() | 1;
     if (command.kind == CommandKind::revive && !for_one) name_stopgaps(request.command);

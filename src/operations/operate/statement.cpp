@@ -7,6 +7,7 @@
 #include "model/implied.h"
 #include "model/run.h"
 #include "operate/former_names.h"
+#include "operate/lost_rows.h"
 #include "operate/matching.h"
 #include "operate/morning.h"
 #include "operate/repricing.h"
@@ -149,7 +150,7 @@ public:
         check_new_accounts(plan_, firm_, statement_);
         check_day_is_new();
         check_files_are_new();
-        if (!firm_.resumes) check_positions_are_whole(*after);
+        if (!firm_.resumes) check_positions_are_whole(plan_, firm_, statement_, *after);
         std::vector<Price> prices = after->opening_prices();
         std::ranges::copy(firm_.market.believed, prices.begin());
         std::vector<Price> closes = prices;
@@ -238,27 +239,6 @@ private:
         plan_.objections.emplace_back(
             "the files have the very positions of an earlier night's load, and would wipe out what "
             "has been booked since; have tonight's arrived?");
-    }
-
-    // A file that is cut short turns positions into cash, which no equity shows.
-    void check_positions_are_whole(const Reference& after) {
-        const auto is_live = [&](const Position& each) {
-            return after.contract(each.instrument).retired == 0;
-        };
-        std::size_t holders = 0;
-        std::size_t flattened = 0;
-        for (const Account& account : stated_.accounts()) {
-            const auto id = ours_.find_account(account.name);
-            if (!id || firm_.books[raw(*id)].row.is_dvp != 0 ||
-                std::ranges::none_of(firm_.books[raw(*id)].positions, is_live))
-                continue;
-            ++holders;
-            flattened += account.positions.empty() ? 1 : 0;
-        }
-        if (flattened == 0 || (!held_.empty() && flattened <= 1 + holders / 100)) return;
-        plan_.objections.push_back(fmt::format(
-            "positions.csv: {} of {} accounts would lose every position; is the file whole?",
-            flattened, holders));
     }
 
     // One that the statement leaves out may have a symbol that it gives to another.

@@ -1,23 +1,31 @@
 #include "csv/dates.h"
 
 #include <boost/algorithm/string.hpp>
+#include <regex>
 
 namespace headroom::csv {
 namespace {
 
-// 8-Jan-27, 08JAN2027 or January 8, 2027. In these, the day always comes before the year.
-std::optional<Date> read_with_month_name(std::string_view text) {
+constexpr std::size_t length_max = 64;  // A regex recurses for each character.
+
+// A time may stand before, within or after a date.
+std::vector<std::string> numbers_of_day(std::string_view text) {
+    static const std::regex time(
+        R"((^|[ T_,:-])\d\d?:\d\d(:\d\d([.,]\d+)?)?(?![\d:])( ?[A-Za-z]*[+-]\d\d:?(\d\d)?)?)");
+    const std::string day = std::regex_replace(std::string(text), time, " ");
+    std::vector<std::string> numbers;
+    boost::split(numbers, day, !boost::is_digit());
+    std::erase(numbers, "");
+    return numbers;
+}
+
+// From 1, or else 0.
+std::ptrdiff_t month_named_in(std::string_view text) {
     constexpr std::array months{"jan", "feb", "mar", "apr", "may", "jun",
                                 "jul", "aug", "sep", "oct", "nov", "dec"};
     const auto* month = std::ranges::find_if(
         months, [&](const char* each) { return boost::icontains(text, each); });
-    std::vector<std::string> numbers;
-    boost::split(numbers, text, !boost::is_digit());
-    std::erase(numbers, "");
-    if (month == months.end() || numbers.size() < 2) return std::nullopt;
-    if (numbers[0].size() == 4) std::swap(numbers[0], numbers[1]);
-    return parse_date(fmt::format("{}{}-{:02}-{:0>2}", numbers[1].size() == 2 ? "20" : "",
-                                  numbers[1], month - months.begin() + 1, numbers[0]));
+    return month == months.end() ? 0 : month - months.begin() + 1;
 }
 
 }  // namespace
@@ -35,21 +43,34 @@ std::optional<std::chrono::year_month> read_month(std::string_view text) {
     return day.year() / day.month();
 }
 
+// A year of two digits comes last. Further numbers are a time with no colons.
 std::vector<Date> readings_of(std::string_view text) {
-    const std::string day(text.substr(0, text.find_first_of(" T")));
-    if (const auto date = read_date(day)) return {*date};
-    if (const auto date = read_with_month_name(text)) return {*date};
-    std::vector<std::string> parts;
-    boost::split(parts, day, boost::is_any_of("/.-"));
+    const std::vector<std::string> parts = numbers_of_day(text.substr(0, length_max));
     std::vector<Date> readings;
-    if (parts.size() != 3) return readings;
-    if (parts[0].size() <= 2 && parts[2].size() == 2) parts[2].insert(0, "20");
-    for (const auto& [year, month, of_month] : {std::array{0, 1, 2}, {2, 0, 1}, {2, 1, 0}}) {
-        const auto date =
-            parse_date(fmt::format("{}-{:0>2}-{:0>2}", parts[year], parts[month], parts[of_month]));
+    const auto add = [&](std::string_view year, std::string_view month, std::string_view day) {
+        const auto date = parse_date(
+            fmt::format("{}{}-{:0>2}-{:0>2}", year.size() == 2 ? "20" : "", year, month, day));
         if (date) readings.push_back(*date);
+    };
+    if (parts.empty()) return readings;
+    const std::string_view first = parts[0];
+    const bool is_year_first = first.size() == 4;
+    if (first.size() == 8 || first.size() == 12 || first.size() == 14) {
+        add(first.substr(0, 4), first.substr(4, 2), first.substr(6, 2));
+    } else if (const auto month = month_named_in(text); month != 0 && parts.size() >= 2) {
+        add(parts[is_year_first ? 0 : 1], std::to_string(month), parts[is_year_first ? 1 : 0]);
+    } else if (parts.size() >= 3 && is_year_first) {
+        add(first, parts[1], parts[2]);
+    } else if (parts.size() >= 3) {
+        add(parts[2], first, parts[1]);
+        add(parts[2], parts[1], first);
     }
     return readings;
+}
+
+bool is_same_day(std::string_view one, std::string_view other) {
+    const std::vector<Date> readings = readings_of(one);
+    return !readings.empty() && readings == readings_of(other);
 }
 
 }  // namespace headroom::csv

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/parse.h"
+#include "csv/dates.h"
 #include "csv/file.h"
 #include "csv/header.h"
 #include "csv/misplaced.h"
@@ -91,6 +92,7 @@ struct Reader::State {
     Currency* currency;
     InputFile file;
     std::string block;
+    bool has_line_end = true;  // At the end of what has been read.
     Header header;
     std::vector<Other> others;
     std::vector<std::size_t> notes;  // Fields of free text that follow one which may be a number.
@@ -218,6 +220,7 @@ void Reader::State::list_others() {
 bool Reader::State::read_block() {
     const Result<> read = file.read(block);
     if (!read) error = fmt::format("{}: {}", name, read.error());
+    if (!block.empty()) has_line_end = block.back() == '\n' || block.back() == '\r';
     return read.has_value();
 }
 
@@ -289,7 +292,7 @@ void Reader::State::check_other(Other& other) {
         const bool is_date = other.kind == OtherColumn::date;
         std::string& wanted = is_date ? other.first_value : currency->name;
         if (wanted.empty()) wanted = value;
-        if (wanted == value) return;
+        if (wanted == value || (is_date && is_same_day(wanted, value))) return;
         cause = fmt::format("other rows have '{}', and {}", wanted.substr(0, 64),
                             is_date ? "all must be of one day" : "no currency is converted");
     }
@@ -377,6 +380,11 @@ void Reader::fail_row(std::uint64_t line, std::string_view cause) { state_->fail
 bool Reader::skip_row() {
     if (state_->has_row) state_->error.clear();
     return ok();
+}
+
+bool Reader::ends_in(std::size_t column) const {
+    return ok() && !state_->has_line_end &&
+           state_->header.field_of[column] + 1 == state_->row.width;
 }
 
 std::vector<std::string> Reader::other_dates() const {

@@ -78,6 +78,9 @@ public:
     // Forgets an error that is the present row's alone. False for one of the file.
     [[nodiscard]] bool skip_row();
 
+    // After the last row: the file stops in this column, with no line end.
+    [[nodiscard]] bool ends_in(std::size_t column) const;
+
     // What the skipped columns of dates have held so far, as written.
     [[nodiscard]] std::vector<std::string> other_dates() const;
 

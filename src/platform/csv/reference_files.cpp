@@ -448,7 +448,11 @@ Result<> read_positions(const Reference& names, std::vector<Account>& added, con
         if (std::abs(total) > position_max) {
             reader.fail(quantity, fmt::format("the rows add up to more than {}", position_max));
         }
+        if (reading.statement == nullptr) continue;
+        reading.statement->ending.add_row(reader.text(name), reader.text(symbol));
+        if (total == 0) reading.statement->flat.emplace(reader.text(name), reader.text(symbol));
     }
+    if (reading.statement != nullptr) reading.statement->ending.is_open = reader.ends_in(quantity);
     reading.note_dates(reader);
     return reader.status();
 }

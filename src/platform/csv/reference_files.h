@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/result.h"
+#include "csv/ending.h"
 #include "protocol/reference.h"
 
 namespace headroom::csv {
@@ -59,6 +60,8 @@ struct Statement {
     std::map<std::string, std::string> former_symbols;
     std::map<std::string, std::string> former_accounts;
     std::set<std::string> dates;  // That the files say they are of, as written.
+    Ending ending;
+    std::set<std::pair<std::string, std::string>> flat;  // Accounts and symbols with a row of 0.
 };
 Result<Statement> read_statement(const std::filesystem::path& folder, Date day,
                                  const std::filesystem::path& founding_folder = {});

@@ -18,6 +18,7 @@
 #include "ledger/books/noted_figures.h"
 #include "ledger/books/rejections.h"
 #include "ledger/books/trader_book.h"
+#include "ledger/books/trades_by_hand.h"
 
 namespace headroom::ledger {
 
@@ -104,6 +105,7 @@ struct Standing {
     Recent recent;
     // The old symbols of Revision::renamed_unasked, until something is listed under them.
     std::vector<std::pair<std::string, InstrumentId>> doubtful_renames;
+    TradesByHand trades_by_hand;
 };
 
 class Books {
@@ -207,6 +209,9 @@ public:
     [[nodiscard]] Price close_of(InstrumentId id) const;
     // What settles the positions that late fills have left in retired instruments.
     [[nodiscard]] records::LeftoversSettled leftovers_of(AccountId id) const;
+    [[nodiscard]] const std::map<InstrumentId, Price>& final_prices() const {
+        return final_prices_;
+    }
     // It has ended, and the books no longer know what a lot of it came to.
     [[nodiscard]] bool is_past_settling(InstrumentId id) const;
     // Its underlying has split and not traded since, so a fill must be in the old shares.
@@ -333,6 +338,8 @@ private:
     void book(std::uint32_t exchange, const DropEvent& event);
     void prefetch_for(std::span<const DropEvent> events) const;
     void book_trade(std::uint32_t exchange, const DropEvent& event);
+    void count_correction(const Revision& trade);
+    void count_for_the_day(AccountId id, InstrumentId instrument, DayUse use);
     void end_transit(const DropEvent& fill);
     void drop_held(AccountId id, const std::function<bool(const DropEvent&)>& is_dropped);
     void add_fills(AccountId id, Seat seat, std::uint64_t exchange, Money reported, Money booked,

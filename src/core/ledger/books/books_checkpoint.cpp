@@ -97,6 +97,7 @@ struct Since5 {
     Recent recent;
     Pairs<std::string, InstrumentId> doubtful_renames;
     Rejections rejections;
+    TradesByHand trades_by_hand;
 };
 
 // As far as the log goes back. If commands are gone, the day may have been closed by one of them.
@@ -224,7 +225,8 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                           standing_.retired_exchanges,
                           absentees_});
     wire::put(out, terms_.stored());
-    wire::put(out, Since5{standing_.recent, standing_.doubtful_renames, rejections_});
+    wire::put(out, Since5{standing_.recent, standing_.doubtful_renames, rejections_,
+                          standing_.trades_by_hand});
     return true;
 }
 
@@ -301,7 +303,8 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
                  .corrections = since_4.corrections,
                  .retired_exchanges = since_4.retired_exchanges,
                  .recent = std::move(since_5.recent),
-                 .doubtful_renames = std::move(since_5.doubtful_renames)};
+                 .doubtful_renames = std::move(since_5.doubtful_renames),
+                 .trades_by_hand = std::move(since_5.trades_by_hand)};
     absentees_ = std::move(since_4.absentees);
     rejections_ = std::move(since_5.rejections);
     return rest.additions.first == founding_ && amend(reference_, rest, sequel) &&

@@ -1,6 +1,7 @@
 // How the books take in operators' commands, which the leader has already checked.
 #include "base/invariant.h"
 #include "ledger/books/books.h"
+#include "protocol/past.h"
 
 namespace headroom::ledger {
 namespace {
@@ -54,6 +55,7 @@ void Books::apply(const Command& command) {
         bool is_dated = standing_.turnover.day_is_dated != 0;
         const auto holders = symbols_taken_over(revision, reference_);
         note_doubtful_renames(revision);
+        if (revision.is_correction() && command.flag == books_a_trade) count_correction(revision);
         revision.is_correction() ? apply_correction(revision) : apply_revision(revision);
         const bool is_load = command.kind == CommandKind::revise && revision.starts_day != 0;
         is_dated = is_dated || revision.days != 0;
@@ -75,12 +77,29 @@ void Books::apply(const Command& command) {
         standing_.recent.note(state_.commands.for_all.back(), reference_);
     const bool is_new_day = standing_.day != day;
     if (is_new_day) credit_.traded.clear();
+    if (is_new_day) standing_.trades_by_hand = {};
     if (is_new_day || !command.revision.empty() || command.kind == CommandKind::add_accounts ||
         command.kind == CommandKind::set_credit) {
         const bool follows_names =
             !command.revision.empty() && command.revision.front().era >= Revision::Era::v5;
         const bool has_new_names = follows_names && credit_.follow_names(reference_);
         credit_.regrow(reference_, is_new_day || has_new_names);
+    }
+}
+
+// Call it before the position changes. Nobody has marked a sale, so all below zero is short.
+void Books::count_correction(const Revision& trade) {
+    for (const auto& [id, cash, positions] : trade.adjustments) {
+        if (!owns(id) || positions.size() != 1) continue;
+        const auto [instrument, padding, lots] = positions.front();
+        DayUse use{std::max(cash, Money{} - cash)};
+        if (reference_.contract(instrument).kind == InstrumentKind::stock) {
+            const Quantity held = std::max<Quantity>(account(id).position_in(instrument), 0);
+            use.sold_short = std::max<Quantity>(-lots - held, 0);
+        }
+        count_for_the_day(id, instrument,
+                          standing_.trades_by_hand.add(
+                              {reference_.full_id_at(id), instrument, lots < 0 ? -1 : 1, use}));
     }
 }
 

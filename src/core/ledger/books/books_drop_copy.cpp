@@ -220,18 +220,30 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
     if (event.kind == DropKind::fill) book_trade(exchange, event);
 }
 
+void Books::count_for_the_day(AccountId id, InstrumentId instrument, DayUse use) {
+    credit_.add_trade(place_of(id), use.value);
+    // A closed day's locates are the next day's, and its fills are of the last day's orders.
+    if (use.sold_short == 0 || standing_.day_closed) return;
+    standing_.locates.on_sold(reference_.full_id_at(id), instrument, use.sold_short,
+                              client_terms_of(id, instrument).holds_to_marks(Side::sell));
+}
+
 void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
     const WideMicros parts =
         WideMicros{gross_value_of(event, reference_).micros} * event.new_parts();
-    credit_.add_trade(place_of(event.account), bounded(parts / DropEvent::value_parts));
-    // A closed day's locates are the next day's, and its fills are of the last day's orders.
-    if (event.short_sale != ShortSale::none && event.side == Side::sell &&
-        event.role() <= FillRole::further_part && !standing_.day_closed) {
-        standing_.locates.on_sold(
-            reference_.full_id_at(event.account), event.instrument, event.quantity,
-            client_terms_of(event.account, event.instrument).holds_to_marks(Side::sell));
+    const bool is_short = event.short_sale != ShortSale::none && event.side == Side::sell &&
+                          event.role() <= FillRole::further_part;
+    const DayUse use{bounded(parts / DropEvent::value_parts), is_short ? event.quantity : 0};
+    if (event.kind == DropKind::counted) {
+        const TradesByHand::Row dismissed{reference_.full_id_at(event.account),
+                                          event.instrument,
+                                          signed_quantity(event.side, 1),
+                                          {},
+                                          use};
+        return count_for_the_day(event.account, event.instrument,
+                                 standing_.trades_by_hand.add(dismissed));
     }
-    if (event.kind == DropKind::counted) return;
+    count_for_the_day(event.account, event.instrument, use);
     AccountBook& book = edit(event.account);
     const Quantity quantity = signed_quantity(event.side, event.quantity);
     book.holding(event.instrument).quantity += quantity;
