@@ -15,6 +15,18 @@ std::array<float, 2> ends_of(const Doubt& doubt, float present, model::Scale sca
     return {unless_near(low), unless_near(high)};
 }
 
+bool are_near(const Quote& one, const Quote& other) {
+    const model::Scale scale{static_cast<float>(one.contract.scan_range),
+                             static_cast<float>(model::price_floor(one.contract))};
+    const auto is_near = [](model::Scale by, double from, double to) {
+        return by.is_near(static_cast<float>(from), static_cast<float>(to), model::sudden_ranges);
+    };
+    return is_near(scale, to_double(one.price), to_double(other.price)) &&
+           is_near({}, one.contract.volatility, other.contract.volatility);
+}
+
+}  // namespace
+
 Quote at_end(Quote quote, const QuoteDoubt& doubt, std::size_t end) {
     Contract& contract = quote.contract;
     if (doubt.price.grade == Grade::sudden) {
@@ -28,18 +40,6 @@ Quote at_end(Quote quote, const QuoteDoubt& doubt, std::size_t end) {
             ends_of(doubt.volatility, static_cast<float>(contract.volatility), {})[end];
     return quote;
 }
-
-bool are_near(const Quote& one, const Quote& other) {
-    const model::Scale scale{static_cast<float>(one.contract.scan_range),
-                             static_cast<float>(model::price_floor(one.contract))};
-    const auto is_near = [](model::Scale by, double from, double to) {
-        return by.is_near(static_cast<float>(from), static_cast<float>(to), model::sudden_ranges);
-    };
-    return is_near(scale, to_double(one.price), to_double(other.price)) &&
-           is_near({}, one.contract.volatility, other.contract.volatility);
-}
-
-}  // namespace
 
 void OtherMarket::add(const Basis& basis, const Holding& holding, const Quote& now,
                       const Quote& there, const Marks& marks) {

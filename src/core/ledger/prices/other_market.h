@@ -17,6 +17,9 @@ struct OtherMarket {
              const Marks& marks);
 };
 
+// With its sudden figures at the low (0) or the high (1) end of their doubts.
+Quote at_end(Quote quote, const QuoteDoubt& doubt, std::size_t end);
+
 // The markets that sudden steps have left. There are two only if some figure has come from both
 // sides. There is none if the run's own room is as good: it is from before them, with no fill
 // since.
