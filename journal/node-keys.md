@@ -33,6 +33,7 @@ A change of secret usually takes three rounds of restarts: trust the new, use th
 ## etcd
 
 etcd has one login for all. Its own roles would have to be set up again each time that the members found an empty store. Entries are signed instead, so the worst that a stolen login does is to delete them, or put back old ones.
+Gateways have since been given [logins of their own](bugs/gateway-key-disrupts-others.md).
 
 ## Not done
 

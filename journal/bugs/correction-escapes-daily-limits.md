@@ -8,6 +8,7 @@
 
 **Fix.** `correct` marks its command as a trade, unless it has `--uncounted`. A sale counts as short as far as it goes below zero. Old journals have no mark, and keep their meaning.
 The first try counted a held fill twice, as the adapter counts one when it is dismissed. The books now keep both sums for each account, instrument and side, and count the greater.
+It also counted the undoing of yesterday's trade, whose bust was held, which an outside test showed. A correction for a held bust is not marked.
 
 **Test.** `Night.ATradeByHandUsesTheDaysLimitsOnceThoughItsHeldReportIsDismissed`.
 

@@ -1,20 +1,24 @@
-# A stolen gateway's key can stop the keepers, empty etcd and forge FIX sessions (open)
+# A stolen gateway's key could stop the keepers and empty etcd, and can forge FIX sessions (partly open)
 
 **Found by** a review. It was read, and not run.
 
 **How it shows.** [Keys](../../docs/keys.md#what-a-stolen-gateways-key-can-still-do) lists what the key allows until it is revoked.
 
-**Cause.** Keepers take a gateway's word that an entry of its journal was saved. Every key file has the login of etcd's own members. Keepers can't tell where a FIX client has logged on.
+**Cause.** Keepers took a gateway's word that an entry of its journal was saved. Every key file had the login of etcd's own members. Keepers can't tell where a FIX client has logged on.
 
-**Fix.** None has been built. These are the options:
+**Fix.**
 
-| Harm | Option | What stands in its way |
+| Harm | Option | Verdict |
 | --- | --- | --- |
 | Stopping the keepers | Ignore gateways as witnesses. | A gateway may be the only witness of a real loss, which would then pass in silence. |
-| | Keepers sign what they have saved, and a witness shows that. | It needs a new message, and keys inside the keeper's pure core. |
-| Emptying etcd | Give each holder a login that may write only its own entry. | Members found an empty store after each loss of quorum, and must then set up its users before it takes any other client. |
-| FIX sessions | List each session's stand-ins. | Every client that fails over would have to be listed first. |
+| | Keepers sign what they have saved, and a witness shows that. | It would close the rest, but needs keys inside the keeper's pure core, and old rings have no signature. |
+| | One gateway's late word stops only its own journals. | Built. Disks are lost across a restart, so a keeper's first minute is as before, and so is the word of two. |
+| Emptying etcd | etcd's own users and roles. | Members found an empty store after each loss of quorum, and would take any client until those are set up. |
+| | Gateways get logins that etcd does not trust, and each member's process passes their requests on. | Built. It passes reads, and writes of the gateway's own entry. |
+| FIX sessions | Proof of the client's Logon. | Every gateway has the clients' secrets, and a FIX client signs nothing. |
+| | List each session's stand-ins. | A thief on a listed machine sends just what a true stand-in does. With an empty list there is no failover. |
 
-**Test.** `ClusterTest.AGatewaysKeyFileLacksTheLoginOfEtcdsMembers`, which is expected to fail.
+**Test.** `FalseWitness.StopsOnlyItselfUntilASecondAgrees` and `Etcd.AGatewaysKeyReadsAndWritesOnlyItsOwnEntry`. `FalseWitness.StopsNoKeepersThatHaveJustStarted` and
+`Tenures.AGatewayThatNoClientHasComeToForgesNoSilentSession` are expected to fail.
 
-**Cost.** Trading can be disrupted until the key is revoked and the secret changed.
+**Cost.** Each etcd member has one more port. After a real loss that only one late gateway knows of, the others trade on beside the alert.

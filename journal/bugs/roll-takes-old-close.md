@@ -14,4 +14,5 @@ The command carries it and not the ageing, so that old journals give the books t
 
 **Test.** `Night.ALaterMonthDoesNotTakeTheCloseThatTheSourceRepeats`, `Quiet.ARolledFutureTakesNoOldCloseUntilItTrades`, `Quiet.ADividendCountsOnceUntilItsStockTrades`.
 
-**Cost.** If the new month's first trade is near the old close, the stated price counts until one is further off. Each load states it anew.
+**Cost.** If the new month's first trade is near the old close, the stated price counts until one is further off. Each load states it anew. A feed gives prices and no times of trades,
+so a source that repeats its close, or a quote around it, sends just what such a trade would. No rule on those prices can serve both. `AFirstTradeNearTheCloseBeforeADividendCounts` is expected to fail.

@@ -33,7 +33,7 @@ Result<int> set(Session& session, Arguments& given) {
     who = signature(session.file(), who);
     given.request.paths["file"] = given.file;
     const auto done = change_credit(session, given.request, given.timeout_s * 1s);
-    if (!done) return tl::unexpected(done.error());
+    if (!done) return report_unsent(session, given.request.fields, done.error());
     for (const std::string& line : done->lines) fmt::print("{}\n", line);
     std::fflush(stdout);
     if (done->stage == Stage::unseconded) return failure("{}", operate::unseconded_refusal);

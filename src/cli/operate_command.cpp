@@ -76,6 +76,11 @@ Result<Session> connect(const std::string& command, const Arguments& arguments) 
 }
 
 // Adds subcommands that talk to a cluster. They share one Arguments, as only one of them runs.
+Result<int> give(Session& session, const operate::Request& request, Duration timeout) {
+    const auto receipt = perform(session, request, timeout);
+    return receipt ? report(*receipt) : report_unsent(session, request.fields, receipt.error());
+}
+
 class Builder {
 public:
     explicit Builder(Commands& commands) : commands_(commands) {}
@@ -112,7 +117,7 @@ public:
                          const std::vector<std::pair<std::string, std::string>>& positionals) {
         CLI::App& command = add(name, help, [name](Session& session, Arguments& arguments) {
             sign(session, arguments);
-            return perform(session, {name, arguments.fields}, arguments.timeout()).and_then(report);
+            return give(session, {name, arguments.fields}, arguments.timeout());
         });
         for (const auto& [field, about] : positionals) add_field(command, field, about)->required();
         add_notes(command);
@@ -334,7 +339,7 @@ Result<int> run_load_locates(Session& session, Arguments& arguments) {
     const operate::Request request{.action = "load-locates",
                                    .fields = arguments.fields,
                                    .paths = {{"file", arguments.subject}}};
-    return perform(session, request, arguments.timeout()).and_then(report);
+    return give(session, request, arguments.timeout());
 }
 
 void add_locates(Builder& builder) {

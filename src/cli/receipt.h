@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "base/result.h"
+#include "operate/repeats.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
 
@@ -23,6 +24,15 @@ inline Result<int> report(operate::Receipt receipt) {
     return receipt.state == CommandState::in_force && receipt.not_cancelled_at.empty()
                ? 0
                : exit_not_in_force;
+}
+
+// For a request that could not be sent.
+inline Result<int> report_unsent(const operate::Session& session,
+                                 const std::map<std::string, std::string>& fields,
+                                 const std::string& cause) {
+    const auto unknown = operate::unanswered_repeat(fields);
+    if (!unknown || !session.is_cut_off()) return tl::unexpected(cause);
+    return report(*unknown);
 }
 
 }  // namespace headroom::cli

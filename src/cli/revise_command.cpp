@@ -39,7 +39,7 @@ Result<int> carry_out(Arguments arguments) {
     std::string& who = arguments.request.fields["who"];
     who = signature(session->file(), who);
     const auto done = perform_change(*session, arguments.request, arguments.timeout_s * 1s);
-    if (!done) return tl::unexpected(done.error());
+    if (!done) return report_unsent(*session, arguments.request.fields, done.error());
     for (const std::string& line : done->lines) fmt::print("{}\n", line);
     std::fflush(stdout);
     if (done->stage == Stage::unconfirmed) {

@@ -1,10 +1,11 @@
 #include "directory/directory.h"
 
+#include "cluster/key_changes.h"
 #include "cluster/rig.h"
 #include "config/files.h"
+#include "config/ports.h"
 #include "config/secrets.h"
 #include "directory/member.h"
-#include "support/known_issue.h"
 
 namespace headroom::cluster {
 namespace {
@@ -32,8 +33,7 @@ TEST_F(ClusterTest, AGatewaysKeyFileLacksTheLoginOfEtcdsMembers) {
                                  runtime::issue_key(secret, {Role::gateway, 0}, 0, std::nullopt)};
     directory::add_tls(file, secret, gateways);
     const std::string members = must(config::read_file(must(directory::prepare_tls(file)).key));
-    support::known_issue("one login to etcd", gateways.etcd.key == members,
-                         {.right = false, .wrong = true});
+    EXPECT_NE(gateways.etcd.key, members);
 }
 
 struct Etcd : ClusterTest {
@@ -95,6 +95,30 @@ TEST_F(Etcd, RefusesAClientOfAnotherCluster) {
     directory::TlsFiles foreign = must(directory::prepare_tls(other));
     foreign.authority = tls.authority;
     EXPECT_FALSE(directory::has_quorum(foreign, other.etcd_client_address(0)));
+}
+
+TEST_F(Etcd, AGatewaysKeyReadsAndWritesOnlyItsOwnEntry) {
+    ASSERT_TRUE(all_list_the_worker());
+    constexpr NodeId gateway{Role::gateway, 0};
+    config::ClusterFile file = cluster_->file();
+    must(issue_keys(file, {gateway}, config::keys_folder(file)));
+    file.acts_as = gateway;
+    auto own = must(directory::Directory::open(file));
+    ASSERT_TRUE(
+        eventually([&] { return own.publish(gateway, {file.address(gateway)}).has_value(); }));
+
+    const directory::TlsFiles login = must(directory::prepare_tls(file));
+    EXPECT_FALSE(directory::has_quorum(login, file.etcd_client_address(0)));
+    const auto hatch = directory::Etcd::open(login, {config::etcd_hatch_address(file, 0)});
+    const auto is_refused = [](const auto& result) {
+        return !result && result.error().find("may only read") != std::string::npos;
+    };
+    for (const NodeId other : {NodeId{Role::risk, 0}, NodeId{Role::gateway, 1}})
+        EXPECT_TRUE(
+            eventually([&] { return is_refused(hatch->put(directory::key_of(other), "")); }));
+    EXPECT_TRUE(eventually([&] { return is_refused(hatch->remove_member("1")); }));
+    EXPECT_TRUE(
+        eventually([&] { return own.list().value_or(directory::Listing{}).entries.size() == 2; }));
 }
 
 TEST_F(Etcd, AnEntryCountsOnlyIfItsOwnNodeHasSignedIt) {

@@ -4,6 +4,7 @@
 #include "cluster/key_changes.h"
 #include "cluster/rig.h"
 #include "cluster/setups.h"
+#include "config/files.h"
 #include "config/founding.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
@@ -90,6 +91,21 @@ TEST_F(SomeNodes, EachIsToBeRestartedForTheKeysThatItReads) {
     EXPECT_EQ(pending(worker), "");
     file.settings.topology.keepers = 4;
     EXPECT_EQ(pending(worker), "[topology] keepers is 3 there and 4 here");
+}
+
+TEST(PendingChanges, IncludeAnEditedVenueFile) {
+    const support::TemporaryFolder folder;
+    config::ClusterFile file;
+    file.path = folder / "cluster.toml";
+    file.placements["exchange:0"].venue_file = "venue.toml";
+    for (const Role role : {Role::exchange, Role::standby, Role::ledger}) {
+        must(config::replace_file(folder / "venue.toml", "port = 1", config::Readers::owner));
+        const runtime::Terms running = config::reported_terms(file, {role, 0});
+        must(config::replace_file(folder / "venue.toml", "port = 2", config::Readers::owner));
+        const std::string changes =
+            runtime::differences(config::reported_terms(file, {role, 0}), running);
+        EXPECT_EQ(changes.starts_with("the venue file is"), role != Role::ledger) << changes;
+    }
 }
 
 TEST_F(SomeNodes, AMachineWithAnEmptyFolderJoinsThemWhateverTheirSites) {

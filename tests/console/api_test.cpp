@@ -327,6 +327,7 @@ TEST_F(Console, ShowsFaultsAndFinishesAHalfSentCommand) {
     EXPECT_EQ(get("/health/live").status, 200);
     EXPECT_EQ(read("overview")["shards"][0]["leader"], nullptr);
     EXPECT_EQ(get("/api/v1/accounts/A001").status, 503);
+    EXPECT_EQ(post("deposit", {{"account", "A001"}, {"amount", 5}, {"id", "7"}}).status, 504);
 }
 
 TEST_F(Console, RefusesOversizedAndSlowInputWithoutKeepingOthersWaiting) {
@@ -407,6 +408,36 @@ TEST_F(Console, ItsKillReachesAShardThatAnAddedLedgerLeads) {
     EXPECT_TRUE(eventually([&] {
         return post("kill", {{"scope", "firm"}, {"id", "1"}}).status == 200;
     }));
+}
+
+TEST_F(Console, AProposalDoesNotOutliveItsDayOrItsNames) {
+    start(4, {.etcd_members = 0, .second_operator = true});
+    const std::string ann = must(token_of_login(cluster_->file(), "ann"));
+    const std::string bob = must(token_of_login(cluster_->file(), "bob"));
+    const auto give = [&](const std::string& action, json body) {
+        body["why"] = "a drill";
+        return json::parse(call("/api/v1/commands/" + action, ann, body.dump()).body)
+            .at("id")
+            .get<std::string>();
+    };
+    const auto approve = [&](const std::string& id) {
+        int status = 0;
+        EXPECT_TRUE(eventually([&] {
+            return (status = call("/api/v1/proposals/" + id + "/approve", bob, "{}").status) < 500;
+        }));
+        return status / 100;
+    };
+    give("cap", {{"account", "A001"}, {"amount", 5}});
+    const std::array stale{
+        give("cap", {{"account", "A001"}, {"amount", 900}, {"until", "close"}}),
+        give("locate", {{"account", "A001"}, {"symbol", "ACME"}, {"shares", 50}}),
+        give("correct", {{"account", "A001"}, {"symbol", "BOLT"}, {"quantity", 1}, {"price", 42}})};
+    const std::string deposit = give("deposit", {{"account", "A001"}, {"amount", 5}});
+    give("close-day", {});
+    ASSERT_EQ(approve(give("rename", {{"symbol", "BOLT"}, {"new_symbol", "OLD"}})), 2);
+    ASSERT_EQ(approve(give("rename", {{"symbol", "EMBR"}, {"new_symbol", "BOLT"}})), 2);
+    for (const std::string& id : stale) EXPECT_EQ(approve(id), 4);
+    EXPECT_EQ(approve(deposit), 2);
 }
 
 TEST_F(Console, ADoubleClickApprovesOneProposal) {

@@ -497,6 +497,31 @@ def see_the_limits_that_bind(page):
     page.close("command")
 
 
+def see_warnings_as_warnings(page):
+    page.run("set-terms --account A002 --trading close-only --why test")
+    page.run("close-only A002 --why test")
+    page.act("close-only", account="A002")
+    page.click("[name=lift]")
+    page.enter("#command-form", why="a test\n")
+    page.shows("#command-result .warn", "stay blocked by the account's terms")
+    page.close("command")
+    page.act("correct", account="A002", symbol="ACME", quantity="9000", price="0", why="a gift\n")
+    page.shows("#command-result .bad", "confirm it")
+    assert "--confirm" not in page.text("#command-result")
+    page.close("command")
+    page.browser.get_log("browser")
+
+
+def see_credit_on_a_phone(page):
+    page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False})
+    page.wait(lambda: page.browser.execute_script(
+        "document.querySelector('#credit-panel').scrollIntoView();"
+        "const box = document.querySelector('#credit').parentElement;"
+        "return box.scrollWidth <= box.clientWidth")
+        and page.is_in_sight("#credit-panel h2", from_the_top=False), "the limits were cut off")
+
+
 def confirm_a_price(page):
     page.run("move-prices 0.5 ACME")
     page.shows("#prices tbody tr", "ACMEin doubt")
@@ -510,7 +535,8 @@ def confirm_a_price(page):
 def see_only_what_is_so(page):
     page.open("--login ann")
     for step in [withdraw_once, mend_a_file, see_what_blocked_an_order, keep_no_old_what_if,
-                 see_the_limits_that_bind, confirm_a_price]:
+                 see_the_limits_that_bind, see_warnings_as_warnings, confirm_a_price,
+                 see_credit_on_a_phone]:
         step(page)
 
 

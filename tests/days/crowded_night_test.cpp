@@ -1,5 +1,6 @@
 // Nights on which an expiry, a split and a dividend meet.
 #include "days/night.h"
+#include "support/known_issue.h"
 
 namespace headroom::operate {
 namespace {
@@ -30,6 +31,45 @@ TEST_F(Night, AnAssignedWriterHidesNoDividend) {
     found({listed(100, 70), accounts, "A,ACME,5000\nB,ACME,5000\nB,C,-50\n"});
     EXPECT_THAT(load({listed(98, 70), accounts, "A,ACME,5000\n"}).objections, IsEmpty());
     EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100));
+}
+
+TEST_F(Night, OptionsExpireBeforeThatNightsDividend) {
+    const std::string accounts = "A,d,client,250000\nB,d,client,250000\n";
+    const std::string held = "A,C,-10\nA,P,-3\nB,ACME,5000\n";
+    found({listed(100, 99), accounts, held});
+    for (int times = 0; times < 2; ++times) {
+        EXPECT_THAT(load({listed(98, 99), accounts, held}).objections, IsEmpty());
+        EXPECT_EQ(lots("ACME"), -1000);
+        EXPECT_EQ(books_->close_of({}), price_near(98));
+    }
+}
+
+TEST_F(Night, OptionsExpireBeforeADividendThatNobodyIsPaid) {
+    found({.instruments = listed(100, 99), .positions = "A,C,-10\n"});
+    load({.instruments = listed(98, 99), .positions = "A,C,-10\n"});
+    support::known_issue("unseen_dividend_settles_expiry", lots("ACME"),
+                         {.right = -1000, .wrong = 0});
+}
+
+TEST_F(Night, AFirstTradeNearTheCloseBeforeADividendCounts) {
+    found({});
+    publish::Inbox inbox(std::make_shared<Reference>(ours()));
+    load({.instruments = "ACME,,tech,stock,1,96,0.12\n"});
+    inbox.follow(std::make_shared<Reference>(ours()), books_->standing().turnover.awaited);
+    inbox.put_price({}, "ACME", price_near(99.5));
+    std::vector<prices::Tick> ticks;
+    inbox.take_ticks(ticks);
+    support::known_issue("first_trade_near_old_close", to_double(ticks.at(0).price),
+                         {.right = 99.5, .wrong = 96});
+}
+
+TEST_F(Night, APositionsFileInNoOrderThatLacksItsLastRowNeedsConfirming) {
+    Files files{acme + "BOLT,,tech,stock,1,50,0.12\n", "A,d,client,1e5\nB,d,client,1e5\n",
+                "B,BOLT,9\nA,ACME,9\nB,ACME,9\n"};
+    found(files);
+    files.positions = "B,BOLT,9\nA,ACME,9\n";
+    support::known_issue("positions_cut_short", load(files).objections.size(),
+                         {.right = 1, .wrong = 0});
 }
 
 TEST_F(Night, ADividendWithASplitDisplacesTheAdjustedClose) {

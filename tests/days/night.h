@@ -7,6 +7,7 @@
 #include "model/run.h"
 #include "operate/instalments.h"
 #include "operate/request.h"
+#include "operate/settled.h"
 #include "operate/statement.h"
 #include "publish/inbox.h"
 #include "support/results.h"
@@ -117,6 +118,11 @@ protected:
         firm.files = digest_of(files.instruments + files.accounts + files.positions);
         if (const Recent& kept = books_->standing().recent; !kept.unfinished.empty())
             firm.take(kept);
+        for (const InstrumentId id : expired_before_dividends(ours())) {
+            if (is_dated && books_->final_prices().contains(id))
+                firm.closes_with_dividends[ours().contract(id).underlying] =
+                    books_->final_prices().at(id);
+        }
         must(plan_load(plan, firm, read(files, day)));
         last_load_ = {.kind = CommandKind::revise,
                       .flag = plan.night_days,

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "journal/site.h"
+#include "support/known_issue.h"
 
 namespace headroom::journal {
 namespace {
@@ -87,6 +88,14 @@ TEST_F(Tenures, TheKeepersLetNoOtherGatewayFenceWriteOrDropWhileTheHolderIsWell)
     EXPECT_TRUE(saves(first, 2));
     world.kill(first.node);
     EXPECT_THAT(take(2).tenure.take_earlier(), ElementsAre(Buffer{1}, Buffer{2}));
+}
+
+TEST_F(Tenures, AGatewayThatNoClientHasComeToForgesNoSilentSession) {
+    const Holder first = take(0, true);
+    ASSERT_TRUE(saves(first, 1));
+    world.kill(first.node);
+    support::known_issue("silent_session_is_anyones", saves(take(1), 9),
+                         {.right = false, .wrong = true});
 }
 
 TEST_F(Tenures, AKeeperThatStillHeardTheOldHolderComesToServeTheNewOne) {

@@ -15,6 +15,13 @@ namespace {
 // The first may answer a question that was already on its way.
 constexpr std::uint64_t reports_for_certainty = 2;
 constexpr Duration witness_gone_after = 10 * attest_interval;
+// The gateways of a cluster that starts have spoken by then.
+constexpr Duration gateways_heard_after = 60s;
+
+std::optional<std::uint32_t> writer_of(JournalId journal) {
+    if (!has_one_writer(journal)) return std::nullopt;
+    return gateway_of(incarnation_of(journal));
+}
 
 std::string journal_name(JournalId journal) {
     return is_shard(journal) ? fmt::format("shard {}", raw(journal))
@@ -49,13 +56,27 @@ bool Losses::has_news_since(JournalId journal, Moment& since) const {
 
 bool Losses::on_attested(Instant now, NodeId witness, const Attest& attest) {
     if (is_held(attest.journal, attest.saved) || given_up_.contains(attest.journal)) return true;
+    if (is_clients_session(attest.journal) && witness.role != Role::archiver) return false;
     const std::pair key{witness, attest.journal};
     Testimonies& list = contradictions_.contains(key) ? contradictions_ : suspicions_;
     const Moment since = moment(attest.journal);
     const bool is_early = std::ranges::count(since.boots, 0) != 0;
-    list.try_emplace(key, Testimony{attest.saved, since, now, is_early}).first->second.heard_at =
-        now;
+    Testimony testimony{attest.saved, since, now, is_early};
+    if (!is_early && witness.role != Role::archiver &&
+        now - peers_.joined_at() > gateways_heard_after)
+        testimony.late_gateway = writer_of(attest.journal);
+    list.try_emplace(key, testimony).first->second.heard_at = now;
     return false;
+}
+
+bool Losses::bars(JournalId journal) const {
+    return bars_counting() || (lone_gateway_ && lone_gateway_ == writer_of(journal));
+}
+
+std::optional<std::uint32_t> Losses::find_lone_gateway() const {
+    std::set<std::optional<std::uint32_t>> all;
+    for (const auto& [key, testimony] : contradictions_) all.insert(testimony.late_gateway);
+    return all.size() == 1 ? *all.begin() : std::nullopt;
 }
 
 bool Losses::is_short_of(JournalId journal) const {
@@ -120,6 +141,7 @@ void Losses::review() {
         return each.second.is_early &&
                std::ranges::count(peers_.known_boots(each.first.second), 0) == 0;
     });
+    lone_gateway_ = find_lone_gateway();
     std::string text = describe();
     if (!text.empty() && told_.empty()) host_.log(Severity::alert, "Refusing to count: " + text);
     told_ = std::move(text);
@@ -188,6 +210,8 @@ std::string Losses::describe() const {
                             is_holder || !is_shard(journal) ? node_name(witness) : "the archive");
     }
     if (cause.empty()) return {};
+    if (lone_gateway_ && !bars_counting())
+        cause += fmt::format(" (only gateway:{} says so, and only it is stopped)", *lone_gateway_);
     std::string first;
     for (const std::string& holder : holders) first += (first.empty() ? "stop " : ", ") + holder;
     if (!first.empty())

@@ -12,6 +12,9 @@
 //
 // Either can be an illusion, since what a keeper knows of a peer is a little old. So neither is
 // certain until the peers have answered questions that were asked afterwards.
+//
+// A gateway's key may be stolen. So once a keeper has counted for a while, one gateway's word stops
+// only that gateway's journals.
 #pragma once
 
 #include "journal/messages.h"
@@ -40,8 +43,9 @@ public:
     [[nodiscard]] bool was_accepted() const { return was_accepted_; }
 
     [[nodiscard]] bool bars_counting() const {
-        return shortfall_ || !contradictions_.empty() || has_early_suspicion_;
+        return shortfall_ || (!contradictions_.empty() && !lone_gateway_) || has_early_suspicion_;
     }
+    [[nodiscard]] bool bars(JournalId journal) const;
     [[nodiscard]] bool awaits_reports() const {
         return !suspicions_.empty() || (shortfall_ && !shortfall_->is_certain);
     }
@@ -67,11 +71,13 @@ private:
         Moment since;
         Instant heard_at;
         bool is_early = false;
+        std::optional<std::uint32_t> late_gateway;  // If it gave this long after the keeper began.
     };
     using Testimonies = std::map<std::pair<NodeId, JournalId>, Testimony>;
 
     [[nodiscard]] bool must_be_emptied(NodeId witness, JournalId journal) const;
     void fence_gateways();
+    [[nodiscard]] std::optional<std::uint32_t> find_lone_gateway() const;
     [[nodiscard]] bool is_short_of(JournalId journal) const;
     [[nodiscard]] std::optional<Shortfall> find_shortfall() const;
     [[nodiscard]] bool is_held(JournalId journal, Stamp stamp) const;
@@ -89,7 +95,8 @@ private:
     // One from before the peers had reported. It is settled first, or a new history could begin.
     bool has_early_suspicion_ = false;
     Testimonies contradictions_;
-    std::set<JournalId> given_up_;  // Gateways' journals, by the operator.
+    std::optional<std::uint32_t> lone_gateway_;  // The late one, if it has given them all.
+    std::set<JournalId> given_up_;               // Gateways' journals, by the operator.
     std::string told_;
     bool was_accepted_ = false;
 };

@@ -29,7 +29,7 @@ Peers::Peer& Peers::peer(std::uint32_t index) {
 }
 
 Boots Peers::boots(JournalId journal) {
-    if (losses_.bars_counting() || is_newcomer(journal)) return {};
+    if (losses_.bars(journal) || is_newcomer(journal)) return {};
     return known_boots(journal);
 }
 

@@ -131,10 +131,13 @@ Result<> check_all_have_changed(const config::ClusterFile& file, const runtime::
 Result<std::vector<NodeId>> holders_on(const config::ClusterFile& file, const std::string& host) {
     std::vector<NodeId> holders = all_nodes(file);
     std::erase_if(holders, [&](NodeId node) { return file.host_of(node_name(node)) != host; });
-    if (!holders.empty()) return holders;
+    const auto is_gateway = [](NodeId node) { return node.role == Role::gateway; };
     for (std::uint32_t member = 0; member < file.etcd_members; ++member) {
-        if (file.host_of(config::etcd_name(member)) == host) return std::vector{rights::viewer};
+        if (file.host_of(config::etcd_name(member)) == host &&
+            std::ranges::all_of(holders, is_gateway))
+            holders.push_back(rights::viewer);
     }
+    if (!holders.empty()) return holders;
     return failure("{} has no node on \"{}\"", file.path.string(), host);
 }
 

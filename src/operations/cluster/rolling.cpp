@@ -14,6 +14,7 @@
 #include "protocol/feed_view.h"
 #include "runtime/clock.h"
 #include "runtime/keyring.h"
+#include "runtime/socket.h"
 
 namespace headroom::cluster {
 namespace {
@@ -36,7 +37,11 @@ public:
 
     Result<> check_fit() {
         const std::vector<NodeId> nodes = all_nodes(file_);
-        const Setups running = ask_setups(client_, nodes);
+        Setups running = ask_setups(client_, nodes);
+        const auto refuses = [&](NodeId node) { return !client_.loop().refusal(node).empty(); };
+        for (const Instant deadline = runtime::now() + first_look_timeout;
+             running.empty() && std::ranges::none_of(nodes, refuses) && runtime::now() < deadline;)
+            running = ask_setups(client_, nodes);
         for (const NodeId node : nodes) {
             if (running.contains(node) && node.role == Role::gateway) gateways_.push_back(node);
             const std::string cause = client_.loop().refusal(node);
@@ -45,7 +50,14 @@ public:
             return failure("nothing was restarted, as this change can't be made while trading: {}",
                            cause);
         }
-        return {};
+        // Those that answer have the same terms as the silent, or they would not be one cluster.
+        if (!running.empty()) return {};
+        const auto silent = std::ranges::find_if(
+            nodes, [&](NodeId node) { return runtime::is_listening(file_.address(node)); });
+        if (silent == nodes.end()) return {};
+        return failure(
+            "nothing was restarted, as {} runs but does not say whether it would take this file",
+            node_name(*silent));
     }
 
     Result<> restart(const std::string& name) {

@@ -2,8 +2,10 @@
 
 #include "base/parse.h"
 #include "console/documents.h"
+#include "console/footing.h"
 #include "operate/adapters.h"
 #include "operate/credit_change.h"
+#include "operate/repeats.h"
 #include "operate/words.h"
 #include "runtime/clock.h"
 
@@ -60,6 +62,22 @@ Command note_of(const DroppedProposal& dropped) {
             .wall_ns = wall_ns};
 }
 
+// An approval that is only repeated finds what it has itself changed.
+Result<> check_footing(operate::Session& session, const Proposal& proposal) {
+    const operate::Request& request = proposal.request;
+    const std::uint32_t shard = request.proposed ? session.deciding_shard(*request.proposed) : 0;
+    return footing_of(session, request, command_timeout)
+        .and_then([&](const Buffer& footing) {
+            return footing == proposal.footing
+                       ? true
+                       : session.has_taken(proposal.id, command_timeout, shard);
+        })
+        .and_then([](bool stands) {
+            return stands ? Result<>{}
+                          : failure("it would no longer do what was shown; propose it again");
+        });
+}
+
 HttpResponse not_waiting() {
     return error_response(404, "no such proposal waits to be approved or rejected");
 }
@@ -95,8 +113,10 @@ HttpResponse Commands::give(const std::string& action, const HttpRequest& reques
                                .fields = std::move(*fields),
                                .paths = (*uploads)->paths_for(action)},
                    .uploads = *uploads};
-    return is_change ? change(*session, std::move(asked), asked_at)
-                     : act(*session, std::move(asked), asked_at);
+    const auto unknown = operate::unanswered_repeat(asked.request.fields);
+    const HttpResponse response = is_change ? change(*session, std::move(asked), asked_at)
+                                            : act(*session, std::move(asked), asked_at);
+    return response.status == 503 && unknown ? answer(*unknown, asked_at) : response;
 }
 
 HttpResponse Commands::act(operate::Session& session, Proposal asked, Instant asked_at) {
@@ -117,7 +137,7 @@ HttpResponse Commands::act(operate::Session& session, Proposal asked, Instant as
         if (!is_repeat) return error_response(503, is_repeat.error());
         if (*needs && !*is_repeat) {
             request.proposed = std::make_shared<Command>(*command);
-            return propose(std::move(asked));
+            return propose(session, std::move(asked));
         }
         request.seconded = *is_repeat;
     }
@@ -147,12 +167,15 @@ HttpResponse Commands::change(operate::Session& session, Proposal asked, Instant
     const bool is_doubted = report->lines.back().starts_with("CHECK ");
     asked.what = report->what + (is_doubted ? ", despite the lines marked CHECK" : "");
     asked.lines = std::make_shared<std::vector<std::string>>(std::move(report->lines));
-    return propose(std::move(asked));
+    return propose(session, std::move(asked));
 }
 
-HttpResponse Commands::propose(Proposal proposal) {
+HttpResponse Commands::propose(operate::Session& session, Proposal proposal) {
     if (proposal.login.empty())
         return error_response(403, "this needs two operators, each with their own login");
+    auto footing = footing_of(session, proposal.request, command_timeout);
+    if (!footing) return error_response(503, footing.error());
+    proposal.footing = std::move(*footing);
     const std::uint64_t id = proposal.id;
     proposal.wall_ns = runtime::wall_ns();
     proposal.request.fields["id"] = operate::id_text(id);
@@ -192,8 +215,10 @@ HttpResponse Commands::settle(const std::string& path, const HttpRequest& reques
     proposal->request.seconded = true;
     proposal->request.lines_seen = proposal->lines;
     proposal->request.fields["who"] += ", approved by " + caller.login;
-    HttpResponse response = proposal->lines ? change(*session, *proposal, asked_at)
-                                            : act(*session, *proposal, asked_at);
+    const Result<> stands = check_footing(*session, *proposal);
+    HttpResponse response = !stands           ? session_error(*session, 400, stands.error())
+                            : proposal->lines ? change(*session, *proposal, asked_at)
+                                              : act(*session, *proposal, asked_at);
     if (response.status < 500) proposals_.remove(proposal->id);
     if (response.status == 503) proposals_.withdraw_approval(proposal->id);
     return response;

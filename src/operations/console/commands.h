@@ -31,7 +31,7 @@ private:
     // Each is given what may become a proposal.
     HttpResponse act(operate::Session& session, Proposal asked, Instant asked_at);
     HttpResponse change(operate::Session& session, Proposal asked, Instant asked_at);
-    HttpResponse propose(Proposal proposal);
+    HttpResponse propose(operate::Session& session, Proposal proposal);
     HttpResponse reject(std::uint64_t id, const std::string& who);
     HttpResponse answer(operate::Receipt receipt, Instant asked_at,
                         std::span<const std::string> lines = {});

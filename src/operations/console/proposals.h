@@ -19,6 +19,7 @@ struct Proposal {
     std::shared_ptr<const std::vector<std::string>> lines;
     std::shared_ptr<const Uploads> uploads;
     std::uint32_t approvals = 0;  // Those that are under way, or that the ledger may have saved.
+    Buffer footing;               // See footing.h.
 };
 
 // One that has left the list without being carried out, until the ledger has a note of that.

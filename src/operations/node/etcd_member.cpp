@@ -8,6 +8,7 @@
 
 #include "cluster/child.h"
 #include "directory/etcd.h"
+#include "directory/hatch.h"
 #include "runtime/log.h"
 #include "runtime/socket.h"
 #include "runtime/stop_signals.h"
@@ -47,6 +48,14 @@ public:
           log_(name_) {}
 
     Result<> run() {
+        if (tls_.is_gateways)
+            return failure(
+                "a gateway's key can't run etcd: copy the key from `headroom key issue viewer` "
+                "here");
+        const auto hatch = directory::Hatch::open(file_, index_, tls_);
+        if (!hatch)
+            log_.write(Severity::warning,
+                       "gateways with their own keys can't reach this member: " + hatch.error());
         do {
             const auto membership = take_membership();
             if (!membership) {

@@ -33,6 +33,9 @@ struct Plan {
     std::uint8_t night_days = 0;         // Likewise, from the last business day to its date.
     // Contracts that age by other days than the revision's. See Recent::imports.
     std::map<InstrumentId, std::uint32_t> own_days;
+    bool books_held_report = false;  // The adapter counts what that takes of the day's limits.
+    // The closes of stocks that a load states without their dividends. Options expire at these.
+    std::map<InstrumentId, Price> closes_with_dividends;
 };
 
 // The underlyings' prices, by index.
@@ -83,6 +86,7 @@ struct Firm {
     std::set<InstrumentId> ruled;        // They are restricted, or have controls of their own.
     std::set<InstrumentId> barred;       // An operator has restricted every order in them.
     bool resumes = false;  // The books have the first parts of a load of these very files.
+    std::map<InstrumentId, Price> closes_with_dividends;  // As an earlier load had them tonight.
 
     // Call it once `files` is set.
     void take(const Recent& recent);

@@ -498,6 +498,7 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
         return book.and_then([&](const AccountDetail& found) -> Result<> {
             if (is_settled(contract) && !final_price && !takes_away(found, *instrument, way * lots))
                 return failure("'{}' can no longer be settled; book what it came to", symbol);
+            plan->books_held_report = found.adapters_stops != 0;
             const AccountId id = found.row.account;
             const Money cash{-way * std::llround(micros)};
             check_holder(*plan, found, *prices,

@@ -85,6 +85,15 @@ Result<Plan> Planner::load(const config::Path& folder, Date date) {
     firm.resumes = firm.resumes && date == reference_->date();
     firm.has_own_feed = session_.file().feeds == 0;
     firm.day_is_dated = day_is_dated_;
+    for (const InstrumentId id :
+         day_is_dated_ ? expired_before_dividends(*reference_) : std::vector<InstrumentId>{}) {
+        const auto asked = final_price_of(session_, id, timeout_);
+        if (!asked) return tl::unexpected(asked.error());
+        const InstrumentId stock = reference_->contract(id).underlying;
+        if (const Price close = asked->value_or(Price{});
+            close > reference_->contract(stock).opening_price)
+            firm.closes_with_dividends[stock] = close;
+    }
     if (auto known = add_rules(firm); !known) return tl::unexpected(known.error());
     return plan_load(*plan, firm, *statement)
         .and_then(

@@ -478,6 +478,8 @@ private:
         contract.strike = split != closes_before_splits_.end()
                               ? split->second * stated(id) / believed(id)
                               : std::max(contract.strike, believed(id));
+        plan_.closes_with_dividends[id] =
+            price_near(split != closes_before_splits_.end() ? contract.strike : closed_at(id));
         plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
         plan_.differences.push_back(
             fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",

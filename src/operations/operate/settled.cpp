@@ -13,6 +13,20 @@ Result<std::optional<Price>> final_price_of(Session& session, InstrumentId id, D
     return price_among(reply->message.final_prices, id);
 }
 
+std::vector<InstrumentId> expired_before_dividends(const Reference& reference) {
+    std::vector<InstrumentId> options;
+    std::set<InstrumentId> stocks;
+    for (const InstrumentId id : reference.ids_beyond({})) {
+        const Contract& option = reference.contract(id);
+        if (!option.is_option() || option.retired != 1 || !is_settled(option)) continue;
+        const Contract& stock = reference.contract(option.underlying);
+        if (stock.kind == InstrumentKind::stock && stock.superseded_price() != Price{} &&
+            stocks.insert(option.underlying).second)
+            options.push_back(id);
+    }
+    return options;
+}
+
 double settled_value(const Reference& reference, InstrumentId id, Price final_price, Price price) {
     const Contract contract = in_delivered_units(reference.contract(id));
     if (!contract.is_option()) return contract.multiplier * to_double(final_price);

@@ -173,6 +173,11 @@ public:
             return done;
         }
         keep_superseded_prices(plan_.revision, ours_, firm_.market.outlived);
+        for (const auto& [id, close] : firm_.closes_with_dividends) {
+            if (after->contract(id).superseded_price() != Price{})
+                plan_.closes_with_dividends[id] = close;
+        }
+        for (const auto& [id, close] : plan_.closes_with_dividends) closes[index_of(id)] = close;
         settle(*after, books, closes);
         check_settlement_times(plan_, {ours_, books, firm_.market}, *after);
         return check_settlements(plan_, ours_, unstated);

@@ -83,7 +83,7 @@ void visit_placement(std::string_view role, PlacementType& placement, Visitor&& 
     if (role == "exchange") visit("venue_file", placement.venue_file);
     if (role == "exchange") visit("command", placement.command);
     if (role == "standby") visit("exchange_port", placement.exchange_port);
-    if (role == "console") visit("http_port", placement.http_port);
+    if (role == "console" || role == "etcd") visit("http_port", placement.http_port);
     if (role == "etcd") visit("peer_port", placement.peer_port);
 }
 

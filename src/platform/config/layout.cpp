@@ -164,6 +164,10 @@ Address ClusterFile::etcd_peer_address(std::uint32_t member) const {
     return place(*this, etcd_name(member), &Placement::peer_port, etcd_ports.offset(member) + 1);
 }
 
+Address etcd_hatch_address(const ClusterFile& file, std::uint32_t member) {
+    return place(file, etcd_name(member), &Placement::http_port, etcd_hatch_ports.offset(member));
+}
+
 Path ClusterFile::disk_folder(const std::string& name) const {
     return data_folder / file_name(name);
 }

@@ -40,7 +40,7 @@ Result<std::optional<KeyFile>> best_file(const ClusterFile& file) {
     const auto worth = [&](const KeyFile& each) {
         const runtime::KeyCertificate& key = each.key.certificate;
         return std::tuple(!runtime::is_revoked(key, *revoked), rights::may_command(key.holder),
-                          key.holder.role == Role::risk);
+                          key.holder.role == Role::risk, key.holder.role != Role::gateway);
     };
     std::optional<KeyFile> best;
     for (const NodeId holder : *holders) {

@@ -16,7 +16,11 @@ struct PortRange {
 };
 
 // Offset 0 is held by whoever has just picked the base port.
-inline constexpr PortRange etcd_ports{4, 5, 2};  // For clients, and for peers.
+inline constexpr PortRange etcd_ports{4, 5, 2};       // For clients, and for peers.
+inline constexpr PortRange etcd_hatch_ports{282, 5};  // They are also those of late risk workers.
+
+// Where gateways reach a member with their own keys.
+runtime::Address etcd_hatch_address(const ClusterFile& file, std::uint32_t member);
 
 constexpr PortRange ports_of(Role role) {
     switch (role) {

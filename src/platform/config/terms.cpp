@@ -4,6 +4,7 @@
 
 #include <boost/crc.hpp>
 
+#include "config/files.h"
 #include "config/founding.h"
 #include "config/keys.h"
 #include "config/sites.h"
@@ -30,15 +31,29 @@ std::string text_of(const Value& value) {
     }
 }
 
-// A command may hold a password.
-template <class Value>
-std::string report_of(std::string_view key, const Value& value) {
-    std::string text = text_of(value);
-    if (text.empty()) return "not set";
-    if (key != "command") return text;
+// For a text that may hold a password.
+std::string by_checksum(std::string_view text) {
     boost::crc_32_type crc;
     crc.process_bytes(text.data(), text.size());
     return fmt::format("the one with checksum {:08x}", crc.checksum());
+}
+
+template <class Value>
+std::string report_of(std::string_view key, const Value& value) {
+    const std::string text = text_of(value);
+    if (text.empty()) return "not set";
+    return key == "command" ? by_checksum(text) : text;
+}
+
+// A machine that lacks one can't compare it.
+void add_venue_files(runtime::Terms& terms, const ClusterFile& file, std::uint32_t exchange) {
+    const auto found = file.placements.find(node_name({Role::exchange, exchange}));
+    if (found == file.placements.end() || found->second.venue_file.empty()) return;
+    const Path folder = file.path.parent_path();
+    const auto venue = read_file(folder / found->second.venue_file);
+    if (!venue) return;
+    terms["the venue file"] = by_checksum(*venue);
+    terms["listings.csv"] = read_file(folder / "listings.csv").map(by_checksum).value_or("absent");
 }
 
 bool must_restart_for(const ClusterFile& file, Role role, std::string_view table,
@@ -102,6 +117,8 @@ runtime::Terms reported_terms(const ClusterFile& file, NodeId node) {
         if (key != "site" && key != "host")
             terms[fmt::format("[nodes] {}", key)] = report_of(key, value);
     });
+    if (node.role == Role::exchange || node.role == Role::standby)
+        add_venue_files(terms, file, node.index);
     if (node.role == Role::gateway) {
         std::string sites;
         for (const NodeId keeper : file.nodes(Role::keeper)) {

@@ -9,13 +9,16 @@ namespace headroom::directory {
 
 struct TlsFiles {
     config::Path authority;
-    config::Path certificate;  // For members and clients alike.
+    config::Path certificate;  // For members and clients alike, but for gateways.
     config::Path key;
+    bool is_gateways = false;  // etcd itself refuses it. See hatch.h.
 };
 
-// Fills in the part that is for etcd.
+// Fills in the part that is for etcd, by the holder of `keys.key`.
 void add_tls(const config::ClusterFile& file, const runtime::Secret& secret, config::KeyFile& keys);
 // Writes those that are missing or out of date into the secrets folder.
 Result<TlsFiles> prepare_tls(const config::ClusterFile& file);
+// Likewise the authority of the gateways' logins.
+Result<config::Path> prepare_gateways_authority(const TlsFiles& members);
 
 }  // namespace headroom::directory

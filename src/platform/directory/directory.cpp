@@ -14,8 +14,6 @@ using nlohmann::json;
 
 constexpr std::string_view prefix = "/headroom/v1/nodes/";
 
-std::string key_of(NodeId node) { return std::string(prefix) + node_name(node); }
-
 std::optional<Entry> parse_entry(const std::string& text) {
     try {
         const json object = json::parse(text);
@@ -48,6 +46,8 @@ std::optional<runtime::KeyCertificate> signer_of(const std::string& text, const 
 
 }  // namespace
 
+std::string key_of(NodeId node) { return std::string(prefix) + node_name(node); }
+
 std::optional<NodeId> Listing::leader(std::uint32_t shard) const {
     std::optional<NodeId> leader;
     std::uint64_t highest = 0;
@@ -76,7 +76,9 @@ Result<Directory> Directory::open(const config::ClusterFile& file, std::uint32_t
     if (!tls) return tl::unexpected(tls.error());
     std::vector<runtime::Address> members(file.etcd_members);
     for (std::uint32_t i = 0; i < file.etcd_members; ++i) {
-        members[i] = file.etcd_client_address((spread + i) % file.etcd_members);
+        const std::uint32_t member = (spread + i) % file.etcd_members;
+        members[i] = tls->is_gateways ? config::etcd_hatch_address(file, member)
+                                      : file.etcd_client_address(member);
     }
     return config::key_for(file, {}).map([&](const runtime::NodeKey& key) {
         return Directory(file, key, Etcd::open(*tls, members));

@@ -54,4 +54,7 @@ private:
     std::map<NodeId, Signed> checked_;  // So that each signature is checked once.
 };
 
+// Of the node's entry in etcd.
+std::string key_of(NodeId node);
+
 }  // namespace headroom::directory

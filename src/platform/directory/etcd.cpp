@@ -66,6 +66,22 @@ public:
         return order("kv/put", {{"key", to_base64(key)}, {"value", to_base64(value)}});
     }
 
+    // Only the fields that have been checked go on.
+    Result<std::string> pass_on(const std::string& method, const std::string& request,
+                                const std::string& own_key) override {
+        const json given = json::parse(request, nullptr, /*allow_exceptions=*/false);
+        const auto field = [&](const char* name) {
+            const auto found = given.find(name);
+            return found != given.end() && found->is_string() ? found->get<std::string>() : "";
+        };
+        const bool writes_own = method == "kv/put" && field("key") == to_base64(own_key);
+        if (!writes_own && method != "kv/range")
+            return failure("this login may only read, and write {}", own_key);
+        const char* other = writes_own ? "value" : "range_end";
+        return call<std::string>(method, {{"key", field("key")}, {other, field(other)}},
+                                 [](const json& reply) { return reply.dump(); });
+    }
+
     Result<std::vector<EtcdMember>> members() override {
         return call<std::vector<EtcdMember>>("cluster/member/list", json::object(), members_in);
     }

@@ -30,6 +30,11 @@ public:
     virtual Result<KeyValues> get_all(const std::string& prefix) = 0;
     virtual Result<> put(const std::string& key, const std::string& value) = 0;
 
+    // Takes another client's request as it came, and gives the reply likewise. It fails unless that
+    // reads, or writes `own_key`.
+    virtual Result<std::string> pass_on(const std::string& method, const std::string& request,
+                                        const std::string& own_key) = 0;
+
     virtual Result<std::vector<EtcdMember>> members() = 0;
     virtual Result<> remove_member(const std::string& id) = 0;
     // Returns all members, the new one among them.

@@ -153,8 +153,9 @@ Settings settings_for(const config::ClusterFile& file, NodeId self) {
 
 class RegisteredMember final : public Member {
 public:
-    RegisteredMember(const config::ClusterFile& file, std::unique_ptr<runtime::Loop> loop)
-        : settings_(settings_for(file, loop->self())), loop_(std::move(loop)) {
+    RegisteredMember(const config::ClusterFile& file, const Settings& settings,
+                     std::unique_ptr<runtime::Loop> loop)
+        : settings_(settings), loop_(std::move(loop)) {
         thread_ =
             start_quiet_thread([this, file](const std::stop_token& stop) { run(file, stop); });
     }
@@ -183,9 +184,15 @@ private:
 }  // namespace
 
 Result<std::unique_ptr<Member>> Member::join(const config::ClusterFile& file, NodeId self) {
-    auto loop = config::loop_options(file, self).and_then(runtime::Loop::open);
+    auto options = config::loop_options(file, self);
+    if (!options) return tl::unexpected(options.error());
+    const Settings settings = settings_for(file, self);
+    // It takes a restart to use those that it has left out.
+    if (file.etcd_members == 0)
+        options->terms["[topology] keepers"] = std::to_string(settings.topology.keepers);
+    auto loop = runtime::Loop::open(std::move(*options));
     if (!loop) return tl::unexpected(loop.error());
-    return std::make_unique<RegisteredMember>(file, std::move(*loop));
+    return std::make_unique<RegisteredMember>(file, settings, std::move(*loop));
 }
 
 Result<std::unique_ptr<Member>> Member::stand_in(const config::ClusterFile& file, NodeId self) {
@@ -196,7 +203,7 @@ Result<std::unique_ptr<Member>> Member::stand_in(const config::ClusterFile& file
         return runtime::Loop::open(std::move(options));
     });
     if (!loop) return tl::unexpected(loop.error());
-    return std::make_unique<RegisteredMember>(file, std::move(*loop));
+    return std::make_unique<RegisteredMember>(file, settings_for(file, self), std::move(*loop));
 }
 
 }  // namespace headroom::directory

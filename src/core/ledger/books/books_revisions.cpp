@@ -197,7 +197,13 @@ void Books::await(const Revision& revision) {
         for (const Revised& each : revision.contracts) restate(each.instrument);
     }
     for (const auto& [id, padding, price] : revision.settlements) {
-        closes[id] = price;
+        // Options expire before a dividend, which the books have by now.
+        const Contract& stock = reference_.contract(id);
+        const bool is_superseded = revision.era >= Revision::Era::v5 && stock.retired == 0 &&
+                                   stock.kind == InstrumentKind::stock &&
+                                   stock.superseded_price() != Price{} &&
+                                   !noted_figures_.outlived.contains(id);
+        closes[id] = is_superseded ? stock.opening_price : price;
         doubted.erase(id);
     }
     noted_figures_.doubted_closes.assign(doubted.begin(), doubted.end());

@@ -1,0 +1,13 @@
+// What a proposal's words rest on. If that changes before the approval, they mean something else.
+#pragma once
+
+#include "operate/request.h"
+
+namespace headroom::console {
+
+// The holders of its names, the shares that its lots are in, the close that would end it, and the
+// held fills that it would drop. The ledger is asked only for those that the request has.
+Result<Buffer> footing_of(operate::Session& session, const operate::Request& request,
+                          Duration timeout);
+
+}  // namespace headroom::console
