@@ -111,6 +111,22 @@ TEST_F(Holdbacks, AnOrderThatHasWaitedTooLongNeverTrades) {
     EXPECT_THAT(kinds, ElementsAre(ReportKind::rejected));
 }
 
+TEST_F(Holdbacks, WhatIsNeverLetGoIsRejectedOnceAndFreesItsCharge) {
+    begin();
+    const Order resting = order(roomy, 10);
+    const Token token = approve(resting);
+    ASSERT_EQ(resting_after(resting.id), 1U);
+    approve(order(roomy, 10));
+    const Order amend = order(roomy, 20, {token, 10});
+    approve(amend);
+    run_for(order_age_max(blueprint.settings));
+    EXPECT_EQ(resting_after(resting.id), 1U);
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::rejected, ReportKind::amend_rejected));
+    EXPECT_EQ(view().open_orders, 1U);
+    EXPECT_EQ(resting_after(amend.id), 1U);
+    EXPECT_EQ(kinds.size(), 2U);
+}
+
 using AtOnce = Guest;
 
 TEST_F(AtOnce, NoRequestWaitsForATickOrAConfirmation) {

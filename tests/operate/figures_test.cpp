@@ -46,11 +46,8 @@ TEST_F(Floor, AWhatIfNetsOpenOrdersByScenarioAndGivesTheLargestOrder) {
         fields["account"] = "N1";
         return must(what_if(*session_, fields, 30s));
     };
-    WhatIf sale;
-    ASSERT_TRUE(eventually([&] {
-        sale = ask({{"side", "sell"}, {"symbol", "ACME"}, {"quantity", "4,000"}});
-        return sale.unlisted == Money{} && sale.now.room < money_above(50'000);
-    }));
+    const WhatIf sale = ask({{"side", "sell"}, {"symbol", "ACME"}, {"quantity", "4,000"}});
+    EXPECT_EQ(sale.unlisted, Money{});
     EXPECT_NEAR(to_double(sale.now.room), 100'000 - 72'000, 1500);
     EXPECT_NEAR(to_double(sale.then.room), 100'000 - 48'000, 1500);
     EXPECT_NEAR(sale.order.value().largest.max.value(), 8333, 150);

@@ -33,15 +33,23 @@ std::unique_ptr<Life> Core::begin_life() {
                                   journal::new_incarnation(around_.host, around_.settings, index_));
 }
 
+void Core::answer_once_read(Instant now, std::function<void(Instant)> answer) {
+    if (!life_->flow().has_unread()) return answer(now);
+    questions_.push_back({around_.ring.head(), std::move(answer)});
+}
+
 void Core::on_message(Instant now, NodeId from, Frame frame) {
     const auto on_query = [&](const GatewayQuery& query) {
         around_.host.send(from, life_->view(now, query.with_accounts != 0));
     };
     const auto on_activity_query = [&](const ActivityQuery& query) {
-        around_.host.send(from, life_->activity(now, query.account));
+        answer_once_read(now, [=, this](Instant then) {
+            around_.host.send(from, life_->activity(then, query.account));
+        });
     };
     const auto on_lots_query = [&](const OpenLotsQuery& query) {
-        around_.host.send(from, life_->open_lots(query.account));
+        answer_once_read(
+            now, [=, this](Instant) { around_.host.send(from, life_->open_lots(query.account)); });
     };
     const auto on_login_query = [&](const LoginQuery& query) {
         around_.host.send(from, logins_.answer(query));
@@ -93,7 +101,12 @@ Instant Core::on_tick(Instant now) {
     }
     life_->on_prices(now, moved);
     const bool behind = life_->read_ring(now);
+    if (now >= flush_due_) life_->recount_more();
     life_->settle();
+    for (; !questions_.empty() && questions_.front().position <= around_.first_unseen;
+         questions_.pop_front()) {
+        questions_.front().answer(now);
+    }
     if (now >= flush_due_) {
         life_->flush(now);
         flush_due_ = now + around_.settings.gateway_tick();

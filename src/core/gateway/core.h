@@ -41,7 +41,14 @@ public:
     [[nodiscard]] bool is_latest(const Reference& kept) const { return market_.is_latest(kept); }
 
 private:
+    // A question about open orders waits until the agent has read all that was approved before it.
+    struct Waiting {
+        std::uint64_t position = 0;  // In the ring.
+        std::function<void(Instant)> answer;
+    };
+
     std::unique_ptr<Life> begin_life();
+    void answer_once_read(Instant now, std::function<void(Instant)> answer);
 
     const std::uint32_t index_;
     Board board_;
@@ -49,6 +56,7 @@ private:
     Surroundings around_;
     std::unique_ptr<Life> life_;
     Instant flush_due_;
+    std::deque<Waiting> questions_;
     LoginList logins_;
     ReportQueue reports_;
     alignas(64) Checker checker_;

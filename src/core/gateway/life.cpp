@@ -152,7 +152,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     for (const Rules& rules : update.rules) {
         // A new account must have its limits before the check knows it.
         for (const CreditTree& tree : rules.credit) {
-            if (credit_.on_tree(tree)) orders_.recount_credit(flow_.stops().worst_prices());
+            if (credit_.on_tree(tree)) orders_.begin_credit_recount(flow_.stops().worst_prices());
         }
         credit_.on_retired(rules.retired_exchanges);
         market.apply(update.shard, rules);
@@ -193,7 +193,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     // A locate may have been lowered. A recall could be lost with the session, but each session
     // begins with the rules.
     if (!update.rules.empty()) closings_.give_up_locates(update.shard);
-    links_[update.shard].set_terms_version(client_terms_.version(update.shard));
+    links_[update.shard].set_terms_version(client_terms_.counted(update.shard));
     if (!update.stocks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
     EarlyStops& early = links_[update.shard].early_stops();
     if (update.sequence == 0) market.guard().moments().on_new_leader(update.shard);
@@ -229,6 +229,14 @@ void Life::on_prices(Instant now, PriceGuard::Moved moved) {
     flow_.watch_stops();
     orders_.claims().on_doubts(around_.market.guard().take_doubted());
     sweeper_.on_prices(now, moved, around_.market.place(), orders_.claims());
+}
+
+void Life::recount_more() {
+    orders_.recount_some_credit();
+    for (std::uint32_t shard = 0; shard < links_.size(); ++shard) {
+        client_terms_.recount_more(shard, orders_);
+        links_[shard].set_terms_version(client_terms_.counted(shard));
+    }
 }
 
 void Life::settle() {

@@ -21,6 +21,8 @@ public:
     void on_message(Instant now, NodeId from, Frame frame);
     void before_prices();
     void on_prices(Instant now, PriceGuard::Moved moved);
+    // For new terms or credit limits, while there are open orders that they do not count yet.
+    void recount_more();
     // Brings the Board up to all that has happened. It must come before flush().
     void settle();
     void flush(Instant now);

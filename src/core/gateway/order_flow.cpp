@@ -344,6 +344,13 @@ void OrderFlow::on_report(const Report& report) {
         if (const auto outcome = foreign_cancels_.on_report(report)) deliver(*outcome);
         return;
     }
+    if (report.kind == Reminder::kind) [[unlikely]] {
+        const Reminder reminder = Reminder::in(report);
+        if (raw(reminder.account) < around_.board.account_count.load() &&
+            index_of(reminder.instrument) < around_.board.instrument_count.load())
+            orders_.on_reminder(reminder);
+        return;
+    }
     // A bust or correction frees no charge here. The ledger books it from the drop copy.
     if (report.kind > ReportKind::mass_cancelled) [[unlikely]] {
         recorder_.add(report);

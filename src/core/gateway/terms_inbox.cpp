@@ -20,8 +20,10 @@ void TermsInbox::show(std::uint32_t shard, TermsBook book) {
 
 void TermsInbox::take(const BudgetUpdate& update) {
     Shard& shard = shards_[update.shard];
-    if (update.sequence == 0)
-        shard = {.needed = update.rules.empty() ? 0 : update.rules.front().terms_version};
+    if (update.sequence == 0) {
+        shard.slices.clear();
+        shard.needed = update.rules.empty() ? 0 : update.rules.front().terms_version;
+    }
     if (update.client_terms.empty()) return;
     shard.slices.insert(shard.slices.end(), update.client_terms.begin(), update.client_terms.end());
     if (update.client_terms_go_on != 0) return;
@@ -44,16 +46,24 @@ void TermsInbox::take(const BudgetUpdate& update) {
 }
 
 void TermsInbox::recount(std::uint32_t shard, OpenOrders& orders) {
-    if (!recounts_all_ && recounted_.empty()) return;
-    std::vector<AccountId> accounts;
-    board_.slots.for_each([&](AccountId id) {
-        if (recounts_all_ ? board_.topology.shard_of(id) == shard
-                          : std::ranges::binary_search(recounted_, id))
-            accounts.push_back(id);
-    });
-    orders.recount(accounts);
-    recounts_all_ = false;
-    recounted_.clear();
+    if (recounts_all_ || !recounted_.empty()) {
+        std::vector<AccountId> accounts;
+        board_.slots.for_each([&](AccountId id) {
+            if (recounts_all_ ? board_.topology.shard_of(id) == shard
+                              : std::ranges::binary_search(recounted_, id))
+                accounts.push_back(id);
+        });
+        orders.begin_recount(shards_[shard].pass, accounts);
+        recounts_all_ = false;
+        recounted_.clear();
+    }
+    if (shards_[shard].pass.is_done()) shards_[shard].counted = version(shard);
+}
+
+void TermsInbox::recount_more(std::uint32_t shard, OpenOrders& orders) {
+    if (shards_[shard].pass.is_done()) return;
+    orders.recount_some(shards_[shard].pass);
+    recount(shard, orders);
 }
 
 }  // namespace headroom::gateway

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/board.h"
+#include "gateway/orders/recount.h"
 
 namespace headroom::gateway {
 
@@ -16,6 +17,12 @@ public:
     void take(const BudgetUpdate& update);
     // After its grants, which may rest on the old terms, and then go back with the rest.
     void recount(std::uint32_t shard, OpenOrders& orders);
+    // Goes on with that for a turn.
+    void recount_more(std::uint32_t shard, OpenOrders& orders);
+    // The last version by which every open order is counted. The shard grants nothing by a later.
+    [[nodiscard]] std::uint64_t counted(std::uint32_t shard) const {
+        return shards_[shard].counted;
+    }
 
     // A session's lease counts only once the terms that it began with are whole.
     [[nodiscard]] bool is_ready(std::uint32_t shard) const {
@@ -29,6 +36,8 @@ private:
     struct Shard {
         Buffer slices;
         std::uint64_t needed = 0;
+        std::uint64_t counted = 0;
+        Recount pass;
     };
 
     void show(std::uint32_t shard, TermsBook book);

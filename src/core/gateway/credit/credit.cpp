@@ -30,6 +30,7 @@ bool Credit::on_tree(const CreditTree& tree) {
         }
     }
     if (!must_recount) return false;
+    paths_edition_ = tree.edition;
     for (const Stream& stream : streams_) {
         for (const Fill& fill : stream.unbooked)
             purses_.add_fill(path_of(fill.account), fill.amount);
@@ -51,9 +52,15 @@ Credit::Hold& Credit::hold_at(Place place) {
     return holds_[place];
 }
 
+// The limits that have stayed the same still count it. The others have forgotten it.
+void Credit::take_new_path(Hold& hold, AccountId account) {
+    purses_.release_since(hold.edition, hold.path, hold.amount);
+    hold = {hold.lot, {}, path_of(account), paths_edition_};
+}
+
 void Credit::recount(Place place, const OpenOrder& order, const Leg& own, const Leg* amend) {
     Hold& hold = hold_at(place);
-    hold = {hold.path.empty() ? lot_of(order, own) : hold.lot, {}, path_of(order.account)};
+    if (hold.path.empty()) hold = {lot_of(order, own), {}, path_of(order.account), paths_edition_};
     if (amend != nullptr)
         amends_.try_emplace(place, Pending{lot_of(order, *amend), amend->quantity});
     update(place, order);
@@ -85,7 +92,7 @@ void Credit::read_slip(std::uint64_t serial, const RingRecord& record, bool is_o
 void Credit::open(Place place, const OpenOrder& order, const Leg& leg) {
     const CreditPath path = path_of(order.account);
     if (path.empty()) return;
-    hold_at(place) = {slip_ != nullptr ? slip_->lot : lot_of(order, leg), {}, path};
+    hold_at(place) = {slip_ != nullptr ? slip_->lot : lot_of(order, leg), {}, path, paths_edition_};
     update(place, order);
 }
 
@@ -145,6 +152,8 @@ void Credit::settle_amend(Place place, const OpenOrder& order, bool is_accepted)
 void Credit::update(Place place, const OpenOrder& order, bool has_ended) {
     if (place >= holds_.size() || holds_[place].path.empty()) return;
     Hold& hold = holds_[place];
+    if (hold.edition != paths_edition_) [[unlikely]]
+        take_new_path(hold, order.account);
     const ByKind before =
         std::exchange(hold.amount, has_ended ? ByKind{} : amount_of(place, order));
     purses_.hold(hold.path, {hold.amount.margin - before.margin,
@@ -208,7 +217,7 @@ void Credit::report_all() {
 
 void Credit::take_report(std::vector<CreditReport>& reports) {
     if (!is_on()) return;
-    const std::pair state{purses_.tree().edition, streams_unknown_ == 0};
+    const std::pair state{purses_.tree().edition, streams_unknown_ == 0 && !is_recounting_};
     CreditReport report{state.first, state.second};
     purses_.take_usage(report.usage);
     if (std::exchange(told_, state) != state || !report.usage.empty())

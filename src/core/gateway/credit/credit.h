@@ -38,6 +38,8 @@ public:
     // From any shard. If it returns true, every open order must be given to recount().
     [[nodiscard]] bool on_tree(const CreditTree& tree);
     void recount(Place place, const OpenOrder& order, const Leg& own, const Leg* amend);
+    // Meanwhile its reports are not whole, so the home lends nothing of a new limit.
+    void set_recounting(bool is_recounting) { is_recounting_ = is_recounting; }
 
     // For every record of the ring, before anything else is done with it.
     void on_record(std::uint64_t serial, const RingRecord& record, bool is_own) {
@@ -70,7 +72,8 @@ private:
     struct Hold {
         ByKind lot;
         ByKind amount;
-        CreditPath path;  // As on the table. With none, the order is not counted.
+        CreditPath path;            // As on the table. With none, the order is not counted.
+        std::uint32_t edition = 0;  // That of its path.
     };
     struct Pending {
         ByKind lot;
@@ -93,6 +96,7 @@ private:
     [[nodiscard]] ByKind lot_of(const OpenOrder& order, const Leg& leg) const;
     [[nodiscard]] ByKind amount_of(Place place, const OpenOrder& order) const;
     Hold& hold_at(Place place);
+    void take_new_path(Hold& hold, AccountId account);
     void end_fills(Stream& stream, Total booked);
 
     Board& board_;
@@ -105,6 +109,8 @@ private:
     boost::unordered_flat_map<Place, Pending> amends_;
     std::vector<Stream> streams_;  // By shard, and then by exchange.
     std::size_t streams_unknown_ = 0;
+    std::uint32_t paths_edition_ = 0;  // The last that changed any key.
+    bool is_recounting_ = false;
     bool has_lease_ = false;
     std::pair<std::uint32_t, bool> told_;  // The last report's edition, and whether it was whole.
 };

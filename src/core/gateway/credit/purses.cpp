@@ -120,7 +120,7 @@ bool CreditPurses::on_tree(const CreditTree& tree) {
         } else if (tree.nodes[key.node].lowered > before.edition) {
             freeze(key);
         }
-        if (has_other_keys) purse.open = purse.filled = 0;
+        if (has_other_keys) purse.filled = 0;
         table_->bounds[key.place()].room.store(purse.open_max = unlimited);
     });
     tree.for_each_key(
@@ -180,6 +180,12 @@ void CreditPurses::on_block(const CreditSlip& slip) {
 void CreditPurses::hold(const CreditPath& path, ByKind amount) {
     CreditTable::for_each_key(path,
                               [&](CreditKey key) { touch(key).open += amount[key.kind].micros; });
+}
+
+void CreditPurses::release_since(std::uint32_t edition, const CreditPath& path, ByKind amount) {
+    CreditTable::for_each_key(path, [&](CreditKey key) {
+        if (tree_.has_since(key, edition)) touch(key).open -= amount[key.kind].micros;
+    });
 }
 
 void CreditPurses::add_fill(const CreditPath& path, ByKind amount) {

@@ -17,7 +17,8 @@ public:
 
     [[nodiscard]] const CreditTree& tree() const { return tree_; }
     [[nodiscard]] CreditTable* table() const { return table_; }
-    // A later edition. If it returns true, all use has been forgotten, and must be added again.
+    // A later edition. If it returns true, all fills have been forgotten, and the open orders under
+    // each key that has changed. They must be added again.
     [[nodiscard]] bool on_tree(const CreditTree& tree);
 
     // The check has taken this off the table.
@@ -28,6 +29,8 @@ public:
     void on_block(const CreditSlip& slip);
     // Open orders hold this much more, or less.
     void hold(const CreditPath& path, ByKind amount);
+    // Takes back what was held under that edition, from the keys that still have it.
+    void release_since(std::uint32_t edition, const CreditPath& path, ByKind amount);
     void add_fill(const CreditPath& path, ByKind amount);
     // A shard counts the fill now, so it leaves the purses.
     void end_fill(const CreditPath& path, ByKind amount);

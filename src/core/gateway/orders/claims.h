@@ -47,6 +47,7 @@ public:
     // Lets a few more orders be marked.
     void on_turn();
 
+    [[nodiscard]] std::vector<AccountId> accounts_with_orders() const;
     // Those of the account's orders. So many come first that are the newest, in order.
     [[nodiscard]] std::vector<Place> places_of(AccountId account, std::size_t sorted = 0) const;
     [[nodiscard]] std::size_t count_of(AccountId account) const {
@@ -97,7 +98,6 @@ private:
         bool pads = false;
     };
 
-    [[nodiscard]] std::vector<AccountId> accounts_with_orders() const;
     void put_on(Place place, Book& book, const Claim& claim, bool pads = false);
     void take_off(const OpenOrder& order, Book& book);
     void mark_again(Place place, bool pads = false);

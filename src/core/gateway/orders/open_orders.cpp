@@ -48,21 +48,36 @@ void OpenOrders::add(std::uint64_t serial, const RingRecord& approval) {
     hold_backing(place);
 }
 
-void OpenOrders::recount_credit(const std::map<std::uint64_t, Price>& shielded) {
-    const auto limit_of = [&](std::uint64_t serial, Price marked) {
-        return shielded.contains(serial) ? shielded.at(serial) : marked;
+void OpenOrders::recount_credit(Place place, std::uint64_t serial,
+                                const std::map<std::uint64_t, Price>& shielded) {
+    const auto limit_of = [&](std::uint64_t each, Price marked) {
+        return shielded.contains(each) ? shielded.at(each) : marked;
     };
-    by_serial_.for_each([&](std::uint64_t serial, Place place) {
-        const OpenOrder& order = places_[place];
-        Credit::Leg own{limit_of(serial, order.price), order.unit_charge, order.quantity,
-                        order.closes};
-        if (!order.amending) return credit_.recount(place, order, own, nullptr);
-        const Amend& amend = amends_.at(place);
-        const Credit::Leg next{limit_of(amend.serial, amend.price), amend.unit_charge,
-                               amend.quantity, amend.closes};
-        own.price = limit_of(amend.replaces, amend.old_price);
-        if (serial == amend.serial) credit_.recount(place, order, own, &next);
+    const OpenOrder& order = places_[place];
+    Credit::Leg own{limit_of(serial, order.price), order.unit_charge, order.quantity, order.closes};
+    if (!order.amending) return credit_.recount(place, order, own, nullptr);
+    const Amend& amend = amends_.at(place);
+    const Credit::Leg next{limit_of(amend.serial, amend.price), amend.unit_charge, amend.quantity,
+                           amend.closes};
+    own.price = limit_of(amend.replaces, amend.old_price);
+    credit_.recount(place, order, own, &next);
+}
+
+// Only its serial gives a shielded order's limit, so those come first. They then keep their value.
+void OpenOrders::begin_credit_recount(const std::map<std::uint64_t, Price>& shielded) {
+    for (const auto& [serial, limit] : shielded) {
+        const Place place = by_serial_.find(serial);
+        if (place != SerialMap::none) recount_credit(place, serial, shielded);
+    }
+    credit_pass_.add(claims_.accounts_with_orders(), claims_);
+    recount_some_credit();
+}
+
+void OpenOrders::recount_some_credit() {
+    credit_pass_.take_turn(claims_, [this](Place place) {
+        if (places_[place].quantity != 0) recount_credit(place, 0, {});
     });
+    credit_.set_recounting(!credit_pass_.is_done());
 }
 
 void OpenOrders::unshield(std::uint64_t serial, Price worst_price) {
@@ -129,23 +144,28 @@ void OpenOrders::set_traded(Place place, bool has_ended) {
     if (now.lots < before.lots) purses_.make_due(places_[place].account);
 }
 
-// One with no quantity only holds the lots that a pending amend adds to another.
-void OpenOrders::recount(std::span<const AccountId> accounts) {
-    for (const AccountId account : accounts) {
-        for (const Place place : claims_.places_of(account)) {
-            if (places_[place].quantity == 0) continue;
-            const bool counts =
-                closings_.counted(places_[place].key_to_trade()) != Closings::Counted::no;
-            if (counts) traded_.try_emplace(place);
-            set_traded(place, /*has_ended=*/!counts);
-        }
-    }
+void OpenOrders::begin_recount(Recount& pass, std::span<const AccountId> accounts) {
+    pass.add(accounts, claims_);
+    recount_some(pass);
     closings_.give_up(accounts);
+}
+
+// One with no quantity has ended, or only holds the lots that a pending amend adds to another.
+void OpenOrders::recount_some(Recount& pass) {
+    pass.take_turn(claims_, [this](Place place) {
+        if (places_[place].quantity == 0) return;
+        const bool counts =
+            closings_.counted(places_[place].key_to_trade()) != Closings::Counted::no;
+        if (counts) traded_.try_emplace(place);
+        set_traded(place, /*has_ended=*/!counts);
+    });
 }
 
 bool OpenOrders::amend(std::uint64_t serial, const RingRecord& approval) {
     const Place place = by_serial_.find(approval.related);
     if (place == SerialMap::none) return false;
+    if (!credit_pass_.is_done()) [[unlikely]]
+        recount_credit(place, 0, {});
     OpenOrder& order = places_[place];
     const auto needed = times(std::max(order.unit_charge, approval.unit_charge),
                               std::max(order.quantity, approval.quantity) - order.filled);
@@ -225,6 +245,12 @@ bool OpenOrders::on_report(const Report& report) {
         credit_.on_fill(ended->account, ended->instrument, report, charge, /*closes=*/false);
     }
     return true;
+}
+
+void OpenOrders::on_reminder(const Reminder& reminder) {
+    const auto& [token, account, instrument] = reminder;
+    if (ended_.find(token.serial) == nullptr)
+        ended_.add(token.serial, token.unit_charge, account, instrument);
 }
 
 void OpenOrders::on_open_report(Place place, const Report& report) {
@@ -324,6 +350,7 @@ void OpenOrders::end(Place place, std::uint64_t serial) {
     if (!unfitting_.empty()) unfitting_.erase(serial);
     by_serial_.erase(serial);
     ended_.add(serial, order.unit_charge, order.account, order.instrument);
+    places_[place].quantity = 0;  // A recount may yet come to its place.
     places_.remove(place);
 }
 

@@ -13,10 +13,12 @@
 #include "gateway/credit/credit.h"
 #include "gateway/orders/claims.h"
 #include "gateway/orders/ended_orders.h"
+#include "gateway/orders/recount.h"
 #include "gateway/orders/successors.h"
 #include "gateway/purses.h"
 #include "protocol/open_lots.h"
 #include "protocol/operator.h"
+#include "protocol/reminder.h"
 
 namespace headroom::gateway {
 
@@ -52,13 +54,15 @@ public:
     // Every fill is use, also one beyond its order or after its end. False for a fill whose order
     // it doesn't remember: these books are then wrong for good.
     bool on_report(const Report& report);
+    void on_reminder(const Reminder& reminder);
 
     // The market has reached the stop of the order or amend with this serial, if that is open.
     void unshield(std::uint64_t serial, Price worst_price);
 
     // The terms of these accounts have changed. Orders that are open already count against them
-    // too.
-    void recount(std::span<const AccountId> accounts);
+    // too, once `pass` is done.
+    void begin_recount(Recount& pass, std::span<const AccountId> accounts);
+    void recount_some(Recount& pass);
 
     // Calls `take` with each report, once all that on_report() will touch is on its way.
     void for_each_report(std::span<const Report> reports,
@@ -108,7 +112,8 @@ public:
     [[nodiscard]] Claims& claims() { return claims_; }
     [[nodiscard]] Credit& credit() { return credit_; }
     // See Credit::on_tree() and StopOrders::worst_prices().
-    void recount_credit(const std::map<std::uint64_t, Price>& shielded);
+    void begin_credit_recount(const std::map<std::uint64_t, Price>& shielded);
+    void recount_some_credit();
 
 private:
     struct Amend {
@@ -128,6 +133,8 @@ private:
         WideMicros cost = 0;
     };
 
+    void recount_credit(Place place, std::uint64_t serial,
+                        const std::map<std::uint64_t, Price>& shielded);
     [[nodiscard]] Quantity lots_that_may_fill(Place place) const;
     [[nodiscard]] Traded traded_by(Place place) const;
     void set_traded(Place place, bool has_ended);
@@ -156,6 +163,7 @@ private:
     SerialMap by_serial_;
     EndedOrders ended_;
     Successors successors_;
+    Recount credit_pass_;
     boost::unordered_flat_map<Place, Traded> traded_;  // Of those that their terms count.
     boost::unordered_flat_map<Place, Amend> amends_;
     boost::unordered_flat_map<Place, Quantity> covers_;
