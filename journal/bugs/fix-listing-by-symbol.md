@@ -10,4 +10,4 @@
 
 **Test.** `FixRequests.AListingStaysWithItsInstrumentAndPenceAreNotPounds`.
 
-**Cost.** `listings.csv` must be edited after a rename, before the gateway's next start.
+**Cost.** None. A restart needed [a further fix](listing-moves-at-a-restart.md).

@@ -15,4 +15,4 @@ A gateway lists the keepers' sessions, holds those of removed clients too, and d
 **Test.** `FixTakeover.NorDoesItGiveTheStateOfANewClOrdIdOnceItMayHaveBeenTakenOver`, `AClientThatResetsIsToldWhichRequestsAreVoid`, `SoIsOneThatFillsTheGap`
 and `ARemovedClientsJournalIsDroppedOnceItsOrdersAreForgotten`.
 
-**Cost.** A connected session appends a few bytes twice in a lease term. Two processes that run as one gateway don't wait for each other, so the older may answer for that term.
+**Cost.** A connected session appends a few bytes twice in a lease term. Two processes that run as one gateway needed [a wait of their own](two-processes-of-one-gateway.md).

@@ -139,6 +139,28 @@ class GatewayTest(WithGateway):
         assert token is not None
         self.assertEqual(reports[1], Report(token, ReportKind.MASS_CANCELLED, 1))
 
+    def test_a_mass_cancel_goes_by_the_names_of_today(self) -> None:
+        def rename(old: str, new: str) -> None:
+            command(f"rename {old} {new} --why test")
+            deadline = time.monotonic() + 60
+            while self.gateway.check(Order("A006", new, Side.BUY, 0)).reason != "invalid_order":
+                self.assertLess(time.monotonic(), deadline, f"never {new}")
+                time.sleep(0.001)
+
+        answer = self.answer_to(Order("A006", "EMBR", Side.BUY, 1, Decimal(57)))
+        rename("EMBR", "EMBS")
+        self.addCleanup(rename, "EMBS", "EMBR")
+        with self.assertRaisesRegex(ValueError, "no symbol"):
+            self.gateway.cancel_all("A006", "EMBR")
+        token = self.gateway.cancel_all("A006", "EMBS")
+        reports: list[Report] = []
+        while not reports or reports[-1].token != token:
+            reports += [event for event in self.gateway.poll() if isinstance(event, Report)]
+        self.assertEqual(
+            [(report.token, report.kind, report.quantity) for report in reports[-2:]],
+            [(answer.token, ReportKind.CANCELLED, 1), (token, ReportKind.MASS_CANCELLED, 1)],
+        )
+
     def test_unknown_names_are_blocked_with_the_reason(self) -> None:
         for account, symbol, reason in [
             ("nobody", "ACME", "unknown_account"),

@@ -132,17 +132,21 @@ TEST_F(FixLive, AnOrderIsCancelledAfterItsGatewayWasKilled) {
 TEST_F(FixLive, AnotherGatewayTakesTheSessionOfAMachineThatIsLost) {
     send("D", "a", {});
     expect_story("a", "A0");
+    // New comes before an order has left. The exchange answers the replace only once it has both.
+    send("D", "slow", {{tag::venue_data, std::to_string(venue::fill_after(2'000'000, 1))}});
+    ASSERT_TRUE(wait([&] { return stories()["slow"].starts_with("A0"); })) << texts_of("slow");
     send("G", "b", {{tag::orig_cl_ord_id, "a"}, {tag::order_qty, "5"}});
     expect_story("b", "E5");
-    send("D", "slow", {{tag::venue_data, std::to_string(venue::fill_after(2'000'000, 1))}});
-    wait([&] { return stories()["slow"].starts_with("A0"); });
     must(live.nodes->kill("gateway:0"));
     std::filesystem::remove_all(live.nodes->file().disk_folder({Role::gateway, 0}));
     std::filesystem::remove_all(live.nodes->file().gateway_ring_folder(0));
+    // By then the engine has read all that its machine had acknowledged.
+    ASSERT_TRUE(wait([&] { return !peer->logged_on(); }));
     const bool has_heard = stories()["slow"].ends_with('F');
 
     log_on(1, /*resets=*/true);
-    EXPECT_TRUE(has_heard || wait([&] { return stories()["slow"].ends_with('F'); }));
+    EXPECT_TRUE(has_heard || wait([&] { return stories()["slow"].ends_with('F'); }))
+        << stories()["slow"] << ": " << texts_of("slow");
     send("D", "slow", {});
     ASSERT_TRUE(wait([&] { return stories()["slow"].ends_with('8'); }));
     EXPECT_EQ(received().back()[tag::ord_rej_reason], "6");

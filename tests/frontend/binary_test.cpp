@@ -2,9 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/protocol.h"
-#include "frontend/binary_service.h"
-#include "frontend/scripted_backend.h"
-#include "frontend/server.h"
+#include "frontend/site.h"
 #include "headroom/client.h"
 #include "runtime/clock.h"
 #include "runtime/socket.h"
@@ -16,32 +14,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-struct Site {
-    explicit Site(std::uint64_t incarnation) : backend(incarnation) {
-        for (const Credentials& client : test_clients) permits.emplace_back(client, backend);
-        service = make_binary_service(switchboard, permits);
-        listen();
-    }
-    void keep_few_reports() {
-        server.reset();
-        service.reset();
-        service = make_binary_service(switchboard, permits, 4);
-        listen();
-    }
-    // Breaks every connection, as a network would. The gateway behind them lives on.
-    void listen() {
-        server.emplace(switchboard);
-        address.port = server->listen(address, *service).value();
-    }
-
-    ScriptedBackend backend;
-    Switchboard switchboard{backend, test_clients.size()};
-    std::vector<Permit> permits;
-    std::unique_ptr<Service> service;
-    std::optional<Server> server;
-    runtime::Address address;
-};
 
 class Binary : public testing::Test, public ClientListener {
 protected:
@@ -569,6 +541,36 @@ TEST_F(Binary, ReportsThatTheGatewayNoLongerHasComeFromTheRecords) {
     first.switchboard.poll();
     first.listen();
     EXPECT_THAT(next_events(2), ElementsAre("report 1 12", "report 1 38"));
+}
+
+TEST_F(Binary, ACancelThroughAnotherGatewayEndsAfterItsFillsThoughTheFirstLivesOutOfReach) {
+    log_in();
+    const OrderId id = submit({.quantity = 10});
+    until([&] { return !first.backend.checked.empty(); });
+    first.backend.acknowledge();
+    next_events(2);
+    const Token token = first.backend.token(1);
+    first.server.reset();
+    first.backend.report(1, ReportKind::fill, 3);
+    first.backend.report(1, ReportKind::fill, 1);
+    first.backend.report(1, ReportKind::cancelled, 6);
+    ASSERT_TRUE(client->cancel(token, {}));
+    until([&] { return !second.backend.cancelled.empty(); });
+    second.backend.report({token, {}, 6, ReportKind::cancelled});
+    second.backend.records[id] = {Fate::approved};
+    second.backend.trades[id] = {{token, {}, 3}};
+    EXPECT_THAT(next_events(1), ElementsAre("report 1 3"));
+    second.backend.trades[id].push_back({token, {}, 1});
+    EXPECT_THAT(next_events(2), ElementsAre("report 1 1", "report 1 6"));
+
+    second.server.reset();
+    first.listen();
+    first.backend.records[id] = {.fate = Fate::approved, .filled = 6};
+    first.backend.trades = second.backend.trades;
+    first.backend.report(first.backend.trades[id].emplace_back(Report{token, {}, 2}));
+    EXPECT_THAT(next_events(1), ElementsAre("report 1 2")) << "only the late fill is news";
+    run_for(200ms);
+    EXPECT_THAT(events, IsEmpty());
 }
 
 TEST_F(Binary, AnOrderInDoubtHoldsBackNoOthersFills) {

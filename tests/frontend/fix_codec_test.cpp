@@ -40,6 +40,35 @@ TEST(FixCodec, OneFramerReadsBackWhateverOneBodyWrites) {
               "-1000000000=18446744073709551615\001");
 }
 
+// The sequence numbers that a framer finds if it is given a byte at a time, with "?" for garbage.
+std::string read_slowly(const std::string& stream, std::size_t body_max) {
+    Framer framer(body_max);
+    std::string numbers;
+    std::string_view in = std::string_view(stream).substr(0, 0);
+    for (std::size_t count = 0; count < stream.size(); ++count) {
+        in = {in.data(), in.size() + 1};
+        for (Framer::Cut cut = framer.take(in); cut.complete; cut = framer.take(in))
+            numbers += cut.message != nullptr ? cut.message->field(34) : "?";
+    }
+    return numbers;
+}
+
+TEST(FixCodec, AGarbledLengthOfAnySizeHoldsUpNoLaterMessageAndAQuotedEndIsNoEnd) {
+    std::string first;
+    put_message(first, {"A", "B", 1, "now"}, "0", "");
+    const std::string quote = first + first + std::string(body_bytes_max, 'x');
+    std::string rest;
+    put_message(rest, {"A", "B", 2, "now"}, "B",
+                "95=" + std::to_string(quote.size()) + "\00196=" + quote + "\001");
+    put_message(rest, {"A", "B", 3, "now"}, "0", "");
+    for (const char* length : {"4097", "50000", "9999999999"}) {
+        std::string stream = "8=FIX.4.4\0019=";
+        stream.append(length).append(first, first.find("\00135=")).append(rest);
+        EXPECT_EQ(read_slowly(stream, body_bytes_max), "?23") << length;
+        EXPECT_EQ(read_slowly(stream, 1 << 20), "?23") << length;
+    }
+}
+
 TEST(FixCodec, AShortNumberIsReadAsALongOneIs) {
     for (const std::string text :
          {"0", "7.", "99.5", "1.000001", "1.0000001", "1.2.3", "1e3", "999999999999"}) {

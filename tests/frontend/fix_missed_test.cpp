@@ -208,7 +208,7 @@ TEST_F(FixMissed, OnlyItsNewFillsAreToldOnceAnOrdersOldPacksAreMovedAway) {
 TEST_F(FixMissed, NoTradeIsGapFilledHoweverManyMessagesHaveFollowedIt) {
     backend->report(1, ReportKind::fill, 1);
     replies();
-    for (std::size_t count = 0; count < fix::Outbox::recent_max + 10; ++count) {
+    for (std::size_t count = 0; count < fix::ServiceOptions::usual_resendable_max + 10; ++count) {
         send('H', "11=nothing|");
         session->output.clear();
     }
@@ -223,7 +223,7 @@ TEST_F(FixMissed, NoTradeIsGapFilledHoweverManyMessagesHaveFollowedIt) {
 
 TEST_F(FixMissed, NorIsAnythingThatTheClientHasNotHadAfterADay) {
     session.reset();
-    constexpr int count = fix::Outbox::recent_max + 10;
+    constexpr int count = fix::ServiceOptions::usual_resendable_max + 10;
     for (int number = 0; number < count; ++number) backend->report(1, ReportKind::fill, 1);
     run();
     pass(25h);

@@ -162,6 +162,29 @@ TEST_F(FixRequests, AListingStaysWithItsInstrumentAndPenceAreNotPounds) {
     EXPECT_THAT(replies({150}), ElementsAre("8 8", "8 A", "8 8", "8 A"));
 }
 
+TEST_F(FixRequests, ARowThatIsNotEditedStaysWithItsInstrumentThroughARestart) {
+    const auto isins_after_reading = [&](decltype(Listings::by_symbol) rows) {
+        Listings& listed = backend->listed;
+        listed = {.by_symbol = std::move(rows), .first_holders = listed.first_holders};
+        listed.bind([&](std::string_view symbol) { return backend->find_instrument(symbol); },
+                    [&](InstrumentId id) { return !backend->kind_of(id).empty(); });
+        return listed.of(InstrumentId{0}, "NEW").isin + "," +
+               listed.of(InstrumentId{1}, "XYZ").isin;
+    };
+    isins_after_reading({{"XYZ", {.isin = "GB1"}}});
+    backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
+    EXPECT_EQ(isins_after_reading({{"XYZ", {.isin = "GB1"}}}), "GB1,");
+    EXPECT_EQ(isins_after_reading({{"XYZ", {.isin = "GB2"}}}), ",GB2");
+    backend->instruments[0].second = "";  // It has been delisted.
+    EXPECT_EQ(isins_after_reading({{"XYZ", {.isin = "GB1"}}}), ",GB1");
+
+    // This row was written before its instrument had the symbol.
+    backend->instruments = {{"XYZ", "stock"}};
+    isins_after_reading({{"XYZ", {.isin = "GB3"}}, {"NEW", {.isin = "GB1"}}});
+    backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
+    EXPECT_EQ(isins_after_reading({{"XYZ", {.isin = "GB3"}}, {"NEW", {.isin = "GB1"}}}), "GB1,GB3");
+}
+
 TEST_F(FixRequests, AnOrphansCancelHasItsCause) {
     const OrderId id = backend->checked.at(0).id;
     start(102);

@@ -49,12 +49,15 @@ public:
         service = fix::make_service(
             *switchboard_, permits_, keepers,
             {.gateway = gateway,
+             .ring_identity = ring_identity,
              .old_folder = folder.path(),
              .has_lost_no_file = boot_ == 1,
              .wall_us = [this] { return wall_us; },
              .log = [this](Severity, const std::string& text) { logged += text + "\n"; },
              .reading = std::launch::deferred,
-             .ended_orders_max = ended_orders_max});
+             .ended_orders_max = ended_orders_max,
+             .resendable_max = resendable_max,
+             .questions_max = questions_max});
     }
     Permit& permit_of(std::size_t number) { return permits_.at(number); }
     void finish_syncs() {
@@ -149,7 +152,10 @@ public:
     Credentials client = test_clients[0];
     int sequence = 0;
     bool is_strict = false;  // From the next start on.
+    std::uint64_t ring_identity = 0;
     std::size_t ended_orders_max = fix::ServiceOptions{}.ended_orders_max;
+    std::size_t resendable_max = fix::ServiceOptions{}.resendable_max;
+    std::size_t questions_max = fix::ServiceOptions{}.questions_max;
     Instant now;
     std::int64_t wall_us = noon_us;
     std::string input;       // What the session has not taken yet.

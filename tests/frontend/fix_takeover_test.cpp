@@ -284,6 +284,30 @@ TEST_F(FixTakeover, NorDoesItGiveTheStateOfANewClOrdIdOnceItMayHaveBeenTakenOver
     EXPECT_THAT(replies(), ElementsAre("8 b A A")) << "an idle session stays sure";
 }
 
+TEST_F(FixTakeover, ASecondProcessOfOneGatewayChecksNothingWhileTheFirstMayBeSure) {
+    ++ring_identity;
+    start(200);
+    pass(1s);
+    start(201);  // Its own restart is no way around the wait.
+    log_on();
+    send('D', "11=a|" + terms);
+    pass(Settings{}.lease_term);
+    feed("");
+    EXPECT_THAT(replies(), IsEmpty());
+    EXPECT_THAT(backend->checked, IsEmpty());
+    pass(Settings{}.lease_term / 2);
+    feed("");
+    EXPECT_THAT(replies(), ElementsAre("A", "8 a A A"));
+
+    start(202);
+    log_on();
+    EXPECT_THAT(replies(), ElementsAre("A")) << "one ring has one process at a time";
+    ++ring_identity;
+    start(203, 1);
+    log_on();
+    EXPECT_THAT(replies(), ElementsAre("A")) << "the keepers have made another gateway wait";
+}
+
 TEST_F(FixTakeover, AClientThatResetsIsToldWhichRequestsAreVoid) {
     send('D', "11=saved|" + terms);
     keepers.holds_syncs = true;

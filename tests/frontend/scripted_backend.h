@@ -68,7 +68,7 @@ public:
     std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
         return options[{underlying, strike}];
     }
-    [[nodiscard]] const Listings& listings() const override { return listed; }
+    [[nodiscard]] const Listings& listings() override { return listed; }
     std::optional<std::chrono::sys_days> business_date() override { return today; }
     bool label(const OrderId& id, const Labels& given) override {
         (id.sequence == 0 ? client_labels : labels).push_back(given);
@@ -131,6 +131,8 @@ public:
             return {};
         if (question.with_amends) reply.amends = amends[question.id];
         if (!question.with_trades) return reply;
+        if (question.vouched && !std::exchange(reply.outcome.reclaimed, true))
+            reply.outcome.resting = question.rested.value_or(0);
         reply.trades = trades[question.id];
         if (reply.trades.empty() && reply.outcome.filled != 0) {
             reply.trades = {{question.token, reply.outcome.average_price,

@@ -265,7 +265,7 @@ private:
         if (report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected) {
             cancels_.on_outcome(report.token);
         }
-        if (orders.follower().is_early(report, connection)) return;
+        if (orders.follower().hold_if_early(report, connection)) return;
         if (report.kind == ReportKind::amended) {
             cancels_.on_amended(orders.first_token(report.token));
         } else if (report.kind == ReportKind::cancelled) {

@@ -88,9 +88,10 @@ Follow to_wire(const lookup::Heard& heard) {
 // The numbers are a client's, and are added up.
 lookup::Heard from_wire(const Follow& message) {
     const auto bounded = [](Quantity lots) { return std::clamp<Quantity>(lots, 0, INT64_MAX / 4); };
-    return {message.inquiry.id(),         message.inquiry.account, message.token,
-            bounded(message.lots_before), bounded(message.lots),   message.undoings,
-            bounded(message.open),        message.amends_from};
+    const Quantity open = std::clamp<Quantity>(message.open, -INT64_MAX / 4, INT64_MAX / 4);
+    return {
+        message.inquiry.id(),  message.inquiry.account, message.token, bounded(message.lots_before),
+        bounded(message.lots), message.undoings,        open,          message.amends_from};
 }
 
 Followed to_wire(const Follow& follow, lookup::News news) {

@@ -23,6 +23,7 @@ public:
     Blotter(const Blotter&) = delete;
     Blotter& operator=(const Blotter&) = delete;
 
+    void set_questions_max(std::size_t count) { orphans_.set_questions_max(count); }
     // False while it may be about an order in annals that are still being read.
     [[nodiscard]] bool can_take(const Incoming& message) const;
     // False if the type is not supported.

@@ -23,7 +23,10 @@ Counterparty::Counterparty(frontend::Switchboard& switchboard, frontend::Permit&
       pulse_(store_->log(), options.lease_term),
       blotter_(switchboard, permit, *store_, pulse_,
                [this](const Letter& letter) { send(letter); }),
-      lacks_before_(store_->may_lack_requests() ? INT64_MAX : 0) {}
+      lacks_before_(store_->may_lack_requests() ? INT64_MAX : 0) {
+    store_->outbox().set_recent_max(options.resendable_max);
+    blotter_.set_questions_max(options.questions_max);
+}
 
 Counterparty::~Counterparty() {
     if (connection_ == nullptr) return;

@@ -35,6 +35,7 @@ enum class Kind : std::uint8_t {
     receipts,
     pulse,
     page,
+    holder,
 };
 
 // The check's thread fills `plain`. The keepers' thread makes `packed`, which the first may read

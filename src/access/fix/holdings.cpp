@@ -101,6 +101,7 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
             note_held_elsewhere(now, name, holding);
             return failure("another gateway holds its session");
         }
+        holding.taken_at = now;
         std::optional<Beginning> beginning;
         if (is_home) beginning = {old_file_of(name), options_.has_lost_no_file};
         holding.store = std::async(options_.reading, Store::open, name, std::move(holding.journal),
@@ -110,12 +111,25 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
                                                    },
                                                    options_.reading, options_.ended_orders_max});
     }
-    if (holding.store.wait_for(0s) == std::future_status::timeout) return {};
-    auto store = holding.store.get();
-    if (store) return serve(name, holding, std::move(*store)), Result<>{};
-    options_.log(Severity::alert,
-                 fmt::format("FIX: can't open {}'s session: {}", name.client, store.error()));
-    return tl::unexpected(store.error());
+    if (!holding.read) {
+        if (holding.store.wait_for(0s) == std::future_status::timeout) return {};
+        auto store = holding.store.get();
+        if (!store) {
+            options_.log(Severity::alert, fmt::format("FIX: can't open {}'s session: {}",
+                                                      name.client, store.error()));
+            return tl::unexpected(store.error());
+        }
+        holding.read = std::move(*store);
+    }
+    // The keepers let a gateway take its own session at once. But a process on another ring may
+    // still be running under this number, and is sure of the session for a term. See Pulse.
+    const Holder last = holding.read->holder();
+    if (last.gateway == options_.gateway && last.ring_identity != options_.ring_identity &&
+        now - holding.taken_at < options_.lease_term * 3 / 2) {
+        return {};
+    }
+    serve(name, holding, std::move(holding.read));
+    return {};
 }
 
 // Its client may be away when that gateway goes, and somebody must still expire its orders.
@@ -134,6 +148,7 @@ void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<
             frontend::Credentials{.name = store->client(), .accounts = {"*"}},
             switchboard_.backend());
     }
+    store->set_holder({options_.gateway, options_.ring_identity});
     holding.claim->counterparty = std::make_unique<Counterparty>(
         switchboard_, *holding.permit, comp_id_of(name.home, switchboard_.backend().is_shadow()),
         std::move(store), options_);

@@ -32,9 +32,11 @@ private:
         bool is_awaited = false;
         Instant discarded_from = Instant::max();
         std::shared_ptr<Claim> claim = std::make_shared<Claim>();
-        // It has one of these two at a time, and then neither.
+        // It has one of these three at a time, and then none.
         std::unique_ptr<SessionJournal> journal;
         std::future<Result<std::unique_ptr<Store>>> store;
+        std::unique_ptr<Store> read;
+        Instant taken_at;
     };
 
     [[nodiscard]] std::filesystem::path old_file_of(const SessionName& name) const;

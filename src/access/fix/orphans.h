@@ -18,6 +18,7 @@ public:
         adopt_all();
     }
 
+    void set_questions_max(std::size_t count) { open_.legs_max = count; }
     // Takes every ticket of the store that may yet change.
     void adopt_all();
     // Reason::none if the request is on its way.
@@ -58,7 +59,7 @@ private:
     frontend::Permit& permit_;
     Store& store_;
     Lifecycle& lifecycle_;
-    Round open_{.legs_max = 512};
+    Round open_;
     Round unfilled_{.legs_max = 32, .orphans_max = 100'000};
     Round filled_{.legs_max = 32, .orphans_max = 1 << 19};  // As many as a living gateway follows.
     // The annals are gone through a page a tick, newest first.

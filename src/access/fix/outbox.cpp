@@ -237,12 +237,12 @@ std::optional<Letter> Outbox::next_owed() const {
 }
 
 bool Outbox::tidy() {
-    if (recent_.size() <= recent_max || !annals_.is_ready()) return false;
+    if (recent_.size() <= recent_max_ || !annals_.is_ready()) return false;
     for (std::size_t count =
-             std::min(tidied_per_turn + (recent_.size() - recent_max) / 16, 16 * tidied_per_turn);
+             std::min(tidied_per_turn + (recent_.size() - recent_max_) / 16, 16 * tidied_per_turn);
          count > 0; --count) {
         Kept& kept = recent_.front();
-        if (recent_.size() <= recent_max || kept.needs > log_.saved()) return false;
+        if (recent_.size() <= recent_max_ || kept.needs > log_.saved()) return false;
         MessageHead head = kept.head;
         if (head.lasts) {
             era_.last_in_annals = std::max(era_.last_in_annals, head.sequence);

@@ -18,11 +18,10 @@ class Outbox final : public Numbering {
 public:
     using Position = SessionLog::Position;
 
-    // So many can be resent, whatever they are.
-    static constexpr std::size_t recent_max = 20'000;
-
     Outbox(SessionLog& log, Annals& annals) : log_(log), annals_(annals) {}
 
+    // So many can be resent, whatever they are.
+    void set_recent_max(std::size_t count) { recent_max_ = count; }
     void replay(Kind kind, Bytes record);
     // After the last record, and with the numbers that were saved.
     void resume(std::int64_t wall_ns);
@@ -94,6 +93,7 @@ private:
     SessionLog& log_;
     Annals& annals_;
     Texts texts_;
+    std::size_t recent_max_ = SIZE_MAX;
     std::deque<Kept> recent_;
     std::map<Sequence, Kept> older_;  // Only those that the client may lack.
     std::deque<Kept> owed_;

@@ -16,7 +16,11 @@ namespace headroom::fix {
 std::string comp_id_of(std::uint32_t gateway, bool is_shadow);
 
 struct ServiceOptions {
+    static constexpr std::size_t usual_resendable_max = 20'000;
+
     std::uint32_t gateway = 0;
+    // Of the gateway's ring. Processes that have the same can't run at once.
+    std::uint64_t ring_identity = 0;
     std::filesystem::path old_folder;  // Where earlier releases kept the sessions.
     bool has_lost_no_file = false;     // That folder is as old as the cluster.
     Duration lease_term = Settings{}.lease_term;
@@ -24,6 +28,9 @@ struct ServiceOptions {
     std::function<void(Severity, const std::string&)> log;
     std::launch reading = std::launch::async;  // Of a session's journal, which may take seconds.
     std::size_t ended_orders_max = 2'100'000;  // That a session can describe.
+    std::size_t resendable_max =
+        usual_resendable_max;         // Of its latest messages, whatever they are.
+    std::size_t questions_max = 512;  // To the records at a time, about its open orders.
 };
 
 class Service : public frontend::Service {

@@ -72,6 +72,8 @@ void Store::replay(Kind kind, Bytes record) {
         counters_ = wire::decode<Counters>(record).value_or(counters_);
     } else if (kind == Kind::names) {
         names_.replay(record);
+    } else if (kind == Kind::holder) {
+        holder_ = wire::decode<Holder>(record).value_or(holder_);
     } else if (kind == Kind::owner) {
         owner_ = wire::decode<Owner>(record).value_or(Owner{});
     } else if (replay_ticket(kind, record, replayed_) == nullptr) {
@@ -294,6 +296,7 @@ void Store::begin_rewrite() {
                 .began = log_.appended(),
                 .first_in_annals = annals_.first_needed()};
     log_.append(Kind::owner, wire::encode(*owner_));
+    set_holder(holder_);
     append_numbers(true);
     outbox_.begin_rewrite();
 }

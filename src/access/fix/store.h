@@ -26,6 +26,11 @@ struct Beginning {
     bool has_lost_no_file = false;
 };
 
+struct Holder {
+    std::uint64_t gateway = UINT64_MAX;  // Earlier releases didn't say.
+    std::uint64_t ring_identity = 0;
+};
+
 class Store {
 public:
     // Reads a journal that is held. Any thread may do it.
@@ -35,6 +40,9 @@ public:
                                                const std::optional<Beginning>& beginning,
                                                Moment moment, Annals::Options annals);
     [[nodiscard]] bool is_lost() const { return log_.is_lost() || annals_.is_lost(); }
+    // It is the last one until set_holder().
+    [[nodiscard]] Holder holder() const { return holder_; }
+    void set_holder(Holder holder) { log_.append(Kind::holder, bytes_of(holder_ = holder)); }
     [[nodiscard]] OldFile old_file() const { return old_file_; }
     // An earlier holder may have answered requests that the journal lacks. None of those left.
     [[nodiscard]] bool was_taken_over() const { return was_taken_over_; }
@@ -145,6 +153,7 @@ private:
 
     SessionLog log_;
     std::optional<Owner> owner_;
+    Holder holder_;
     OldFile old_file_ = OldFile::absent;
     bool was_taken_over_ = false;
     bool is_discarded_ = false;

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/parse.h"
+#include "fix_codec/dictionary.h"
+#include "fix_codec/tags.h"
 
 namespace headroom::fix {
 namespace {
@@ -54,10 +56,30 @@ std::optional<std::size_t> message_size(std::string_view in, std::size_t body_ma
     return end + trailer_bytes;
 }
 
+// A garbled BodyLength could swallow gigabytes of sound messages. A CheckSum among the first fields
+// shows where this one really ends, unless a data field only quotes it.
+bool Framer::drop_if_ended_early(std::string_view& in) {
+    const auto sizes = announced(in);
+    if (!sizes || sizes->body <= body_bytes_max) return false;
+    const Incoming* head = parser_.parse(in.substr(0, body_bytes_max), /*oversized=*/true);
+    if (head == nullptr) return false;
+    std::string_view rest = in;
+    for (const Field* before = nullptr; const Field& field : head->fields) {
+        if (before != nullptr && data_tag_after(before->tag) == field.tag &&
+            parse_number<std::size_t>(before->value) != field.value.size()) {
+            return false;  // It has not all arrived.
+        }
+        rest.remove_prefix(rest.find('=') + field.value.size() + 2);
+        if (field.tag == tag::check_sum) return in = rest, true;
+        before = &field;
+    }
+    return false;
+}
+
 Framer::Cut Framer::take(std::string_view& in) {
     if (!head_.empty()) return skip(in);
     if (const auto size = message_size(in, body_max_)) {
-        if (*size == 0) return {};
+        if (*size == 0) return {drop_if_ended_early(in)};
         const std::string_view text = in.substr(0, *size);
         in.remove_prefix(*size);
         const std::size_t end = *size - trailer_bytes;
@@ -71,6 +93,7 @@ Framer::Cut Framer::take(std::string_view& in) {
         drop_garbage(in);
         return {true};
     }
+    if (drop_if_ended_early(in)) return {true};
     if (in.size() < body_bytes_max) return {};
     head_ = in.substr(0, body_bytes_max);
     bytes_left_ = sizes->prefix + sizes->body;

@@ -32,6 +32,7 @@ public:
 
 private:
     Cut skip(std::string_view& in);
+    [[nodiscard]] bool drop_if_ended_early(std::string_view& in);
 
     std::size_t body_max_ = body_bytes_max;
     Parser parser_;

@@ -24,7 +24,7 @@ public:
     virtual std::optional<std::uint32_t> home_of(AccountId account) = 0;
     virtual std::string_view kind_of(InstrumentId instrument) = 0;
     virtual std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) = 0;
-    [[nodiscard]] virtual const Listings& listings() const = 0;
+    [[nodiscard]] virtual const Listings& listings() = 0;
     virtual std::optional<std::chrono::sys_days> business_date() = 0;
     [[nodiscard]] virtual std::size_t connections_max() const = 0;
     virtual std::optional<Connection> open_connection() = 0;

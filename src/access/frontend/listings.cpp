@@ -1,7 +1,10 @@
 #include "frontend/listings.h"
 
+#include <xxhash.h>
+
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/pfr/core.hpp>
+#include <set>
 
 #include "config/files.h"
 #include "config/founding.h"
@@ -51,6 +54,12 @@ void overlay(Listing& listing, const Listing& above) {
                                });
 }
 
+std::uint64_t print_of(std::string_view symbol, const Listing& row) {
+    std::string text(symbol);
+    boost::pfr::for_each_field(row, [&](const std::string& field) { text += '\n' + field; });
+    return XXH3_64bits(text.data(), text.size());
+}
+
 bool is_minor_unit(std::string_view currency) {
     const auto is_lower = [](char letter) { return letter >= 'a' && letter <= 'z'; };
     return !currency.empty() && !is_lower(currency[currency.size() / 2]) &&
@@ -75,11 +84,29 @@ Listing Listings::of(InstrumentId id, std::string_view symbol) const {
     return listing;
 }
 
-void Listings::bind(const FindInstrument& find) {
-    std::erase_if(by_symbol, [&](const auto& named) {
-        const auto id = find(named.first);
-        if (id) overlay(by_id[*id], named.second);
-        return id.has_value();
+void Listings::bind(const FindInstrument& find,
+                    const std::function<bool(InstrumentId)>& is_listed) {
+    const auto first_holder_of = [&](const auto& row) -> std::optional<InstrumentId> {
+        const auto first = first_holders.find(print_of(row.first, row.second));
+        if (first == first_holders.end() || !is_listed || !is_listed(first->second)) return {};
+        return first->second;
+    };
+    std::set<InstrumentId> named;
+    const auto bind_to = [&](const auto& row, std::optional<InstrumentId> id) {
+        if (!id) return false;
+        overlay(by_id[*id], row.second);
+        first_holders[print_of(row.first, row.second)] = *id;
+        named.insert(*id);
+        return true;
+    };
+    std::erase_if(by_symbol, [&](const auto& row) {
+        const auto present = find(row.first);
+        const auto first = first_holder_of(row);
+        return (!first || first == present) && bind_to(row, present);
+    });
+    std::erase_if(by_symbol, [&](const auto& row) {
+        const auto first = first_holder_of(row);
+        return first && bind_to(row, named.contains(*first) ? find(row.first) : first);
     });
 }
 

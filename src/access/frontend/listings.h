@@ -38,8 +38,13 @@ struct Listings {
     std::map<InstrumentId, Listing> by_id;
     std::map<std::string, Listing, std::less<>> by_symbol;  // These take precedence.
 
+    // The instrument that each row was first bound to, by a fingerprint of all its fields.
+    std::map<std::uint64_t, InstrumentId> first_holders;
+
     [[nodiscard]] Listing of(InstrumentId id, std::string_view symbol) const;
-    void bind(const FindInstrument& find);
+    // A row stays with a first holder that has another symbol by now, if that `is_listed` still and
+    // has no row of its own. The file has then not been edited since the rename.
+    void bind(const FindInstrument& find, const std::function<bool(InstrumentId)>& is_listed = {});
 };
 
 // "usd" is USD, but GBp is pence and not GBP.

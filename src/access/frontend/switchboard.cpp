@@ -298,7 +298,12 @@ lookup::Reply Switchboard::look_up(const Permit& permit, lookup::Question questi
 lookup::News Switchboard::follow(Permit& permit, const lookup::Heard& heard) {
     lookup::Question question = lookup::question_about(heard);
     question.sender = permit.sender_for(heard.account);
-    if (is_foreign(heard.token)) return lookup::news_in(look_up(permit, question), heard);
+    if (is_foreign(heard.token)) {
+        lookup::News news = lookup::news_in(look_up(permit, question), heard);
+        if (news.is_known || heard.open >= 0 || heard.amends_from != 0) return news;
+        question.vouched = true;
+        return lookup::news_in(look_up(permit, question), heard);
+    }
     const OpenOrder* open = find(heard.token.serial);
     if (open != nullptr &&
         (open->amending || open->replaces != 0 || open->account != heard.account))

@@ -34,6 +34,7 @@ void Follower::on_approved(const Order& order, const Answer& answer) {
     Life& life = lives_[answer.token.incarnation];
     life.orders[answer.token.serial] = followed;
     followed->account = order.account;
+    followed->cancelled_lots.reset();
     if (!amends) followed->first_id = order.id;
     life.has_new |= life.has_ended || is_cut_off(*followed);
     followed->legs.push_back({order.id, answer.token, order.quantity, answer.worst_price});
@@ -78,7 +79,8 @@ bool Follower::is_cut_off(const Followed& order) const {
 }
 
 bool Follower::is_orphan(const Followed& order) const {
-    return lives_.at(order.legs.front().token.incarnation).has_ended || is_cut_off(order);
+    return order.is_adopted || lives_.at(order.legs.front().token.incarnation).has_ended ||
+           is_cut_off(order);
 }
 
 void Follower::note_heard_out(const std::shared_ptr<Followed>& order) {
@@ -113,12 +115,16 @@ void Follower::count(const std::shared_ptr<Followed>& order, const Report& repor
     }
 }
 
-bool Follower::is_early(const Report& report, std::optional<Connection> from) const {
+bool Follower::hold_if_early(const Report& report, std::optional<Connection> from) {
     const auto order = report.kind == ReportKind::cancelled ? find(report.token) : nullptr;
     if (order == nullptr || order->has_ended) return false;
     const bool is_own = !from || from == order->first_id.connection;
     if (is_own && !order->is_adopted && !is_cut_off(*order)) return false;
     const Quantity open = order->legs.front().quantity - order->lots_before - order->lots;
+    if (order->legs.size() == 1 && report.quantity < open && !order->may_lack_amends) {
+        order->cancelled_lots = report.quantity;
+        order->cause = report.cause();
+    }
     return order->legs.size() > 1 || report.quantity != open;
 }
 
@@ -127,7 +133,7 @@ bool Follower::on_report(const Report& report, std::optional<Connection> from) {
     if (order == nullptr || report.kind == ReportKind::cancel_rejected) return true;
     const bool ends = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
     const bool is_adopted = order->is_adopted || is_cut_off(*order);
-    if ((is_adopted && (!ends || order->has_ended)) || is_early(report, from)) return false;
+    if ((is_adopted && (!ends || order->has_ended)) || hold_if_early(report, from)) return false;
     count(order, report);
     if (!is_adopted && (!from || from == order->first_id.connection)) note_heard_out(order);
     return true;
@@ -138,8 +144,14 @@ Heard Follower::heard_of(const Followed& order) {
     const Quantity filled = order.lots_before + order.lots;
     if (order.next_leg != 0) return {leg.id, order.account, leg.token, filled};
     const Quantity open = order.has_ended ? 0 : leg.quantity - filled;
-    return {leg.id,     order.account,  leg.token, order.lots_before,
-            order.lots, order.undoings, open,      order.amends_from};
+    return {leg.id,
+            order.account,
+            leg.token,
+            order.lots_before,
+            order.lots,
+            order.undoings,
+            order.cancelled_lots ? -open : open,
+            order.amends_from};
 }
 
 void Follower::schedule(Instant now, Life& life) {
@@ -266,12 +278,13 @@ void Follower::settle_amend(const std::shared_ptr<Followed>& order, const News& 
 void Follower::conclude(const std::shared_ptr<Followed>& order, std::vector<Report>& reports) {
     order->next_leg = 0;
     order->askings_left = 0;
-    if (!order->has_ended && order->resting == 0) {
+    const Quantity open = order->legs.front().quantity - order->lots_before - order->lots;
+    if (!order->has_ended && (order->resting == 0 || open <= order->cancelled_lots)) {
         order->amends_from = std::exchange(order->may_lack_amends, false) ? 1 : 0;
         if (order->amends_from != 0) return;
         Report cancelled = report_on(order->legs.front(), ReportKind::cancelled);
         cancelled.quantity -= static_cast<std::int32_t>(order->lots_before + order->lots);
-        cancelled.cause_number = raw(CancelCause::unrecorded);
+        cancelled.cause_number = raw(order->cause);
         tell(order, cancelled, reports);
     }
     note_heard_out(order);

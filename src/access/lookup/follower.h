@@ -40,8 +40,9 @@ public:
     // For each report from a gateway, and the connection that brought it, unless that is sure to be
     // the order's own. False if the sender must not get it, as the records tell it.
     [[nodiscard]] bool on_report(const Report& report, std::optional<Connection> from = {});
-    // True for a cancel's answer that has overtaken a fill or an amend's answer.
-    [[nodiscard]] bool is_early(const Report& report, std::optional<Connection> from) const;
+    // True for a cancel's answer that has overtaken a fill or an amend's answer. The order's end is
+    // then told after those.
+    [[nodiscard]] bool hold_if_early(const Report& report, std::optional<Connection> from);
 
     // Call it every `ask_every`, and ask these. An order waits while any of its tokens is
     // `unsettled`.
@@ -67,6 +68,10 @@ private:
         Quantity lots_before = 0;
         Quantity lots = 0;
         std::uint32_t undoings = 0;
+        // What a cancel found open of the leg in force, if its answer is held. That says how many
+        // lots are still to be heard of, whether or not its gateway lives.
+        std::optional<std::int32_t> cancelled_lots;
+        CancelCause cause = CancelCause::unrecorded;
         bool has_ended = false;
         bool is_adopted = false;  // The records have spoken, and its gateway no longer may.
         bool is_heard_out = false;

@@ -10,7 +10,7 @@ Question question_about(const Heard& heard) {
             .with_amends = heard.amends_from != 0,
             .token = heard.token,
             .with_trades = true,
-            .rested = heard.open};
+            .rested = std::abs(heard.open)};
 }
 
 // Fills are matched by their lots, as the records may have one of them in two parts.

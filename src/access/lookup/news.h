@@ -13,7 +13,9 @@ struct Heard {
     Quantity lots_before = 0;    // Of fills under the order's earlier tokens.
     Quantity lots = 0;           // Of fills under this one. Busts take nothing off either.
     std::uint32_t undoings = 0;  // `busted` and `corrected` reports.
-    Quantity open = 0;           // What should still rest under it.
+    // What should still rest under it. Negated, it asks for the trades so far even though the
+    // order's incarnation lives.
+    Quantity open = 0;
     // If not zero, the order's later amends are wanted too, from this one on. They count from 1.
     std::uint32_t amends_from = 0;
 

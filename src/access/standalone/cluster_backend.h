@@ -6,6 +6,7 @@
 #include "frontend/clients.h"
 #include "lookup/lookup.h"
 #include "runtime/clock.h"
+#include "standalone/first_holders.h"
 #include "standalone/witness.h"
 
 namespace headroom::standalone {
@@ -48,17 +49,25 @@ public:
     std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
         return gateway_.find_options(underlying, strike);
     }
-    [[nodiscard]] const Listings& listings() const override { return listings_; }
+    [[nodiscard]] const Listings& listings() override {
+        bind_listings();
+        return listings_;
+    }
     void spin_agent(int cpu) { gateway_.spin_agent(cpu); }
-    void set_listings(Listings listings) {
+    void set_listings(Listings listings, const std::filesystem::path& first_holders) {
         listings_ = std::move(listings);
+        first_holders_.emplace(first_holders, listings_.first_holders);
         bound_at_.reset();
     }
     // Call it often, so that a listing stays with its instrument when that is renamed.
     void bind_listings() {
-        if (!gateway_.has_leases() || std::exchange(bound_at_, names_version()) == names_version())
+        if (listings_.by_symbol.empty() || !gateway_.has_leases() ||
+            std::exchange(bound_at_, names_version()) == names_version())
             return;
-        listings_.bind([this](std::string_view symbol) { return find_instrument(symbol); });
+        const std::size_t unbound = listings_.by_symbol.size();
+        listings_.bind([this](std::string_view symbol) { return find_instrument(symbol); },
+                       [this](InstrumentId id) { return !kind_of(id).empty(); });
+        if (listings_.by_symbol.size() != unbound) first_holders_->save(listings_.first_holders);
     }
     std::optional<std::chrono::sys_days> business_date() override {
         return gateway_.business_date();
@@ -137,6 +146,7 @@ private:
     Witness* witness_;
     const Instant prices_due_ = runtime::now() + first_prices_wait;
     Listings listings_;
+    std::optional<FirstHolders> first_holders_;
     std::optional<std::uint64_t> bound_at_;  // A names_version().
     bool holds_answers_;
     bool is_shadow_;

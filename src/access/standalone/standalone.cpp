@@ -1,12 +1,15 @@
 #include "standalone/standalone.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/time.h>
+#include <unistd.h>
 
 #include <future>
 #include <thread>
 
 #include "client/tls_key.h"
+#include "config/files.h"
 #include "config/founding.h"
 #include "config/serving.h"
 #include "directory/locator.h"
@@ -90,9 +93,22 @@ private:
     fix::Service& fix_;
 };
 
+// A gateway holds a lock on its ring's file, and an open file keeps its number.
+std::uint64_t identity_of(const std::filesystem::path& ring) {
+    struct stat file {};
+    const auto boot = config::read_file("/proc/sys/kernel/random/boot_id");
+    if (!boot || ::stat(ring.c_str(), &file) != 0) return wall_us();
+    // Machines that were restored from one snapshot share the rest.
+    std::array<char, 256> host{};
+    gethostname(host.data(), host.size() - 1);
+    return std::hash<std::string>{}(
+        fmt::format("{} {} {} {}", host.data(), *boot, file.st_dev, file.st_ino));
+}
+
 fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t index) {
     std::error_code ignored;
     return {.gateway = index,
+            .ring_identity = identity_of(file.gateway_ring_folder(index) / "ring"),
             .old_folder = file.disk_folder(NodeId{Role::gateway, index}) / "fix",
             .has_lost_no_file = std::filesystem::exists(file.founding_mark(index), ignored),
             .lease_term = file.settings.lease_term,
@@ -173,7 +189,8 @@ Result<> run_gateway(const config::ClusterFile& file, std::uint32_t index, const
     if (!serve_until([&] { return listing.wait_for(0s) == std::future_status::ready; })) return {};
     return listing.get()
         .and_then([&](Listings listings) {
-            backend.set_listings(std::move(listings));
+            backend.set_listings(std::move(listings),
+                                 file.disk_folder(NodeId{Role::gateway, index}) / "listings");
             return server.listen(file.fix_address(index), *fix);
         })
         .map([&](auto) { serve_until([] { return false; }); });

@@ -107,9 +107,15 @@ def watch(layout, name, stop):
 def close_books(layout):
     """Once all orders have ended: records the books, exports the records and tries the limits."""
     log, console = record.Log(layout.record, "closer"), Console(layout)
-    _books_once(console, lambda books: not books["unabsorbed"] and not books["held_back"],
-                PATIENCE_S)
+
+    def is_settled(books):
+        return not books["unabsorbed"] and not books["held_back"]
+
+    _books_once(console, is_settled, PATIENCE_S)
     finals = _books_once(console, lambda books: not books["exposure"], 5)
+    # A leader may have changed since, and holds budget back until the gateways have reported.
+    if not all(map(is_settled, finals)):
+        finals = _books_once(console, is_settled, PATIENCE_S)
     for books in finals:
         log.write("final", **books)
     # The embedded gateway has ended with its client, so its count is unknown.
