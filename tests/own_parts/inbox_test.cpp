@@ -38,6 +38,12 @@ protected:
         std::ignore = next->add(Instrument{symbol, "industry", firm.contract(acme)});
         return next;
     }
+    [[nodiscard]] std::shared_ptr<const Reference> with_put_at(double volatility) const {
+        Revision revision{.extent = firm.extent(), .edition = firm.edition()};
+        revision.contracts.push_back({put, 0, firm.contract(put)});
+        revision.contracts[0].contract.volatility = volatility;
+        return std::make_shared<Reference>(revise(firm, revision).value());
+    }
     // ACME goes from 100 to 50.
     [[nodiscard]] std::shared_ptr<const Reference> after_split() const {
         Revision revision{.extent = firm.extent(), .edition = firm.edition()};
@@ -343,6 +349,34 @@ TEST_F(Published, AFormerSymbolStandsUntilTheSourceUsesTheNewOne) {
     EXPECT_EQ(price("APEX", 91), FeedResult::taken);
     EXPECT_EQ(price("ACME", 5), FeedResult::unknown_symbol);
     EXPECT_EQ(take_tick(acme), 91);
+}
+
+TEST_F(Published, AnInheritedVolatilityFollowsTheLedgersAlsoAfterAnOperatorsAndARestore) {
+    const auto inherit = [&](double volatility) {
+        inbox.inherit(std::array{UnderlyingPrice{put, 0, price_near(volatility)}});
+        return take_tick(put);
+    };
+    inbox.follow(with_stock("GONE"));
+    EXPECT_DOUBLE_EQ(inherit(0.3), 0.3);
+    EXPECT_DOUBLE_EQ(inherit(0.6), 0.6);
+    inbox.confirm(std::make_shared<Reference>(firm));
+    EXPECT_DOUBLE_EQ(inherit(0.7), 0.7);
+    inbox.follow(with_put_at(0.5));
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.5);
+    EXPECT_TRUE(remark_on(put).is_inherited());
+    EXPECT_DOUBLE_EQ(inherit(0.8), 0.8);
+}
+
+TEST_F(Published, AVolatilityThatIsNewerThanAnOperatorsStands) {
+    const auto stated = with_put_at(0.5);
+    inbox.hear_of(stated->edition());
+    ASSERT_EQ(inbox.put_volatility("ACME-P100", 0.7), FeedResult::taken);
+    inbox.follow(stated);
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.7);
+
+    inbox.confirm(std::make_shared<Reference>(firm));  // A restore.
+    inbox.follow(stated);
+    EXPECT_DOUBLE_EQ(take_tick(put), 0.5);
 }
 
 }  // namespace

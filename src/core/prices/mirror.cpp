@@ -45,6 +45,9 @@ void Mirror::on_relayed(FeedPlace until, const ChangesView& changes) {
     }
     tape.copy(until, changes);
     changes.for_each([&](const Tick& tick) {
+        if (const Tick* own = own_.find(index_of(tick.underlying));
+            own != nullptr && Remark{own->remark}.is_inherited() && own->price != tick.price)
+            inherited_.push_back({tick.underlying, Remark::inherited_bit, tick.price});
         if (compare(index_of(tick.underlying), ticked_at_ + other_move_wait) && !is_snapshot)
             race_.see(proven(), Race::other, tick);
     });

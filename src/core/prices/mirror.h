@@ -24,6 +24,9 @@ public:
     // Without its source, it disputes nothing.
     Instant on_tick(Instant now, bool has_source);
 
+    // The relays' new figures, for names of which this feed has had no word itself.
+    [[nodiscard]] std::vector<Tick> take_inherited() { return std::exchange(inherited_, {}); }
+
     [[nodiscard]] bool is_fresh(Instant now) const {
         return relays.proof() && now - proven() < settings_.price_age_max;
     }
@@ -50,6 +53,7 @@ private:
     const Tape& own_;
     const Survey& survey_;
     Race race_;
+    std::vector<Tick> inherited_;
     boost::unordered_flat_map<std::uint32_t, Difference> differences_;  // By index.
     Instant news_due_ = Instant::max();  // The first `due` of those that the ledgers lack.
     Instant ticked_at_;

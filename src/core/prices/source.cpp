@@ -27,7 +27,11 @@ Source::Source(Host& host, const Settings& settings, std::uint32_t index)
 }
 
 bool Source::on_message(Instant now, NodeId from, Frame frame) {
-    if (mirror_ && mirror_->relays.on_message(now, from, frame)) return true;
+    if (mirror_ && mirror_->relays.on_message(now, from, frame)) {
+        if (const std::vector<Tick> ticks = mirror_->take_inherited(); !ticks.empty())
+            survey.append(now, ticks);
+        return true;
+    }
     return host_.dispatch<Scales>(frame, [this](const Scales& scales) {
         if (!survey.learn(scales)) host_.reject_frame();
         if (mirror_ && scales.later_parts == 0) mirror_->on_scales();

@@ -71,21 +71,23 @@ struct Feed::Parts {
         if (!reply) return;
         inbox.follow(session.reference(), reply->message.awaited);
         edition = session.reference()->edition();
+        checks.followed_at = runtime::now();
     }
 
-    // Nodes keep an earlier feed's volatilities, so those that start later must hear them too.
+    // Nodes keep another feed's volatilities, so those that start later must hear them too.
     void check_names() {
         const std::uint64_t asked = checks.asked;
         const std::uint8_t is_first = checks.done == 0 ? 1 : 0;
         auto anew = operate::Session::open(session.file(), founding);
         if (!anew) return;
         const auto reply =
-            anew->look({.brief = 1, .with_market = is_first, .with_marks = is_first}, look_timeout);
+            anew->look({.brief = 1, .with_market = is_first, .with_marks = 1}, look_timeout);
         if (!reply) return;
         session = std::move(*anew);
         inbox.confirm(session.reference(), reply->message.awaited);
         inbox.inherit(reply->message.volatilities);
         inbox.inherit_outlived(reply->message.prices, reply->message.outlived);
+        checks.followed_at = runtime::now();
         checks.done = asked;
     }
 

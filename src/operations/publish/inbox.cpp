@@ -50,7 +50,7 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
                        reference->extent().turns < reference_->extent().turns ||
                        std::ranges::any_of(quotes_, has_moved))) {
         for (const Quote& quote : quotes_) {
-            if (!has_value(quote)) continue;
+            if (!has_value(quote) || quote.is_inherited()) continue;
             early_[symbol_of(quote)] = reference_->contract(quote.underlying).is_option()
                                            ? Early{.volatility = to_double(quote.price)}
                                            : Early{.price = quote.given};
@@ -63,6 +63,8 @@ void Inbox::confirm(std::shared_ptr<const Reference> reference, std::vector<Awai
         changed_.clear();
         voids_rest_ = true;
     }
+    edition_heard_ = reference->edition();
+    for (Quote& quote : quotes_) quote.edition = std::min(quote.edition, edition_heard_);
     take(std::move(reference), std::move(awaited));
 }
 
@@ -82,13 +84,31 @@ void Inbox::take(std::shared_ptr<const Reference> reference, std::vector<Awaited
             is_nearer(contract.opening_price, quote.given, quote.price)) {
             set_price(quote.underlying, quote.given);
         }
-        const Contract& old = before->contract(quote.underlying);
-        if (contract.is_option() &&
-            (contract.volatility != old.volatility || was_misread(quote, old))) {
-            readings_.settle(quote.underlying, contract);
-            set_volatility(quote.underlying, contract.volatility);
-        }
+        if (contract.is_option()) restate(quote, before->contract(quote.underlying));
     }
+}
+
+// An operator's volatility replaces an older one. That makes it no more the caller's than that was.
+void Inbox::restate(Quote& option, const Contract& before) {
+    const InstrumentId id = option.underlying;
+    const Contract& contract = reference_->contract(id);
+    const bool is_inherited = option.is_inherited();
+    const bool is_older = is_inherited || option.edition < reference_->edition_of(id);
+    if (!(is_older && contract.volatility != before.volatility) && !was_misread(option, before))
+        return;
+    readings_.settle(id, contract);
+    set_volatility(id, contract.volatility);
+    if (is_inherited) option.low_bits = prices::Remark::inherited_bit;
+}
+
+void Inbox::hear_of(std::uint32_t edition) {
+    const std::lock_guard lock(mutex_);
+    edition_heard_ = edition;
+}
+
+bool Inbox::may_be_outdated_by(std::uint32_t edition) const {
+    const std::lock_guard lock(mutex_);
+    return has_volatilities_ && reference_->edition() < edition;
 }
 
 void Inbox::note_renames(const Reference& before) {
@@ -150,7 +170,8 @@ Inbox::Early* Inbox::early_for(std::string_view symbol) {
 void Inbox::inherit(std::span<const UnderlyingPrice> volatilities) {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, padding, tick] : volatilities) {
-        if (!reference_->is_listed(id) || is_priced(id)) continue;
+        if (!reference_->is_listed(id) || (is_priced(id) && !quotes_[index_of(id)].is_inherited()))
+            continue;
         set_price(id, tick);
         quotes_[index_of(id)].low_bits = prices::Remark::inherited_bit;
     }
@@ -206,6 +227,7 @@ void Inbox::set_price(InstrumentId id, Price price) {
         const Price before = is_priced(id) ? quote.price : contract.opening_price;
         for (const auto& each : readings_.on_price(contract, before, price)) take_unproved(each);
     }
+    has_volatilities_ = has_volatilities_ || contract.is_option();
     quote.underlying = id;
     quote.price = price;
     quote.implied_at = {};
@@ -317,6 +339,7 @@ FeedResult Inbox::take_option_price(InstrumentId id, Price price) {
     readings_.on_quote(id, contract, price, *volatility, before);
     set_volatility(id, *volatility);
     quotes_[index_of(id)].implied_at = underlying;
+    quotes_[index_of(id)].edition = edition_heard_;
     return FeedResult::taken;
 }
 
@@ -339,6 +362,7 @@ FeedResult Inbox::take_volatility(std::string_view symbol, double volatility) {
     if (!check_contract(contract)) return FeedResult::bad_volatility;
     readings_.settle(*id, contract);
     set_volatility(*id, volatility);
+    quotes_[index_of(*id)].edition = edition_heard_;
     return FeedResult::taken;
 }
 

@@ -26,7 +26,11 @@ public:
     // Values then stay with their symbols, and all the ticks that were taken so far are void.
     void confirm(std::shared_ptr<const Reference> reference,
                  std::vector<AwaitedPrice> awaited = {});
-    // The volatilities of an earlier feed. They stand until the caller gives others.
+    // The cluster has come to this edition, so what is published from now on is newer than that.
+    void hear_of(std::uint32_t edition);
+    // It has a volatility that this edition, which it lacks, may have replaced.
+    [[nodiscard]] bool may_be_outdated_by(std::uint32_t edition) const;
+    // The ledger's volatilities. They replace any that the caller has not given.
     void inherit(std::span<const UnderlyingPrice> volatilities);
     // The ledger's last prices, by index, tell which superseded ones the market has left. So do its
     // books, which outlast a restart.
@@ -62,7 +66,10 @@ private:
             confirmed;       // The figure that the caller vouched for, while it is near.
         float discount = 0;  // These two are as in prices::Remark.
         std::uint32_t low_bits = 0;
+        std::uint32_t edition = 0;  // The latest that had been heard of when it was given.
         bool is_new = false;
+
+        [[nodiscard]] bool is_inherited() const { return prices::Remark{low_bits}.is_inherited(); }
     };
     struct Early {
         std::optional<Price> price;
@@ -71,6 +78,7 @@ private:
     };
 
     void take(std::shared_ptr<const Reference> reference, std::vector<AwaitedPrice> awaited);
+    void restate(Quote& option, const Contract& before);
     void note_renames(const Reference& before);
     [[nodiscard]] std::optional<InstrumentId> find(std::string_view symbol);
     void take_early();
@@ -97,6 +105,8 @@ private:
     std::map<std::string, InstrumentId, std::less<>> former_symbols_;
     std::set<InstrumentId> renamed_;  // Those that have had no value under their new symbols.
     bool voids_rest_ = false;
+    bool has_volatilities_ = false;
+    std::uint32_t edition_heard_ = 0;
     std::vector<Quote> quotes_;  // By index.
     Readings readings_;
     std::map<InstrumentId, Underpriced> underpriced_;

@@ -9,6 +9,10 @@ constexpr Duration first_warning = 2s;
 constexpr Duration warning_interval = 10s;
 constexpr std::size_t symbols_named_max = 5;
 constexpr Duration revisited_interval = 500ms;
+// Under the time for which a command waits for a silent feed. See ledger::OwnFeeds.
+constexpr Duration unfollowed_max = 1s;
+// A ledger repeats its lesson twice in this time.
+constexpr Duration return_time = 600ms;
 
 }  // namespace
 
@@ -25,16 +29,43 @@ void TickServer::begin_tape() {
 
 // The silence is the caller's own, so a source that has stalled stops trading as a dead feed does.
 void TickServer::on_message(Instant now, NodeId from, Frame frame) {
-    if (source_->on_message(now, from, frame)) return;
-    host_.dispatch<prices::Ping>(frame, [&](const prices::Ping& ping) {
-        Relay& relay = relays_[from];
-        if (relay.check == 0 || relay.follower != ping.follower)
-            relay = {ping.follower, ++checks_.asked};
-        if (is_whole_ && checked_ >= relay.check) source_->on_ping(now, from, ping, proof());
-    });
+    if (source_->on_message(now, from, frame)) {
+        const prices::Stamp taught = source_->tape.digest().swings.stamp;
+        if (taught != prices::Stamp{} && std::exchange(edition_, taught.edition) != taught.edition)
+            inbox_.hear_of(edition_);
+        return;
+    }
+    host_.dispatch<prices::Ping>(frame,
+                                 [&](const prices::Ping& ping) { on_ping(now, from, ping); });
     host_.dispatch<FeedQuery>(frame, [&](const FeedQuery&) {
         host_.send(from, is_whole_ ? source_->view(now, proof()) : FeedView{});
     });
+}
+
+// While a relay was out of touch, it may have had volatilities from another feed.
+void TickServer::on_ping(Instant now, NodeId from, const prices::Ping& ping) {
+    Relay& relay = relays_[from];
+    if (from.role == Role::prices && relay.follower == ping.follower &&
+        now - relay.heard_at > settings_.price_age_max) {
+        lesson_due_at_ = relay.back_until = now + return_time;
+        doubt_volatilities(now);
+    }
+    const bool has_had_another =
+        ping.held != FeedPlace{} && ping.held.life != source_->tape.place().life;
+    if (relay.check == 0 || relay.follower != ping.follower ||
+        (now < relay.back_until && has_had_another))
+        relay = {ping.follower, ++checks_.asked};
+    relay.heard_at = now;
+    if (is_whole_ && checked_ >= relay.check) source_->on_ping(now, from, ping, proof());
+}
+
+// Cut off from shard 0, it can't tell which volatilities an operator has replaced. So it vouches
+// for nothing since.
+void TickServer::doubt_volatilities(Instant now) {
+    const Instant followed_at = checks_.followed_at;
+    if (now - followed_at > unfollowed_max &&
+        inbox_.may_be_outdated_by(now < lesson_due_at_ ? UINT32_MAX : edition_))
+        complete_at_ = std::min(complete_at_, followed_at);
 }
 
 Instant TickServer::on_tick(Instant now) {
@@ -53,6 +84,12 @@ void TickServer::take_ticks(Instant now) {
         begin_tape();
     }
     complete_at_ = taken.alive_at;
+    doubt_volatilities(now);
+    if (complete_at_ != taken.alive_at && now >= std::max(warn_at_, lesson_due_at_)) {
+        warn_at_ = now + warning_interval;
+        host_.log(Severity::warning,
+                  "this feed's prices don't count until shard 0 has told it the new contracts");
+    }
     source_->append(now, ticks_);
     if (now >= tell_at_) tell_revisited(now);
 }
