@@ -125,6 +125,19 @@ TEST_F(LongAbsence, HoldsOnlyWhatCouldRestThere) {
     EXPECT_EQ(adopted(), 0);
 }
 
+TEST_F(LongAbsence, FreesAnOrderThatNeverReachedAnotherExchange) {
+    start();
+    lose_exchange();
+    world().cut(gateway_node(0), {Role::exchange, 0});
+    ASSERT_EQ(reason(0, order(tight, 100), 100ms), Reason::none);
+    cluster().apply(Fault::power_loss, gateway_node(0));
+    world().run_for(2500ms);
+    EXPECT_NE(insist(1, order(tight, 100), 200ms), nullptr);
+    world().heal(gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    bring_it_back();
+}
+
 TEST_F(LongAbsence, AnOrderThatStillRestsIsThenCountedOnce) {
     start();
     ASSERT_NE(insist(0, order(tight, 100, delta), 200ms), nullptr);

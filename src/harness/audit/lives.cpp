@@ -73,6 +73,14 @@ std::int64_t Lease::requested_ns(std::int64_t granted_by_ns) const {
     return after == renewals.begin() ? -never : after[-1].requested_ns;
 }
 
+std::int64_t Lease::reclaimed_ns_at(std::uint32_t exchange) const {
+    std::int64_t first_ns = reclaimed_ns;
+    for (const auto& [time_ns, awaited] : partial_reclaims) {
+        if ((awaited >> exchange & 1) == 0) first_ns = std::min(first_ns, time_ns);
+    }
+    return first_ns;
+}
+
 Lives::Lives(const Topology& topology, const std::vector<Source<TraceRecord>>& traces,
              std::span<const Client> clients, std::span<const Outage> outages)
     : shards_(topology.shards), leaders_(topology.shards) {
@@ -110,6 +118,8 @@ void Lives::read(const Trace& trace, std::int64_t time_ns) {
     };
     if (trace.kind == TraceKind::lease_renewed) {
         lease().renewals.push_back({time_ns, trace.values[1]});
+    } else if (trace.kind == TraceKind::reclaimed && trace.values[1] != 0) {
+        lease().partial_reclaims.emplace_back(time_ns, trace.values[1]);
     } else if (trace.kind == TraceKind::reclaimed) {
         lease().reclaimed_ns = std::min(lease().reclaimed_ns, time_ns);
     } else if (trace.kind == TraceKind::leading) {

@@ -16,7 +16,10 @@ struct Lease {
     };
     std::vector<Renewal> renewals;
     std::int64_t reclaimed_ns = never;
+    // Before that, it was reclaimed at these instants but for its orders at these exchanges.
+    std::vector<std::pair<std::int64_t, std::uint32_t>> partial_reclaims;
 
+    [[nodiscard]] std::int64_t reclaimed_ns_at(std::uint32_t exchange) const;
     // The request behind the newest lease granted by then, or -never.
     [[nodiscard]] std::int64_t requested_ns(std::int64_t granted_by_ns) const;
 };

@@ -189,7 +189,7 @@ private:
                 if (time_ns != never) add_step(std::max(time_ns, approval.time_ns), kind, index);
             };
             end_at(evidence_.lives[approval.life].death_ns, StepKind::abandoned);
-            end_at(lease_of(approval).reclaimed_ns, StepKind::turned_down);
+            end_at(reclaimed_ns(approval), StepKind::turned_down);
         }
     }
 
@@ -217,6 +217,12 @@ private:
     }
     [[nodiscard]] const Lease& lease_of(const Approval& approval) const {
         return evidence_.lives[approval.life].leases[shard_];
+    }
+    [[nodiscard]] std::int64_t reclaimed_ns(const Approval& approval) const {
+        if (!approval.is_described) return lease_of(approval).reclaimed_ns;
+        const InstrumentId id = approval.instrument;
+        return lease_of(approval).reclaimed_ns_at(
+            exchange_of(evidence_.settings.topology, id, evidence_.reference.contract(id)));
     }
     [[nodiscard]] const std::string& name() const { return evidence_.name_of(account_); }
 

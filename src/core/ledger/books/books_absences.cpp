@@ -56,7 +56,7 @@ void Books::adopt(Seat seat, Incarnation incarnation, std::uint32_t awaited) {
         for (const ClosingStake& each : rights) book.closing_stake(each.key, incarnation) = each;
     }
     credit_.adopt(seat, /*is_whole=*/awaited == 0);
-    if (awaited == 0) traces_.push_back(make_trace(TraceKind::reclaimed, shard_, incarnation));
+    traces_.push_back(make_trace(TraceKind::reclaimed, shard_, incarnation, awaited));
 }
 
 void Books::vacate(Seat seat) {
