@@ -1,14 +1,13 @@
-# A gain on fills since the run is room at once (open)
+# A gain on fills since the run was room at once
 
 **Found by** an outside test, on real processes.
 
 **How it showed.** With no risk worker, an account whose limit was 12,100 bought 1,000 shares at 100. After a confirmed rise to 110, orders that need 20,880 in all were approved. They fit the true limit, but not the last run's.
 
-**Cause.** Fills count at present prices, so that they net with each other and with the holdings that they close. Only a cap leaves their net gain out.
+**Cause.** Fills count at present prices, so that they net with each other and with the holdings that they close. Only a cap left their net gain out.
 
-**Fix.** None yet, and none has been built. Withholding the net gain at a valuation is not enough, as the cheap look at prices between valuations credits it too. Without that credit, every account with a fill
-is valued again at each rise, and a full one is stopped by the margin that the rise adds. That cost has not been measured.
+**Fix.** A valuation takes the net gain off the run's room, but never below zero. Treating it as a cap would have put this account in deficit by the margin that the rise adds. The look at prices between valuations credits no gain.
 
-**Test.** `KnownIssueOfRoom.AGainOnFillsIsNoRoomBeforeTheNextRun`, which is expected to fail.
+**Test.** `GainOnFills`, and `Rooms.AreNeverAboveTheTrueRoomOrTheRunsInAnyScenario`. `SmallGain.NorOnFillsSinceTheRun` and `Room.GivesUpNoMoreThanThePricesDoubt` had demanded that room, and now demand the opposite.
 
-**Cost.** None.
+**Cost.** Orders that need the gain are refused until the next run, and not blocked. A rise can stop a full buyer until then, by the margin that it adds.

@@ -130,15 +130,26 @@ public:
         return left;
     }
 
-    // The same by the latest run, with the fills since then at present prices.
-    [[nodiscard]] Losses room_by_run() const {
+    // Of the fills since the latest run, at present prices.
+    [[nodiscard]] model::Outcome outcome_of_fills() const {
         model::Portfolio fills{book().cash - book().run_cash - book().transfers_since_run};
         for (const Holding& each : book().holdings) {
             fills.holdings.push_back(holding(each.instrument, each.quantity - each.in_run));
         }
+        return model_.opening_run(fills);
+    }
+    // What the latest run leaves beside those.
+    [[nodiscard]] Losses room_by_run() const {
         Losses left = room_of(book().outcome, book().cap, book().transfers_since_run);
-        const Losses added = room_of(model_.opening_run(fills));
+        const Losses added = room_of(outcome_of_fills());
         for (std::size_t s = 0; s < scenarios_max; ++s) left[s] += added[s];
+        return left;
+    }
+    // Their net gain is no room, though it keeps the account out of deficit.
+    [[nodiscard]] Losses room_without_gain() const {
+        const double gain = std::max(to_double(outcome_of_fills().equity), 0.0);
+        Losses left = room_by_run();
+        for (double& each : left) each = std::min(each, std::max(each - gain, 0.0));
         return left;
     }
 
@@ -226,6 +237,8 @@ double excess(const Losses& room, const Losses& over) {
 // Slacks and watched prices are floats.
 double rounding(const Story& story) { return 1e-4 + 5e-7 * story.notional(); }
 
+double prices_doubt(const Story& story) { return 1e-4 + 4.1e-4 * story.notional(); }
+
 void trade_and_move(Story& story) {
     for (int step = 0; step < 4; ++step) {
         if (story.dice.chance(0.4)) story.fill();
@@ -246,6 +259,9 @@ TEST_P(Rooms, AreNeverAboveTheTrueRoomOrTheRunsInAnyScenario) {
             story.value();
             ASSERT_LE(excess(story.room.by_scenario(), story.true_room()), rounding(story)) << seed;
             ASSERT_LE(excess(story.room.by_scenario(), story.room_by_run()), rounding(story))
+                << seed;
+            ASSERT_LE(excess(story.room.by_scenario(), story.room_without_gain()),
+                      prices_doubt(story))
                 << seed;
             if (story.dice.chance(0.3)) story.run();
         }
@@ -356,10 +372,9 @@ TEST(Room, GivesUpNoMoreThanThePricesDoubt) {
         story.value();
         if (story.room.is_cut() || story.book().cap != money_max) continue;
         Losses wanted = story.true_room();
-        const Losses by_run = story.room_by_run();
+        const Losses by_run = story.room_without_gain();
         for (std::size_t s = 0; s < scenarios_max; ++s) wanted[s] = std::min(wanted[s], by_run[s]);
-        ASSERT_LE(excess(wanted, story.room.by_scenario()), 1e-4 + 4.1e-4 * story.notional())
-            << seed;
+        ASSERT_LE(excess(wanted, story.room.by_scenario()), prices_doubt(story)) << seed;
         ++checked;
     }
     EXPECT_GT(checked, 2000);

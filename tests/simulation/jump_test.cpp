@@ -164,6 +164,19 @@ TEST_F(RevisedJump, ASplitsPriceIsBelievedAfterARestart) {
     EXPECT_TRUE(insist(0, bid, 500ms));
 }
 
+TEST_F(RevisedJump, ASplitLeavesTheRunsFiguresOnShowUntilItsFirstPrice) {
+    start();
+    command({.kind = CommandKind::close_day});
+    Command split = revising_alfa(price_near(1000));
+    split.revision[0].splits = {{alfa, 1, 10, 0, price_near(1000)}};
+    split.revision[0].awaited = {awaiting(alfa, price_near(100), price_near(1000))};
+    command(split);
+    world().run_for(2s);
+    EXPECT_NEAR(to_double(detail(investor).row.room), 100'000, 1);
+    command({.kind = CommandKind::open_day});
+    print(1000, 3s);
+}
+
 TEST_F(RevisedJump, AStockThatHasTradedOnItsExDateIsKnownAfterARestartOfEverything) {
     blueprint.settings.topology.shards = 1;
     start();

@@ -55,13 +55,16 @@ TEST_P(SmallGain, IsNoRoomUntilItHasLasted) {
 
 TEST_P(SmallGain, NorOnFillsSinceTheRun) {
     const AccountId buyer = add_account(blueprint.firm, 15'000);
-    blueprint.run_time = 60s;
+    blueprint.settings.topology.risk_workers = 1;
     start();
+    cluster().apply(Fault::kill, {Role::risk, 0});
     ASSERT_TRUE(insist(0, filling(order(buyer, 1000)), 100ms));
     world().run_for(50ms);
     print(alfa, GetParam(), 100ms);
     EXPECT_FALSE(ever_spends(buyer));
     world().run_for(gain_wait);
+    EXPECT_FALSE(ever_spends(buyer));
+    cluster().apply(Fault::start, {Role::risk, 0});
     EXPECT_TRUE(ever_spends(buyer));
 }
 

@@ -79,7 +79,7 @@ LargestOrder Outlook::largest(InstrumentId instrument, Side side, Price price) c
     model::Losses rounded;
     for (std::size_t s = 0; s < scenarios_max; ++s) {
         const double room = held_.room[s] + held_.depth;
-        left[s] = room - open_[s];
+        left[s] = room + held_.withheld - open_[s];
         sure[s] = room - held_margin * open_[s] - rounding * open - held_.unlisted[s];
         money = std::min(money, held_.room[s] - open_[s] - held_.unlisted[s]);
         rounded[s] = lot[s] > 0 ? lot[s] + rounding * worst : 0;

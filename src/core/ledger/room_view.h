@@ -19,8 +19,9 @@ struct RoomView {
 
     std::uint32_t shard = 0;
     AccountId account{};
-    ByScenario room{};  // No gateway's open orders are in it.
-    double depth = 0;   // Of the account's own deficit. An order that can't deepen that has room.
+    ByScenario room{};    // No gateway's open orders are in it.
+    double depth = 0;     // Of the account's own deficit. An order that can't deepen that has room.
+    double withheld = 0;  // What fills have gained. The next run makes it room.
     // The most that is taken by gateways which are not listed, and by fills on their way.
     ByScenario unlisted{};
     // Of the listed, those that still answer for their orders. The ledger has adopted the others'.

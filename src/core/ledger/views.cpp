@@ -208,6 +208,15 @@ AccountRow Views::row_of(Instant now, AccountId id, std::int64_t wall_ns,
                    : row.room < Money{}                            ? Reason::price_move
                                                                    : Reason::none;
     }
+    // A feed may still quote the old shares of a stock that has split, so only its run tells.
+    if (row.limit_pending != 0 && office_.books.awaits_price(id)) {
+        row.held -= row.unabsorbed;
+        row.exposure -= std::exchange(row.unabsorbed, {});
+        row.exposure_min = {};
+        row.capacity = book.limit;
+        row.room = row.capacity - row.exposure;
+        row.move = row.shocked = 0;
+    }
     row.stop = cause_of_stop(now, row);
     return row;
 }
@@ -268,7 +277,8 @@ ShardView Views::of_shard(const ShardQuery& query, ShardView sums) const {
         const Marks& marks = budgets_.marks();
         view.marks.resize(marks.underlyings().snapshot().size());
         for (Marks::Slot slot = 0; slot < view.marks.size(); ++slot) {
-            view.marks[slot] = marks.price(slot);
+            const InstrumentId id = marks.underlying_in(slot);
+            view.marks[slot] = books.is_awaited(id) ? books.close_of(id) : marks.price(slot);
         }
         view.volatilities = marks.ticked_volatilities(books.reference());
     }
@@ -369,6 +379,7 @@ RoomView Views::of_room(Instant now, const RoomQuery& query) const {
     RoomView view{.shard = office_.shard,
                   .account = query.account,
                   .depth = std::clamp(-safety.least, 0.0, safety.room.depth_max()),
+                  .withheld = safety.room.withheld(),
                   .stop = !marks.are_fresh(now)       ? Reason::prices_stale
                           : safety.terms.lets_trade() ? Reason::none
                                                       : row.stop,

@@ -108,7 +108,8 @@ DoubtedRoom::Bounds flat_bounds(double by_jumps, double by_others) {
 }
 
 // Of all that is held on one underlying, at each place of its price and any of its volatilities.
-Swing swing_of(std::span<const Part> parts, bool with_equity) {
+// With a `base`, it is only the swing beyond that cell's.
+Swing swing_of(std::span<const Part> parts, std::optional<model::Cell> base) {
     const bool has_options =
         std::ranges::any_of(parts, [](const Part& each) { return each.now.contract.is_option(); });
     const Price present = parts.front().now.price;
@@ -124,7 +125,7 @@ Swing swing_of(std::span<const Part> parts, bool with_equity) {
         const auto at = [&](Price price, double volatility) {
             contract.volatility = volatility;
             model::value_by_cell(contract, price, part.lots, there);
-            return Swing::between(now, there, with_equity ? 0 : now[still] - there[still]);
+            return Swing::between(now, there, base ? now[*base] - there[*base] : 0);
         };
         const Places volatilities =
             places_in(part.doubt.volatility, static_cast<float>(contract.volatility), 1);
@@ -186,20 +187,47 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
     }
     for_each_underlying({parts.data(), parts.size()}, [&](std::span<const Part> some, Grade grade) {
         grade_ = std::max(grade_, grade);
-        const auto add_to = [&](std::optional<Bounds>& sums, bool with_equity) {
+        const auto add_to = [&](std::optional<Bounds>& sums, std::optional<model::Cell> base) {
             model::vectorised([&] {
-                return swing_of(some, with_equity);
+                return swing_of(some, base);
             }).add_to(sums, grade, marks.underlyings().cells(some.front().slot));
         };
-        add_to(values_, true);
-        if (is_capped) add_to(margins_, false);
+        add_to(values_, std::nullopt);
+        if (is_capped) add_to(margins_, still);
     });
+}
+
+model::Losses fear_beyond(std::size_t other, const Basis& basis, const Marks& marks) {
+    std::vector<Part> parts;
+    double unpriced = 0;
+    for (const Holding& holding : basis.book.holdings) {
+        const InstrumentId id = holding.instrument;
+        const auto lots = static_cast<double>(holding.quantity);
+        const Quote now = Quote::of(id, basis.reference.contract(id), marks.ticks());
+        const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::wide);
+        if (lots == 0 || doubt.grade() == Grade::none) continue;
+        if (basis.is_large() && now.contract.is_option()) {
+            unpriced += 2 * steepest_swing(lots, now.contract, doubt);
+        } else {
+            parts.push_back({marks.underlyings().slot_of(id), id, now, doubt, lots});
+        }
+    }
+    model::Losses fear;
+    fear.fill(unpriced);
+    for_each_underlying(parts, [&](std::span<const Part> some, Grade /*grade*/) {
+        const model::CellMap& cells = marks.underlyings().cells(some.front().slot);
+        const model::Cell base = cells[other] == model::worst_cell ? still : cells[other];
+        Swing swing = model::vectorised([&] { return swing_of(some, base); });
+        swing.lost.set_worst();
+        model::add(fear, swing.lost, cells);
+    });
+    return fear;
 }
 
 MarginSwing MarginSwing::of(std::span<DoubtedLots> parts, const Marks& marks) {
     MarginSwing sums;
     for_each_underlying(parts, [&](std::span<const Part> some, Grade /*grade*/) {
-        Swing swing = model::vectorised([&] { return swing_of(some, /*with_equity=*/false); });
+        Swing swing = model::vectorised([&] { return swing_of(some, still); });
         swing.lost.set_worst();
         swing.gained.set_worst();
         const model::CellMap& cells = marks.underlyings().cells(some.front().slot);

@@ -69,6 +69,10 @@ struct MarginSwing {
     [[nodiscard]] static MarginSwing of(std::span<DoubtedLots> parts, const Marks& marks);
 };
 
+// How much more the holdings may lose in each scenario than in the `other`, by their wide spans and
+// jumps. Both scenarios take the same figures.
+model::Losses fear_beyond(std::size_t other, const Basis& basis, const Marks& marks);
+
 class DoubtedRoom {
 public:
     // Both are at least zero in every scenario. Only a jump gives hope, as a lesser loss is

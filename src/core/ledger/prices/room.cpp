@@ -85,8 +85,8 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
 
 void Room::look(const Marks& marks) {
     const Slopes::Drift drift = gauge().read(marks);
-    // Only a valuation can tell whether fills have gained by a sudden move.
-    drift_ = marks.doubts.has_any(Grade::sudden) ? std::max(drift.loss, 0.0) : drift.loss;
+    // Only a valuation can tell whether a gain on fills just undoes their loss.
+    drift_ = std::max(drift.loss, 0.0);
     doubt_ = drift.doubt + drift_ - drift.loss;
     if (marks.volatility_changes() == 0) return;
     vega_risen_ = model::volatility_shock * Gauge{.options = &exposure_.options}.read(marks).doubt;

@@ -37,6 +37,7 @@ public:
     [[nodiscard]] double depth_max() const { return last_.depth_max; }
     [[nodiscard]] double prospect() const { return last_.prospect; }
     [[nodiscard]] double hope() const { return last_.hope; }
+    [[nodiscard]] double withheld() const { return last_.withheld; }
     [[nodiscard]] double let_pass() const { return last_.let_pass; }
     [[nodiscard]] double largest_move() const { return last_.largest_move; }
     [[nodiscard]] bool is_cut() const { return last_.is_cut; }

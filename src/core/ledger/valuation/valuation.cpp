@@ -71,7 +71,8 @@ double value_adopted(const Lot& lot, const Contract& contract, Price price,
 }
 
 struct Filled {
-    double gain = 0;  // Only under a cap, or if it is asked for.
+    double gain = 0;          // Only under a cap, or if it is asked for.
+    double counted_gain = 0;  // As the room has it.
     double scan_range_max = 0;
 };
 
@@ -135,7 +136,7 @@ struct Valuer {
     }
 
     Filled value_fills(bool needs_gain, model::Losses& use) {
-        Filled filled{.gain = basis.proceeds()};
+        Filled filled{.gain = basis.proceeds(), .counted_gain = basis.proceeds()};
         for (const Holding& holding : basis.book.holdings) {
             const Quantity seen = basis.lots_of(holding);
             if (holding.quantity == seen) continue;
@@ -145,6 +146,7 @@ struct Valuer {
             const model::CellLosses losses =
                 value_lots(holding.instrument, contract, lots, basis.is_capped(), marks, exposure);
             moved.count(losses, contract);
+            filled.counted_gain -= losses[still];
             model::add(use, losses,
                        marks.underlyings().cells(marks.underlyings().slot_of(holding.instrument)));
             groups.add(Part::fills, holding.instrument, contract, losses);
@@ -160,10 +162,10 @@ struct Valuer {
         return filled;
     }
 
-    // There are the run's room, the one at present prices, and perhaps one in a market that was
+    // There are the run's room, the one at present prices, and those in the markets that were
     // `left`. An order must fit all. Where one is in deficit it may use what can't deepen that
     // deficit, but not what only another's allows.
-    void take_costs(const model::Losses& present, const std::optional<model::Losses>& left,
+    void take_costs(const model::Losses& present, std::span<const model::Losses> left,
                     const model::Losses& adopted, double unsure) {
         double deficit = std::max(0.0, -out.by_run.least_without_adopted);
         model::Losses usable;
@@ -179,7 +181,14 @@ struct Valuer {
             deficit = std::max(deficit, its_deficit);
         };
         fit(present);
-        if (left) fit(*left);
+        if (!left.empty()) {
+            model::Losses sure;
+            model::for_scenarios([&](std::size_t s) { sure[s] = usable[s] - deficit; });
+            std::ranges::for_each(left, fit);
+            // The want of that room proves nothing.
+            out.unseen +=
+                model::most_of([&](std::size_t s) { return sure[s] - usable[s] + deficit; });
+        }
         out.depth_max = deficit;
         out.is_cut = deficit > 0;
         model::for_scenarios([&](std::size_t s) { out.room[s] = usable[s] - deficit; });
@@ -191,6 +200,18 @@ struct Valuer {
         if (gain <= 0) return;
         out.unseen += gain;
         model::for_scenarios([&](std::size_t scenario) { out.room[scenario] -= gain; });
+    }
+
+    // What the fills have gained between them bears their own margin and any loss by prices, but no
+    // order may spend it before a run. The want of it proves nothing.
+    void withhold_gain(const model::Losses& by_run, double gain) {
+        const auto most_in = [&](std::size_t s) { return by_run[s] > gain ? by_run[s] - gain : 0; };
+        out.withheld =
+            std::max(0.0, model::most_of([&](std::size_t s) { return out.room[s] - most_in(s); }));
+        out.overstated += out.withheld;
+        model::for_scenarios([&](std::size_t s) {
+            out.room[s] = out.room[s] < most_in(s) ? out.room[s] : most_in(s);
+        });
     }
 
     // What quiet holdings would lose, and need, by following their markets.
@@ -207,27 +228,26 @@ struct Valuer {
     }
 
     // The room must also hold in each market that a sudden step has left, so this gives the costs
-    // there. The want of that room proves no deficit. `over_cap` is the present equity less the
-    // cap.
-    std::optional<model::Losses> in_markets_left(const model::Losses& costs, double over_cap,
-                                                 double gain_on_fills) {
-        if (!marks.doubts.has_any(Grade::sudden)) return std::nullopt;
-        model::Losses fear{};
+    // there, unless none takes any room. `over_cap` is the present equity less the cap.
+    std::vector<model::Losses> in_markets_left(const model::Losses& costs, double over_cap,
+                                               double gain_on_fills) {
+        std::vector<model::Losses> all;
+        if (!marks.doubts.has_any(Grade::sudden)) return all;
+        // In deficit, a market with more room may leave less depth.
+        const bool has_depth = out.prospect < 0 || out.by_run.least < 0;
         for (const OtherMarket& market : markets_left(basis, marks)) {
             // Equity above the cap bears a loss on fills only through a run.
             const double unborne = std::max(market.on_fills - std::max(gain_on_fills, 0.0), 0.0);
             const double borne =
                 std::max(over_cap, 0.0) - std::max(over_cap - market.equity + unborne, 0.0);
-            for (std::size_t s = 0; s < scenarios_max; ++s)
-                fear[s] = std::max(fear[s], market.lost[s] - borne);
+            model::Losses there;
+            model::for_scenarios(
+                [&](std::size_t s) { there[s] = costs[s] + market.lost[s] - borne; });
+            const double taken =
+                model::most_of([&](std::size_t s) { return there[s] - std::max(costs[s], 0.0); });
+            if (has_depth || taken > 0) all.push_back(there);
         }
-        const double taken = model::most_of([&](std::size_t s) {
-            return std::max(costs[s] + fear[s], 0.0) - std::max(costs[s], 0.0);
-        });
-        if (!(taken > 0)) return std::nullopt;
-        out.unseen += taken;
-        model::for_scenarios([&](std::size_t s) { fear[s] += costs[s]; });
-        return fear;
+        return all;
     }
 
     // `present` is the positions' room at present prices, with all gains. Orders may use what can't
@@ -258,11 +278,50 @@ struct Valuer {
         out.overstated += taken + out.hope;
     }
 
-    [[nodiscard]] model::Losses room_after(const model::Losses& costs,
-                                           const model::Losses& adopted) const {
-        model::Losses room;
-        model::for_scenarios([&](std::size_t s) { room[s] = out.room[s] - costs[s] + adopted[s]; });
-        return room;
+    // A deficit at one end of a span gives no depth at the other. In each market, a scenario has
+    // its own room, and at least what it has more than the deepest.
+    void fit_depth(std::span<const model::Losses> rooms, std::size_t deepest,
+                   const DoubtedRoom::Bounds& held, const model::Losses& adopted) {
+        const model::Losses beyond = fear_beyond(deepest, basis, marks);
+        const model::Losses& by_orders = doubted.of_orders().fear;
+        double taken = 0;
+        for (std::size_t s = 0; s < scenarios_max; ++s) {
+            double usable = HUGE_VAL;
+            for (const model::Losses& room : rooms) {
+                usable = std::min(usable, std::max({room[s] - held.fear[s],
+                                                    room[s] - room[deepest] - beyond[s], 0.0}));
+            }
+            const double most = usable - adopted[s] - by_orders[s] - out.depth_max;
+            taken = std::max(taken, out.room[s] - most);
+            out.room[s] = std::min(out.room[s], most);
+        }
+        out.overstated += taken;
+    }
+
+    void take_doubts(std::span<const model::Losses> rooms, const model::Losses& adopted,
+                     const DoubtedRoom::Bounds& held, Unloaded* unloaded) {
+        out.has_doubts = true;
+        model::Losses least = rooms.front();
+        for (const model::Losses& room : rooms.subspan(1))
+            model::for_scenarios([&](std::size_t s) { least[s] = std::min(least[s], room[s]); });
+        fit_doubts(held, least, adopted);
+        if (out.depth_max > 0) {
+            model::for_scenarios([&](std::size_t s) { least[s] -= held.fear[s]; });
+            fit_depth(rooms, std::ranges::min_element(least) - least.begin(), held, adopted);
+        }
+        if (unloaded != nullptr)
+            model::for_scenarios([&](std::size_t s) { unloaded->present[s] += held.hope[s]; });
+    }
+
+    // The positions' rooms in the present market and those `left`.
+    [[nodiscard]] std::vector<model::Losses> rooms_after(const model::Losses& costs,
+                                                         std::vector<model::Losses> left,
+                                                         const model::Losses& adopted) const {
+        left.push_back(costs);
+        for (model::Losses& each : left)
+            model::for_scenarios(
+                [&](std::size_t s) { each[s] = out.room[s] - each[s] + adopted[s]; });
+        return left;
     }
 
     void leave_none() {
@@ -293,7 +352,7 @@ struct Valuer {
         moved.size += std::abs(limit) + std::abs(proceeds);
         out.largest_move = moved.largest;
         model::Losses use{};
-        const auto [gain, scan_range_max] = value_fills(unloaded != nullptr, use);
+        const auto [gain, counted_gain, scan_range_max] = value_fills(unloaded != nullptr, use);
         // Under a cap, equity above it takes a loss first, and a gain buys no room.
         const double run_over_cap =
             basis.is_capped() ? to_double(outcome.equity + transfers - book.cap) : -HUGE_VAL;
@@ -323,6 +382,8 @@ struct Valuer {
         spare(Part::moves, moved.losses);
         if (has_cover || !book.resting.empty()) out.by_run.least = take_use();
         set_probes(book, has_cover);
+        std::optional<model::Losses> with_gain;
+        if (counted_gain > unearned) with_gain = out.room;
         withhold_discounts(unearned);
 
         const double spared = std::max(over_cap, 0.0) - std::max(over_cap - moved.equity, 0.0);
@@ -339,20 +400,16 @@ struct Valuer {
         out.let_pass =
             counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
         const auto left = in_markets_left(costs, over_cap - moved.equity, gain);
-        if (left) out.let_pass = 0;
+        if (!left.empty()) out.let_pass = 0;
         if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
-        model::Losses present;
-        if (doubted.grade() != Grade::none) present = room_after(left ? *left : costs, use);
-        if (left || (counts && out.largest_move > 0))
+        std::vector<model::Losses> rooms;
+        if (doubted.grade() != Grade::none) rooms = rooms_after(costs, left, use);
+        if (!left.empty() || (counts && out.largest_move > 0))
             take_costs(costs, left, use, moved.at_risk * model::price_doubt);
         take_guesses();
-        if (doubted.grade() != Grade::none) {
-            out.has_doubts = true;
-            const DoubtedRoom::Bounds held = doubted.of_holdings(over_cap - moved.equity, gain);
-            fit_doubts(held, present, use);
-            if (unloaded != nullptr)
-                model::for_scenarios([&](std::size_t s) { unloaded->present[s] += held.hope[s]; });
-        }
+        if (!rooms.empty())
+            take_doubts(rooms, use, doubted.of_holdings(over_cap - moved.equity, gain), unloaded);
+        if (with_gain) withhold_gain(*with_gain, counted_gain - unearned);
         // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can
         // count.
         if (!(moved.size < 8 * to_double(money_max)) || limit <= -to_double(money_max))

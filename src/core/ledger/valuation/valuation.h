@@ -35,6 +35,7 @@ struct Valuation {
     double rebound = 0;                 // What closed lots seem to have lost.
     double unseen = 0;                  // Room that a later valuation may find,
     double overstated = 0;              // and what none can take out of an upper bound.
+    double withheld = 0;                // The part of that which fills have gained.
     double let_pass = 0;                // What prices have cost, if they are inside the threshold.
     double largest_move = 0;            // As in Moved.
     // In deficit the room has been cut to fit that deficit, so only a valuation can take in a fill.
