@@ -41,5 +41,5 @@ A replaced account's late trade has no account left to be booked for, so no rule
 ## What it costs
 
 - At a venue that gives neither TransactTime nor TradeDate, every outside trade after a cluster's first load is held. Ending that after a day would have been one more guess.
-- Times are in whole seconds, so a trade in the very second of a load counts as later. The venue's clock and the operator's are taken to agree to within the time that a statement takes to arrive.
+- Times are in whole seconds, so a trade in the very second of a load is [held](bugs/trade-in-the-second-of-a-load.md).
 - The former rule stays in `broker/v5_nights.h`, only to replay the inputs that follow older books.

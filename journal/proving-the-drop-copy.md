@@ -36,5 +36,5 @@ The wrong guess was that better counting would close those. It can't, as the byt
 
 ## What is assumed
 
-The venue numbers every trade, and asks for what it has missed of ours. Its list has busts and corrections, and no trade is reported over five minutes
-after its TransactTime. No real venue has been tried.
+The venue numbers every trade, and asks for what it has missed of ours. Its list has busts and corrections. Trades that are reported late are
+[searched for](bugs/days-list-stalls-the-firm.md). No real venue has been tried.

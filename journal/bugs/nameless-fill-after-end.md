@@ -12,4 +12,4 @@ that fill with an alert, its account stayed stopped, and its client was told of 
 
 **Test.** `NamelessFillOfALostAnswer.ReachesAnOrderThatAStatusHasEndedAheadOfABust`, `VenueNames.AnEndedOrderLosesThemWithTheDay`.
 
-**Cost.** A venue that gives the OrderID to an outside order within those hours, in the same account, instrument and side, has that trade told to the wrong client. The position is right.
+**Cost.** A venue that gives the OrderID to an outside order within those hours, in the same account, instrument and side, had that trade told to the wrong client, as a review found. Now a fill that is stamped over 2 s after the venue's own report of the end, whose count lacked nothing, is an outside trade (`Unread.AnOrderIdThatIsGivenAgainTellsTheFormerClientNothing`). With no TransactTime, nothing tells the two apart.

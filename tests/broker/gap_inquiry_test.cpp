@@ -78,6 +78,17 @@ protected:
         inquiry_->on_message(fix::parse(text).value());
     }
 
+    // The first and last TransactTime of the latest question.
+    std::string asked() {
+        const auto& dates = questions_.back().group;
+        return dates.at(2).value + " " + dates.at(4).value;
+    }
+    void list_nothing() { pass(0s), says("35=AQ|748=0"), pass(0s); }
+    bool reaches_the_books(const char* time) {
+        adapter::Event listed{.time_s = ms_at(time) / 1000};
+        return inquiry_->screen(listed);
+    }
+
     Instant now_;
     std::optional<GapInquiry> inquiry_;
     std::vector<News> news_;
@@ -93,12 +104,66 @@ private:
     void log(adapter::Level /*level*/, std::string_view /*text*/) override {}
 };
 
-TEST_F(Inquiry, AGapInQuietHoursNeedsNothing) {
-    find_gap("20270114-17:30:00", "20270115-06:00:00");
-    pass(5s);
-    EXPECT_FALSE(inquiry_->is_waiting());
+TEST_F(Inquiry, AGapInQuietHoursIsAskedAboutAndNeedsNoAnswer) {
+    for (const char* answer : {"35=0", "35=j|372=AD"}) {
+        find_gap("20270114-17:30:00", "20270115-06:00:00");
+        says(answer);
+        pass(GapInquiry::patience);
+        EXPECT_FALSE(inquiry_->is_waiting());
+        pass(1h);
+    }
     EXPECT_THAT(news_, IsEmpty());
-    EXPECT_THAT(questions_, IsEmpty());
+    EXPECT_EQ(questions_.size(), 2);
+}
+
+TEST_F(Inquiry, AVenueThatHangsUpOnThatIsSoonLeftAlone) {
+    for (int count = 0; count < 10; ++count) {
+        find_gap("20270114-17:30:00", "20270115-06:00:00");
+        pass(0s, /*is_in_step=*/false);
+    }
+    EXPECT_THAT(news_, IsEmpty());
+    EXPECT_EQ(questions_.size(), 3);
+    EXPECT_FALSE(inquiry_->is_waiting());
+}
+
+TEST_F(Inquiry, OrdersGoOnWhileTheTimeSinceTheLoadIsSearched) {
+    inquiry_->search_since(ms_at("20270112-21:00:00") / 1000);
+    find_gap();
+    list_nothing();
+    EXPECT_EQ(asked(), "20270114-12:00:00.000 20270115-12:03:00.000");
+    EXPECT_TRUE(inquiry_->is_waiting());
+    for (int count = 0; count < 100; ++count) {
+        pass(1s);
+        EXPECT_FALSE(inquiry_->is_waiting());
+        says("35=AE|748=100|17=" + std::to_string(count));
+    }
+    pass(0s);
+    EXPECT_EQ(asked(), "20270112-20:58:00.000 20270114-12:02:00.000");
+    says("35=j|372=AD");
+    pass(1h);
+    EXPECT_THAT(news_, IsEmpty());
+    EXPECT_EQ(questions_.size(), 3);
+}
+
+TEST_F(Inquiry, TheSearchOutlivesACrashAndTheGapIsHeldIfItsDayIsNotListed) {
+    find_gap();
+    list_nothing();
+    restart();
+    pass(0s);
+    EXPECT_EQ(questions_.size(), 3);
+    pass(GapInquiry::search_patience + 1s);
+    EXPECT_THAT(news_, ElementsAre(News::missed));
+}
+
+TEST_F(Inquiry, TheTradesOfAGapThatWasLeftToAnOperatorAreNotHeldAgain) {
+    find_gap("20270115-11:58:00", "20270115-11:59:00");
+    pass(GapInquiry::patience);
+    EXPECT_TRUE(reaches_the_books("20270115-11:58:30"));
+    restart();
+    find_gap();
+    EXPECT_FALSE(reaches_the_books("20270115-11:58:30"));
+    EXPECT_TRUE(reaches_the_books("20270115-11:57:30"));
+    EXPECT_TRUE(reaches_the_books("20270115-11:59:30"));
 }
 
 TEST_F(Inquiry, AWholeListProvesAGapBeforeItIsHeld) {
@@ -108,19 +173,21 @@ TEST_F(Inquiry, AWholeListProvesAGapBeforeItIsHeld) {
         {"35=AE|17=a", "35=AE|17=b|912=Y"},
         {"35=AQ|749=0|750=0", "35=AQ|749=0|750=1"},
         {"35=AQ|749=0|750=1", "35=AE|17=a|748=1"}};
+    inquiry_->search_since(ms_at("20270114-21:00:00") / 1000);
     for (const auto& answer : answers) {
         find_gap();
         for (const std::string& message : answer) {
             EXPECT_TRUE(inquiry_->is_waiting()) << message;
             says(message);
         }
+        list_nothing();
         EXPECT_FALSE(inquiry_->is_waiting());
     }
     pass(5s);
     EXPECT_THAT(news_, IsEmpty());
     std::string text = fix::encode({}, questions_.at(0));
     std::ranges::replace(text, fix::separator, '|');
-    EXPECT_THAT(text, HasSubstr("|580=2|75=20270113|60=20270114-12:00:00.000"
+    EXPECT_THAT(text, HasSubstr("|580=2|75=20270114|60=20270115-11:55:00.000"
                                 "|75=20270118|60=20270115-12:03:00.000|"));
 }
 

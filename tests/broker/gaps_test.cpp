@@ -321,7 +321,7 @@ TEST(Bookmark, OneWithNoFoundingKeepsItsProof) {
     const auto put = [&](const auto&... fields) { (wire::put(bytes, fields), ...); };
     put(-1, Place{5, 6, 700}, Place{8, 9, 800}, std::vector<fix::Sequence>{7},
         std::vector<fix::Sequence>{}, std::int64_t{3}, std::int64_t{900'000}, false,
-        InquiryNotes{.last_witness = {"E1", 5}});
+        std::vector<Gap>{}, Witness{"E1", 5});
     Bookmark read = Bookmark::parse({bytes.begin(), bytes.end()}).value();
     read.begin(20270115, reset_s, {});
     EXPECT_EQ(read.gaps.complete_ms, 900'000);

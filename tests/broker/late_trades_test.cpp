@@ -34,12 +34,13 @@ TEST_F(Late, AnOutsideTradeIsHeldUnlessItsTimeOrDateIsAfterTheLoad) {
     load();
     outside("17=a|32=1|60=20270121-08:00:00");
     EXPECT_FALSE(is_stopped());
-    for (const char* unproved : {"60=20270121-09:59:59", "75=20270121", "97=Y", "60="}) {
+    for (const char* unproved :
+         {"60=20270121-09:59:59", "60=20270121-10:00:00", "75=20270121", "97=Y", "60="}) {
         SCOPED_TRACE(unproved);
         outside(std::string(unproved) + "|32=100");
         expect_held("may have it already");
     }
-    outside("32=2|60=20270121-10:00:00|75=20270121");
+    outside("32=2|60=20270121-10:00:01|75=20270121");
     outside("32=4|75=20270122|97=Y");
     EXPECT_EQ(position(), 7);
     EXPECT_FALSE(is_stopped());
@@ -54,6 +55,15 @@ TEST_F(Late, ItIsHeldWhetherOrNotTheVenueWasInStepAndADayHasOpenedSince) {
     outside("32=1|60=20270121-09:59:59");
     expect_held("may have it already");
     EXPECT_EQ(position(), 0);
+}
+
+TEST_F(Late, AnOperatorsSlowClockDoesNotMakeTheLoadEarlier) {
+    wall_s_ = seconds_at("20270121-15:00:00");
+    load();
+    outside("32=1|60=20270121-14:59:00");
+    expect_held("may have it already");
+    outside("32=2|60=20270121-15:00:01");
+    EXPECT_EQ(position(), 2);
 }
 
 TEST_F(Late, ANightWithNoLoadHoldsNothing) {
@@ -161,7 +171,9 @@ TEST_F(Late, AFormerAccountsTradeIsNotBookedForItsNamesake) {
     replace_account("A");
     outside("32=1|60=20270121-09:59:59");
     expect_held("its account's arrival");
-    outside("32=2|60=20270121-10:00:00");
+    outside("32=1|60=20270121-10:00:00");
+    expect_held("its account's arrival");
+    outside("32=2|60=20270121-10:00:01");
     EXPECT_EQ(position(), 2);
 }
 

@@ -119,6 +119,7 @@ public:
     Quantity lots_traded = 0;  // No bust takes them back.
     std::vector<Order> orders;
     std::vector<Trade> trades;
+    std::vector<fix::Incoming> tape;  // Each trade, bust and correction, as on the drop copy.
     std::deque<fix::Incoming> session;
     std::deque<fix::Incoming> copy;
 
@@ -167,6 +168,7 @@ private:
         Fields fields{{17, exec_id}, {19, undoes}, {32, std::to_string(lots)}, {31, "90"}};
         if (leaves_price_out) fields.push_back({44, ""});
         tell(report(order, type, std::move(fields)), !order.names.empty());
+        tape.push_back(copy.back());
     }
 
     void answer(Fields fields) { session.push_back({std::move(fields)}); }

@@ -29,7 +29,7 @@ TEST_F(Unread, AnOutsideOrderThatEndsWithMoreFilledThanHasComeIsHeld) {
     says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9");
     says("11=|37=W|150=4|39=4|32=3|31=100|14=3");
     EXPECT_FALSE(is_stopped());
-    says("11=|37=OLD|150=4|39=4|14=5");
+    says("11=|37=OLD|150=4|39=4|59=1|14=5");
     says("11=|37=RENAMED|150=5|39=1|32=3|14=3|151=9");
     EXPECT_FALSE(is_stopped());
     says("11=|37=X|150=4|39=4|59=3|14=5");
@@ -39,6 +39,29 @@ TEST_F(Unread, AnOutsideOrderThatEndsWithMoreFilledThanHasComeIsHeld) {
     says("11=|37=Y|150=4|39=4|32=9|31=100|14=9");
     expect_held("filled more than");
     EXPECT_EQ(position(), 8);
+}
+
+TEST_F(Unread, SoIsOneOfTodayThatHasNoLastQuantity) {
+    is_copy_ = true;
+    for (const std::string end : {"37=W|150=4|39=4", "37=X|150=C|39=C|59=0", "37=Y|150=3|39=3",
+                                  "37=Z|150=4|39=4|59=1|425=2"}) {
+        SCOPED_TRACE(end);
+        says(end + "|11=|14=5");
+        expect_held("filled more than");
+    }
+}
+
+TEST_F(Unread, AnOutsideOrderKeepsItsCountThroughANewOrderIdAndABust) {
+    is_copy_ = true;
+    says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9");
+    says("11=|37=X|150=5|39=1|14=3|151=9");
+    says("11=|37=X|150=4|39=4|14=3");
+    says("11=|37=Y|150=F|39=1|32=3|31=100|14=3|151=9|17=a");
+    says("11=|37=Y|150=F|39=1|32=4|31=100|14=7|151=5");
+    says("11=|37=Y|150=H|39=1|14=4|151=5|19=a");
+    says("11=|37=Y|150=3|39=3|14=4");
+    EXPECT_EQ(alerts_, 0);
+    EXPECT_EQ(position(), 7);
 }
 
 TEST_F(Unread, ASummaryWaitsForEachLegOfEachPart) {
@@ -75,6 +98,34 @@ TEST_F(Unread, AListedBustIsHeldOnlyIfItsTradeStillStands) {
     expect_held("TradeCaptureReport");
 }
 
+TEST_F(Unread, ACorrectionIsHeldIfAnOperatorMayHaveBookedAnEarlierOne) {
+    outside("17=a|32=5");
+    outside("17=b|32=5");
+    outside("17=c|32=5");
+    outside("35=AE|568=q|19=a|487=2|32=4");
+    expect_held("TradeCaptureReport");
+    outside("19=a|150=G|32=1");
+    expect_held("was dismissed");
+    link(Reported{{.news = News::missed, .trade = "gap"}});
+    command(VenueAction::dismiss_account, "");
+    outside("19=b|150=G|32=1");
+    expect_held("a gap that was dismissed");
+    outside("19=c|150=H|32=5");
+    EXPECT_EQ(position(), 10);
+}
+
+TEST_F(Unread, ACorrectionThatTheDropCopySkippedDoesNotReplaceALaterOne) {
+    says("17=a|150=F|39=2|32=10|31=100|14=10");
+    is_copy_ = true;
+    says("17=d|19=a|150=G|39=2|32=1|31=100|14=1|60=20270121-10:00:01");
+    is_copy_ = false;
+    says("17=b|19=a|150=G|39=2|32=5|31=100|14=5|60=20270121-10:00:00");
+    EXPECT_EQ(position(), 1);
+    says("17=c|19=a|150=G|39=2|32=3|31=100|14=3|60=20270121-10:00:01");
+    says("17=d|19=a|150=G|39=2|32=1|31=100|14=1|60=20270121-10:00:01");
+    EXPECT_EQ(position(), 1);
+}
+
 TEST_F(Unread, AStockIsNotTheFutureThatHasItsSymbol) {
     list({"CL",
           "all",
@@ -98,6 +149,85 @@ TEST_F(Unread, ATradeIsLeftOnlyToASiblingThatCanBookIt) {
     link(Siblings{0b10, adapter::DropCopy::shared});  // As after a restart.
     outside("55=T|32=7");
     EXPECT_EQ(position(2), 7);
+}
+
+class LeftToASibling : public Matrices {
+protected:
+    LeftToASibling() {
+        settings_.topology.exchanges = 2;
+        step();
+        list({"T",
+              "all",
+              {.exchange_number = 2, .scan_range = 0.1, .opening_price = price_near(100)}});
+        link(Siblings{0b10, adapter::DropCopy::shared});
+        outside("17=a|55=T|32=5");
+    }
+    void retire_after_work_for(Duration time) {
+        run_for(time);
+        dynamic_cast<Broker&>(*exchange_).on_sibling_at_work(1, now_);
+        step();
+        link(Siblings{0, adapter::DropCopy::shared, /*lacks_retired=*/true});
+    }
+};
+
+TEST_F(LeftToASibling, ATradeIsHeldIfThatIsRetiredBeforeItCanHaveReadIt) {
+    retire_after_work_for(1s);
+    expect_held("for 5 lots at 100, was left to an exchange that is now retired");
+    link(Siblings{0b10, adapter::DropCopy::shared});
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(LeftToASibling, OneThatItHasReadIsNeitherHeldNorBookedFromARepeat) {
+    retire_after_work_for(2s);
+    outside("17=a|55=T|32=5");
+    outside("35=AE|568=q|17=a|55=T|32=5");
+    EXPECT_EQ(position(2), 0);
+    EXPECT_EQ(alerts_, 0);
+}
+
+class BackInStep : public Matrices {
+protected:
+    BackInStep() { link(StateChanged{State::cancels_only}); }
+    bool takes_orders_after(Duration time) {
+        run_for(time);
+        return dynamic_cast<Broker&>(*exchange_).lets_orders_resume(now_);
+    }
+};
+
+TEST_F(BackInStep, OrdersWaitUntilEachGatewayKnowsOfAStopThatTheGapHasBrought) {
+    tell(self, Reported{{.news = News::unreadable, .trade = "lost", .account = "A"}});
+    tell(self, StateChanged{State::up});
+    EXPECT_FALSE(takes_orders_after(5s));
+    tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
+    EXPECT_FALSE(takes_orders_after(settings_.lease_term - 1ms));
+    EXPECT_TRUE(takes_orders_after(1ms));
+}
+
+TEST_F(BackInStep, AnOlderStopHoldsUpNothing) {
+    link(Reported{{.news = News::unreadable, .trade = "lost", .account = "A"}});
+    run_for(2s);
+    tell(self, StateChanged{State::up});
+    EXPECT_TRUE(takes_orders_after(0s));
+}
+
+TEST_F(Unread, AListedFillThatAnOperatorHasSettledWithItsOrderIsNotHeldAgain) {
+    says("150=4|39=4|14=4");
+    step(2s);
+    EXPECT_EQ(command(VenueAction::end_order, books_ + "1").count, 1);
+    says("35=AE|568=q|32=4|31=100");
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Unread, AnOrderIdThatIsGivenAgainTellsTheFormerClientNothing) {
+    wall_s_ = seconds_at("20270121-10:00:00");
+    says("150=4|39=4");
+    new_reports();
+    is_copy_ = true;
+    says("11=|150=F|39=2|32=4|31=100|14=4|60=20270121-10:00:03");
+    EXPECT_EQ(new_reports(), Lines{});
+    says("11=|150=F|39=4|32=1|31=100|14=1|60=20270121-10:00:00");
+    EXPECT_EQ(new_reports(), Lines{"fill 1 x1"});
+    EXPECT_EQ(position(), 5);
 }
 
 TEST_F(Unread, ATradeThatComesJustBeforeTheWordOfALoadIsHeld) {
@@ -126,7 +256,7 @@ TEST_F(Unread, AListedTradeFromBeforeBothTheLoadAndTheGapIsInTheStatement) {
 TEST_F(Unread, ALoadsCutoffIsOnTheVenuesClock) {
     says("150=4|39=4");
     load();
-    for (const char* time : {"20270121-10:00:59", "20270121-10:01:00"}) {
+    for (const char* time : {"20270121-10:00:59", "20270121-10:01:01"}) {
         link(Reported{{.quantity = 5,
                        .price = price_near(100),
                        .trade = time,

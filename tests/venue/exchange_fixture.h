@@ -107,6 +107,7 @@ protected:
     Reference reference_;
     std::unique_ptr<Exchange> exchange_;
     Instant now_{1000s};
+    std::int64_t wall_s_ = 0;
     std::vector<Report> reports_;
     std::array<std::vector<DropEvent>, 2> drops_;
     std::vector<Event> events_;
@@ -149,7 +150,7 @@ private:
     }
     void reject_frame() override { ++rejected_frames_; }
     std::uint64_t random() override { return random_(); }
-    std::int64_t wall_ns() override { return 0; }
+    std::int64_t wall_ns() override { return wall_s_ * 1'000'000'000; }
     void log(Severity severity, std::string_view /*text*/) override {
         alerts_ += severity == Severity::alert;
     }

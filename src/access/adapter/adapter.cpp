@@ -140,7 +140,13 @@ public:
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         const auto on_ping = [&](ExchangePing ping) {
-            if (passes_orders(now)) loop().send(from, ExchangePong{ping, now});
+            if (is_stopping_ || !passes_orders(now)) return;
+            loop().send(from, ExchangePong{ping, now});
+            relied_on_until_ = now + order_age_max(file_.settings);
+        };
+        const auto on_sibling = [&](const runtime::AdapterView& view) {
+            if (from.role == Role::exchange && view.passes_orders != 0)
+                broker().on_sibling_at_work(from.index, asked_before_);
         };
         const auto on_view = [&](const ShardView& view) {
             const Reference& known = broker().reference();
@@ -164,6 +170,7 @@ public:
         if (!first_.on_message(loop(), now, from, frame) &&
             !loop().dispatch<runtime::AdapterQuery>(frame, on_query) &&
             !loop().dispatch<ExchangePing>(frame, on_ping) &&
+            !loop().dispatch<runtime::AdapterView>(frame, on_sibling) &&
             !loop().dispatch<ShardView>(frame, on_view)) {
             give(std::max(now, ticked_at_), from, frame);
         }
@@ -175,14 +182,17 @@ public:
 
     Instant on_tick(Instant now) override {
         ticked_at_ = now;
-        if (is_stopping_) loop().stop();
+        if (is_stopping_ && now >= relied_on_until_) loop().stop();
         books_.poll();
         depart();
         const bool is_due = is_readable_ || quick_ == nullptr || now - polled_at_ >= poll_interval;
         if (is_due && !broker().awaits_gateways(now)) {
             is_readable_ = false;
             polled_at_ = now;
-            if (quick_ != nullptr) quick_->note_open_orders(broker().open_orders());
+            if (quick_ != nullptr) {
+                quick_->note_open_orders(broker().open_orders());
+                quick_->note_load(broker().cutoffs().load.time_s);
+            }
             link_->poll();
         }
         if (now - reference_heard_at_ > broker::reference_silence_max) {
@@ -199,7 +209,9 @@ public:
 private:
     runtime::Loop& loop() { return member_->loop(); }
 
-    bool passes_orders(Instant now) { return state_ == State::up && !gate().is_stalled(now); }
+    bool passes_orders(Instant now) {
+        return state_ == State::up && !gate().is_stalled(now) && broker().lets_orders_resume(now);
+    }
 
     runtime::AdapterView own_view(Instant now) {
         runtime::AdapterView view{.passes_orders = passes_orders(now),
@@ -325,8 +337,13 @@ private:
     }
 
     void ask_around(Instant now) {
-        reference_due_ = now + reference_interval;
+        asked_before_ =
+            std::exchange(reference_due_, now + reference_interval) - reference_interval;
         for (const NodeId ledger : file_.replicas(0)) loop().send(ledger, reference_query());
+        for (const NodeId other : file_.nodes(Role::exchange)) {
+            if (((siblings_.adapters & ~retired_.value_or(0)) >> other.index & 1) != 0)
+                loop().send(other, runtime::AdapterQuery{});
+        }
         if (now >= greets_until_) return;
         for (const Role role : {Role::gateway, Role::ledger, Role::console}) {
             for (const NodeId peer : file_.nodes(role)) loop().send(peer, runtime::Ping{});
@@ -376,7 +393,10 @@ private:
     Instant written_at_;
     Instant reference_heard_at_;
     Instant reference_due_;
+    Instant asked_before_;  // The last time but one. After a pause, an answer may be to that.
     Instant greets_until_;
+    // Gateways approve on its last answer until then, whatever a successor may find.
+    Instant relied_on_until_;
     Instant give_up_at_ = Instant::max();
 };
 

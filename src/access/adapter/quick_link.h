@@ -15,6 +15,8 @@ public:
     [[nodiscard]] virtual bool sends_ahead() const = 0;
     // Before each poll(). It must be able to cancel so many with no save.
     virtual void note_open_orders(std::uint64_t count) = 0;
+    // Likewise. It is the time of the last statement's load, since 1970, or zero.
+    virtual void note_load(std::int64_t time_s) = 0;
     // After each run of send().
     virtual void flush() = 0;
 };

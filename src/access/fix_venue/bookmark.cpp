@@ -22,7 +22,8 @@ struct Unfounded {
     Place orders;
     Place drop_copy;
     Notes gaps;
-    InquiryNotes inquiry;
+    std::vector<Gap> unheld;
+    Witness last_witness;
 };
 
 Bookmark from(const Unfounded& old) {
@@ -31,7 +32,7 @@ Bookmark from(const Unfounded& old) {
     return {old.orders,
             old.drop_copy,
             {awaited, seen, skipped, complete_ms, went_back, answered},
-            old.inquiry};
+            {old.unheld, old.last_witness}};
 }
 
 // The form of release bcb2ba6, which also allowed for what a venue might have sent.

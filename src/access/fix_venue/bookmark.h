@@ -19,6 +19,7 @@ struct Bookmark {
     GapNotes gaps;
     InquiryNotes inquiry;
     Founding founding;
+    bool may_lack_orders = false;  // See LaterOrders.
 };
 
 }  // namespace headroom::fix_venue

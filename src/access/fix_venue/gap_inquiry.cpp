@@ -28,6 +28,10 @@ constexpr int trade_request_status = 750;
 constexpr int last_rpt_requested = 912;
 }  // namespace tag
 
+constexpr int broken_searches_max = 3;
+constexpr Duration rest_after_breaks = 1h;
+constexpr std::size_t unlisted_max = 16;
+
 std::string time_text(std::int64_t wall_ms) { return fix::timestamp_of(wall_ms * 1000); }
 
 std::string text_of(const Gap& gap) {
@@ -70,40 +74,86 @@ GapInquiry::GapInquiry(Owner& owner, Hours hours, bool may_ask, InquiryNotes not
     witnesses_.push_back(notes_.last_witness);
 }
 
+bool GapInquiry::is_quiet(const Gap& gap) const {
+    return hours_.is_quiet(gap.from_ms / 1000, gap.to_ms / 1000);
+}
+
 void GapInquiry::on_gap(Instant now, Gap gap) {
-    if (question_) give_up("it has a gap of its own");
-    if (hours_.is_quiet(gap.from_ms / 1000, gap.to_ms / 1000)) {
-        return owner_.log(Level::info, text_of(gap) + ", which is within its quiet_hours");
-    }
-    if (!is_waiting()) hold_at_ = now + patience;
-    notes_.unheld.push_back(std::move(gap));
+    if (question_) on_break("it has a gap of its own");
+    if (notes_.unheld.empty()) hold_at_ = now + patience;
+    is_patient_ = true;
+    has_listed_day_ = false;
+    if (!is_quiet(gap)) return notes_.unheld.push_back(std::move(gap));
+    owner_.log(Level::info, text_of(gap) + ", which is within its quiet_hours");
+    if (now - heard_at_ > rest_after_breaks) broken_searches_ = 0;
+    if (may_ask_ && broken_searches_ < broken_searches_max)
+        notes_.unsearched.push_back(std::move(gap));
 }
 
-// Each gap is asked about once, as a venue may hang up on the question.
 void GapInquiry::poll(Instant now, bool is_in_step, std::int64_t wall_ms) {
-    if (question_ && !is_in_step) give_up("the session fell out of step");
-    if (!may_ask_ || now >= hold_at_) hold();
-    if (!may_ask_) held_.clear();
-    if (is_in_step && !question_ && (is_waiting() || !held_.empty())) ask(wall_ms);
+    polled_at_ = now;
+    is_patient_ = now < hold_at_;
+    if (question_ && !is_in_step) on_break("the session fell out of step");
+    if (question_ && !notes_.unsearched.empty() && now - heard_at_ > search_patience)
+        give_up("it has not come");
+    if (!may_ask_ || !is_patient_) hold();
+    if (!may_ask_) held_.clear(), notes_.unsearched.clear();
+    if (!is_in_step || question_) return;
+    if (!notes_.unheld.empty() || !held_.empty()) return ask_about_gaps(wall_ms);
+    if (!notes_.unsearched.empty()) search(wall_ms);
 }
 
-void GapInquiry::ask(std::int64_t wall_ms) {
-    std::int64_t from_ms = wall_ms;
+std::int64_t GapInquiry::unproved_from_ms() const {
+    std::int64_t from_ms = INT64_MAX;
+    for (const auto* gaps : {&held_, &notes_.unheld}) {
+        for (const Gap& gap : *gaps) from_ms = std::min(from_ms, gap.from_ms);
+    }
+    return from_ms;
+}
+
+bool GapInquiry::screen(adapter::Event& listed) const {
+    const std::int64_t time_s = listed.time_s;
+    if (time_s == 0 || time_s >= unproved_from_ms() / 1000) return true;
+    if (time_s * 1000 < unproved_from_ms() - margin / 1ms) listed.may_be_repeat = true;
+    return std::ranges::none_of(notes_.unlisted, [&](const Gap& gap) {
+        return time_s >= gap.from_ms / 1000 && time_s <= gap.to_ms / 1000;
+    });
+}
+
+void GapInquiry::ask_about_gaps(std::int64_t wall_ms) {
+    const std::int64_t from_ms = std::min(wall_ms, unproved_from_ms()) - margin / 1ms;
     std::int64_t to_ms = wall_ms;
     for (const auto* gaps : {&held_, &notes_.unheld}) {
-        for (const Gap& gap : *gaps) {
-            from_ms = std::min(from_ms, gap.from_ms);
-            to_ms = std::max(to_ms, gap.to_ms);
-        }
+        for (const Gap& gap : *gaps) to_ms = std::max(to_ms, gap.to_ms);
     }
-    const std::string id = fmt::format("{}-{}", wall_ms, ++questions_);
-    Question& question = question_.emplace(Question{.id = id, .from_ms = from_ms});
+    Question& question = ask(Reach::gap, wall_ms, from_ms, to_ms);
     for (const Witness& each : witnesses_) {
-        const bool is_asked_for =
-            each.time_ms > from_ms - witness_margin / 1ms && each.time_ms <= to_ms;
+        const bool is_asked_for = each.time_ms > from_ms && each.time_ms <= to_ms;
         if (is_asked_for && !each.exec_id.empty()) question.lacks.insert(each.exec_id);
     }
-    owner_.ask(trades_request(id, from_ms - margin / 1ms, to_ms + fix::Engine::skew_max / 1ms));
+}
+
+std::int64_t GapInquiry::search_from_ms(Duration before) const {
+    const std::int64_t from_ms = std::ranges::min(notes_.unsearched, {}, &Gap::from_ms).from_ms;
+    return std::clamp(stated_ms_ - fix::Engine::skew_max / 1ms, from_ms - before / 1ms,
+                      from_ms - margin / 1ms);
+}
+
+// The day's list has the gap's own time again, as some venues refuse a list that would be empty.
+void GapInquiry::search(std::int64_t wall_ms) {
+    if (has_listed_day_) {
+        ask(Reach::older, wall_ms, search_from_ms(search_max), search_from_ms(day));
+    } else {
+        ask(Reach::day, wall_ms, search_from_ms(day), wall_ms);
+    }
+}
+
+GapInquiry::Question& GapInquiry::ask(Reach reach, std::int64_t wall_ms, std::int64_t from_ms,
+                                      std::int64_t to_ms) {
+    const std::string id = fmt::format("{}-{}", wall_ms, ++questions_);
+    owner_.ask(trades_request(id, from_ms, to_ms + fix::Engine::skew_max / 1ms));
+    heard_at_ = polled_at_;
+    return question_.emplace(Question{.id = id, .reach = reach});
 }
 
 bool GapInquiry::on_message(const fix::Incoming& message) {
@@ -115,6 +165,7 @@ bool GapInquiry::on_message(const fix::Incoming& message) {
         return true;
     }
     if (message.field(tag::trade_request_id) != question_->id) return false;
+    heard_at_ = polled_at_;
     take_answer(message, *question_);
     return true;
 }
@@ -172,31 +223,56 @@ void GapInquiry::take_answer(const fix::Incoming& message, Question& question) {
 }
 
 void GapInquiry::hold() {
-    if (is_waiting() && hours_.quiet.empty()) {
+    if (!notes_.unheld.empty() && hours_.quiet.empty()) {
         owner_.log(
             Level::warning,
             "drop_copy: if nothing trades at this hour, say so with quiet_hours in the venue file");
     }
     for (Gap& gap : std::exchange(notes_.unheld, {})) {
         owner_.report(event_of(gap, News::missed));
+        notes_.unlisted.push_back(gap);
+        if (notes_.unlisted.size() > unlisted_max) notes_.unlisted.erase(notes_.unlisted.begin());
         held_.push_back(std::move(gap));
     }
 }
 
-void GapInquiry::give_up(std::string_view why) {
-    owner_.log(Level::warning,
-               fmt::format("drop_copy: the venue's list of its trades proves nothing, as {}", why));
-    hold();
-    held_.clear();
+// A venue may hang up on the question, so a gap's is put only once.
+void GapInquiry::on_break(std::string_view why) {
+    if (question_->reach == Reach::gap || ++broken_searches_ >= broken_searches_max) give_up(why);
     question_.reset();
 }
 
-void GapInquiry::settle() {
-    for (const Gap& gap : std::exchange(held_, {})) owner_.report(event_of(gap, News::found));
-    for (const Gap& gap : std::exchange(notes_.unheld, {})) {
-        owner_.log(Level::info, text_of(gap) + ", and the venue has listed that time's trades");
+void GapInquiry::give_up(std::string_view why) {
+    const Reach reach = std::exchange(question_, std::nullopt).value_or(Question{}).reach;
+    owner_.log(Level::warning,
+               fmt::format("drop_copy: the venue's list of {} proves nothing, as {}",
+                           reach == Reach::older ? "earlier days' trades" : "its trades", why));
+    if (reach == Reach::gap) return hold(), held_.clear();
+    for (Gap& gap : std::exchange(notes_.unsearched, {})) {
+        gap.cause += ", and the venue has listed that time but not the day before it";
+        if (reach == Reach::day && !is_quiet(gap)) owner_.report(event_of(gap, News::missed));
     }
-    question_.reset();
+}
+
+void GapInquiry::settle() {
+    const Reach reach = std::exchange(question_, std::nullopt).value_or(Question{}).reach;
+    if (reach != Reach::gap) {
+        broken_searches_ = 0;
+        has_listed_day_ = true;
+        if (reach == Reach::older || search_from_ms(search_max) == search_from_ms(day))
+            notes_.unsearched.clear();
+        return;
+    }
+    has_listed_day_ = false;
+    for (Gap& gap : std::exchange(held_, {})) {
+        owner_.report(event_of(gap, News::found));
+        std::erase(notes_.unlisted, gap);
+        notes_.unsearched.push_back(std::move(gap));
+    }
+    for (Gap& gap : std::exchange(notes_.unheld, {})) {
+        owner_.log(Level::info, text_of(gap) + ", and the venue has listed that time's trades");
+        notes_.unsearched.push_back(std::move(gap));
+    }
 }
 
 }  // namespace headroom::fix_venue

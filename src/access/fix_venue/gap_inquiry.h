@@ -3,6 +3,9 @@
 //
 // The list's TradeCaptureReports reach the books like any others, which hold each one that they
 // can't match and book none. So all that is left to prove here is that the list was whole.
+//
+// A venue lists by the time of a trade, which may be long before its report. So the gap's own time
+// is asked for first, and orders wait only for that. Earlier times are searched while they go on.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -25,16 +28,22 @@ struct Witness {
 struct InquiryNotes {
     std::vector<Gap> unheld;
     Witness last_witness;
+    std::vector<Gap> unsearched;  // Their own time is listed, or quiet.
+    std::vector<Gap> unlisted;  // The latest that were held. An operator answers for their trades.
 };
 
 class GapInquiry {
 public:
     // An ordinary night's gap is proved by then, and raises no alert.
     static constexpr Duration patience = 1s;
-    // The list begins so long before the gap, as a trade may be reported at any time of its day.
-    static constexpr Duration margin = 24h;
-    // It must have the fills from so long before. A venue may list none of an earlier day.
-    static constexpr Duration witness_margin = 5min;
+    // A gap's own time begins so long before it. Its list must have the known fills of that time.
+    static constexpr Duration margin = 5min;
+    // A trade may be reported at any time of its day, so the gap is held unless that is listed too.
+    static constexpr Duration day = 24h;
+    // The search goes back to the last load, or this far. A venue need not keep such old trades.
+    static constexpr Duration search_max = 7 * day;
+    // It has failed after so long a silence.
+    static constexpr Duration search_patience = 30s;
 
     class Owner {
     public:
@@ -51,29 +60,39 @@ public:
     bool on_message(const fix::Incoming& message);
     void poll(Instant now, bool is_in_step, std::int64_t wall_ms);
 
-    // A gap is neither proved nor held, so no order may go.
-    [[nodiscard]] bool is_waiting() const { return !notes_.unheld.empty(); }
-    // A listed trade of this time was most likely reported before the gap.
-    [[nodiscard]] bool is_long_before_gap(std::int64_t time_s) const {
-        return question_ && time_s != 0 &&
-               time_s * 1000 < question_->from_ms - witness_margin / 1ms;
+    // The books have all earlier trades from a statement, so those need no search.
+    void search_since(std::int64_t time_s) { stated_ms_ = std::max(stated_ms_, time_s * 1000); }
+    // For a listed trade. False if the books are not to have it, as an operator has settled its
+    // time.
+    [[nodiscard]] bool screen(adapter::Event& listed) const;
+
+    // No order may go, as the venue may be about to list a trade that the books lack.
+    [[nodiscard]] bool is_waiting() const {
+        return !notes_.unheld.empty() || (is_patient_ && !notes_.unsearched.empty());
     }
     [[nodiscard]] const InquiryNotes& notes() const { return notes_; }
 
 private:
+    enum class Reach : std::uint8_t { gap, day, older };
     struct Question {
         std::string id;
-        std::int64_t from_ms = 0;
+        Reach reach = Reach::gap;
         std::optional<std::size_t> total;
         std::set<std::string> reports;
         std::set<std::string> lacks;  // The ExecIDs that it must have, until they have come.
         bool is_acknowledged = false;
     };
 
-    void ask(std::int64_t wall_ms);
+    [[nodiscard]] bool is_quiet(const Gap& gap) const;
+    [[nodiscard]] std::int64_t unproved_from_ms() const;
+    [[nodiscard]] std::int64_t search_from_ms(Duration before) const;
+    void ask_about_gaps(std::int64_t wall_ms);
+    void search(std::int64_t wall_ms);
+    Question& ask(Reach reach, std::int64_t wall_ms, std::int64_t from_ms, std::int64_t to_ms);
     void note_execution(const fix::Incoming& message);
     void take_answer(const fix::Incoming& message, Question& question);
     void hold();
+    void on_break(std::string_view why);
     void give_up(std::string_view why);
     void settle();
 
@@ -83,7 +102,13 @@ private:
     InquiryNotes notes_;
     boost::circular_buffer<Witness> witnesses_{65'536};
     Instant hold_at_;
-    std::vector<Gap> held_;  // These may yet be proved.
+    bool is_patient_ = true;  // Until then.
+    Instant polled_at_;
+    Instant heard_at_;  // Of the question.
+    std::int64_t stated_ms_ = 0;
+    bool has_listed_day_ = false;
+    int broken_searches_ = 0;  // In a row.
+    std::vector<Gap> held_;    // These may yet be proved.
     std::optional<Question> question_;
     std::uint32_t questions_ = 0;
 };

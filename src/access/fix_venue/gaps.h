@@ -19,6 +19,8 @@ struct Gap {
     std::int64_t to_ms = 0;
     std::int64_t count = 0;  // Of the messages that nothing explains, or zero if that isn't known.
     std::string cause;
+
+    friend bool operator==(const Gap&, const Gap&) = default;
 };
 
 // What outlives the process. It is in step with the session's Place.

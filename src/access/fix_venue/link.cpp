@@ -5,8 +5,8 @@
 #include "adapter/quick_link.h"
 #include "fix_codec/tags.h"
 #include "fix_venue/bookmark.h"
+#include "fix_venue/later_orders.h"
 #include "fix_venue/listed_ids.h"
-#include "fix_venue/order_list.h"
 #include "fix_venue/reports.h"
 #include "fix_venue/requests.h"
 #include "runtime/clock.h"
@@ -23,7 +23,6 @@ namespace tag = fix::tag;
 // names, and repeats.
 constexpr fix::Sequence spare_numbers = 8192;
 constexpr fix::Sequence numbers_per_order = 4;
-constexpr Duration list_patience = 2s;
 
 std::string text_of(const fix::Incoming& message) {
     std::string text;
@@ -35,7 +34,8 @@ std::string text_of(const fix::Incoming& message) {
 
 class FixLink final : public adapter::QuickLink,
                       private Session::Listener,
-                      private GapInquiry::Owner {
+                      private GapInquiry::Owner,
+                      private LaterOrders::Owner {
 public:
     FixLink(adapter::Adapter& adapter, const VenueFile& file, Bookmark places)
         : adapter_(adapter),
@@ -51,10 +51,12 @@ public:
           orders_(file.orders, places.orders, *this),
           drop_copy_(file.drop_copy, places.drop_copy, *this, std::move(places.gaps)),
           inquiry_(*this, file.drop_copy.hours, file.asks_for_trades, std::move(places.inquiry),
-                   runtime::now()) {
+                   runtime::now()),
+          later_orders_(*this, places.orders.logon_s != 0, places.may_lack_orders) {
         // These books may be a backup's. The venue's list shows the orders that they lack.
         if (file.asks_for_open_orders) orders_.begin_with(mass_status_request(runtime::wall_ns()));
-        if (places.orders.logon_s != 0) list_due_ = Instant::max();
+        // A business day may begin on the evening before.
+        inquiry_.search_since(founding_.from_s - GapInquiry::day / 1s);
     }
 
     void send(const adapter::Request& request) override {
@@ -82,6 +84,8 @@ public:
                                    numbers_per_order * static_cast<fix::Sequence>(count));
     }
 
+    void note_load(std::int64_t time_s) override { inquiry_.search_since(time_s); }
+
     void poll() override {
         if (!is_shadow_) orders_.poll();
         drop_copy_.set_venue_open(is_shadow_ || orders_.is_logged_on());
@@ -90,7 +94,9 @@ public:
         for (Session* session : {&orders_, &drop_copy_}) {
             if (session->take_suspicion()) adapter_.suspect_loss();
         }
-        watch_list();
+        // Only the drop copy may have tried its old numbers.
+        if (orders_.is_in_step() && drop_copy_.is_in_step())
+            later_orders_.on_in_step(runtime::now(), orders_.has_been_reset());
         mark_places();
         tell_state();
     }
@@ -123,23 +129,10 @@ private:
         if (std::exchange(is_logged_out_, is_out) != is_out && is_out) adapter_.note_logout();
     }
 
-    // With a reset, the venue resends no report of such an order either.
-    void watch_list() {
-        if (!list_due_ || !orders_.is_in_step()) return;
-        if (!orders_.has_been_reset() || (list_.has_begun() && !list_.is_partial()))
-            return list_due_.reset();
-        list_due_ = std::min(*list_due_, runtime::now() + list_patience);
-        if (runtime::now() < *list_due_) return;
-        list_due_.reset();
-        adapter_.log(Level::alert,
-                     "orders: the numbers were reset, and the venue has given no list of open "
-                     "orders; if the cluster "
-                     "has been restored, have the venue cancel those from after the backup");
-    }
-
     void mark_places() {
-        const Bookmark places{orders_.place(), drop_copy_.place(), drop_copy_.gap_notes(),
-                              inquiry_.notes(), founding_};
+        const Bookmark places{
+            orders_.place(),  drop_copy_.place(), drop_copy_.gap_notes(),
+            inquiry_.notes(), founding_,          later_orders_.may_lack_orders()};
         adapter_.set_bookmark(places.text());
     }
 
@@ -152,6 +145,9 @@ private:
     bool is_saved(std::uint64_t begun) override { return adapter_.is_saved(begun); }
 
     void on_gap(Gap gap) override { inquiry_.on_gap(runtime::now(), std::move(gap)); }
+    void on_refusal(const fix::Incoming& logout) override {
+        if (says_number_is_too_low(logout)) later_orders_.on_number_too_low();
+    }
     void report(const adapter::Event& event) override { adapter_.report(event); }
     void ask(const fix::Outgoing& question) override {
         drop_copy_.save_before_sending();
@@ -166,7 +162,7 @@ private:
     void on_message(const Session& from, const fix::Incoming& message) override {
         const std::string& type = message.field(tag::msg_type);
         const bool is_refusal = type == "9" || message.field(tag::exec_type) == "8";
-        if (list_due_ && &from == &orders_) list_.on_message(message);
+        if (&from == &orders_) later_orders_.on_message(message);
         if (is_refusal && &from == &orders_) note_refusal(message);
         for (adapter::Event& event : &from == &orders_
                                          ? events_in(message, from.refused_by(message))
@@ -174,8 +170,7 @@ private:
                                                   : events_in_copy(message)) {
             read_units(message, currency_, event);
             check_listed_ids(message, listings_, event);
-            if (event.is_listed && inquiry_.is_long_before_gap(event.time_s))
-                event.may_be_repeat = true;
+            if (event.is_listed && !inquiry_.screen(event)) continue;
             event.clock_lead_s = from.clock_lead_s();
             if ((is_trade(event.news) || event.filled != 0) &&
                 !place_after_founding(message, event))
@@ -232,8 +227,7 @@ private:
     Session orders_;
     Session drop_copy_;
     GapInquiry inquiry_;
-    OrderList list_;
-    std::optional<Instant> list_due_;  // Empty once this start needs none.
+    LaterOrders later_orders_;
     fix::Body body_;
     fix::Stamp stamp_;
     Instant quiet_until_;

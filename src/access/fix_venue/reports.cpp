@@ -29,6 +29,7 @@ constexpr int trade_date = 75;
 constexpr int factor = 228;
 constexpr int contract_multiplier = 231;
 constexpr int price_type = 423;
+constexpr int day_cum_qty = 425;
 constexpr int multi_leg_reporting_type = 442;
 constexpr int quantity_type = 465;
 constexpr int trade_report_trans_type = 487;
@@ -290,6 +291,20 @@ std::optional<Event> listed_in(const fix::Incoming& message) {
     return order;
 }
 
+// For a state that is no trade. `filled` is given if the drop copy must have brought a trade with
+// that count. An order from an earlier day may have traded before the founding.
+void read_count(const fix::Incoming& message, char type, Event& state) {
+    const char life = letter_in(message, tag::time_in_force);
+    const bool has_just_traded =
+        is_among(type, "4C") && (quantity_in(message, tag::last_qty) != 0 || is_among(life, "34"));
+    const bool is_todays = message.field(tag::day_cum_qty).empty()
+                               ? !is_among(life, "156")
+                               : quantity_in(message, tag::day_cum_qty) != 0;
+    if (!has_just_traded && !(is_among(type, "34C") && is_todays)) return;
+    state.filled = state.quantity;
+    state.may_be_repeat = !has_just_traded;
+}
+
 std::vector<Event> events_in_execution(const fix::Incoming& message) {
     std::vector<Event> events;
     events.reserve(2);
@@ -310,11 +325,7 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
         message.field(tag::cum_qty).empty() && message.field(tag::ord_status) == "2";
     const int filled_tag = is_whole ? tag::order_qty : tag::cum_qty;
     state.quantity = (micros_in(message, filled_tag).value_or(0) + one_lot - 1) / one_lot;
-    // Any other end may count trades from before the founding, or under a former OrderID.
-    if (is_among(type, "4C") && (quantity_in(message, tag::last_qty) != 0 ||
-                                 is_among(letter_in(message, tag::time_in_force), "34"))) {
-        state.filled = state.quantity;
-    }
+    if (!traded) read_count(message, type, state);
     state.price = {micros_in(message, tag::price).value_or(0)};
     if (message.field(tag::leaves_qty).empty() && adapter::is_open(*news)) {
         state.open = std::max<Quantity>(
@@ -354,7 +365,10 @@ Event side_in_capture(const fix::Incoming& message) {
     }
     // With an ExecID of its own, it has the name of its ExecutionReport too.
     const std::string& undone = message.field(tag::exec_ref_id);
-    if (!undone.empty() && undone != message.field(tag::exec_id)) return trade;
+    if (!undone.empty() && undone != message.field(tag::exec_id)) {
+        trade.undoes = trade.venue_id + "/" + undone;
+        return trade;
+    }
     const bool corrects =
         message.field(tag::exec_type) == "G" || message.field(tag::trade_report_trans_type) == "2";
     if (trade.is_listed) trade.undoes = trade.trade;
@@ -465,7 +479,7 @@ std::vector<Event> events_in_copy(const fix::Incoming& message) {
         const bool is_state =
             !is_trade(event.news) && event.news != News::completed && event.news != News::missed;
         if (is_state) {
-            if (!has_changed && event.news != News::ended) continue;
+            if (!has_changed && event.news != News::ended && event.filled == 0) continue;
             event.news = News::rumour;
         }
         event.is_latest = is_state && has_changed;

@@ -207,6 +207,7 @@ void Session::note_answer_to_logon(const fix::Incoming& message) {
         }
         may_reset_ = !before_reset_ && wants_reset();
         if (is_logon) low_logon_ = message;
+        if (!is_logon && !before_reset_) listener_.on_refusal(message);
         return;
     }
     if (is_reset) note_reset(/*is_seamless=*/false);

@@ -42,6 +42,8 @@ public:
         virtual bool is_saved(std::uint64_t /*begun*/) { return true; }
         // Only of a drop copy.
         virtual void on_gap(Gap gap) = 0;
+        // It has answered a Logon that kept the numbers.
+        virtual void on_refusal(const fix::Incoming& /*logout*/) {}
         virtual void watch(int descriptor) = 0;
         virtual void log(adapter::Level level, std::string_view text) = 0;
         virtual std::int64_t wall_us() = 0;

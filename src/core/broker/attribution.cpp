@@ -13,6 +13,14 @@ bool may_follow_its_end(const adapter::Event& event, const OrderRequest& terms) 
            is_within({.quantity = event.filled, .price = event.price}, terms, 0);
 }
 
+// The venue's own count at the order's end has no room for it, and it was made after that.
+bool is_of_a_later_order(const adapter::Event& event, const Ticket& ticket) {
+    constexpr std::int64_t stamps_apart_s_max = 2;
+    return event.news == News::fill && ticket.stage == Stage::ended && ticket.ended_s != 0 &&
+           !ticket.is_amending() && !ticket.lacks_fills() &&
+           event.time_s - event.clock_lead_s > ticket.ended_s + stamps_apart_s_max;
+}
+
 }  // namespace
 
 bool Attribution::is_for_holder(const OrderRequest& request) const {
@@ -32,7 +40,8 @@ Tickets::Named Attribution::find(const adapter::Event& event) {
     // An order from outside may have the venue's name of one of ours from another day.
     Ticket* ticket =
         tickets_.is_an_adapters(event.id) ? nullptr : tickets_.find_by_venue_id(event.venue_id);
-    if (ticket == nullptr || !check_terms(event, *ticket)) return {};
+    if (ticket == nullptr || !check_terms(event, *ticket) || is_of_a_later_order(event, *ticket))
+        return {};
     const OrderRequest& terms = ticket->terms.request;
     const bool may_be_amends =
         ticket->is_amending() && may_follow_its_end(event, ticket->amend.request);
@@ -43,11 +52,15 @@ Tickets::Named Attribution::find(const adapter::Event& event) {
 }
 
 std::optional<std::uint32_t> Attribution::sibling_of(const adapter::Event& event) {
-    const std::uint32_t siblings = circumstances_.siblings.adapters;
-    const auto id = siblings != 0 ? securities_.find(event.security) : std::nullopt;
-    if (!id) return std::nullopt;
-    const std::uint32_t home = exchange_of(topology_, *id, reference_.contract(*id));
-    const std::uint32_t adapters = siblings | 1U << index_;
+    if (circumstances_.siblings.adapters == 0) return std::nullopt;
+    const auto id = securities_.find(event.security);
+    return id ? sibling_of(*id) : std::nullopt;
+}
+
+std::optional<std::uint32_t> Attribution::sibling_of(InstrumentId id) const {
+    if (!reference_.is_listed(id)) return std::nullopt;
+    const std::uint32_t home = exchange_of(topology_, id, reference_.contract(id));
+    const std::uint32_t adapters = circumstances_.siblings.adapters | 1U << index_;
     const std::uint32_t owner = (adapters >> home & 1) != 0 ? home : std::countr_zero(adapters);
     return owner != index_ ? std::optional(owner) : std::nullopt;
 }

@@ -24,6 +24,10 @@ public:
     // The other adapter that has the event's instrument, if one does. The first adapter has those
     // of simulated exchanges.
     std::optional<std::uint32_t> sibling_of(const adapter::Event& event);
+    [[nodiscard]] std::optional<std::uint32_t> sibling_of(InstrumentId id) const;
+    [[nodiscard]] bool is_sibling(std::uint32_t exchange) const {
+        return (circumstances_.siblings.adapters >> exchange & 1) != 0;
+    }
     // Fails if the event names another side, or another account or instrument that is known.
     Result<> check_terms(const adapter::Event& event, AccountId account, InstrumentId instrument,
                          Side side);

@@ -82,6 +82,24 @@ bool is_of_another_day(const Trade& trade, const Event& event) {
     return seconds_apart(trade, event).value_or(0) >= days_apart_s_min;
 }
 
+// Of the record that stands among the trades for a gap that an operator has settled.
+std::uint64_t key_of_gap() { return Trades::key_of("gap", std::uint64_t{1} << 61); }
+
+// That gap may have had a correction of the fill. A bust that states the fill's terms rules it out.
+bool may_be_corrected_in_a_gap(const Trades& trades, Trades::Number number, const Event& undoing) {
+    const Trade& fill = trades[number];
+    if (undoing.news == News::bust && undoing.quantity == fill.quantity) return false;
+    return std::ranges::any_of(trades.named(0, key_of_gap()), [&](Trades::Number gap) {
+        return gap > number && (trades[gap].time_s == 0 || fill.time_s <= trades[gap].time_s);
+    });
+}
+
+// An operator has settled the lots that its order lacked at its end.
+bool is_booked_by_hand(const Event& listed, const Ticket* ticket) {
+    return ticket != nullptr && ticket->stage == Stage::ended && listed.undoes.empty() &&
+           listed.quantity > 0 && listed.quantity <= -ticket->undone;
+}
+
 // A buyer's collar is rounded down.
 bool is_sent_at_zero(const OrderRequest& order, bool follows_v5) {
     const bool has_collar = !follows_v5 && (order.flags & OrderRequest::market) != 0;
@@ -148,10 +166,8 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     if (order.ticket == nullptr) {
         const Result<bool> is_theirs = is_for_sibling(event);
         if (!is_theirs && !is_dismissed(arrival)) return tl::unexpected(is_theirs.error());
-        // Its summary may be held here.
-        if (is_theirs.value_or(false) && event.part == Part::leg && !follows_v5_ &&
-            !is_dismissed(arrival))
-            dismiss(arrival);
+        if (is_theirs.value_or(false) && !follows_v5_ && !is_dismissed(arrival))
+            leave_to_sibling(now, arrival);
         if (is_theirs.value_or(true)) return {};
     }
     const bool is_summary = event.part == Part::summary && order.ticket == nullptr;
@@ -164,6 +180,7 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
             return failure("{}", may_have_come_round);
         }
         if (likeness == Likeness::same) {
+            if (follows_what_stands(number, event)) return undo(now, arrival, order.ticket);
             // Often only the drop copy states a contract's size.
             if (!follows_v5_ && trades_[number].is_dismissed == 0 && event.news != News::bust) {
                 auto checked = check_stated_contract(reference_, trades_[number].instrument, event);
@@ -181,7 +198,9 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
         return failure("it has the name of an earlier trade, and may or may not be that");
     // A busy day's list goes back further than the trades that are remembered.
     if (event.is_listed && may_be_forgotten(arrival)) return {};
-    if (event.is_listed && has_been_undone(event, order.ticket)) return {};
+    if (event.is_listed &&
+        (has_been_undone(event, order.ticket) || is_booked_by_hand(event, order.ticket)))
+        return {};
     if (event.news == News::unreadable) return tl::unexpected(event.cause);
     if (may_be_forgotten(arrival)) {
         return failure("it may be a repeat of a trade before the last {}", Trades::remembered);
@@ -253,9 +272,7 @@ bool Bookings::may_undo_again(Trades::Number earlier, const Event& event) {
     }
     if (seconds_apart(trades_[earlier], event).value_or(INT64_MAX) > copies_apart_s_max)
         return true;
-    Trades::Number latest = trades_.next() - 1;
-    while (trades_.fill_of(latest) != fill) --latest;
-    return trades_[latest].time_s <= event.time_s + copies_apart_s_max;
+    return trades_[trades_.latest_of(fill)].time_s <= event.time_s + copies_apart_s_max;
 }
 
 // See UndoingOrder.
@@ -268,12 +285,37 @@ bool Bookings::needs_placing(const Event& event) const {
 void Bookings::overrule_before(Trades::Number undoing) {
     const Trades::Number fill = trades_.fill_of(undoing);
     if (fill == 0) return;
-    for (Trade& record : undoing_order_.on_copied(trades_[fill], trades_[undoing])) {
-        record.fill_back = static_cast<std::uint32_t>(trades_.next() - fill);
-        record.account = trades_[fill].account;
-        record.instrument = trades_[fill].instrument;
-        trades_.add(record);
+    for (const Trade& record : undoing_order_.on_copied(trades_[fill], trades_[undoing]))
+        add_undoing(record, fill);
+}
+
+void Bookings::add_undoing(Trade record, Trades::Number fill) {
+    if (fill < trades_.first()) return;
+    record.fill_back = static_cast<std::uint32_t>(trades_.next() - fill);
+    record.account = trades_[fill].account;
+    record.instrument = trades_[fill].instrument;
+    trades_.add(record);
+}
+
+// The order session has reached an undoing that the drop copy told first. Whatever it has told
+// since then was older, and skipped by the drop copy.
+bool Bookings::follows_what_stands(Trades::Number undoing, const Event& event) {
+    const Trades::Number fill = trades_.fill_of(undoing);
+    if (!needs_placing(event) || !event.is_latest || fill == 0 || fill == undoing ||
+        std::exchange(trades_[undoing].is_corrected, 0) != only_copied) {
+        return false;
     }
+    return undoing_order_.all().contains(trades_[fill].keys[0]) &&
+           would_change(trades_[fill], event);
+}
+
+// Its time may show that at once.
+bool Bookings::precedes_what_stands(Trades::Number fill, const Event& event) const {
+    if (!needs_placing(event) || !event.is_latest || event.time_s == 0 ||
+        trades_[fill].is_corrected == 0)
+        return false;
+    const Trade& latest = trades_[trades_.latest_of(fill)];
+    return latest.is_corrected == only_copied && event.time_s < latest.time_s;
 }
 
 bool Bookings::would_change(const Trade& fill, const Event& event) {
@@ -299,6 +341,19 @@ Result<bool> Bookings::is_for_sibling(const Event& event) {
         "exchange:{} trades its instrument, and may have booked it too (say so with "
         "shares_drop_copy)",
         *sibling);
+}
+
+void Bookings::leave_to_sibling(Instant now, const Arrival& arrival) {
+    const Event& event = arrival.event;
+    Trade trade = record_of(arrival, nullptr);
+    trade.price = event.price;
+    trade.account = reference_.find_account(event.account).value_or(any_account);
+    trade.instrument = securities_.find(event.security).value_or(any_instrument);
+    trade.quantity =
+        static_cast<std::int32_t>(std::clamp<Quantity>(event.quantity, 0, order_quantity_max));
+    trade.side = event.side;
+    trade.is_corrected = event.undoes.empty() ? 0 : 1;
+    left_.add(now, trade);
 }
 
 bool Bookings::is_dismissed(const Arrival& arrival) {
@@ -373,7 +428,7 @@ bool Bookings::has_legs(const Arrival& summary) {
 
 // A list may give a bust or correction its own ExecID, or its trade's.
 bool Bookings::has_been_undone(const Event& listed, const Ticket* ticket) const {
-    if (listed.undoes.empty()) return false;
+    if (listed.undoes.empty() || !listed.trade.starts_with(listed.undoes + "/")) return false;
     const auto numbers =
         trades_.named(Trades::key_of(listed.undoes), key_within(ticket, listed, listed.undoes));
     return std::ranges::any_of(numbers, [&](Trades::Number number) {
@@ -394,12 +449,36 @@ bool Bookings::has_count(const Event& event) const {
            !trades_.named(0, key_of_count(event, 0), 1).empty();
 }
 
-std::optional<Event> Bookings::lack_in(const Event& state) {
+bool Bookings::is_from_outside(const Event& state) {
     Tickets& tickets = orders_.tickets();
-    if (follows_v5_ || !state.is_verbatim || state.filled <= 0 || !state.trade.empty() ||
-        (state.news != News::ended && state.news != News::rumour) || state.part != Part::whole ||
-        tickets.is_an_adapters(state.id) || tickets.is_an_adapters(state.replaces) ||
-        tickets.find_by_venue_id(state.venue_id) != nullptr || attribution_.sibling_of(state)) {
+    return !follows_v5_ && state.is_verbatim && state.trade.empty() && state.part == Part::whole &&
+           !tickets.is_an_adapters(state.id) && !tickets.is_an_adapters(state.replaces) &&
+           tickets.venue_ids().find(state.venue_id) == 0 && !attribution_.sibling_of(state);
+}
+
+// A day's first trades may be forgotten, or booked by a release that kept no counts.
+bool Bookings::may_have_uncounted_trades(const Event& state) {
+    constexpr std::uint32_t day_s = 86'400;
+    const Trades& trades = trades_;
+    if (!trades.named(0, key_of_legs({.venue_id = state.venue_id}), 1).empty()) return true;
+    const Trade* oldest = trades.horizon();
+    if (oldest != nullptr && oldest->time_s + day_s > trades[trades.next() - 1].time_s) return true;
+    const auto account = reference_.find_account(state.account);
+    const auto instrument = securities_.find(state.security);
+    for (Trades::Number number = trades.next(); number-- > trades.first();) {
+        const Trade& trade = trades[number];
+        if (trade.business_date != reference_.date()) break;
+        if (trade.keys[1] == 0 && trade.account == account && trade.instrument == instrument)
+            return true;
+    }
+    return false;
+}
+
+std::optional<Event> Bookings::lack_in(const Event& state) {
+    const bool is_end =
+        state.news == News::ended || state.news == News::day_ended || state.news == News::rumour;
+    if (!is_end || state.filled <= 0 || !is_from_outside(state) || has_count(state) ||
+        (state.may_be_repeat && may_have_uncounted_trades(state))) {
         return std::nullopt;
     }
     Event lack = state;
@@ -407,7 +486,22 @@ std::optional<Event> Bookings::lack_in(const Event& state) {
     lack.trade = fmt::format("{}/filled/{}", state.venue_id, state.filled);
     lack.quantity = state.filled;
     lack.cause = lacks_trades;
-    return has_count(lack) ? std::nullopt : std::optional(std::move(lack));
+    return lack;
+}
+
+void Bookings::carry_count(const Event& state) {
+    if (!state.is_latest || state.quantity <= 0 || !is_from_outside(state) ||
+        !(state.news == News::rumour || adapter::is_open(state.news))) {
+        return;
+    }
+    const std::uint64_t key = key_of_count(state, state.quantity);
+    if (!trades_.named(0, key, 1).empty()) return;
+    const Trades& trades = trades_;
+    const bool is_first = trades.next() == trades.first();
+    trades_.add({.keys = {0, key},
+                 .time_s = is_first ? 0 : trades[trades.next() - 1].time_s,
+                 .business_date = reference_.date(),
+                 .is_dismissed = 1});
 }
 
 // An order's own history may prove more than the venue's clock.
@@ -531,8 +625,15 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
     if (needs_placing(event) && !event.is_latest && undoing_order_.may_be_older(fill, record)) {
         return failure("it may be older than the bust or correction of its trade that stands");
     }
+    if (precedes_what_stands(*found, event)) {
+        // The one that stands stays the latest.
+        const Trade standing = trades_[trades_.latest_of(*found)];
+        return add_undoing(record, *found), add_undoing(standing, *found), Result<>{};
+    }
     const auto after = after_undoing(fill, event);
     if (!after) return tl::unexpected(after.error());
+    if (may_be_corrected_in_a_gap(trades_, *found, event))
+        return failure("a gap that was dismissed may have had an earlier correction of its trade");
     if (event.news == News::correction) {
         if (auto checked = check_price(event, after->instrument, named); !checked) return checked;
     }
@@ -550,10 +651,8 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
     if (is_ours) orders_.on_put_back(now, ticket, event, after->quantity < fill.quantity);
     fill = *after;
     if (needs_placing(event)) undoing_order_.on_booked(fill, record, !event.is_latest);
-    record.fill_back = static_cast<std::uint32_t>(trades_.next() - *found);
-    record.account = fill.account;
-    record.instrument = fill.instrument;
-    trades_.add(record);
+    if (needs_placing(event) && !event.is_latest) record.is_corrected = only_copied;
+    add_undoing(record, *found);
     return {};
 }
 
@@ -577,7 +676,12 @@ Result<Trades::Number> Bookings::find_undone(const Event& event, const Ticket* n
         return reference_.find_account(event.account) == trades_[number].account;
     });
     prefer([&](auto number) { return event.day != 0 && event.day == trades_[number].day; });
-    if (numbers.size() > 1) return failure("several trades have the name {:?}", event.undoes);
+    if (std::ranges::any_of(numbers,
+                            [&](auto number) {
+                                return trades_.fill_of(number) != trades_.fill_of(numbers.front());
+                            }) ||
+        (follows_v5_ && numbers.size() > 1))
+        return failure("several trades have the name {:?}", event.undoes);
     if (numbers.empty()) return failure("the trade {:?} that it undoes is not known", event.undoes);
     return trades_.fill_of(numbers.front());
 }
@@ -741,7 +845,13 @@ void Bookings::count_undoing(Instant now, const Event& event, const Ticket* name
 }
 
 void Bookings::dismiss(const Arrival& arrival) {
-    if (arrival.event.news == News::missed) return;
+    if (arrival.event.news == News::missed) {
+        if (follows_v5_) return;
+        return trades_.add({.keys = {0, key_of_gap()},
+                            .time_s = static_cast<std::uint32_t>(arrival.event.time_s),
+                            .business_date = reference_.date(),
+                            .is_dismissed = 1});
+    }
     const Ticket* ticket = attribution_.find(arrival.event).ticket;
     if (!follows_v4_ && !arrival.event.undoes.empty()) {
         const auto undone = find_undone(arrival.event, ticket);

@@ -2,6 +2,7 @@
 // two readings, it books nothing and says why.
 #pragma once
 
+#include "broker/left_trades.h"
 #include "broker/placed_orders.h"
 #include "broker/trades.h"
 #include "broker/undoing_order.h"
@@ -41,6 +42,9 @@ public:
     // For the state of an order from outside, if it has filled more than its trades add up to. The
     // result is to be held until they have come.
     std::optional<adapter::Event> lack_in(const adapter::Event& state);
+    // An amend or a restatement may give such an order a new OrderID, under which no trade has
+    // come.
+    void carry_count(const adapter::Event& state);
     // It is a fill of an order whose fills the venue has counted, but has long failed to send.
     bool is_overdue(const adapter::Event& event);
     // For a report that an operator settles. Its lots are not booked, but its order's count of
@@ -55,6 +59,7 @@ public:
 
     Trades& trades() { return trades_; }
     [[nodiscard]] const Trades& trades() const { return trades_; }
+    LeftTrades& left_trades() { return left_; }
     UndoingOrder& undoing_order() { return undoing_order_; }
     [[nodiscard]] const UndoingOrder& undoing_order() const { return undoing_order_; }
     // For a shadow cluster, where a trade may come before the copy of its order.
@@ -74,11 +79,17 @@ private:
     Likeness compare(const Trade& trade, const Arrival& arrival, const Ticket* ticket);
     bool may_undo_again(Trades::Number earlier, const adapter::Event& event);
     [[nodiscard]] bool needs_placing(const adapter::Event& event) const;
+    bool follows_what_stands(Trades::Number undoing, const adapter::Event& event);
+    [[nodiscard]] bool precedes_what_stands(Trades::Number fill, const adapter::Event& event) const;
+    void add_undoing(Trade record, Trades::Number fill);
     void overrule_before(Trades::Number undoing);
     bool would_change(const Trade& fill, const adapter::Event& event);
     [[nodiscard]] bool has_been_undone(const adapter::Event& listed, const Ticket* ticket) const;
     bool has_legs(const Arrival& summary);
     [[nodiscard]] bool has_count(const adapter::Event& event) const;
+    bool is_from_outside(const adapter::Event& state);
+    bool may_have_uncounted_trades(const adapter::Event& state);
+    void leave_to_sibling(Instant now, const Arrival& arrival);
     Result<bool> is_for_sibling(const adapter::Event& event);
     bool is_dismissed(const Arrival& arrival);
     [[nodiscard]] bool may_be_forgotten(const Arrival& arrival) const;
@@ -104,6 +115,7 @@ private:
     venue::Clearing& clearing_;
     const Circumstances& circumstances_;
     Trades trades_;
+    LeftTrades left_{trades_, attribution_, reference_};
     UndoingOrder undoing_order_;
     bool has_late_orders_ = false;
     bool follows_v1_ = false;

@@ -46,7 +46,7 @@ public:
           reference_(founding),
           outlet_(outlet),
           securities_(reference_),
-          stops_(settings.topology, clearing_),
+          stops_(settings, clearing_),
           orders_(settings, logins_, clearing_, observer_,
                   {host, self.index, reference_, securities_, stops_, outlet, circumstances_}),
           bookings_(reference_, securities_, orders_, clearing_, circumstances_),
@@ -79,7 +79,7 @@ public:
         host_.dispatch<RestQuery>(frame, [&](const RestQuery& query) {
             circumstances_.heard.day_closed = true;
             if (query.id == 0 || !doubt().empty()) return;
-            late_.on_answered();
+            late_.on_answered(host_.wall_ns() * 1ns / 1s);
             if (!follows_v5_) return;
             v5_load_.was_asked = true;
             if (!orders_.is_up()) v5_night_.has_answered = true;
@@ -111,6 +111,7 @@ public:
         late_.on_tick(now, circumstances_.heard);
         held_.on_tick(now);
         if (!follows_v1_) stops_.tell_ledgers();
+        stops_.on_tick(now);
         flush(now);
         return has_backlog() || held_.has_work() ? now + 2 * settings_.tick : now + drop_heartbeat;
     }
@@ -186,6 +187,14 @@ public:
         return orders_.handover().awaits_gateways(now);
     }
 
+    [[nodiscard]] bool lets_orders_resume(Instant now) const override {
+        return stops_.have_reached_gateways(now);
+    }
+
+    void on_sibling_at_work(std::uint32_t exchange, Instant time) override {
+        bookings_.left_trades().on_at_work(exchange, time);
+    }
+
 private:
     venue::Orders& orders() override { return orders_; }
     [[nodiscard]] const venue::Orders& orders() const override { return orders_; }
@@ -231,6 +240,7 @@ private:
         early_fills_ = std::move(latest.early_fills);
         unclaimed_.restore(latest.unclaimed_fills);
         for (const Trade& trade : saved.trades) bookings_.trades().add(trade);
+        bookings_.left_trades().on_restored(now);
         bookings_.trades().forgotten().restore(std::move(added.forgotten));
         if (follows_v2_) bookings_.follow_v2();
         if (follows_v4_) bookings_.follow_v4(), held_.follow_v4();
@@ -348,8 +358,10 @@ private:
     }
 
     void on_link(Instant now, Frame frame) {
-        host_.dispatch<StateChanged>(frame,
-                                     [&](auto changed) { orders_.set_state(changed.state); });
+        host_.dispatch<StateChanged>(frame, [&](auto changed) {
+            orders_.set_state(changed.state);
+            if (orders_.is_up()) stops_.on_in_step();
+        });
         host_.dispatch<LossSuspected>(frame, [&](auto) { orders_.ask_about_all(now); });
         host_.dispatch<Restarted>(frame, [&](auto) { note_ends(), orders_.on_restart(now); });
         host_.dispatch<LoggedOut>(frame, [&](auto) { circumstances_.is_logged_out = true; });
@@ -359,6 +371,7 @@ private:
                 !std::exchange(now_are.lacks_retired, true))
                 now_are.adapters &= circumstances_.siblings.adapters;
             circumstances_.siblings = now_are;
+            hold(now, bookings_.left_trades().take_inherited());
         });
         host_.dispatch<ReferenceHeard>(frame, [&](ReferenceHeard heard) {
             const ReferenceHeard former = std::exchange(circumstances_.heard, heard);
@@ -424,6 +437,7 @@ private:
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
             return on_trade(now, event);
         }
+        bookings_.carry_count(event);
         if (const auto lack = bookings_.lack_in(event)) on_trade(now, *lack);
         const std::uint64_t names = orders_.venue_ids_learned();
         orders_.on_event(now, event, stop_price);
@@ -573,7 +587,11 @@ private:
             if (late_.is_new(cutoff, known.split_of(id))) split.insert(id);
         }
         supersede_on(split);
-        for (const adapter::Event& notice : late_.on_stated(cutoffs)) {
+        hold(now, late_.on_stated(cutoffs));
+    }
+
+    void hold(Instant now, const std::vector<adapter::Event>& notices) {
+        for (const adapter::Event& notice : notices) {
             held_.on_report(now, {notice, reference_.date(), reference_.edition()});
         }
     }

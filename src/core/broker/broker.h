@@ -99,6 +99,10 @@ public:
     // For a moment after a restart, gateways are repeating requests that the venue may have. Its
     // reports are best left unread until then.
     [[nodiscard]] virtual bool awaits_gateways(Instant now) const = 0;
+    // See Stops::on_in_step().
+    [[nodiscard]] virtual bool lets_orders_resume(Instant now) const = 0;
+    // See LeftTrades::on_at_work().
+    virtual void on_sibling_at_work(std::uint32_t exchange, Instant time) = 0;
     // The terms in force of each open order, and then any unanswered amend.
     using RequestVisitor = std::function<void(const adapter::Request&, bool is_answered)>;
     virtual void for_each_open_request(const RequestVisitor& visit) = 0;

@@ -32,6 +32,7 @@ struct VenueAnswer {
     std::uint64_t count = 0;  // For a list, of all held reports. Otherwise of what was changed.
     std::vector<std::string> held;
     std::vector<std::string> orders;
+    std::vector<AccountId> with_reversals;  // Accounts that a held bust or correction stops.
 };
 
 }  // namespace headroom::broker

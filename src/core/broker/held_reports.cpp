@@ -144,8 +144,9 @@ void HeldReports::on_found(const Event& event) {
         return missed.news == adapter::News::missed && missed.trade == event.trade;
     });
     if (gap == held_.end()) return;
-    host_.log(Severity::info,
-              fmt::format("report {} is settled, as the venue has listed its trades", gap->first));
+    host_.log(
+        Severity::info,
+        fmt::format("report {} is settled, as the venue has listed what was missed", gap->first));
     remove(gap);
 }
 
@@ -265,6 +266,10 @@ std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
 // Those that stop an account come first.
 void HeldReports::list(VenueAnswer& answer) const {
     answer.count = held_.size();
+    for (const auto& [number, held] : held_) {
+        if (!held.arrival.event.undoes.empty())
+            std::ranges::copy(held.stopped, std::back_inserter(answer.with_reversals));
+    }
     for (const bool stops : {true, false}) {
         for (const auto& [number, held] : held_) {
             if (answer.held.size() == VenueAnswer::lines_max) return;

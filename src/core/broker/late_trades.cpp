@@ -8,9 +8,11 @@ using adapter::Event;
 // An adapter that still counts as hearing shard 0 has by then heard of any change.
 constexpr Duration heard_within = 2 * reference_silence_max;
 
-bool may_precede(const Event& trade, const Cutoff* cutoff) {
+// A split's cutoff is the opening of a day, and any other may follow a trade within its second.
+bool may_precede(const Event& trade, const Cutoff* cutoff, bool is_split = false) {
     if (cutoff == nullptr || cutoff->time_s == 0) return false;
-    if (trade.time_s != 0) return trade.time_s - trade.clock_lead_s < cutoff->time_s;
+    if (trade.time_s != 0)
+        return trade.time_s - trade.clock_lead_s < cutoff->time_s + (is_split ? 0 : 1);
     return cutoff->first_later_date == Date::unknown || date_of(trade) < cutoff->first_later_date;
 }
 
@@ -39,7 +41,8 @@ bool LateTrades::may_be_late(const Event& trade) {
     return std::ranges::any_of(std::array{&stated_, &inherited_}, [&](const Cutoffs* cutoffs) {
         return may_precede(trade, &cutoffs->load) ||
                may_precede(trade, cutoffs->departure_of(trade.account)) ||
-               (id && may_precede(trade, cutoffs->split_of(reference_.contract(*id).underlying)));
+               (id && may_precede(trade, cutoffs->split_of(reference_.contract(*id).underlying),
+                                  /*is_split=*/true));
     });
 }
 
@@ -51,13 +54,17 @@ bool LateTrades::is_new(const Cutoff& cutoff, const Cutoff* known) const {
 // The ledgers themselves hold a fill that comes between a split and the stock's next price.
 std::vector<Event> LateTrades::on_stated(const Cutoffs& cutoffs) {
     const bool is_loaded = is_new(cutoffs.load, &stated_.load);
-    if (is_loaded) inherited_ = {};
+    if (is_loaded) {
+        // Its time is by the operator's clock, which may be behind.
+        inherited_ = {.load = cutoffs.load};
+        inherited_.load.time_s = std::max(cutoffs.load.time_s, answered_s_);
+    }
     std::vector<Event> notices;
     for (const auto& [at, trade] : unconfirmed_) {
         const Cutoff* departure = cutoffs.departure_of(trade.account);
         if (departure != nullptr && is_new(*departure, stated_.departure_of(trade.account))) {
             notices.push_back(notice_of(trade, "its account was replaced, and may be unbooked"));
-        } else if (is_loaded && may_precede(trade, &cutoffs.load)) {
+        } else if (is_loaded && may_precede(trade, &inherited_.load)) {
             notices.push_back(notice_of(trade, "a statement was loaded, and may count twice"));
         }
     }
@@ -72,7 +79,8 @@ void LateTrades::on_booked(Instant now, Event trade) {
     ++unconfirmed_end_;
 }
 
-void LateTrades::on_answered() {
+void LateTrades::on_answered(std::int64_t wall_s) {
+    answered_s_ = wall_s;
     has_answered_ = true;
     has_heard_since_ = false;
     unconfirmed_.clear();
@@ -89,11 +97,8 @@ void LateTrades::on_tick(Instant now, ReferenceHeard heard) {
 }
 
 LateTrades::Saved LateTrades::save() const {
-    return {stated_,
-            inherited_,
-            {unconfirmed_.begin(), unconfirmed_.end()},
-            has_answered_,
-            has_heard_since_};
+    return {stated_,       inherited_,       {unconfirmed_.begin(), unconfirmed_.end()},
+            has_answered_, has_heard_since_, answered_s_};
 }
 
 void LateTrades::restore(Saved saved) {
@@ -103,6 +108,7 @@ void LateTrades::restore(Saved saved) {
     unconfirmed_end_ = unconfirmed_.size();
     has_answered_ = saved.has_answered;
     has_heard_since_ = saved.has_heard_since;
+    answered_s_ = saved.answered_s;
 }
 
 }  // namespace headroom::broker

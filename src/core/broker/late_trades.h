@@ -21,10 +21,13 @@ public:
     };
     struct Saved {
         Cutoffs stated;
-        Cutoffs inherited;  // What the books of an earlier version had worked out, until a load.
+        // What the adapter has worked out itself: the last load by its own clock, or else what the
+        // books of an earlier version had.
+        Cutoffs inherited;
         std::vector<Booked> unconfirmed;
         bool has_answered = false;
         bool has_heard_since = false;
+        std::int64_t answered_s = 0;
     };
 
     LateTrades(const Reference& reference, SecurityIndex& securities)
@@ -39,7 +42,7 @@ public:
 
     void on_booked(Instant now, adapter::Event trade);
     // A tool has been told that nothing is unsettled. It reads the books after that.
-    void on_answered();
+    void on_answered(std::int64_t wall_s);
     [[nodiscard]] bool expects_cutoff() const { return has_answered_ && !has_heard_since_; }
     void on_tick(Instant now, ReferenceHeard heard);
 
@@ -47,7 +50,7 @@ public:
     // It grows by one with each.
     [[nodiscard]] std::uint64_t unconfirmed_end() const { return unconfirmed_end_; }
     [[nodiscard]] Saved save_the_rest() const {
-        return {stated_, inherited_, {}, has_answered_, has_heard_since_};
+        return {stated_, inherited_, {}, has_answered_, has_heard_since_, answered_s_};
     }
     [[nodiscard]] Saved save() const;
     void restore(Saved saved);
@@ -61,6 +64,7 @@ private:
     std::uint64_t unconfirmed_end_ = 0;
     bool has_answered_ = false;     // On this night.
     bool has_heard_since_ = false;  // Of a cutoff.
+    std::int64_t answered_s_ = 0;
 };
 
 // The day of a trade. It is unknown if the venue doesn't say.

@@ -636,6 +636,7 @@ void PlacedOrders::give_up(Instant now, Ticket& ticket, std::string_view why) {
     alert(ticket, fmt::format("{}, and is being cancelled", why));
     if (ticket.is_open()) note_cause(slot_of(ticket), CancelCause::exchange_control);
     if (!ticket.is_open() && std::exchange(ticket.stage, Stage::stray) != Stage::stray) ++strays_;
+    ticket.ended_s = 0;
     ticket.is_uncharged = true;
     ticket.wants_cancel = true;
     send_cancel(now, ticket);
@@ -758,6 +759,8 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
     remove(slot);
     ticket.stage = stage;
     ticket.last_contract = hash_contract(reference_, ticket.terms.request.instrument);
+    if (ticket.has_ended || (left == 0 && ticket.undone == 0))
+        ticket.ended_s = static_cast<std::uint32_t>(host_.wall_ns() * 1ns / 1s);
     ticket.wants_cancel = ticket.has_ended = ticket.is_uncharged = false;
     // The end may have overtaken the amend's answer, which is still the venue's to give.
     if (ticket.is_amending() && (stage == Stage::rejected || follows_v5_))

@@ -79,6 +79,7 @@ struct Ticket {
     std::uint32_t starts = 0;        // Handover::starts() when it was last given a version.
     std::string amend_labels;   // All that the unanswered amend would put in force, if it has any.
     std::string cancel_labels;  // Only its own.
+    std::uint32_t ended_s = 0;  // Since 1970, if it ended by the venue's own report.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }

@@ -31,6 +31,12 @@ Trades::Number Trades::fill_of(Number number) const {
     return back <= number - first_ ? number - back : 0;
 }
 
+Trades::Number Trades::latest_of(Number fill) const {
+    Number latest = next() - 1;
+    while (fill_of(latest) != fill) --latest;
+    return latest;
+}
+
 void Trades::add(const Trade& trade) {
     Entry entry{trade};
     for (const std::size_t which : {0, 1}) {

@@ -21,11 +21,14 @@ namespace headroom::broker {
 // even.
 inline constexpr std::uint32_t superseded_contract = 2;
 
-enum class Origin : std::uint8_t { outside, ours, unrecorded };
+// For `left`, see LeftTrades.
+enum class Origin : std::uint8_t { outside, ours, unrecorded, left };
 
 // In `is_corrected`: an operator has dismissed a bust or correction of it, and may have booked
 // that.
 inline constexpr std::uint8_t corrected_by_hand = 2;
+// In that of a bust or correction: the order session has yet to tell it.
+inline constexpr std::uint8_t only_copied = 3;
 
 // A fill has the terms that stand now. A bust or correction only leads back to its fill.
 struct Trade {
@@ -73,6 +76,8 @@ public:
                                             std::size_t count_max = SIZE_MAX) const;
     // Of the fill that this trade is, or undoes. Zero if that is forgotten.
     [[nodiscard]] Number fill_of(Number number) const;
+    // Of its last bust or correction, or its own if it has none.
+    [[nodiscard]] Number latest_of(Number fill) const;
     [[nodiscard]] Number next() const { return first_ + entries_.size(); }
     // The oldest, if any before it may have been forgotten.
     [[nodiscard]] const Trade* horizon() const {

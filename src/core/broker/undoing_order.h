@@ -1,6 +1,7 @@
 // Each session tells of a trade's busts and corrections in their order, but a reset of the order
 // session skips some. So one that comes on the drop copy may be older than the one that stands, for
 // as long as the drop copy has yet to bring that one. Once it has, all before it are overruled.
+// A gap of the drop copy skips some too: see `only_copied`.
 #pragma once
 
 #include <map>

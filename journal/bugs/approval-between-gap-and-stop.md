@@ -1,0 +1,13 @@
+# An order was approved between a gap's end and its account's stop
+
+**Found by** an outside test, in about one run of six.
+
+**How it showed.** The venue's list had a lost trade of 9,500 shares. It was held, but an order that needed 90,000 of the 5,000 left was approved first. The adapter rejected that order.
+
+**Cause.** The adapter answered gateways' pings as soon as the list was whole. The stop went the longer way, through the ledger.
+
+**Fix.** On getting in step, it stays silent to pings until the ledgers have saved the stops that it has told so far, and a lease term has passed. Waiting only for the adapter's own save would have left the ledger's and the gateway's share of the race.
+
+**Test.** `BackInStep.*`.
+
+**Cost.** If catching up stops any account, that exchange's instruments are refused for a second more.

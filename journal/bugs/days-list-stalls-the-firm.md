@@ -1,0 +1,18 @@
+# Any gap of a drop copy stopped the firm until a day's trades were listed
+
+**Found by** an outside test of the change that widened the list from five minutes to 24 hours.
+
+**How it showed.** After a reset, every account was stopped for 23 s while the venue listed 20,000 trades. Trades of an earlier gap, which an operator had booked by hand, were held again.
+And a trade was still missed if it was older than the list, or in `quiet_hours`.
+
+**Cause.** One list served two ends: proving the gap's own time, which orders must wait for, and finding trades that were reported long after their time.
+
+**Fix.** The gap's own time is asked for first. The time since the last load is then searched while orders go on, and that search is in the bookmark. A gap in `quiet_hours` is searched too, but needs no answer.
+The link remembers the gaps that it left to an operator, and passes over listed trades from within them.
+
+**Still open.** A trade that is reported in a gap is passed over if its time is before the last load, within a gap that an operator has settled, or before the last 500,000 trades. In the first two, a list can't tell it from one that
+was booked by other means. For the third, a fingerprint of each forgotten trade would do, but that is a stored row for every trade of the day. Holding all that can't be matched would stop a busy firm at each reconnection.
+
+**Test.** `Inquiry.*`, and `ModelVenue.ThroughGapsTheLedgerHasTheVenuesPositionOrStopsTheAccountAndSaysWhy`, which found that an unanswered question about one gap kept an earlier gap's search from ever ending.
+
+**Cost.** A trade that is both lost and over five minutes late stops its account only when the search reaches it, if that takes over a second. A venue gets up to three questions for a gap.
