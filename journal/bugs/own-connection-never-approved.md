@@ -13,6 +13,7 @@ knows no token of an order that it has not sent, so its list would be empty whil
 cannot make the venue refuse what a paused program sends later, on another session. A sound version needs tokens in the program's ClOrdIDs, a drop copy with every order's state, and a venue that can
 close another session. FIX 4.4 has no message for the last.
 
-**Test.** `OwnConnection.IsRefusedAtOnceWhereNoOrderCouldBeApproved`.
+**Test.** `OwnConnection.IsRefusedAtOnceWhereNoOrderCouldBeApproved`. `ANodeThatListsNoneOfItsOrdersFreesTheirRoom` tries the flag alone: after a pause of the gateway, an account spends its room twice.
+`KnownIssueAShippedExchangeNodeServesIt` is expected to fail.
 
-**Cost.** The mode's kills and credit limits are still untested on real programs.
+**Cost.** The mode's [kills and credit limits](own-connection-amends-unchecked.md) are tested only in the simulator.

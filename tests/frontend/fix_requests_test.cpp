@@ -194,6 +194,31 @@ TEST_F(FixRequests, AnOrphansCancelHasItsCause) {
     EXPECT_THAT(replies({58}), ElementsAre("A", "8 cancelled: deficit"));
 }
 
+TEST_F(FixRequests, ACorrectionOfAnEndedOrderIsWholeThoughItsPartsComeApart) {
+    backend->report(1, ReportKind::fill, 10);
+    const std::string fill = received().at(0)[17];
+    backend->report({backend->token(1), Price{100'000'000}, 10, ReportKind::busted, 1});
+    EXPECT_THAT(replies(), IsEmpty());
+    backend->report({backend->token(1), Price{100'000'000}, 2, ReportKind::fill, 1});
+    EXPECT_THAT(replies(), IsEmpty());
+    backend->report(1, ReportKind::corrected, 10);
+    EXPECT_THAT(replies({150, 32, 14, 19}), ElementsAre("8 G 12 12 " + fill));
+}
+
+TEST_F(FixRequests, SoIsOneThatTheRecordsHaveOnlyBegun) {
+    const Report fill{backend->token(1), Price{100'000'000}, 10};
+    const OrderId id = backend->checked.at(0).id;
+    backend->report(fill);
+    replies();
+    start(102);
+    backend->records[id] = {Fate::approved, true};
+    backend->trades[id] = {fill, {fill.token, fill.price, 10, ReportKind::busted, 1}};
+    log_on();
+    for (int turn = 0; turn < 5; ++turn) replies();
+    backend->trades[id].push_back({fill.token, fill.price, 9, ReportKind::corrected});
+    EXPECT_THAT(replies({150, 32, 14}), ElementsAre("8 G 9 9"));
+}
+
 TEST_F(FixRequests, ABustNamesTheRightOneOfEqualFills) {
     for (int fill = 0; fill < 3; ++fill) backend->report(1, ReportKind::fill, 2);
     std::vector<Message> fills = received();

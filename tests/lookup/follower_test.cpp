@@ -118,6 +118,22 @@ TEST_F(Following, APendingAmendGetsItsAnswer) {
     EXPECT_EQ(told(), "fill 4 of #9;amended 20 of #10;fill 16 of #10;");
 }
 
+TEST_F(Following, ASuccessorThatWasToldOfALateAmendFindsTheOrderUnderItsFormerToken) {
+    const auto resume = [&](std::uint64_t serial, Order order, const std::vector<Report>& heard) {
+        order.id = {{life, 1}, serial};
+        follower.resume(order, {.verdict = Verdict::approve, .token = token(serial)}, heard);
+    };
+    resume(1, {.quantity = 10}, {fill(1, 2), report(1, ReportKind::busted, 2)});
+    resume(2, {.quantity = 20, .replaces = {token(1)}},
+           {report(2, ReportKind::amended, 20), fill(2, 3)});
+    record(1, 5, {fill(1, 2), report(1, ReportKind::busted, 2), fill(1, 3)});
+    record(2, 0).late_answer = LateAnswer::amended;
+    EXPECT_EQ(told(), "");
+    records[1].trades.push_back(fill(1, 4));
+    records[1].outcome.resting = 0;
+    EXPECT_EQ(told(), "fill 4 of #2;cancelled 11 of #2;");
+}
+
 TEST_F(Following, AnOrderThatNeverLeftIsRejectedUnlessItWasHandedBack) {
     approve(1, 10);
     approve(2, 10);

@@ -558,10 +558,18 @@ bool Blotter::on_turn() {
 
 void Blotter::apply(const Event& event) {
     fetch_ahead(due_);
+    if (event.report && event.report->continues != 0) [[unlikely]]
+        return corrections_[event.number].push_back(*event.report);
+    std::vector<Report> first_parts;
+    if (event.report && !corrections_.empty()) [[unlikely]] {
+        if (auto parts = corrections_.extract(event.number))
+            first_parts = std::move(parts.mapped());
+    }
     Ticket* found = event.ticket->number == event.number ? event.ticket : store_.find(event.number);
     if (found == nullptr) return;  // A fill came just as its ended order was forgotten.
     Ticket& ticket = *found;
     if (!event.report) return lifecycle_.accept(ticket);
+    for (const Report& part : first_parts) lifecycle_.apply(ticket, part);
     lifecycle_.apply(ticket, *event.report);
     if (event.report->kind == ReportKind::amend_rejected) retire(event.serial);
     retire_if_closed(ticket);
@@ -591,6 +599,7 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
     live_count_ = 0;
     held_.clear();
     due_.clear();
+    corrections_.clear();
     orphans_.adopt_all();
 }
 

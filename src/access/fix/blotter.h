@@ -103,6 +103,8 @@ private:
     // waits for another.
     std::vector<Event> held_;
     std::deque<Event> due_;
+    // The first parts of corrections, by ticket. A ticket is never left with half of one.
+    std::map<std::uint64_t, std::vector<Report>> corrections_;
     OpenTickets open_;
     std::set<std::pair<std::int64_t, std::uint64_t>> expiries_;  // Tickets by ExpireTime.
     std::deque<std::uint64_t>

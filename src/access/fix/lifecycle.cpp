@@ -279,10 +279,12 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
         cancel(ticket, std::ranges::min_element(legs, {}, &lookup::Reply::cause)->cause);
 }
 
-// False if a fill that the client has not had is in packs that have been moved away.
+// False if a fill that the client has not had is in packs that have been moved away, or if the
+// records have only the first parts of a correction so far.
 bool Lifecycle::apply_missed(Ticket& ticket, std::span<const lookup::Reply> legs) {
     std::vector<Report> undoings;
     for (const lookup::Reply& leg : legs) {
+        if (!leg.trades.empty() && leg.trades.back().continues != 0) return false;
         std::ranges::copy_if(leg.trades, std::back_inserter(undoings),
                              [](const Report& trade) { return trade.kind != ReportKind::fill; });
     }

@@ -49,8 +49,22 @@ void Follower::resume(const Order& order, const Answer& answer, std::span<const 
     on_approved(order, answer);
     if (const auto followed = find(answer.token)) followed->may_lack_amends = true;
     for (const Report& report : heard) {
-        if (const auto followed = find(report.token)) count(followed, report);
+        const auto followed = find(report.token);
+        if (followed == nullptr) continue;
+        const Former former{followed->legs.front(), followed->lots, followed->undoings};
+        count(followed, report);
+        if (followed->legs.front().token != former.leg.token)
+            followed->former = std::make_unique<Former>(former);
     }
+}
+
+void Follower::go_back_to_former_token(Followed& order) {
+    const std::unique_ptr<Former> former = std::move(order.former);
+    order.told_as = std::exchange(order.legs.front().token, former->leg.token);
+    order.legs.front().id = former->leg.id;
+    order.lots_before -= former->lots;
+    order.lots += former->lots;
+    order.undoings += former->undoings;
 }
 
 void Follower::on_lost(const Token& token) {
@@ -227,6 +241,10 @@ std::vector<Report> Follower::on_news(const Heard& heard, const News& news) {
     std::vector<Report> reports;
     if (order->next_leg != 0) {
         settle_amend(order, news, reports);
+    } else if (news.late_answer == LateAnswer::amended) {
+        // Nothing ever rests or trades under this token, so it shows no end.
+        if (order->former) go_back_to_former_token(*order);
+        order->askings_left = 0;
     } else {
         if (!news.is_approved && !order->has_ended)
             tell(order, report_on(order->legs.front(), ReportKind::rejected), reports);

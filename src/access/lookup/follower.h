@@ -58,6 +58,12 @@ private:
         Quantity quantity = 0;
         Price price;
     };
+    // The leg before the one in force, with what was heard under it.
+    struct Former {
+        Leg leg;
+        Quantity lots = 0;
+        std::uint32_t undoings = 0;
+    };
     struct Followed {
         AccountId account{};
         OrderId first_id;
@@ -65,6 +71,8 @@ private:
         boost::container::small_vector<std::uint64_t, 1> serials;
         // Of an amend that a venue took after the login's close. The records keep the former token.
         std::optional<Token> told_as;
+        // An earlier process heard the amend's answer, which may have been such a one.
+        std::unique_ptr<Former> former;
         Quantity lots_before = 0;
         Quantity lots = 0;
         std::uint32_t undoings = 0;
@@ -94,6 +102,7 @@ private:
     [[nodiscard]] std::shared_ptr<Followed> find(const Token& token) const;
     [[nodiscard]] static Heard heard_of(const Followed& order);
     static void count(const std::shared_ptr<Followed>& order, const Report& report);
+    static void go_back_to_former_token(Followed& order);
     void note_heard_out(const std::shared_ptr<Followed>& order);
     [[nodiscard]] bool is_cut_off(const Followed& order) const;
     [[nodiscard]] bool is_orphan(const Followed& order) const;

@@ -95,7 +95,15 @@ bool Checker::label(const RingRecord& about, std::string_view packed) {
 
 // The connection's is the one that it has when the order is answered, as in the records.
 void Checker::set_trader(TraderKey own, Connection connection) {
-    judge_.set_trader(own != TraderKey{} ? own : traders_.of(connection));
+    judge_.set_trader(trader_ = own != TraderKey{} ? own : traders_.of(connection));
+}
+
+void Checker::allow_for_own_order(const Order& amend) {
+    const OwnOrders::Known old = own_orders_->replaced_by(amend);
+    judge_.credit().set_replaces_a_close(old.closes);
+    if (old.trader == TraderKey{}) return;
+    const auto word = board_.traders.word_on(old.trader, board_.topology.shard_of(amend.account));
+    if (trader_ == TraderKey{} || word.is_killed || word.is_latched) judge_.set_trader(old.trader);
 }
 
 Answer Checker::check(const Order& order, const Standing& replaced) {
@@ -170,6 +178,8 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
         trader = traders_.take(order.id);
         set_trader(trader, order.id.connection);
     }
+    if (own_orders_) [[unlikely]]
+        allow_for_own_order(order);
     const bool may_wait = patience != no_waiting;
     Reason reason = judge_.price(order, replaced, generation, answer);
     if (reason == Reason::none) {
@@ -286,6 +296,8 @@ bool Checker::record(Entry entry, const Order& order, Answer& answer) {
     if (answer.reason != Reason::none) return true;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
+    if (own_orders_) [[unlikely]]
+        own_orders_->on_approval(order, answer.token, trader_);
     if (const Quantity lots = judge_.take_traded()) [[unlikely]]
         record_right(order, lots);
     return true;
@@ -428,6 +440,7 @@ bool Checker::report(const Report& report) {
                 .quantity = report.quantity,
                 .entry = Entry::report,
                 .report = report.kind});
+    if (own_orders_) own_orders_->on_report(report);
     return true;
 }
 
@@ -440,6 +453,7 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     const bool awaits = !borrower_.is_over(order.account, waiting.ask);
     if (!waiting.is_patient && has_time && awaits) return false;
     if (!traders_.empty()) set_trader(waiting.trader, order.id.connection);
+    if (own_orders_) allow_for_own_order(order);
     Reason reason = judge_.price(order, waiting.replaced, waiting.generation, answer);
     judge_.set_loan(waiting.loan);
     if (reason == Reason::none && review_) {
@@ -495,6 +509,7 @@ bool Checker::settle_held(Waiting& waiting, Instant now) {
                 .related = answer.token.serial,
                 .entry = passes ? Entry::release : Entry::withdrawal});
     if (passes) return true;
+    if (own_orders_) own_orders_->on_report({.token = answer.token, .kind = ReportKind::rejected});
     answer.reason = Reason::deadline_passed;
     answer.verdict = verdict_of(answer.reason);
     answer.token = {.unit_charge = answer.token.unit_charge};

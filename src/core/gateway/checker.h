@@ -10,6 +10,7 @@
 #include "gateway/answer_memory.h"
 #include "gateway/judge.h"
 #include "gateway/omissions.h"
+#include "gateway/own_orders.h"
 #include "gateway/ring.h"
 #include "gateway/trader_labels.h"
 #include "gateway/warmer.h"
@@ -44,6 +45,8 @@ public:
     void review_waiting(std::function<Reason(const Order&)> review) { review_ = std::move(review); }
     // `about` is of Entry::labels or cancel_labels.
     [[nodiscard]] bool label(const RingRecord& about, std::string_view packed);
+    // Before the first order.
+    void expect_own_connection() { own_orders_ = std::make_unique<OwnOrders>(ring_.capacity()); }
     [[nodiscard]] bool is_killed(std::string_view login) const {
         return board_.traders.is_killed_on_any_shard(login_key(login));
     }
@@ -93,6 +96,7 @@ private:
     bool answer_again(AnswerMemory* memory, std::uint64_t sequence, Answer& answer);
     void note_incarnation(Incarnation incarnation);
     void set_trader(TraderKey own, Connection connection);
+    void allow_for_own_order(const Order& amend);
     void record_blocker(const Order& order, const Blocker& blocker);
     Answer spin_for_answer(std::size_t others);
     Reason try_to_spend(const Order& order, Answer& answer);
@@ -128,6 +132,8 @@ private:
     Omissions<Denial> omissions_;
     std::vector<AnswerMemory> connections_;
     TraderLabels traders_;
+    TraderKey trader_{};  // Of the order that is being judged.
+    std::unique_ptr<OwnOrders> own_orders_;
     std::uint32_t next_connection_ = 0;
     boost::circular_buffer<Waiting> waiting_;
     // While all that wait do so for the lender, they need no look before a reply or this time.

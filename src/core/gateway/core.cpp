@@ -25,7 +25,9 @@ Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring,
       life_(begin_life()),
       reports_(std::min<std::size_t>(ring.capacity(), 16384)),
       checker_(board_, ring, reports_, settings, std::move(clock), options.courier) {
-    if (options.own_exchange_connection) board_.when_unreachable = Reason::no_adapter;
+    if (!options.own_exchange_connection) return;
+    board_.when_unreachable = Reason::no_adapter;
+    checker_.expect_own_connection();
 }
 
 std::unique_ptr<Life> Core::begin_life() {

@@ -38,7 +38,7 @@ Reason CreditCheck::take(const Order& order, const Standing& replaced, const Ans
     ByKind proved = amount;
     if (order.replaces.token.serial != 0) [[unlikely]] {
         const bool knows_price = replaced.worst_price != market_price;
-        ByKind old{order.replaces.token.unit_charge,
+        ByKind old{replaces_a_close_ ? Money{} : order.replaces.token.unit_charge,
                    knows_price ? value_at(replaced.worst_price) : lot_value};
         proved = added_by(order, replaced.filled, old, lot);
         // A sale holds the market of its approval, which only the agent knows.

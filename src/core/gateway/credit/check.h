@@ -33,6 +33,8 @@ public:
         has_slip_ = is_denied_ = false;
         return !slip_.path.empty();
     }
+    // The next order amends a reduce-only one, which holds no margin whatever its token says.
+    void set_replaces_a_close(bool does) { replaces_a_close_ = does; }
     struct Pricing {
         double market = 0;
         double multiplier = 0;
@@ -70,6 +72,7 @@ private:
     bool has_slip_ = false;
     bool is_denied_ = false;
     bool is_short_ = false;
+    bool replaces_a_close_ = false;
     CreditSlip slip_;
     std::uint64_t filed_ = 0;
     std::uint64_t read_ = 0;  // As last seen.
