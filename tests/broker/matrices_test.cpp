@@ -323,10 +323,22 @@ TEST_F(Matrices, TwoSessionsInAnyOrderGiveTheVenuesPosition) {
     }
     Quantity told = 0;
     for (const Report& report : reports_) {
-        if (report.is_trade())
+        if (report.is_trade() && report.kind != Reminder::kind)
             told += report.kind == ReportKind::busted ? -report.quantity : report.quantity;
     }
     EXPECT_EQ(told, traded);
+}
+
+TEST_F(Matrices, AGatewayIsRemindedOfAnEndedOrderBeforeItsFill) {
+    says("17=a|150=F|39=1|32=5|31=100|14=5|151=5");
+    says("150=4|39=4|14=5|151=0");
+    says("17=b|19=a|150=G|39=4|32=6|31=100|14=6|151=0");
+    ASSERT_EQ(std::ranges::count(reports_, Reminder::kind, &Report::kind), 1);
+    const auto reminder = std::ranges::find(reports_, Reminder::kind, &Report::kind);
+    EXPECT_EQ(std::next(reminder)->kind, ReportKind::fill);
+    EXPECT_EQ(std::next(reminder)->quantity, 1);
+    EXPECT_EQ(Reminder::in(*reminder).token, reports_.front().token);
+    EXPECT_EQ(Reminder::in(*reminder).account, drops_[0].back().account);
 }
 
 TEST_F(Matrices, AnAmendDoesNotBringBustedLotsBack) {

@@ -208,6 +208,7 @@ protected:
     }
 
     void read(const Report& report) {
+        if (report.kind == Reminder::kind) return;
         Told& told = told_.at(first_of_.at(report.token.serial));
         const ReportKind kind = report.kind;
         if (kind == ReportKind::fill) told.used += report.quantity;

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "protocol/exchange.h"
+#include "protocol/reminder.h"
 #include "protocol/stream.h"
 #include "venue/exchange.h"
 #include "venue/script.h"
@@ -124,6 +125,7 @@ private:
         Lines lines;
         for (; seen < items.size(); ++seen) {
             const Item& item = items[seen];
+            if (raw(item.kind) == raw(Reminder::kind)) continue;
             lines.push_back(fmt::format("{} {} x{}", kinds.at(raw(item.kind)), item.token.serial,
                                         item.quantity));
         }

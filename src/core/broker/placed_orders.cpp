@@ -6,6 +6,7 @@
 #include "broker/terms_shown.h"
 #include "broker/ticket_words.h"
 #include "protocol/labels.h"
+#include "protocol/reminder.h"
 #include "protocol/trader_name.h"
 
 namespace headroom::broker {
@@ -804,6 +805,8 @@ void PlacedOrders::check_traded_again(Instant now, Ticket& ticket, const adapter
 void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill, FillRole role) {
     const OrderRequest& terms = ticket.terms.request;
     Login& login = logins_[ticket.login];
+    if (!ticket.is_open() && !follows_v5_)
+        report(login, Reminder{fill.token, terms.account, terms.instrument}.as_report());
     report(login, fill);
     if (counts_executions() && fill.continues == 0)
         count_execution(login, trader_key(trader_in(ticket.labels)));
