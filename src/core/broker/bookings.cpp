@@ -33,6 +33,14 @@ std::string_view exec_id_in(const Event& event, std::string_view name) {
     return name;
 }
 
+// A link adds to the name of a copy that it doubts, and the trade's bust has the plain one.
+std::string_view plain_name_of(const Event& event) {
+    const std::string_view name = event.trade;
+    if (event.news != News::unreadable) return name;
+    return name.ends_with("/units") || name.ends_with("/id") ? name.substr(0, name.rfind('/'))
+                                                             : name;
+}
+
 // Some venues give an order a new name with each amend, or another on the drop copy.
 std::uint64_t key_within(const Ticket* ticket, const Event& event, std::string_view name) {
     if (ticket == nullptr || !event.is_verbatim) return 0;
@@ -61,6 +69,18 @@ Trade opposite_of(Trade trade) {
     trade.side = trade.side == Side::buy ? Side::sell : Side::buy;
     trade.short_sale = ShortSale::none;
     return trade;
+}
+
+void uncount(Ticket& ticket, Quantity lots) {
+    ticket.undone += lots;
+    ticket.reported = std::min(ticket.reported, ticket.booked());
+}
+
+void take_terms(const OrderRequest& order, Trade& trade) {
+    trade.account = order.account;
+    trade.instrument = order.instrument;
+    trade.side = order.side;
+    trade.short_sale = order.short_sale;
 }
 
 // The second keys of two orders' short names may be equal, so a trade that has one needs its order.
@@ -153,7 +173,9 @@ std::uint32_t hash_contract(const Reference& reference, InstrumentId id) {
 }
 
 std::array<std::uint64_t, 3> Bookings::keys_of(const Event& event) {
-    return {Trades::key_of(event.trade), event.undoes.empty() ? 0 : Trades::key_of(event.undoes),
+    const std::string_view undone =
+        event.undoes.empty() ? plain_name_of(event) : std::string_view(event.undoes);
+    return {Trades::key_of(event.trade), undone == event.trade ? 0 : Trades::key_of(undone),
             event.part == Part::whole ? key_of_count(event, event.filled) : key_of_legs(event)};
 }
 
@@ -543,9 +565,7 @@ Result<> Bookings::book_fill(Instant now, const Arrival& arrival, Tickets::Named
             return failure("its order has filled only {} with it, so it may be a repeat",
                            event.filled);
         }
-        trade.account = ticket.terms.request.account;
-        trade.instrument = ticket.terms.request.instrument;
-        trade.side = ticket.terms.request.side;
+        take_terms(ticket.terms.request, trade);
         orders_.on_fill(now, order, event);
     }
     trade.contract = hash_contract(reference_, trade.instrument);
@@ -570,9 +590,7 @@ Result<> Bookings::adopt(Instant now, Trade& trade, const Event& event, Tickets:
         orders_.count_for_the_day(*order.ticket, trade.quantity, Price{});
     trade.origin = Origin::ours;
     trade.ticket = order.ticket->number;
-    trade.account = terms.account;
-    trade.instrument = terms.instrument;
-    trade.side = terms.side;
+    take_terms(terms, trade);
     trade.contract = hash_contract(reference_, terms.instrument);
     if (!follows_v5_ && stood.is_corrected == 1 && terms_in(event) != 0) {
         return retell(now, trade, event, order, stays), Result<>{};
@@ -759,7 +777,7 @@ void Bookings::post(Instant now, const Trade& trade, FillRole role, std::uint16_
                    .instrument = trade.instrument,
                    .quantity = trade.quantity,
                    .side = trade.side,
-                   .short_sale = trade.short_sale};
+                   .short_sale = follows_v5_ ? ShortSale::none : trade.short_sale};
     fill.set_role(role);
     fill.set_new_parts(new_parts);
     clearing_.on_fill(now, fill);
@@ -786,80 +804,107 @@ bool Bookings::is_overdue(const Event& event) {
     return ticket != nullptr && ticket->is_overdue;
 }
 
-void Bookings::count_for_order(Instant now, const Arrival& arrival) {
+// Only a fill that reaches the ledger settles its gateway's charge, so dismissed lots are booked
+// and taken back.
+bool Bookings::can_transfer_to(const Ticket& ticket) const {
+    const OrderRequest& terms = ticket.terms.request;
+    return ticket.is_open() || (!follows_v5_ && attribution_.is_for_holder(terms) &&
+                                reference_.is_listed(terms.instrument) &&
+                                reference_.contract(terms.instrument).retired == 0);
+}
+
+// `record` gets the terms that the order counts, which a bust or correction may undo.
+void Bookings::count_fill(Instant now, const Arrival& arrival, Tickets::Named order,
+                          Trade& record) {
     const Event& event = arrival.event;
-    if (follows_v4_ || event.news == News::missed || event.quantity < 0 ||
-        event.quantity > order_quantity_max || is_dismissed(arrival)) {
-        return;
-    }
-    const Tickets::Named order = attribution_.find(event);
-    name_fills_after(event, order.ticket);
-    if (!event.undoes.empty()) return count_undoing(now, event, order.ticket);
     if (order.ticket == nullptr || event.quantity == 0) return;
     Ticket& ticket = *order.ticket;
     const OrderRequest& terms = ticket.terms.request;
     if (!ticket.has_room_for(event.quantity, event.filled)) return;
-    if (!ticket.is_open() || !attribution_.check_terms(event, ticket) ||
-        (follows_v5_ &&
-         (event.news != News::fill || !check_price(event, terms.instrument, &ticket)))) {
+    const bool has_price = check_price(event, terms.instrument, &ticket).has_value();
+    // For want of a sound price they have the worst that they can.
+    Event fill = event;
+    if (!has_price) fill.price = terms.price;
+    record.price = fill.price;
+    record.quantity = static_cast<std::int32_t>(fill.quantity);
+    take_terms(terms, record);
+    record.keys[1] = key_within(&ticket, event, plain_name_of(event));
+    if (!can_transfer_to(ticket) || !attribution_.check_terms(event, ticket) ||
+        (follows_v5_ && (event.news != News::fill || !has_price))) {
         return orders_.count_by_hand(now, ticket, event.quantity);
     }
-    // Its client must hear of the lots. For want of a sound price they have the worst that they
-    // can.
-    Event fill = event;
-    if (!check_price(event, terms.instrument, &ticket)) fill.price = terms.price;
-    // Only a fill that reaches the ledger settles its charge, so it is booked and taken back.
-    const Trade trade{.price = fill.price,
-                      .account = terms.account,
-                      .instrument = terms.instrument,
-                      .quantity = static_cast<std::int32_t>(fill.quantity),
-                      .side = terms.side};
     if (check_not_late(arrival, &ticket))
         orders_.count_for_the_day(ticket, fill.quantity, fill.price);
     orders_.on_fill(now, order, fill, FillRole::transfer);
-    post(now, opposite_of(trade), FillRole::transfer);
+    post(now, opposite_of(record), FillRole::transfer);
 }
 
 void Bookings::count_undoing(Instant now, const Event& event, const Ticket* named) {
     const auto found = find_undone(event, named);
-    if (!found || event.news == News::unreadable || !event.is_verbatim) return;
+    const bool is_read = event.news != News::unreadable;
+    if (!found || !event.is_verbatim || event.is_listed) return;
     Trade& fill = trades_[*found];
     Ticket* ticket = fill.origin == Origin::ours ? orders_.ticket(fill.ticket) : nullptr;
-    if (ticket == nullptr || fill.is_dismissed != 0) return;
+    if (ticket == nullptr || (follows_v5_ && (fill.is_dismissed != 0 || !is_read))) return;
     Trade after = fill;
     after.quantity = static_cast<std::int32_t>(event.quantity);
     if (event.news == News::bust) {
         after.quantity = event.quantity == 0 ? 0 : std::max(0, fill.quantity - after.quantity);
-    } else if (check_price(event, fill.instrument, ticket)) {
+    } else if (!is_read && event.filled + event.open == 0) {
+        return;
+    } else if (!is_read && event.filled == ticket->booked() - fill.quantity) {
+        after.quantity = 0;
+    } else if (is_read && check_price(event, fill.instrument, ticket)) {
         after.price = event.price;
     }
-    const Quantity added = after.quantity - fill.quantity;
-    if (added > 0 && ticket->has_room_for(added, event.filled)) {
-        orders_.count_by_hand(now, *ticket, added);
-    } else if (added < 0 && event.filled <= ticket->booked() + added) {
-        orders_.on_undone(now, ticket->number, fill, after, event);
+    const std::int32_t added = after.quantity - fill.quantity;
+    const bool is_borne_out = added > 0   ? ticket->has_room_for(added, event.filled)
+                              : added < 0 ? event.filled <= ticket->booked() + added
+                                          : after.price != fill.price && !follows_v5_;
+    if (!is_borne_out) return;
+    if (added > 0 ? follows_v5_ || !can_transfer_to(*ticket)
+                  : ticket->undone < 0 && fill.is_dismissed != 0) {
+        // Its client has not heard of these lots.
+        added > 0 ? orders_.count_by_hand(now, *ticket, added) : uncount(*ticket, -added);
     } else {
-        return;
+        if (added > 0) orders_.count_for_the_day(*ticket, added, after.price);
+        Trade more = after;
+        more.quantity =
+            orders_.on_undone(now, ticket->number, fill, after, event, FillRole::transfer,
+                              follows_v5_ ? 0 : later_twins(trades_, *found, ticket));
+        post(now, opposite_of(more), FillRole::transfer);
     }
     fill = after;
+    if (!follows_v5_) orders_.on_put_back(now, ticket->number, event, added < 0);
 }
 
-void Bookings::dismiss(const Arrival& arrival) {
-    if (arrival.event.news == News::missed) {
+void Bookings::dismiss(Instant now, const Arrival& arrival, bool may_be_repeat) {
+    const Event& event = arrival.event;
+    if (event.news == News::missed) {
         if (follows_v5_) return;
         return trades_.add({.keys = {0, key_of_gap()},
-                            .time_s = static_cast<std::uint32_t>(arrival.event.time_s),
+                            .time_s = static_cast<std::uint32_t>(event.time_s),
                             .business_date = reference_.date(),
                             .is_dismissed = 1});
     }
-    const Ticket* ticket = attribution_.find(arrival.event).ticket;
-    if (!follows_v4_ && !arrival.event.undoes.empty()) {
-        const auto undone = find_undone(arrival.event, ticket);
-        if (undone) trades_[*undone].is_corrected = corrected_by_hand;
+    const Tickets::Named order = attribution_.find(event);
+    Trade record = record_of(arrival, order.ticket);
+    if (!may_be_repeat && !follows_v4_ && event.quantity >= 0 &&
+        event.quantity <= order_quantity_max && !is_dismissed(arrival)) {
+        name_fills_after(event, order.ticket);
+        event.undoes.empty() ? count_fill(now, arrival, order, record)
+                             : count_undoing(now, event, order.ticket);
     }
-    Trade trade = record_of(arrival, ticket);
-    trade.is_dismissed = 1;
-    trades_.add(trade);
+    if (!follows_v4_ && !event.undoes.empty()) {
+        if (const auto undone = find_undone(event, order.ticket)) {
+            trades_[*undone].is_corrected = corrected_by_hand;
+            // A later one may name this in place of the fill.
+            if (!follows_v5_ && !has_its_trades_name(event))
+                record.fill_back = static_cast<std::uint32_t>(trades_.next() - *undone);
+        }
+    }
+    record.is_dismissed = 1;
+    trades_.add(record);
 }
 
 std::vector<AccountId> Bookings::accounts_of(const Event& event) {

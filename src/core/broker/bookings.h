@@ -47,11 +47,9 @@ public:
     void carry_count(const adapter::Event& state);
     // It is a fill of an order whose fills the venue has counted, but has long failed to send.
     bool is_overdue(const adapter::Event& event);
-    // For a report that an operator settles. Its lots are not booked, but its order's count of
-    // fills follows the venue's, and its client is told if the terms are sound.
-    void count_for_order(Instant now, const Arrival& arrival);
-    // It then counts as booked, with nothing traded.
-    void dismiss(const Arrival& arrival);
+    // For a report that an operator settles. It then counts as booked, with nothing traded. Unless
+    // it may be a repeat, its order's count follows the venue's, and its client is told.
+    void dismiss(Instant now, const Arrival& arrival, bool may_be_repeat);
     // Those whose positions it may bear on.
     std::vector<AccountId> accounts_of(const adapter::Event& event);
     // An event that can't be booked may become so once one that shares a key with it has been.
@@ -96,6 +94,8 @@ private:
     [[nodiscard]] Result<> check_price(const adapter::Event& event, InstrumentId instrument,
                                        const Ticket* ticket) const;
     Result<> book_fill(Instant now, const Arrival& arrival, Tickets::Named order);
+    void count_fill(Instant now, const Arrival& arrival, Tickets::Named order, Trade& record);
+    [[nodiscard]] bool can_transfer_to(const Ticket& ticket) const;
     void count_undoing(Instant now, const adapter::Event& event, const Ticket* named);
     Result<> adopt(Instant now, Trade& trade, const adapter::Event& event, Tickets::Named order);
     void retell(Instant now, const Trade& standing, const adapter::Event& fill,

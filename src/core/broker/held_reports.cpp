@@ -242,6 +242,22 @@ std::string HeldReports::doubt() const {
                        text_of(first->second));
 }
 
+// A bust or correction takes its trade with it, as their order must count the trade first.
+void HeldReports::dismiss(Instant now, Place place) {
+    const Held& held = place->second;
+    const Event& event = held.arrival.event;
+    std::vector<std::uint64_t> undone;
+    for (const auto& [key, number] : under(by_key_, Trades::key_of(event.undoes))) {
+        if (!follows_v5_ && !event.undoes.empty() && number < held.number) undone.push_back(number);
+    }
+    for (const std::uint64_t number : undone) {
+        if (held_.contains(number)) dismiss(now, held_.find(number));
+    }
+    bookings_.dismiss(now, held.arrival, held.cause == Bookings::may_have_come_round);
+    wake_related(event);
+    remove(place);
+}
+
 std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
     const std::size_t before = held_.size();
     for (auto next = held_.begin(); next != held_.end();) {
@@ -251,12 +267,7 @@ std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
         if (command.target != (by_number ? std::to_string(place->first) : arrival.event.account)) {
             continue;
         }
-        if (place->second.cause != Bookings::may_have_come_round) {
-            bookings_.count_for_order(now, arrival);
-        }
-        bookings_.dismiss(arrival);
-        wake_related(arrival.event);
-        remove(place);
+        dismiss(now, place);
     }
     // An order's count may have changed.
     if (!follows_v4_ && held_.size() < before) try_again(now);

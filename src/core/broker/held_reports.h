@@ -56,6 +56,7 @@ private:
     void drop_overruled(const adapter::Event& event, std::uint64_t before);
     void add(Held held);
     void remove(Place place);
+    void dismiss(Instant now, Place place);
     void stop(Held& held, const std::vector<AccountId>& accounts);
     void retry(Instant now, Place place);
     void retry_all(Instant now);

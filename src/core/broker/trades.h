@@ -51,7 +51,7 @@ struct Trade {
     std::uint8_t is_corrected = 0;
     // By an operator, as its account is gone, or as another adapter books it. None of it stands.
     std::uint8_t is_dismissed : 1 = 0;
-    ShortSale short_sale : 7 = ShortSale::none;  // Of one from outside.
+    ShortSale short_sale : 7 = ShortSale::none;
 };
 static_assert(sizeof(Trade) == 72);
 
