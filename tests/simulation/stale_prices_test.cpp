@@ -227,5 +227,18 @@ TEST_F(StalePrices, ASuccessorAllowsForOrdersThatPassedUnderADeafLeader) {
     cluster().apply(Fault::start, leader);
 }
 
+// The slide has left the geared account 800, and takes that while the relays stand still.
+TEST_F(StalePrices, ThatAreOnlyLateInASlideAreTakenToHaveSlidOn) {
+    start();
+    cluster().market().move(cluster().market().underlyings(), 0.95, 100ms);
+    world().run_for(50ms);
+    ASSERT_EQ(reason(0, order(geared, 1)), Reason::none);
+    for (const NodeId relay : all(Role::prices)) world().pause(relay);
+    world().run_for(35ms);
+    EXPECT_EQ(reason(0, order(geared, 1)), Reason::price_move);
+    EXPECT_EQ(reason(0, order(investor, 1)), Reason::none);
+    for (const NodeId relay : all(Role::prices)) world().resume(relay);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -1,11 +1,17 @@
 #include "gateway/moments.h"
 
+#include "prices/protocol.h"
+
 namespace headroom::gateway {
 
 using namespace tuning;
 
 // A step of a volatility by more than this counts only against the option's own holders.
 constexpr double calm_step_max = 0.02;
+// The way from the feed is taken to grow by at most 10 ms in a second.
+constexpr int age_growth_one_in = 100;
+// A feed with no ticks proves that it has none at least this often.
+constexpr Duration proof_gap_max = prices::ping_interval + prices::relay_ping_interval;
 
 Moments::Moments(MoveTable& table, const model::Underlyings& underlyings,
                  const prices::Digest& digest, const Settings& settings)
@@ -143,6 +149,17 @@ void Moments::on_tick(Instant now, std::uint32_t edition) {
     }
 }
 
+// Prices that come late hide a move just as an agent does that misses its turn. They are late once
+// they are older than their way here and the feed's pace explain.
+Instant Moments::prices_due(Instant now) {
+    if (milestones_.empty()) return now;
+    const Instant complete_at = milestones_.back().left_at;
+    const Duration elapsed = now - std::exchange(published_at_, now);
+    least_age_ = std::min(now - complete_at, least_age_ + elapsed / age_growth_one_in);
+    const Instant before = milestones_.size() > 2 ? milestones_.end()[-3].left_at : Instant{};
+    return complete_at + least_age_ + std::min(complete_at - before, proof_gap_max);
+}
+
 // The check reads these the other way round.
 void Moments::publish(Instant now) {
     constexpr auto release = std::memory_order_release;
@@ -159,8 +176,10 @@ void Moments::publish(Instant now) {
     const bool may_gap = now < opening_until_;
     const bool is_calm = !may_gap && digest_.mood.is_sliding == 0;
     table_.may_gap.store(may_gap, release);
+    // In a calm market, the turn to another relay or feed is waited out too.
+    const Instant seen = std::min(now, prices_due(now) + (is_calm ? prices::relay_lag_max : 0ms));
     table_.watched_until.store(
-        now + (is_calm ? std::max(turn_max_, bounds::calm_turn_max) : turn_max_), release);
+        seen + (is_calm ? std::max(turn_max_, bounds::calm_turn_max) : turn_max_), release);
 }
 
 }  // namespace headroom::gateway

@@ -65,6 +65,7 @@ private:
     [[nodiscard]] Instant left_at(FeedPlace place) const;
     [[nodiscard]] const prices::Swings& swings_until(Instant time) const;
     [[nodiscard]] Stretch order_stretch(prices::Swing swing) const;
+    Instant prices_due(Instant now);
     void follow_orders(Instant now, Shard& shard, std::uint32_t edition) const;
     void follow_holdings(Instant now, Shard& shard, std::uint32_t edition) const;
 
@@ -86,6 +87,8 @@ private:
     bool is_copied_ = true;
     Instant copied_at_;
     Instant opening_until_;
+    Instant published_at_;
+    Duration least_age_{};  // That prices have lately had.
 };
 
 }  // namespace headroom::gateway
