@@ -65,5 +65,21 @@ TEST_F(DoubtedCredit, ALimitThatIsLiftedAndPutBackLendsAgain) {
     EXPECT_TRUE(insist(1, order(roomy, 1), 1s));
 }
 
+TEST_F(DoubtedCredit, AFreeAmendAtAPrintFreesNothing) {
+    start();
+    set({money_below(100'000), unlimited});
+    const Ticket& offer = ask(0, sale(roomy, 8000), 200ms);
+    ASSERT_TRUE(offer.approved());
+    print(alfa, 80, 500ms);
+    Order higher = offer.order;
+    higher.price = price_near(100.01);
+    const Ticket& amend = cluster().gateway(0).amend(offer, higher, 200ms);
+    world().run_for(300ms);
+    ASSERT_EQ(amend.last_report, ReportKind::amended);
+    print(alfa, 100);
+    EXPECT_NE(reason(1, order(roomy_too, 1000, delta), 200ms), Reason::none);
+    rest(1, order(roomy_too, 400, delta));
+}
+
 }  // namespace
 }  // namespace headroom::sim

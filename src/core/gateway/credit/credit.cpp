@@ -112,6 +112,7 @@ ByKind Credit::amount_of(Place place, const OpenOrder& order) const {
 
 // The check goes by the token and the present market. The order may hold less, if it was
 // reduce-only or is a sale that the market has risen from. With no more lots, that keeps its value.
+// At no bolder price either, it keeps its margin: the new token may be that of a bad print.
 bool Credit::amend(Place place, const OpenOrder& order, const Leg& leg) {
     if (place >= holds_.size() || holds_[place].path.empty()) return true;
     const Hold& hold = holds_[place];
@@ -121,8 +122,12 @@ bool Credit::amend(Place place, const OpenOrder& order, const Leg& leg) {
         const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
         lot.daily_value = std::min(lot.daily_value,
                                    std::max(hold.lot.daily_value, lot_value(limit_, multiplier)));
+        const bool is_bolder =
+            order.side == Side::buy ? leg.price > order.price : leg.price < order.price;
+        if (!is_bolder && !leg.closes)
+            lot.margin = std::max({lot.margin, hold.lot.margin, order.unit_charge});
     }
-    if (starts_to_open) lot.margin = leg.unit_charge;
+    if (starts_to_open) lot.margin = std::max(lot.margin, leg.unit_charge);
     amends_[place] = {lot, leg.quantity};
     if (slip_ != nullptr || starts_to_open) {
         ByKind added = amount_of(place, order);
@@ -162,13 +167,15 @@ void Credit::update(Place place, const OpenOrder& order, bool has_ended) {
 }
 
 void Credit::on_fill(AccountId account, InstrumentId instrument, const Report& fill, Money charge,
-                     bool closes) {
+                     bool closes, Place place) {
     const Topology& topology = board_.topology;
     Stream& stream =
         streams_[topology.shard_of(account) * topology.exchanges + board_.exchange_of(instrument)];
     stream.heard += charge;
     if (!is_on()) return;
     const Money lot = lot_value(fill.price, board_.instruments[index_of(instrument)].multiplier());
+    if (place < holds_.size() && !holds_[place].path.empty())
+        charge = std::max(charge, for_lots(holds_[place].lot.margin, fill.quantity));
     const ByKind amount{closes ? Money{} : charge, for_lots(lot, fill.quantity)};
     stream.unbooked.push_back({stream.heard, account, amount});
     purses_.add_fill(path_of(account), amount);

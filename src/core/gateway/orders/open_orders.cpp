@@ -271,7 +271,7 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
     if (report.kind == ReportKind::fill && report.quantity > 0) {
         on_fill(place, report.quantity);
         credit_.on_fill(order.account, order.instrument, report,
-                        cost_of(order.unit_charge, report.quantity), order.closes);
+                        cost_of(order.unit_charge, report.quantity), order.closes, place);
         credit_.update(place, order);
     }
     const bool ended = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;

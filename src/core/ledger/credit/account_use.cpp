@@ -18,7 +18,7 @@ public:
         const auto lots = static_cast<double>(quantity);
         const Marks::Slot slot = marks_.underlyings().slot_of(id);
         model::CellLosses cells{};
-        marks_.values.at_least(id, quote.contract, quote.price, lots, cells);
+        model::value_by_cell(quote.contract, quote.price, lots, cells);
         const double value = cells[still];
         for (double& each : cells) each = value - each;
         cells.set_worst();
