@@ -164,6 +164,18 @@ TEST_P(Cover, SpendsNoSlackThatAPaidOrderRestsOn) {
     EXPECT_FALSE(ask(1, closing(client, 1000), 500ms).approved());
 }
 
+TEST_P(Cover, SpendsNoSlackOfAnAdoptedOrderThatNoLongerFits) {
+    start_with(10'000, {{alfa, 0, 10}}, /*cancels=*/false);
+    ASSERT_TRUE(passes(0, order(client, 800)));
+    world().run_for(100ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    cluster().market().set(alfa, price_near(90), prices::Remark::of(/*is_confirmed=*/true, 0));
+    world().run_for(3s);
+    EXPECT_FALSE(ask(1, sale(client, 1500), 500ms).approved());
+    EXPECT_TRUE(ask(1, closing(client, 10), 500ms).approved());
+}
+
 TEST_P(Cover, IsVoidOncePricesHaveMoved) {
     start_with(100, {{alfa, 0, -1000}});
     const Order bid = at(110, buying_back(1000, alfa));
@@ -172,6 +184,15 @@ TEST_P(Cover, IsVoidOncePricesHaveMoved) {
     cluster().market().set(alfa, price_near(97.5));
     world().run_for(60ms);
     EXPECT_FALSE(ask(0, bid, 100ms).approved());
+}
+
+// At 110 the calls make a rise the worst case, which seems to leave slack in a fall.
+TEST_P(Cover, RestsOnNoSlackThatASmallPrintMakes) {
+    blueprint.settings.gain_wait = 10s;
+    start_with(100, {{alfa_call, 0, -1000}, {alfa_put, 0, -1000}});
+    cluster().market().set(alfa, price_near(110));
+    world().run_for(2s);
+    EXPECT_FALSE(ask(0, at(100, order(client, 5000)), 500ms).approved());
 }
 
 TEST_P(Cover, IsNotGivenAtAJump) {

@@ -35,6 +35,38 @@ std::optional<AccountBook> group_book(const AccountBook& book, InstrumentId id,
     return part;
 }
 
+// A group's outcome at each corner of its holdings' doubts. Only the slack differs, by what the
+// holdings would lose there.
+std::vector<model::Outcome> doubted_outcomes(const AccountBook& group, const Reference& reference,
+                                             const Marks& marks) {
+    if (group.outcome.source != model::Source::groups || !marks.doubts.has_any(Grade::sudden))
+        return {};
+    std::vector<model::Group> corners;
+    for (const Holding& holding : group.holdings) {
+        const InstrumentId id = holding.instrument;
+        const Quote now = Quote::of(id, reference.contract(id), marks.ticks());
+        const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::sudden);
+        if (doubt.grade() == Grade::none) continue;
+        const auto lots = static_cast<double>(holding.quantity);
+        model::CellLosses present{};
+        model::value_by_cell(now.contract, now.price, lots, present);
+        std::size_t corner = 0;
+        for_each_corner(now, doubt, [&](const Quote& quote) {
+            if (corner == corners.size())
+                corners.push_back(model::groups_of(group.outcome)->front());
+            model::CellLosses there{};
+            model::value_by_cell(quote.contract, quote.price, lots, there);
+            auto& slack = corners[corner++].slack;
+            for (int cell = 0; cell < model::cell_count; ++cell)
+                slack[cell] -= static_cast<float>(present[cell] - there[cell]);
+        });
+    }
+    std::vector<model::Outcome> outcomes(corners.size(), {.source = group.outcome.source});
+    for (std::size_t each = 0; each < corners.size(); ++each)
+        model::append(corners[each], outcomes[each]);
+    return outcomes;
+}
+
 Quantity covered_lots(const AccountBook& book, const ClosingKey& key) {
     Quantity lots = book.adopted_in(key);
     for (const ClosingStake& stake : book.closings) lots += stake.key == key ? stake.held() : 0;
@@ -148,8 +180,8 @@ bool Covers::can_judge(Instant now, const ClosingKey& key) const {
            !(group && std::ranges::any_of(group->holdings, has_jumped, &Holding::instrument));
 }
 
-// It must take no room at the run's prices, and none at the present ones. What is unspent was
-// judged at older prices, so it is judged again with the new lots.
+// It must take no room at the run's prices, none at the present ones, and none where doubted ones
+// may be. What is unspent was judged at older prices, so it is judged again with the new lots.
 bool Covers::is_free(const ClosingUsage& usage, Incarnation incarnation, Quantity lots, Bid bid) {
     const ClosingKey& key = usage.key;
     const Reference& reference = office_.books.reference();
@@ -167,11 +199,35 @@ bool Covers::is_free(const ClosingUsage& usage, Incarnation incarnation, Quantit
     };
     const Quantity unspent =
         std::max<Quantity>(0, book->stake_of(key, incarnation).held() - usage.resting);
-    const Room before = room_with(*book, -unspent, book->bid_of(key, incarnation));
-    const Room after = room_with(*book, lots, bid);
-    const double rounding = 1e-4 + 1e-13 * std::abs(before.prospect());
-    return after.by_run().least >= before.by_run().least - rounding &&
-           after.prospect() >= before.prospect() - rounding;
+    bool others_take_room = false;
+    const auto takes_no_room = [&] {
+        const Room before = room_with(*book, -unspent, book->bid_of(key, incarnation));
+        const Room after = room_with(*book, lots, bid);
+        const double rounding = 1e-4 + 1e-13 * std::abs(before.prospect());
+        others_take_room = before.by_run().least < before.by_run().least_without_adopted - rounding;
+        const auto holds_by = [&](const model::Outcome& outcome) {
+            AccountBook there = *book;
+            there.outcome = outcome;
+            return room_with(there, lots, bid).prospect() >=
+                   room_with(there, -unspent, book->bid_of(key, incarnation)).prospect() - rounding;
+        };
+        return after.by_run().least >= before.by_run().least - rounding &&
+               after.prospect() >= before.prospect() - rounding &&
+               std::ranges::all_of(doubted_outcomes(*book, reference, marks_), holds_by);
+    };
+    if (!takes_no_room()) return false;
+    if (!others_take_room || states_[office_.books.place_of(key.account)].safety.fit.capacity >= 0)
+        return true;
+    // Orders that don't fit have paid for no slack in their other tail. So only a close passes, and
+    // only if it would without them.
+    const Quantity closable = -signed_quantity(key.side, book->position_in(key.instrument));
+    if (covered_lots(*book, key) + lots > closable) return false;
+    const auto is_other = [&](const auto& each) {
+        return each.instrument != key.instrument || each.side != key.side;
+    };
+    std::erase_if(book->resting, is_other);
+    std::erase_if(book->closings, [&](const ClosingStake& each) { return is_other(each.key); });
+    return takes_no_room();
 }
 
 void Covers::grant(Session& session, const ClosingKey& key, Quantity lots, Bid bid) {
