@@ -60,6 +60,23 @@ TEST_F(Holders, AFirstOrderForNearlyAllOfTheRoomPassesAtAnyGateway) {
     }
 }
 
+// The fall leaves 1,200 of the 10,000.
+TEST_F(Holders, ASmallPrintUndoesNoLossOnACard) {
+    const AccountId holder = add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}});
+    blueprint.settings.gain_wait = 10s;
+    blueprint.settings.topology.risk_workers = 1;
+    start();
+    cluster().apply(Fault::kill, {Role::risk, 0});
+    world().run_for(5s);
+    cluster().market().set(alfa, price_near(90), prices::Remark::of(/*is_confirmed=*/true, 0));
+    world().run_for(500ms);
+    cluster().market().set(alfa, price_near(96));
+    world().run_for(500ms);
+    EXPECT_FALSE(ask(0, order(holder, 600, delta), 100ms).approved());
+    EXPECT_TRUE(passes_in_time(0, order(investor, 600, delta)));
+    cluster().apply(Fault::start, {Role::risk, 0});
+}
+
 TEST_F(Holders, FirstOrdersAtEveryGatewayShareTheRoom) {
     start();
     EXPECT_EQ(approved_of_rivals(order(tight, 60), {}), 60);

@@ -7,6 +7,17 @@ namespace {
 class SmallPrint : public BadPrint {
 protected:
     void buy(AccountId account) { ASSERT_TRUE(insist(0, filling(order(account, 1000)), 1s)); }
+    InstrumentId add_far_put() {
+        const Contract far{.underlying = alfa,
+                           .kind = InstrumentKind::put,
+                           .multiplier = 100,
+                           .scan_range = 0.12,
+                           .strike = 85,
+                           .expiry_days = 10,
+                           .volatility = 0.25};
+        return blueprint.firm.add(Instrument{"FAR", blueprint.firm.instrument(alfa).sector, far})
+            .value();
+    }
     // It needs about 3,750. The tries have the account run, if it may be.
     bool comes_to_spend(AccountId account) {
         return insist(0, order(account, 500, delta), 3s) != nullptr;
@@ -14,21 +25,47 @@ protected:
 };
 
 TEST_F(SmallPrint, FreesNoMarginOfAWriter) {
-    const Contract far{.underlying = alfa,
-                       .kind = InstrumentKind::put,
-                       .multiplier = 100,
-                       .scan_range = 0.12,
-                       .strike = 85,
-                       .expiry_days = 10,
-                       .volatility = 0.25};
-    const InstrumentId put =
-        blueprint.firm.add(Instrument{"FAR", blueprint.firm.instrument(alfa).sector, far}).value();
+    const InstrumentId put = add_far_put();
     const AccountId account = add_account(blueprint.firm, 500, {{put, 0, -800}});
     start();
     print(alfa, 111, 100ms);
     EXPECT_FALSE(comes_to_spend(account));
     confirm(0s);
     EXPECT_TRUE(comes_to_spend(account));
+}
+
+TEST_F(SmallPrint, NorOfAWriterWithALargeBook) {
+    std::vector<Position> positions{{add_far_put(), 0, -800}};
+    while (positions.size() < 8300) {
+        const Instrument stock{fmt::format("S{}", positions.size()), "grain",
+                               blueprint.firm.contract(delta)};
+        positions.push_back({blueprint.firm.add(stock).value(), 0, 1});
+    }
+    const AccountId account = add_account(blueprint.firm, 500, positions);
+    blueprint.run_time_per_holding = {};
+    start();
+    print(alfa, 111, 100ms);
+    EXPECT_FALSE(comes_to_spend(account));
+}
+
+// Its bid takes nearly all its room, and the doubts are too small a part of its equity to put a run
+// off.
+TEST_F(SmallPrint, NorTogetherWithAFalseVolatility) {
+    const InstrumentId put = add_far_put();
+    const AccountId account = add_account(blueprint.firm, 1'500'500, {{put, 0, -800}});
+    start();
+    ASSERT_TRUE(ask(1, order(account, 200'000, delta), 1s).approved());
+    print(put, 0.15, 0s);
+    print(alfa, 111, 100ms);
+    EXPECT_FALSE(comes_to_spend(account));
+}
+
+TEST_F(SmallPrint, UndoesNoDriftSinceTheRun) {
+    const AccountId account = add_account(blueprint.firm, 5000, {{alfa, 0, 1000}});
+    start();
+    print(alfa, 97.2, 20ms);
+    print(alfa, 106, 100ms);
+    EXPECT_FALSE(comes_to_spend(account));
 }
 
 TEST_F(SmallPrint, MakesNoRoomAfterARealFall) {

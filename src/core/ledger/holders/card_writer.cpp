@@ -25,10 +25,10 @@ void CardWriter::show(std::uint32_t index) {
         guessed = figure + marks_.guesses.move_of(names.slot_of(id)) * std::abs(figure);
     }
     FigureSpan span = FigureSpan::at(figure).with(guessed);
-    if (marks_.doubts.has_any(Grade::wide) &&
+    if (marks_.doubts.has_any(Grade::sudden) &&
         (marks_.doubts.has_heard(index) || figure != marks_.stated_volatility(index))) {
         const Doubt doubt = marks_.doubts.of(id, figure);
-        if (doubt.grade >= Grade::wide) span = doubt.span.with(guessed);
+        if (doubt.grade != Grade::none) span = doubt.span.with(guessed);
     }
     cards_.set_figure(index, {span.low, span.high});
 }

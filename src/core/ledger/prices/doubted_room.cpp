@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 
+#include "ledger/prices/other_market.h"
 #include "ledger/valuation/exposure.h"
 
 namespace headroom::ledger {
@@ -140,6 +141,30 @@ Swing swing_of(std::span<const Part> parts, std::optional<model::Cell> base) {
     return sums.front();
 }
 
+// An option's two figures don't add up. So if the other has made a sudden step, this is the widest
+// swing in the present market and those that were left.
+Swing widest_swing_of(std::span<const Part> parts, std::optional<model::Cell> base,
+                      const Doubts& doubts) {
+    const auto swing_at = [&](std::span<const Part> some) {
+        return model::vectorised([&] { return swing_of(some, base); });
+    };
+    const auto doubt_of = [&](const Part& part) {
+        return QuoteDoubt::of(part.id, part.now, doubts, Grade::sudden);
+    };
+    const auto has_stepped = [&](const Part& part) {
+        const auto [price, volatility] = doubt_of(part);
+        return price.grade == Grade::sudden || volatility.grade == Grade::sudden;
+    };
+    Swing swing = swing_at(parts);
+    if (std::ranges::none_of(parts, has_stepped)) return swing;
+    for (const std::size_t end : {0, 1}) {
+        std::vector<Part> left(parts.begin(), parts.end());
+        for (Part& part : left) part.now = at_end(part.now, doubt_of(part), end);
+        swing.widen(swing_at(left));
+    }
+    return swing;
+}
+
 }  // namespace
 
 QuoteDoubt QuoteDoubt::of(InstrumentId id, const Quote& now, const Doubts& doubts, Grade least) {
@@ -188,9 +213,8 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
     for_each_underlying({parts.data(), parts.size()}, [&](std::span<const Part> some, Grade grade) {
         grade_ = std::max(grade_, grade);
         const auto add_to = [&](std::optional<Bounds>& sums, std::optional<model::Cell> base) {
-            model::vectorised([&] {
-                return swing_of(some, base);
-            }).add_to(sums, grade, marks.underlyings().cells(some.front().slot));
+            widest_swing_of(some, base, marks.doubts)
+                .add_to(sums, grade, marks.underlyings().cells(some.front().slot));
         };
         add_to(values_, std::nullopt);
         if (is_capped) add_to(margins_, still);
@@ -217,7 +241,7 @@ model::Losses fear_beyond(std::size_t other, const Basis& basis, const Marks& ma
     for_each_underlying(parts, [&](std::span<const Part> some, Grade /*grade*/) {
         const model::CellMap& cells = marks.underlyings().cells(some.front().slot);
         const model::Cell base = cells[other] == model::worst_cell ? still : cells[other];
-        Swing swing = model::vectorised([&] { return swing_of(some, base); });
+        Swing swing = widest_swing_of(some, base, marks.doubts);
         swing.lost.set_worst();
         model::add(fear, swing.lost, cells);
     });

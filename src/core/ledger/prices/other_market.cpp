@@ -1,16 +1,22 @@
 #include "ledger/prices/other_market.h"
 
+#include "protocol/threshold.h"
+
 namespace headroom::ledger {
 namespace {
 
 constexpr model::Cell still = model::cell_of({});
+// To price more would take a leader many milliseconds.
+constexpr std::size_t options_priced_max = 8192;
 
 // The low and the high end of a sudden doubt. One that is no step away gives way to the other.
+// A drift before the step was believed, so only its last figure counts.
 std::array<float, 2> ends_of(const Doubt& doubt, float present, model::Scale scale) {
     const auto [lasted, low, high] = doubt.span;
     const float far = present - low > high - present ? low : high;
     const auto unless_near = [&](float end) {
-        return scale.is_near(present, end, model::sudden_ranges) ? far : end;
+        if (scale.is_near(present, end, model::sudden_ranges)) end = far;
+        return end == doubt.span.lasted ? doubt.left_from : end;
     };
     return {unless_near(low), unless_near(high)};
 }
@@ -23,6 +29,17 @@ bool are_near(const Quote& one, const Quote& other) {
     };
     return is_near(scale, to_double(one.price), to_double(other.price)) &&
            is_near({}, one.contract.volatility, other.contract.volatility);
+}
+
+// As near as the moves that are ignored anyway.
+bool is_as_run(const Quote& quote, const Holding& holding, const Basis& basis) {
+    const Contract& listed = basis.reference.contract(holding.instrument);
+    double move = model::move_between(basis.price_of(holding, listed), quote.price) /
+                  threshold_for(1, listed.scan_range);
+    if (listed.is_option())
+        move += model::move_by_volatility(basis.as_run(holding, listed).volatility,
+                                          quote.contract.volatility);
+    return move < basis.threshold;
 }
 
 }  // namespace
@@ -49,7 +66,7 @@ void OtherMarket::add(const Basis& basis, const Holding& holding, const Quote& n
         (model::Line::of(now.contract, now.price, lots) -
          model::Line::of(now.contract, there.price, lots))
             .spread(cells);
-    } else if (basis.is_large()) {
+    } else if (!prices_cells) {
         cells.fill(lots * (now.lot_value() - there.lot_value()));
     } else {
         model::CellLosses other{};
@@ -66,7 +83,7 @@ void OtherMarket::add(const Basis& basis, const Holding& holding, const Quote& n
         on_fills += static_cast<double>(filled) * (now.lot_value() - there.lot_value());
 }
 
-std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks) {
+std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks, bool beside_wider) {
     const auto for_each_sudden = [&](auto visit) {
         for (const Holding& holding : basis.book.holdings) {
             const InstrumentId id = holding.instrument;
@@ -77,19 +94,18 @@ std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks) {
         }
     };
     std::size_t count = 0;
-    for_each_sudden(
-        [&](const Holding& holding, const Quote& /*now*/, const std::array<Quote, 2>& ends) {
-            const Contract& listed = basis.reference.contract(holding.instrument);
-            if (!are_near(ends[0], ends[1])) {
-                count = 2;
-            } else if (count == 0 && (holding.quantity != basis.lots_of(holding) ||
-                                      (holding.quantity != 0 &&
-                                       !are_near(ends[0], {basis.as_run(holding, listed),
-                                                           basis.price_of(holding, listed)})))) {
-                count = 1;
-            }
-        });
-    std::vector<OtherMarket> markets(count);
+    std::size_t options = 0;
+    for_each_sudden([&](const Holding& holding, const Quote& now,
+                        const std::array<Quote, 2>& ends) {
+        options += now.contract.is_option() ? 1 : 0;
+        if (!are_near(ends[0], ends[1])) {
+            count = 2;
+        } else if (count == 0 && (beside_wider || holding.quantity != basis.lots_of(holding) ||
+                                  (holding.quantity != 0 && !is_as_run(ends[0], holding, basis)))) {
+            count = 1;
+        }
+    });
+    std::vector<OtherMarket> markets(count, {.prices_cells = options <= options_priced_max});
     if (count == 0) return markets;
     for_each_sudden(
         [&](const Holding& holding, const Quote& now, const std::array<Quote, 2>& ends) {
@@ -101,15 +117,25 @@ std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks) {
 
 std::optional<OtherMarket> guessed_market(const Basis& basis, const Marks& marks) {
     std::optional<OtherMarket> market;
+    const auto move_of = [&](InstrumentId id) {
+        return marks.guesses.move_of(marks.underlyings().slot_of(id));
+    };
+    const auto is_quiet_option = [&](InstrumentId id) {
+        return !marks.underlyings().is_underlying(id) && move_of(id) != 0;
+    };
+    const std::size_t options =
+        basis.is_large()
+            ? std::ranges::count_if(basis.book.holdings, is_quiet_option, &Holding::instrument)
+            : 0;
     for (const Holding& holding : basis.book.holdings) {
         const InstrumentId id = holding.instrument;
-        const double move = marks.guesses.move_of(marks.underlyings().slot_of(id));
+        const double move = move_of(id);
         if (move == 0) continue;
         const Quote now = Quote::of(id, basis.reference.contract(id), marks.ticks());
         const double last = to_double(now.price);
-        (market ? *market : market.emplace())
-            .add(basis, holding, now, {now.contract, price_near(last + move * std::abs(last))},
-                 marks);
+        if (!market) market = {.prices_cells = options <= options_priced_max};
+        market->add(basis, holding, now, {now.contract, price_near(last + move * std::abs(last))},
+                    marks);
     }
     return market;
 }

@@ -10,8 +10,9 @@ namespace headroom::ledger {
 
 struct OtherMarket {
     model::Losses lost{};
-    double equity = 0;    // What is lost with no shock,
-    double on_fills = 0;  // and the part of that on lots which the run did not see.
+    double equity = 0;         // What is lost with no shock,
+    double on_fills = 0;       // and the part of that on lots which the run did not see.
+    bool prices_cells = true;  // Or else options count only by their values.
 
     void add(const Basis& basis, const Holding& holding, const Quote& now, const Quote& there,
              const Marks& marks);
@@ -22,8 +23,9 @@ Quote at_end(Quote quote, const QuoteDoubt& doubt, std::size_t end);
 
 // The markets that sudden steps have left. There are two only if some figure has come from both
 // sides. There is none if the run's own room is as good: it is from before them, with no fill
-// since.
-std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks);
+// since. That is not so `beside_wider` doubts, which come off each market.
+std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks,
+                                      bool beside_wider = false);
 
 // With each quiet name where its market has gone. Empty if the account holds none.
 std::optional<OtherMarket> guessed_market(const Basis& basis, const Marks& marks);
