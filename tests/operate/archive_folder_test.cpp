@@ -3,9 +3,11 @@
 
 #include <future>
 
+#include "client/names.h"
 #include "config/files.h"
 #include "csv/reader.h"
 #include "operate/floor.h"
+#include "operate/strays.h"
 #include "operate/table.h"
 
 namespace headroom::operate {
@@ -27,6 +29,29 @@ TEST(Tables, ASecondWriterOfOneFileIsRefusedAndHarmsNothing) {
     };
     EXPECT_EQ(write_table(folder / "t.csv", {"a"}, fill), 1);
     EXPECT_EQ(must(config::read_file(folder / "t.csv")), "a\nfirst\n");
+}
+
+TEST(ArchiveFolders, KnowTheApprovalsThatAnExchangeOrALaterLifeHasBrought) {
+    const support::TemporaryFolder root;
+    const ArchiveFolder folder = must(ArchiveFolder::open(root / "books"));
+    const Incarnation lost = make_incarnation(0, 3, 1);
+    const Incarnation later = make_incarnation(0, 3, 2);
+    const Header header{"event", "token"};
+    const auto file = [&](journal::JournalId journal, std::uint64_t approved) {
+        must(write_table(folder.draft(journal), header, [&](Table& table) {
+            table.out.text("approve").text(client::text_of(Token{lost, approved}));
+            table.end_row();
+            table.out.text("fill").text(client::text_of(Token{lost, 3}));
+            table.end_row();
+            return Result<>{};
+        }));
+        must(folder.keep_draft(journal, {1, 10}, true));
+    };
+    file(journal::journal_of_shard(1), 1);
+    file(journal::journal_of(later), 2);
+    Serials strays{{lost, {1, 2, 3}}};
+    must(strike_filed_strays(folder, header, "approve", strays));
+    EXPECT_THAT(strays[lost], ElementsAre(3));
 }
 
 TEST(ArchiveFolders, HaveOneWriterWhoClearsUpAndKnowsWhatIsLacking) {

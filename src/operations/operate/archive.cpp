@@ -14,6 +14,7 @@
 #include "operate/filed_approvals.h"
 #include "operate/journals.h"
 #include "operate/late_reports.h"
+#include "operate/strays.h"
 #include "operate/table.h"
 #include "operate/venue_names.h"
 #include "operate/words.h"
@@ -95,7 +96,7 @@ void write_event(csv::Writer& out, const Reference& reference, const Record& rec
 }
 
 Result<> write_records(Session& session, const ArchiveFolder& folder, Incarnation writer,
-                       const std::vector<Record>& all, Table& table) {
+                       std::vector<Record> all, Table& table) {
     if (auto named = learn_new_names(session); !named) return named;
     Approvals approvals;
     Cancellers cancellers(session);
@@ -112,6 +113,8 @@ Result<> write_records(Session& session, const ArchiveFolder& folder, Incarnatio
             filed.want(record.token);
     }
     if (auto found = filed.search(folder, archive_columns()); !found) return found;
+    if (auto once = drop_repeats(session, folder, archive_columns(), writer, all); !once)
+        return once;
     csv::Writer& out = table.out;
     for (const Record& record : all) {
         if (record.is_answer()) {

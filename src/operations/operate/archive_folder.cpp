@@ -115,6 +115,7 @@ Result<> ArchiveFolder::keep_draft(journal::JournalId journal, Stretch entries, 
     const config::Path file = path_ / fmt::format("{}-{:012}{}{}.csv.zst", id_text(raw(journal)),
                                                   entries.last, first, of);
     if (std::rename(draft(journal).c_str(), file.c_str()) != 0) return system_failure(file);
+    paths_[journal].insert(file);
     return config::sync_path(path_);
 }
 

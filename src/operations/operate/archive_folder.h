@@ -38,7 +38,8 @@ public:
     // What it lacked when it was opened, in order. The last stretch ends at index_max.
     [[nodiscard]] std::vector<Stretch> lacking(journal::JournalId journal) const;
     [[nodiscard]] std::optional<Witness> witness(journal::JournalId journal) const;
-    // Those that it had when it was opened, in order.
+    [[nodiscard]] const auto& files() const { return paths_; }
+    // In order.
     [[nodiscard]] std::vector<config::Path> files_of(journal::JournalId journal) const;
     [[nodiscard]] config::Path draft(journal::JournalId journal) const;
     // Gives the draft its name for good. `follows` is whether nothing is lacking just before it.
@@ -53,7 +54,7 @@ private:
     // Each file's first entry, or zero if it follows on, by its last.
     std::map<journal::JournalId, std::map<journal::Index, journal::Index>> files_;
     std::map<journal::JournalId, Witness> witnesses_;
-    std::map<journal::JournalId, std::set<config::Path>> paths_;
+    mutable std::map<journal::JournalId, std::set<config::Path>> paths_;  // Kept drafts too.
 };
 
 }  // namespace headroom::operate
