@@ -12,6 +12,7 @@
 #include "config/node_keys.h"
 #include "csv/reference_files.h"
 #include "node/run.h"
+#include "operate/after_loss.h"
 #include "operate/session.h"
 #include "runtime/clock.h"
 
@@ -156,11 +157,18 @@ Result<int> run_status(const Arguments& arguments) {
 
 Result<int> run_accept_loss(const Arguments& arguments) {
     std::signal(SIGPIPE, SIG_IGN);
-    return config::load(arguments.path()).and_then(cluster::accept_loss).map([](bool was_needed) {
-        fmt::print("{}\n", was_needed
-                               ? "the keepers go on with what they have left; check the books, and "
-                                 "repeat the commands that `headroom actions` lacks"
-                               : "no keeper has found a loss; nothing was changed");
+    const auto file = config::load(arguments.path());
+    const auto was_needed = file.and_then(cluster::accept_loss);
+    if (!was_needed) return tl::unexpected(was_needed.error());
+    if (!*was_needed) {
+        fmt::print("no keeper has found a loss; nothing was changed\n");
+        return 0;
+    }
+    return operate::stop_unless_level(*file).map([](const std::string& to_do) {
+        fmt::print(
+            "the keepers go on with what they have left; check the books, and repeat the commands "
+            "that `headroom actions` lacks\n");
+        if (!to_do.empty()) fmt::print("{}\n", to_do);
         return 0;
     });
 }

@@ -7,6 +7,7 @@
 #include "lookup/inquests.h"
 #include "records/shard_records.h"
 #include "simulation/scenario.h"
+#include "simulation/steward.h"
 
 namespace headroom::sim {
 namespace {
@@ -595,6 +596,31 @@ TEST_F(Retention, TheKeepersAndAnyOneArchiverRebuildTheBooks) {
     }
 }
 
+TEST_F(Retention, OnAFullDiskPacksGoOnlyOnceTheReserveHasTakenTheirCheckpoint) {
+    start();
+    bool has_reserve = false;
+    cluster().disk(archiver).fail_when([&](const journal::DiskRequest& job) {
+        if (job.action != journal::DiskAction::replace) return false;
+        return has_reserve ? job.lane != journal::Lane::urgent : job.file.ends_with(".checkpoint");
+    });
+    trade(12s);
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    EXPECT_TRUE(read_whole(journal::journal_of_shard(0)));
+    const std::uint64_t full_at = bytes_on(archiver);
+    has_reserve = true;
+    world().run_for(3s);
+    EXPECT_LT(bytes_on(archiver), full_at * 9 / 10);
+    restart(archiver, packs());
+    for (const Fault fault : {Fault::wipe, Fault::start}) {
+        for (std::uint32_t index = 0; index < 3; ++index)
+            cluster().apply(fault, {Role::ledger, index});
+    }
+    world().run_for(6s);
+    EXPECT_EQ(position(roomy), held);
+    cluster().disk(archiver).fail_when({});
+}
+
 TEST_F(Retention, CountsNoLongGapBetweenPacks) {
     start();
     trade(2s);
@@ -616,72 +642,50 @@ class AcceptedLoss : public Archiving, public testing::WithParamInterface<int> {
 protected:
     void TearDown() override {}  // The audit would miss what is lost.
 
-    template <class Answer, class Question>
-    Answer put(NodeId node, const Question& question) {
-        const NodeId tool{Role::tool, 999};
-        std::optional<Answer> answer;
-        world().on_send = [&](NodeId, NodeId to, Frame frame) {
-            if (to == tool && frame.type == Answer::type) answer = wire::decode<Answer>(frame.body);
-            return true;
-        };
-        for (int asked = 0; asked < 100 && !answer; ++asked) {
-            world().host(tool).send(node, question);
-            world().run_for(20ms);
-        }
-        world().on_send = {};
-        EXPECT_TRUE(answer);
-        return answer.value_or(Answer{});
-    }
     void start_again(Fault fault, Role role, std::uint32_t count) {
         for (const Fault each : {fault, Fault::start}) {
             for (std::uint32_t index = 0; index < count; ++index)
                 cluster().apply(each, {role, index});
         }
     }
-    void accept_loss() {
-        archive::Rewind rewind{.is_decided = 1};
-        for (std::uint32_t shard = 0; shard < blueprint.settings.topology.shards; ++shard) {
-            rewind.shards.push_back(
-                put<journal::Vote>(last_keeper,
-                                   journal::Canvass{1, journal::journal_of_shard(shard)})
-                    .state);
-        }
-        EXPECT_EQ(put<archive::Rewound>(archiver, rewind).suffices,
-                  std::vector<std::uint8_t>(rewind.shards.size(), 1));
-        world().run_for(1500ms);
-        for (const std::uint32_t index : {0, 1, 2})
-            put<journal::KeeperView>({Role::keeper, index},
-                                     journal::KeeperQuery{.accepts_loss = 1});
+    // The last keeper misses what `meanwhile` does.
+    void lose(const std::function<void()>& meanwhile) {
+        if (!steward) steward.emplace(cluster());
+        for (const NodeId node : steward->nodes(Role::keeper))
+            ASSERT_TRUE(steward->await_whole(node));
+        cluster().apply(Fault::kill, last_keeper);
+        meanwhile();
+        start_again(Fault::wipe, Role::keeper, 2);
+        cluster().apply(Fault::start, last_keeper);
+        const Result<> accepted = steward->accept_loss();
+ASSERT_TRUE(accepted) << accepted.error();
+        world().run_for(6s);
     }
 
+    std::optional<Steward> steward;
     static constexpr NodeId last_keeper{Role::keeper, 2};
 };
 
-TEST_P(AcceptedLoss, TheFirmGoesOnFromTheLastRecordThatIsLeft) {
+TEST_P(AcceptedLoss, TheFirmGoesOnWithEveryFill) {
     const bool ends_a_gateway = (GetParam() & 1) != 0;
     const int leaders_lost = GetParam() & 2;
     if ((GetParam() & 4) != 0) blueprint.archiver_sizes = {};  // It has written no pack yet.
     start();
     trade(3s);
     world().run_for(1s);
-    const Quantity held = position(roomy);
+    Quantity held = position(roomy);
     const JournalId orders = gateways_journal();
-    cluster().apply(Fault::kill, last_keeper);
-    trade(1s);
-    if (ends_a_gateway) replace_gateway();
-    for (int count = 0; count < leaders_lost; ++count) {
-        start_again(Fault::kill, Role::ledger, 3);
-        world().run_for(1s);
-    }
-    start_again(Fault::wipe, Role::keeper, 2);
-    start_again(Fault::wipe, Role::ledger, 3);
-    cluster().apply(Fault::start, last_keeper);
-    world().run_for(2s);
-    for (std::uint32_t index = 0; index < blueprint.settings.topology.gateways; ++index)
-        cluster().apply(Fault::kill, gateway_node(index));
-    accept_loss();
-    start_again(Fault::kill, Role::gateway, blueprint.settings.topology.gateways);
-    world().run_for(6s);
+    lose([&] {
+        trade(1s);
+        world().run_for(200ms);
+        EXPECT_GT(position(roomy), held);
+        held = position(roomy);
+        if (ends_a_gateway) replace_gateway();
+        for (int count = 0; count < leaders_lost; ++count) {
+            start_again(Fault::kill, Role::ledger, 3);
+            world().run_for(1s);
+        }
+    });
     EXPECT_EQ(position(roomy), held);
     for (const auto& holder : detail(roomy).holders) EXPECT_EQ(holder.state, HolderState::leased);
     ASSERT_TRUE(insist(0, filling(order(roomy, 7)), 3s));
@@ -696,6 +700,42 @@ TEST_P(AcceptedLoss, TheFirmGoesOnFromTheLastRecordThatIsLeft) {
 }
 
 INSTANTIATE_TEST_SUITE_P(InAnyMix, AcceptedLoss, testing::Range(0, 8));
+
+TEST_F(AcceptedLoss, TheOrdersOfAForgottenGatewayAreChargedAgain) {
+    start();
+    trade(1s);
+    for (const Quantity open : {5, 10}) {
+        lose([&] {
+            replace_gateway();
+            EXPECT_TRUE(insist(0, order(roomy, 5), 3s));
+            world().run_for(100ms);
+        });
+        const auto adopted = detail(roomy).adopted;
+        ASSERT_EQ(adopted.size(), 1);
+        EXPECT_EQ(adopted.front().open, open);
+    }
+}
+
+TEST_F(AcceptedLoss, FillsThatTheExchangeNoLongerHasStopTheShardUntilItIsRevived) {
+    start();
+    trade(1s);
+    for (const AccountId account : {roomy, roomy_too}) {
+        const std::uint32_t shard = blueprint.settings.topology.shard_of(account);
+        ASSERT_TRUE(insist(0, order(account, 1), 3s));
+        world()
+            .host({Role::exchange, 1})
+            .send(cluster().leader(shard), DropBatch{.shard = shard, .gone = {1000, 1000}});
+        world().run_for(100ms);
+        EXPECT_EQ(reason(0, order(account, 1)), Reason::kill_switch);
+        start_again(Fault::kill, Role::ledger, 3);
+        world().run_for(3s);
+        EXPECT_EQ(reason(0, order(account, 1)), Reason::kill_switch);
+        cluster().tool().command({.kind = CommandKind::revive,
+                                  .scope = Scope::firm,
+                                  .amount = Money{wall_origin_ns + world().now().count()}});
+        EXPECT_TRUE(insist(0, order(account, 1), 3s));
+    }
+}
 
 TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {
     blueprint.settings.archivers = 2;
@@ -765,6 +805,19 @@ TEST_F(Archiving, APackThatIsGoneOrDamagedIsCopiedFromTheOtherArchiver) {
             ASSERT_TRUE(read_whole(journal)) << round;
         std::swap(harmed, other);
     }
+}
+
+TEST_F(Archiving, OneWithDamageThatNobodyCanMendIsNotWholeUntilThePackIsBack) {
+    start();
+    trade(2s);
+    world().run_for(1s);
+    const auto sound = packs();
+    auto files = sound;
+    for (auto& byte : std::span(files.begin()->second.written).first(400)) byte = 0;
+    restart(archiver, files);
+    EXPECT_FALSE(becomes_whole(archiver));
+    put_back(sound);
+    EXPECT_TRUE(becomes_whole(archiver));
 }
 
 TEST_F(Archiving, OneWithAGapGoesOnWithoutTheOtherAndFillsItLater) {

@@ -161,6 +161,21 @@ TEST_F(RealDisk, AnExceededQuotaDrawsOnTheReserve) {
     EXPECT_EQ(file_size(folder() / Reserve::file_name), 0);
 }
 
+TEST_F(RealDisk, OnlyAnUrgentReplacementDrawsOnTheReserve) {
+    disk.reset();
+    disk = open_file_disk(folder(), {}, block_bytes).value();
+    WatchedSyncs syncs;
+    syncs.fail_with(ENOSPC);
+    for (const auto lane : {journal::Lane::background, journal::Lane::urgent}) {
+        EXPECT_EQ(file_size(folder() / Reserve::file_name), block_bytes);
+        run({.lane = lane,
+             .action = DiskAction::replace,
+             .file = "a",
+             .data = Buffer(block_bytes)});
+    }
+    EXPECT_EQ(file_size(folder() / Reserve::file_name), 0);
+}
+
 TEST_F(RealDisk, TheBulkLaneLeavesTheEndOfTheReserveWhichIsWholeAgainOnceThereIsRoom) {
     disk.reset();
     disk = open_file_disk(folder(), {}, 8 * block_bytes).value();

@@ -1,4 +1,5 @@
 // More disks are lost than three copies allow.
+#include "journal/holes.h"
 #include "journal/keeper_view.h"
 #include "journal/messages.h"
 #include "journal/site.h"
@@ -268,19 +269,43 @@ TEST(LostDisksOfAGateway, LeaveNoHoleThoughItRunsOn) {
     for_each_seed(10, lose_two_keepers_beside_a_writer);
 }
 
-TEST_F(LostDisks, ConsentGivesUpAHoleThatTheLastKeeperHadYetToFill) {
-    site.crash(keeper(1));
-    world.run_for(1s);
-    world.on_send = [](NodeId from, NodeId, Frame frame) {
-        return from != keeper(1) || frame.type != Fetch::type;
+// The last keeper has entries beyond a hole that it had yet to fill.
+class HoleInTheLastKeeper : public LostDisks {
+protected:
+    HoleInTheLastKeeper() {
+        site.crash(keeper(1));
+        world.run_for(1s);
+        world.on_send = [](NodeId from, NodeId, Frame frame) {
+            return from != keeper(1) || frame.type != Fetch::type;
+        };
+        world.start(keeper(1));
+        world.run_for(1s);
+        lose_all_but_a_stale_keeper(Harm::emptied, Harm::emptied);
+        world.on_send = nullptr;
+        start_all();
+        world.run_for(1s);
+        world.host({Role::tool, 999})
+            .send(keeper(1), HolesQuery{.among = {{shard, 1, index_max}}, .gives_up = 1});
+        accept_loss();
+    }
+};
+
+TEST_F(HoleInTheLastKeeper, IsPassedOverAsALossOnceItIsGivenUp) {
+    auto& reader =
+        site.run_tool([&](Host& host) { return make_reader(host, site.settings, shard); });
+    std::size_t beyond = 0;
+    const auto is_at_end = [&] {
+        while (reader.next()) beyond += reader.losses();
+        return reader.at_end();
     };
-    world.start(keeper(1));
-    world.run_for(1s);
-    lose_all_but_a_stale_keeper(Harm::emptied, Harm::emptied);
-    world.on_send = nullptr;
-    start_all();
-    world.run_for(1s);
-    accept_loss();
+    ASSERT_TRUE(world.run_until(is_at_end, 5s));
+    EXPECT_EQ(reader.losses(), 1);
+    EXPECT_GT(beyond, 0);
+    world.run_for(2s);
+    for (const auto& [node, view] : ask()) EXPECT_EQ(view.is_copying, 0);
+}
+
+TEST_F(HoleInTheLastKeeper, AShardWithNoCheckpointBeyondAHoleOpens) {
     support::known_issue("hole after accept-loss", finds_a_leader(),
                          {.right = true, .wrong = false});
 }

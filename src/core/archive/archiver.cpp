@@ -10,6 +10,7 @@
 #include "archive/trimmer.h"
 #include "journal/attestation.h"
 #include "journal/cursor.h"
+#include "journal/holes.h"
 
 namespace headroom::archive {
 
@@ -23,7 +24,7 @@ constexpr Duration busy_tick = 10ms;
 constexpr Duration gap_patience = 1s;
 constexpr Duration hurry_for = 1s;
 constexpr Duration hurried_pack_age = 100ms;
-constexpr Duration copied_pack_age = 1s;  // Of one with entries that the keepers no longer have.
+constexpr Duration copied_pack_age = 300ms;  // Of one with entries that the keepers no longer have.
 // So that readers' questions don't wait behind a long backlog.
 constexpr std::size_t bytes_per_tick_max = 512 << 10;
 
@@ -38,17 +39,23 @@ struct Source {
     Draft draft;
     Index taken = 0;    // Up to here the archive lacks nothing that can still be had.
     Index in_pack = 0;  // The same, for what is on disk or on its way there.
+    // The other archiver may let the keepers drop this much on the word of this one's predecessor.
+    Index owed = 0;
+    Index sealed_at = journal::index_max;  // A seal that the archive contradicts.
     std::optional<Instant> at_gap_since;
     bool has_passed_gap = false;  // The other archiver did not say whether it can fill it.
+    bool has_skipped = false;     // The other could not, but may once it is mended.
+    bool is_in_lineage = false;   // The keepers know the unchecked entry, though they may lack it.
     bool stopped = false;
     bool is_foreign = false;
 
     [[nodiscard]] Index entries_behind() const {
         return listed.saved + 1 - std::min(listed.saved + 1, cursor->next_index());
     }
-    [[nodiscard]] bool lacks_dropped() const {
-        return !stopped && taken < listed.dropped && cursor->next_index() <= listed.dropped;
+    [[nodiscard]] bool lacks(Index last) const {
+        return !stopped && taken < last && cursor->next_index() <= last;
     }
+    [[nodiscard]] bool lacks_dropped() const { return lacks(listed.dropped); }
 };
 
 class Archiver final : public Node {
@@ -69,15 +76,20 @@ public:
         if (!loaded_) return shelves_.on_message(now, from, frame);
         if (from.role == Role::archiver && frame.type == ArchiveView::type) {
             peer_heard_at_ = now;
-            return_to_gaps();
+            const bool is_whole =
+                wire::decode<ArchiveView>(frame.body).value_or(ArchiveView{}).is_whole != 0;
+            return_to_gaps(!std::exchange(is_peer_whole_, is_whole) && is_whole);
         }
         const auto recall = [&](journal::Recall& got) { on_recall(now, from, std::move(got)); };
         const auto query = [&](const ArchiveQuery& got) { on_query(now, from, got); };
-        const auto listing = [&](const journal::Listing& got) { on_listing(got); };
+        const auto listing = [&](const journal::Listing& got) { on_listing(now, got); };
         const auto rewind = [&](const Rewind& got) { on_rewind(now, from, got); };
+        const auto holes = [&](const journal::HolesQuery& got) { on_holes(now, from, got); };
         if (host_.dispatch<journal::Recall>(frame, recall) ||
+            host_.dispatch<journal::HolesQuery>(frame, holes) ||
             host_.dispatch<Rewind>(frame, rewind) || host_.dispatch<ArchiveQuery>(frame, query) ||
             host_.dispatch<journal::Listing>(frame, listing) ||
+            host_.dispatch<journal::Vote>(frame, [&](const auto& got) { on_vote(got); }) ||
             bases_.on_message(now, from, frame) || mender_.on_message(now, from, frame) ||
             trimmer_.on_message(now, from, frame)) {
             return;
@@ -94,7 +106,7 @@ public:
         retention_.on_tick(now, [this](JournalId shard, Index last) {
             const auto source = sources_.find(shard);
             return source != sources_.end() && last <= source->second.listed.dropped &&
-                   bases_.cover(raw(shard), last, /*may_be_unsaved=*/true);
+                   bases_.cover(raw(shard), last);
         });
         bases_.on_tick(now);
         if (mender_.on_tick(now)) note_copy(now);
@@ -102,7 +114,7 @@ public:
         if (now >= list_at_) list(now);
         if (now >= trim_at_) trim(now);
         const bool has_more = take_entries(now);
-        if (is_pack_due(now)) write_pack();
+        if (is_pack_due(now)) write_pack(now);
         if (has_more) return now;
         const bool is_behind = std::any_of(sources_.begin(), sources_.end(), [](const auto& each) {
             return each.second.entries_behind() > 0;
@@ -118,21 +130,38 @@ private:
         const auto found = sources_.find(recall.journal);
         const Source* source = found == sources_.end() ? nullptr : &found->second;
         const bool in_doubt = journal::is_shard(recall.journal) && recall.first > recall.dropped &&
-                              (source == nullptr || source->unchecked || source->lacks_dropped());
+                              (source == nullptr || (source->unchecked && !source->is_in_lineage) ||
+                               source->lacks_dropped());
+        if (in_doubt && source != nullptr && source->unchecked) {
+            const journal::Placement placement(settings_.topology, recall.journal);
+            for (std::size_t copy = 0; copy < placement.copies(); ++copy)
+                host_.send(placement.keeper(copy),
+                           journal::Canvass{client_ + raw(recall.journal), recall.journal});
+        }
         if (in_doubt || (source != nullptr && source->is_foreign)) {
             return recalls_.deny(from, std::move(recall));
         }
         recalls_.on_recall(now, from, std::move(recall));
     }
 
+    void on_vote(const journal::Vote& vote) {
+        const auto found = sources_.find(JournalId{vote.client - client_});
+        if (found == sources_.end() || !vote.state.valid()) return;
+        Source& source = found->second;
+        source.is_in_lineage |= source.unchecked && vote.state.lineage.contains(*source.unchecked);
+    }
+
     void on_query(Instant now, NodeId from, const ArchiveQuery& query) {
         if (query.hurry != 0) hurry_until_ = now + hurry_for;
-        ArchiveView view{.is_whole = has_listing_ && !has_copies_ && !writes_copies_ &&
-                                     shelves_.unreadable().empty()};
+        if (from.role != Role::archiver) awaited_until_ = now + hurry_for;
+        if (query.hurry == 0 && from.role != Role::archiver) scrubber_.sprint(now);
+        ArchiveView view{.is_whole = listed_at_ && !has_copies_ && !writes_copies_ &&
+                                     shelves_.unreadable().empty() && !scrubber_.is_sprinting(now)};
         for (const auto& [journal, source] : sources_) {
             view.safe.emplace_back(journal, trimmer_.safe(journal));
             view.entries_behind += source.entries_behind();
-            if (source.has_passed_gap || source.lacks_dropped() || !secure_base(source))
+            if (source.has_passed_gap || source.lacks_dropped() || source.lacks(source.owed) ||
+                !secure_base(source))
                 view.is_whole = 0;
         }
         host_.send(from, view);
@@ -153,6 +182,10 @@ private:
             !std::ranges::all_of(rewind.shards, &journal::CopyState::valid)) {
             return host_.reject_frame();
         }
+        for (auto& [journal, source] : sources_) {
+            if (rewind.is_decided != 0 && journal::has_one_writer(journal))
+                source.listed.saved = source.listed.sealed = 0;
+        }
         Rewound answer;
         bool is_done = true;
         for (std::uint32_t shard = 0; shard < rewind.shards.size(); ++shard) {
@@ -167,14 +200,49 @@ private:
             host_.log(Severity::warning,
                       fmt::format("An operator has given up the entries of shard {} after {}",
                                   shard, last));
-            shelves_.cut(journal, last + 1);
-            sources_.erase(journal);
-            trimmer_.forget(journal);
-            hurry_until_ = now + hurry_for;
-            note_copy(now);
+            cut(now, journal, last + 1);
+            cuts_to_repeat_[journal] = last + 1;
         }
         if (rewind.is_decided == 0 || (is_done && !has_copies_ && !writes_copies_))
             host_.send(from, answer);
+    }
+
+    void on_holes(Instant now, NodeId from, const journal::HolesQuery& query) {
+        journal::Holes holes{query.id};
+        note_copy(now);
+        for (auto [journal, first, last] : query.among) {
+            if (sources_.contains(journal)) shelves_.add(journal, sources_.at(journal).draft);
+            for (const Catalog& catalog = shelves_.catalog(journal); first <= last;) {
+                const Catalog::Stretch* next = catalog.stretch_from(first);
+                const Index until = next == nullptr ? last : std::min(last, next->first - 1);
+                if (first <= until) holes.lacking.push_back({journal, first, until});
+                if (next == nullptr) break;
+                first = next->end;
+            }
+        }
+        host_.send(from, holes);
+    }
+
+    // Voids the entries from this one on.
+    void cut(Instant now, JournalId journal, Index first) {
+        if (const auto source = sources_.extract(journal))
+            shelves_.add(journal, source.mapped().draft);
+        shelves_.cut(journal, first);
+        trimmer_.forget(journal);
+        awaited_until_ = now + hurry_for;
+        note_copy(now);
+    }
+
+    // A gateway's own entries at or beyond its seal are of a history that an operator has given up.
+    void end_at_seal(Instant now, JournalId journal, Index seal) {
+        if (const auto found = sources_.find(journal); found != sources_.end()) {
+            const Source& source = found->second;
+            if (source.sealed_at <= seal) return cut(now, journal, source.sealed_at);
+            if (source.last_read.epoch == journal::first_epoch && source.last_read.index >= seal)
+                return cut(now, journal, seal);
+        }
+        if (shelves_.catalog(journal).epoch_at(seal) == journal::first_epoch)
+            cut(now, journal, seal);
     }
 
     // The copy may end with entries that a later leader replaced.
@@ -196,7 +264,7 @@ private:
 
     void list(Instant now) {
         list_at_ = now + list_interval;
-        const bool in_full = lists_++ % full_list_one_in == 0 || !has_listing_;
+        const bool in_full = lists_++ % full_list_one_in == 0 || !listed_at_;
         for (std::uint32_t keeper = 0; keeper < settings_.topology.keepers; ++keeper) {
             host_.send({Role::keeper, keeper}, journal::List{client_, in_full});
         }
@@ -208,16 +276,19 @@ private:
         }
     }
 
-    void on_listing(const journal::Listing& listing) {
-        has_listing_ = has_listing_ || listing.caught_up != 0;
+    void on_listing(Instant now, const journal::Listing& listing) {
         for (const journal::ListedJournal& row : listing.journals) {
+            if (row.sealed != 0) end_at_seal(now, row.journal, row.saved);
             if (!sources_.contains(row.journal) && !open_source(row)) continue;
             journal::ListedJournal& known = sources_.at(row.journal).listed;
             known.saved = std::max(known.saved, row.saved);
             // A keeper with a full disk forgets a drop when it restarts, and must be told again.
             known.dropped = row.dropped;
             known.sealed |= row.sealed;
+            if (!listed_at_ || now < *listed_at_ + list_interval)
+                sources_.at(row.journal).owed = known.saved;
         }
+        if (!listed_at_ && listing.caught_up != 0) listed_at_ = now;
     }
 
     bool open_source(const journal::ListedJournal& row) {
@@ -230,7 +301,7 @@ private:
         if (row.is_spent() && last.index >= row.saved) return false;
         Source& source = sources_[row.journal];
         source.listed = row;
-        source.in_pack = last.index;
+        source.in_pack = has_copies_ ? 0 : last.index;  // After a cut, the open pack has some.
         resume(source, last);
         return true;
     }
@@ -252,9 +323,10 @@ private:
         resume(source, before_gap(source.listed.journal, source.listed.dropped));
     }
 
-    void return_to_gaps() {
+    void return_to_gaps(bool is_peer_mended) {
         for (auto& [journal, source] : sources_) {
-            if (!std::exchange(source.has_passed_gap, false)) continue;
+            const bool may_fill = is_peer_mended && std::exchange(source.has_skipped, false);
+            if (!std::exchange(source.has_passed_gap, false) && !may_fill) continue;
             shelves_.add(journal, source.draft);
             resume(source, before_gap(journal, retention_.expired(journal)));
         }
@@ -293,6 +365,7 @@ private:
     void take(Instant now, Source& source, const journal::Cursor::Item& item) {
         const JournalId journal = source.listed.journal;
         if (item.follows_loss) {
+            source.has_skipped = true;
             host_.log(Severity::warning,
                       fmt::format("Entries of journal {:x} before {} are in no archive: they were "
                                   "deleted before this one began, or its packs are gone",
@@ -300,6 +373,11 @@ private:
         }
         const Catalog& catalog = shelves_.catalog(journal);
         const Epoch held = catalog.epoch_at(item.stamp.index);
+        if (journal::has_one_writer(journal) && held != 0 && held != item.stamp.epoch) {
+            source.stopped = true;
+            source.sealed_at = item.stamp.index;
+            return;
+        }
         source.is_foreign = held != 0 && held != item.stamp.epoch;
         if (source.is_foreign) {
             return stop(source, "the archive is another cluster's, or newer than the keepers");
@@ -323,7 +401,7 @@ private:
         }
         source.last_read = item.stamp;
         source.taken = item.stamp.index;
-        has_copies_ = has_copies_ || source.taken <= source.listed.dropped;
+        has_copies_ = has_copies_ || source.taken <= std::max(source.listed.dropped, source.owed);
         if (!oldest_unpacked_) oldest_unpacked_ = now;
     }
 
@@ -335,13 +413,14 @@ private:
 
     [[nodiscard]] bool is_pack_due(Instant now) const {
         if (!oldest_unpacked_ || shelves_.is_writing()) return false;
-        const Duration age_max = now < hurry_until_ ? hurried_pack_age
-                                 : has_copies_      ? std::min(copied_pack_age, sizes_.pack_age_max)
-                                                    : sizes_.pack_age_max;
+        const Duration age_max = now < hurry_until_ || (has_copies_ && now < awaited_until_)
+                                     ? hurried_pack_age
+                                 : has_copies_ ? std::min(copied_pack_age, sizes_.pack_age_max)
+                                               : sizes_.pack_age_max;
         return shelves_.unpacked_bytes() >= sizes_.pack_bytes || now - *oldest_unpacked_ >= age_max;
     }
 
-    void write_pack() {
+    void write_pack(Instant now) {
         for (auto& [journal, source] : sources_) {
             shelves_.add(journal, source.draft);
             source.in_pack = source.taken;
@@ -349,6 +428,9 @@ private:
         oldest_unpacked_.reset();
         writes_copies_ = std::exchange(has_copies_, false);
         shelves_.write_pack();
+        // Or damage to one pack would bring back the history that was given up.
+        for (const auto& [journal, first] : std::exchange(cuts_to_repeat_, {}))
+            cut(now, journal, first);
     }
 
     void note_safe(Instant now) {
@@ -385,9 +467,11 @@ private:
     Bases bases_;
     Trimmer trimmer_;
     std::map<JournalId, Source> sources_;
+    std::map<JournalId, Index> cuts_to_repeat_;
     JournalId served_last_{};
     bool loaded_ = false;
-    bool has_listing_ = false;
+    std::optional<Instant> listed_at_;  // By the first keeper that had caught up.
+    bool is_peer_whole_ = true;
     // The open pack, and the one being written, have entries that came from another archiver.
     bool has_copies_ = false;
     bool writes_copies_ = false;
@@ -397,6 +481,7 @@ private:
     Instant list_at_;
     Instant trim_at_;
     Instant hurry_until_;
+    Instant awaited_until_;  // An operator waits for it to be whole.
 };
 
 }  // namespace

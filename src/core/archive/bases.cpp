@@ -33,12 +33,10 @@ void Bases::on_tick(Instant now) {
     }
 }
 
-bool Bases::cover(std::uint32_t shard, journal::Index entry, bool may_be_unsaved) {
+bool Bases::cover(std::uint32_t shard, journal::Index entry) {
     if (shard >= shards_.size()) return true;
     shards_[shard].wanted = std::max(shards_[shard].wanted, entry);
-    // On a full disk, packs must go before the checkpoint can be saved.
-    const journal::Checkpoints& own = shards_[shard].checkpoints;
-    return (may_be_unsaved && !own.saving() ? own.index() : own.on_disk()) >= entry;
+    return shards_[shard].checkpoints.on_disk() >= entry;
 }
 
 bool Bases::rewind(std::uint32_t shard, journal::Index last) {

@@ -3,7 +3,8 @@
 //
 // The ledgers have checkpoints too, but any ledger may be replaced with an empty one. A checkpoint
 // is fetched only when it is needed, and a new one makes all packs before it needless. So that
-// happens about once in each period for which packs are kept.
+// happens about once in each period for which packs are kept. It may draw on the disk's reserve,
+// as no pack of a full disk could expire without it.
 #pragma once
 
 #include <deque>
@@ -19,8 +20,7 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
     // Whether the disk has a checkpoint that includes this entry. If not, it looks for one.
-    // With `may_be_unsaved`, one in memory will do if the disk has refused it.
-    bool cover(std::uint32_t shard, journal::Index entry, bool may_be_unsaved = false);
+    bool cover(std::uint32_t shard, journal::Index entry);
     [[nodiscard]] journal::Index index(std::uint32_t shard) const {
         return shards_[shard].checkpoints.index();
     }
@@ -30,7 +30,7 @@ public:
 private:
     struct Shard {
         Shard(Host& host, journal::Disk& disk, const Topology& topology, std::uint32_t shard)
-            : checkpoints(host, disk, topology, 0, shard) {}
+            : checkpoints(host, disk, topology, 0, shard, journal::Lane::urgent) {}
 
         journal::Checkpoints checkpoints;
         journal::Index wanted = 0;

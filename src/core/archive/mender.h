@@ -1,5 +1,6 @@
 // Copies the entries of blocks that can't be read, from the keepers or the other archiver, into a
-// new pack. The damaged pack is left as it is.
+// new pack. The damaged pack is left as it is. A block that nobody has stays on the list, so
+// the archiver is not whole until its pack is restored or moved away.
 #pragma once
 
 #include "archive/shelves.h"
@@ -19,7 +20,7 @@ public:
     bool on_tick(Instant now);
 
 private:
-    void finish();
+    void finish(Instant next_at);
 
     Host& host_;
     const Settings& settings_;
@@ -28,6 +29,7 @@ private:
     Block block_;
     std::optional<journal::Cursor> cursor_;
     Draft draft_;
+    Instant next_at_;
 };
 
 }  // namespace headroom::archive

@@ -48,10 +48,13 @@ bool Retention::expire(const Contents& contents, const Needless& needless) {
     std::map<JournalId, Index> firsts;
     for (const auto& [journal, share] : contents) {
         for (const Block& block : share.blocks) {
-            if (block.count == 0) continue;
-            if (shelves_.catalog(journal).epoch_at(block.end() - 1) != block.epoch) continue;
-            if (journal::is_shard(journal) && !needless(journal, block.end() - 1)) return false;
-            firsts[journal] = std::max(firsts[journal], block.end());
+            // A cut may have voided only its end.
+            Index end = block.end();
+            while (end > block.first && shelves_.catalog(journal).epoch_at(end - 1) != block.epoch)
+                --end;
+            if (end == block.first) continue;
+            if (journal::is_shard(journal) && !needless(journal, end - 1)) return false;
+            firsts[journal] = std::max(firsts[journal], end);
         }
     }
     shelves_.forget_before(firsts);

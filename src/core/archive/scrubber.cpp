@@ -8,8 +8,17 @@ constexpr Duration pause_between_passes = 10min;
 // At most a twentieth of the disk's time.
 constexpr Duration pause_between_blocks = 10ms;
 constexpr int pause_per_reading_time = 19;
+constexpr Duration sprint_time_max = 300ms;
+constexpr Duration pause_between_sprints = 3s;
 
 }  // namespace
+
+void Scrubber::sprint(Instant now) {
+    if (sprint_until_ != Instant{} && now < sprint_until_ + pause_between_sprints) return;
+    sprint_until_ = now + sprint_time_max;
+    owes_pass_ = next_ != 0;
+    due_ = now;
+}
 
 Instant Scrubber::on_tick(Instant now) {
     if (due_ == Instant{}) due_ = now + first_pass_after;
@@ -18,6 +27,7 @@ Instant Scrubber::on_tick(Instant now) {
         if (!is_sound()) shelves_.note_unreadable(journal_, block_, *job_);
         job_.reset();
         due_ = now + std::max(pause_between_blocks, pause_per_reading_time * (now - asked_at_));
+        if (is_sprinting(now)) due_ = now;
     }
     return job_ ? Instant::max() : due_;
 }
@@ -43,7 +53,8 @@ void Scrubber::read_next(Instant now) {
     }
     journal_ = {};
     next_ = 0;
-    due_ = now + pause_between_passes;
+    if (!std::exchange(owes_pass_, false)) sprint_until_ = std::min(sprint_until_, now);
+    due_ = is_sprinting(now) ? now : now + pause_between_passes;
 }
 
 bool Scrubber::is_sound() const {

@@ -12,6 +12,10 @@ public:
 
     // When to call it next, unless a job of the disk ends before.
     Instant on_tick(Instant now);
+    // Reads without pauses for a moment, or until it has read every block anew. So an operator who
+    // asks whether all is well hears of a small archive as it is now.
+    void sprint(Instant now);
+    [[nodiscard]] bool is_sprinting(Instant now) const { return now < sprint_until_; }
 
 private:
     void read_next(Instant now);
@@ -24,6 +28,8 @@ private:
     journal::Job job_;
     Instant asked_at_;
     Instant due_;
+    Instant sprint_until_;
+    bool owes_pass_ = false;  // The sprint began in the middle of one.
 };
 
 }  // namespace headroom::archive

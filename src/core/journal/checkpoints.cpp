@@ -18,10 +18,11 @@ constexpr std::size_t later_parts_per_call = 64;
 }  // namespace
 
 Checkpoints::Checkpoints(Host& host, Disk& disk, const Topology& topology, std::uint32_t node,
-                         std::uint32_t shard)
+                         std::uint32_t shard, Lane saving_lane)
     : host_(host),
       disk_(disk),
       shard_(shard),
+      saving_lane_(saving_lane),
       file_(fmt::format("shard-{}.checkpoint", shard)),
       rereader_(host, disk, "the books come from another ledger, or from the journal") {
     for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
@@ -77,8 +78,10 @@ void Checkpoints::keep(Buffer record) {
     if ((kept_++ % saved_one_in != 0 && !must_save_) || !may_save()) {
         record_ = std::make_shared<Buffer>(std::move(record));
     } else {
-        job_ =
-            disk_.start({.action = DiskAction::replace, .file = file_, .data = std::move(record)});
+        job_ = disk_.start({.lane = saving_lane_,
+                            .action = DiskAction::replace,
+                            .file = file_,
+                            .data = std::move(record)});
         record_ = {job_, &job_->data};
         saving_ = index_;
         must_save_ = false;

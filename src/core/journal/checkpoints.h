@@ -14,7 +14,7 @@ namespace headroom::journal {
 class Checkpoints {
 public:
     Checkpoints(Host& host, Disk& disk, const Topology& topology, std::uint32_t node,
-                std::uint32_t shard);
+                std::uint32_t shard, Lane saving_lane = Lane::background);
 
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_tick(Instant now);
@@ -70,6 +70,7 @@ private:
     Host& host_;
     Disk& disk_;
     std::uint32_t shard_;
+    Lane saving_lane_;
     std::string file_;
     std::vector<NodeId> peers_;
     std::map<NodeId, CheckpointQuery> early_queries_;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "journal/holes.h"
 
 namespace headroom::journal {
 
@@ -53,9 +54,17 @@ void Cursor::on_recalled(Instant now, NodeId from, Recalled& reply) {
     if (recaller_.on_reply(now, from, wanted_, reply)) {
         sifted_ = sifted_ || reply.first > wanted_;
         wanted_ = std::max(wanted_, reply.first);
-        for (Buffer& entry : reply.entries) push(reply.epoch, std::move(entry));
+        for (Buffer& entry : reply.entries) {
+            if (!may_recall(wanted_)) break;
+            push(reply.epoch, std::move(entry));
+        }
     }
     on_tick(now);
+}
+
+// An archive may go on with entries that the keepers have lost, and will replace.
+bool Cursor::may_recall(Index index) const {
+    return on_loss_ == OnLoss::skip || index <= known_saved_ || recaller_.is_dropped(index);
 }
 
 void Cursor::push(Epoch epoch, Buffer entry) {
@@ -67,12 +76,20 @@ void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
     shunned_until_[copy] = {};
     adapt_timeout(now, reply);
     note_dropped(reply.state.dropped);
+    known_saved_ = std::max(known_saved_, reply.state.saved);
     if (reply.first != wanted_) return;
     const Lineage& lineage = reply.state.lineage;
     const Index usable = std::max(reply.state.saved, common_prefix(accepted_, lineage));
     for (Buffer& entry : reply.entries) {
         if (wanted_ > usable) break;
-        push(lineage.epoch_at(wanted_), std::move(entry));
+        if (!std::ranges::equal(entry, lost_entry)) {
+            push(lineage.epoch_at(wanted_), std::move(entry));
+            continue;
+        }
+        given_up_ = wanted_;
+        if (on_loss_ == OnLoss::wait) break;
+        ++wanted_;
+        lost_ = true;
     }
     // A late reply is as good as any if it brings entries.
     const bool progressed = wanted_ > reply.first;
@@ -105,7 +122,7 @@ void Cursor::on_tick(Instant now) {
         wanted_ = *end;
         lost_ = true;
     }
-    if (recaller_.is_in_charge(now, wanted_)) {
+    if (recaller_.is_in_charge(now, wanted_) && may_recall(wanted_)) {
         waiting_ = false;
         ask_at_ = {};
         return recaller_.ask(now, wanted_);

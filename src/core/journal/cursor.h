@@ -42,7 +42,7 @@ public:
     [[nodiscard]] bool is_behind_keepers() const { return recaller_.is_dropped(wanted_); }
     // It waits for an entry that is neither kept nor archived.
     [[nodiscard]] bool is_stranded() const {
-        return ready_.empty() && recaller_.end_of_loss(wanted_).has_value();
+        return ready_.empty() && (wanted_ == given_up_ || recaller_.end_of_loss(wanted_));
     }
     // One archiver lacks the entry that it waits for, though another may have it.
     [[nodiscard]] bool is_denied() const { return ready_.empty() && recaller_.is_denied(wanted_); }
@@ -55,6 +55,7 @@ public:
 private:
     void on_fetched(Instant now, std::size_t copy, Fetched& reply);
     void on_recalled(Instant now, NodeId from, Recalled& reply);
+    [[nodiscard]] bool may_recall(Index index) const;
     void push(Epoch epoch, Buffer entry);
     void adapt_timeout(Instant now, const Fetched& reply);
     void turn_to_next_copy(Instant now);
@@ -70,6 +71,8 @@ private:
     std::size_t holes_ = 0;  // Replies in a row that lacked a saved entry.
     Lineage accepted_;
     Index wanted_;
+    Index known_saved_ = 0;  // As keepers have said.
+    Index given_up_ = 0;     // The last entry for which it has met a stand-in. See holes.h.
     std::deque<Item> ready_;
     std::size_t ready_bytes_ = 0;
     std::size_t copy_;

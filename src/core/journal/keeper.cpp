@@ -6,6 +6,7 @@
 
 #include "journal/compactor.h"
 #include "journal/fetches.h"
+#include "journal/holes.h"
 #include "journal/keeper_view.h"
 #include "journal/loader.h"
 #include "journal/rationing.h"
@@ -103,6 +104,7 @@ public:
             host_.dispatch<Fetched>(frame, fetched) || host_.dispatch<Drop>(frame, drop) ||
             host_.dispatch<Fetch>(frame, [&](const Fetch& got) { fetches_.on_fetch(from, got); }) ||
             host_.dispatch<List>(frame, [&](const List& got) { on_list(from, got); }) ||
+            host_.dispatch<HolesQuery>(frame, [&](const auto& got) { on_holes(from, got); }) ||
             peers_.on_message(now, from, frame);
         if (!known) host_.reject_frame();
     }
@@ -294,6 +296,11 @@ private:
         host_.send(from, KeeperView{is_sure, can_save, peers_.losses().describe(), peers_.awaited(),
                                     taken ? "" : taken.error(), is_copying,
                                     peers_.losses().is_opposed(now)});
+    }
+
+    void on_holes(NodeId from, const HolesQuery& query) {
+        if (query.gives_up != 0) give_up(store_, query.among);
+        host_.send(from, holes_in(store_, query));
     }
 
     void on_list(NodeId from, const List& list) {

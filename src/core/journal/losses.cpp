@@ -31,9 +31,14 @@ std::string journal_name(JournalId journal) {
 }  // namespace
 
 bool Losses::is_held(JournalId journal, Stamp stamp) const {
-    const auto has_it = [&](const Peers::View& view) { return view.state.lineage.contains(stamp); };
+    // Keepers that all hold the shards can have sealed a journal short only with consent.
+    const bool may_end = has_one_writer(journal) && topology_.keepers == topology_.copies;
+    const auto answers = [&](const CopyState& state) {
+        return state.lineage.contains(stamp) || (may_end && state.sealed());
+    };
+    const auto has_it = [&](const Peers::View& view) { return answers(view.state); };
     const Copy* own = store_.find(journal);
-    if (own != nullptr && own->state.lineage.contains(stamp)) return true;
+    if (own != nullptr && answers(own->state)) return true;
     const auto views = peers_.all_views().find(journal);
     return views != peers_.all_views().end() && std::ranges::any_of(views->second, has_it);
 }
@@ -133,7 +138,12 @@ void Losses::review() {
     std::erase_if(suspicions_, is_upheld);
     for (auto at = suspicions_.begin(); at != suspicions_.end();) {
         const auto each = at++;
-        if (has_news_since(each->first.second, each->second.since)) {
+        if (!has_news_since(each->first.second, each->second.since)) continue;
+        if (was_accepted_ && has_one_writer(each->first.second)) {
+            // Its gateway was down when the operator gave consent.
+            given_up_.insert(each->first.second);
+            suspicions_.erase(each);
+        } else {
             contradictions_.insert(suspicions_.extract(each));
         }
     }

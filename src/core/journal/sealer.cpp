@@ -27,6 +27,7 @@ public:
             done_ = true;
         } else {
             cursor_->on_tick(now);
+            done_ = cursor_->is_stranded();
         }
     }
 

@@ -5,6 +5,7 @@
 #include "ledger/failover/detour.h"
 #include "ledger/traders.h"
 #include "model/lot.h"
+#include "protocol/arrears.h"
 #include "protocol/stream.h"
 
 namespace headroom::ledger {
@@ -17,6 +18,11 @@ constexpr Duration silence_max = drop_silence_max;
 constexpr Duration detour_time_max = 10s;
 // An adapter's batch may be larger than a journal entry.
 constexpr std::size_t events_per_record_max = 4096;
+
+bool answers_close(DropKind kind) {
+    return kind == DropKind::unsaved || kind == DropKind::resting_sum ||
+           kind == DropKind::resting || closes_login(kind);
+}
 
 }  // namespace
 
@@ -41,9 +47,14 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     Stream& stream = streams_[exchange];
     stream.clock = batch.clock;
     stream.clock_read_at = now;
-    if (batch.gone.position > books.cursor(exchange).position) skip(exchange, batch.gone);
+    if (batch.gone.position > books.cursor(exchange).position) skip(now, exchange, batch.gone);
+    if (is_unsealed(stream.awaited)) {
+        stream.heard_at = now;
+        return office_.host.send({Role::ledger, node_},
+                                 Arrears{.shard = office_.shard, .logins = {stream.awaited}});
+    }
     const std::uint64_t position = books.cursor(exchange).position;
-    const auto fresh = fresh_part(position, batch.first, batch.events);
+    auto fresh = fresh_part(position, batch.first, batch.events);
     // A gap that stays open, or repeats that go on, show that our confirmations don't arrive. Their
     // route is then as good as silent.
     stream.has_gap =
@@ -53,6 +64,13 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
         stream.heard_at = now;
         stream.routes_failed = 0;
     }
+    // Only after `accept-loss` can the answer to a CloseLogin come before the question.
+    const auto early = std::ranges::find_if(fresh, [&](const DropEvent& event) {
+        return answers_close(event.kind) && is_unsealed(event.token.incarnation) &&
+               books.absentee_at(exchange, event.token.incarnation) == nullptr;
+    });
+    stream.awaited = early == fresh.end() ? Incarnation{} : early->token.incarnation;
+    fresh = {fresh.begin(), early};
     for (std::size_t first = 0; first < fresh.size(); first += events_per_record_max) {
         const std::size_t count = std::min(events_per_record_max, fresh.size() - first);
         const auto from = [&](std::uint64_t place) {
@@ -63,19 +81,38 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     }
 }
 
+bool DropCopies::is_unsealed(Incarnation incarnation) const {
+    if (incarnation == Incarnation{}) return false;
+    const auto seat = office_.books.seat_of(incarnation);
+    if (!seat) return !office_.books.was_reclaimed(incarnation);
+    const Stage stage = office_.books.holders()[*seat].stage;
+    return stage == Stage::live || stage == Stage::given_up;
+}
+
 // Some leader has confirmed those events. If that was a successor, this record is never saved.
-void DropCopies::skip(std::uint32_t exchange, const DropsGone& gone) {
+// Nothing tells whose they were, so every account stops.
+void DropCopies::skip(Instant now, std::uint32_t exchange, const DropsGone& gone) {
     const auto fills_seen = [&] {
         const DropCursor& cursor = office_.books.cursor(exchange);
         return cursor.fills_through + cursor.fills_ahead.size();
     };
     const std::uint64_t before = fills_seen();
     office_.commit(records::DropsSkipped{exchange, gone});
-    office_.host.log(
-        Severity::alert,
-        fmt::format("shard {} has lost reports of exchange {}, with {} fills among them; compare "
-                    "`export positions` with the clearer's files, and book the rest with `correct`",
-                    office_.shard, exchange, fills_seen() - before));
+    const Command kill{
+        .id = office_.host.random(),
+        .kind = CommandKind::kill,
+        .scope = Scope::firm,
+        .who = "headroom",
+        .why = fmt::format("shard {} has lost reports of exchange {}, with {} fills among them",
+                           office_.shard, exchange, fills_seen() - before),
+        .wall_ns = office_.host.wall_ns(),
+        .saved_from = office_.appended() + 1};
+    office_.commit(office_.shard == 0 ? kill : stopgap_for(kill));
+    budgets_.on_standing_changed(now, /*has_rooms=*/true);
+    office_.host.log(Severity::alert,
+                     kill.why +
+                         "; compare `export positions` with the clearer's files, book the "
+                         "rest with `correct`, and then `revive firm`");
 }
 
 void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,

@@ -34,7 +34,8 @@ private:
         Instant via_since;
         std::uint32_t routes_failed = 0;
         bool has_gap = false;
-        Instant clock;  // The exchange's, in the batch that came at `clock_read_at`.
+        Incarnation awaited{};  // Its list comes next, so it must be sealed first.
+        Instant clock;          // The exchange's, in the batch that came at `clock_read_at`.
         std::optional<Instant> clock_read_at;
     };
 
@@ -42,7 +43,8 @@ private:
     [[nodiscard]] ExchangeRoute route_of(Instant now, const Stream& stream) const;
     void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,
               std::vector<NamedEvent> names);
-    void skip(std::uint32_t exchange, const DropsGone& gone);
+    void skip(Instant now, std::uint32_t exchange, const DropsGone& gone);
+    [[nodiscard]] bool is_unsealed(Incarnation incarnation) const;
     void prepare(DropEvent& event);
     void alert_unbooked(const DropEvent& fill) const;
     [[nodiscard]] Money unit_charge_of(const DropEvent& event) const;

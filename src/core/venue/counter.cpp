@@ -4,6 +4,7 @@
 #include "protocol/kept_kill.h"
 #include "protocol/trader_cancel.h"
 
+#include "protocol/arrears.h"
 #include "protocol/fills_behind.h"
 
 namespace headroom::venue {
@@ -57,6 +58,16 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     });
     host_.dispatch<TraderQuery>(frame, [&](TraderQuery query) {
         host_.send(from, TraderView{orders().open_orders(query.trader)});
+    });
+    host_.dispatch<ArrearsQuery>(frame, [&](ArrearsQuery query) {
+        if (query.shard >= settings_.topology.shards) return host_.reject_frame();
+        Arrears arrears{query.shard, clearing_.drop_copy(query.shard).is_level(now)};
+        for (std::uint32_t place = 0; place < logins_.size(); ++place) {
+            const Login& login = logins_[place];
+            if ((login.session || login.open_orders != 0) && !login.answered(query.shard))
+                arrears.logins.push_back(login.id);
+        }
+        host_.send(from, arrears);
     });
     host_.dispatch<CancelForDeficit>(frame, [&](const CancelForDeficit& cancel) {
         for (const Token& token : cancel.tokens) orders().cancel_for_deficit(now, token);

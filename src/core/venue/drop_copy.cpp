@@ -30,34 +30,67 @@ void DropCopy::name_last(const DropEvent& event, VenueIds ids) {
 
 void DropCopy::on_confirm(Instant now, NodeId from, const DropConfirm& confirm) {
     if (!lower_.lasts(now, confirm.epoch < epoch_) && confirm.epoch < epoch_) return;
-    if (behind_.lasts(now, confirm.saved < stream_.first())) {
-        behind_ = {};
-        has_gone_back_ = true;
-        batch_.gone = gone();
-    }
-    stream_.confirm(now, confirm.saved);
-    while (!names_.empty() && names_.front().place < stream_.first()) names_.pop_front();
+    const bool is_behind = confirm.saved < stream_.first();
+    level_until_ = is_behind ? now : now + gone_back_after / 2;
+    wanted_again_.reset();
+    if (behind_.lasts(now, is_behind)) go_back(confirm.saved);
+    put_away(now, confirm.saved);
     if (confirm.epoch > epoch_ || leader_ != from) stream_.rewind();
     epoch_ = confirm.epoch;
     leader_ = from;
 }
 
+void DropCopy::put_away(Instant now, std::uint64_t position) {
+    if (position <= stream_.first() || position > stream_.end()) return;
+    const auto oldest = stream_.unconfirmed().begin();
+    confirmed_.insert(confirmed_.end(), oldest,
+                      oldest + static_cast<std::ptrdiff_t>(position - stream_.first()));
+    stream_.confirm(now, position);
+    for (; !names_.empty() && names_.front().place < position; names_.pop_front())
+        confirmed_names_.push_back(std::move(names_.front()));
+    while (confirmed_.size() > confirmed_kept_max) confirmed_.pop_front();
+    while (!confirmed_names_.empty() && confirmed_names_[0].place + confirmed_.size() < position)
+        confirmed_names_.pop_front();
+}
+
+void DropCopy::go_back(std::uint64_t position) {
+    if (position + confirmed_.size() >= stream_.first()) {
+        wanted_again_ = position;
+        return;
+    }
+    behind_ = {};
+    relisted_.emplace();
+    batch_.gone = gone();
+}
+
 void DropCopy::flush(Instant now, Host& host) {
     release_held(now);
     if (!leader_) return;
+    if (const auto first = std::exchange(wanted_again_, std::nullopt)) {
+        const auto lacking = static_cast<std::ptrdiff_t>(stream_.first() - *first);
+        const auto count =
+            std::min<std::ptrdiff_t>(lacking, StreamSender<DropEvent>::batch_items_max);
+        batch_.first = *first;
+        batch_.events.assign(confirmed_.end() - lacking, confirmed_.end() - lacking + count);
+        send(now, host, *leader_, confirmed_names_);
+    }
     // All that is due, or an exchange whose turns have grown long would fall ever further behind.
     for (;;) {
         batch_.first = stream_.take_batch(now, batch_.events);
         if (batch_.events.empty() && now - sent_at_ < drop_heartbeat) return;
-        batch_.clock = now;
-        const auto from = [&](std::uint64_t place) {
-            return std::ranges::lower_bound(names_, place, {}, &NamedEvent::place);
-        };
-        batch_.names.assign(from(batch_.first), from(batch_.first + batch_.events.size()));
-        host.send(*leader_, batch_);
-        batch_.gone = {};
-        sent_at_ = now;
+        send(now, host, *leader_, names_);
     }
+}
+
+void DropCopy::send(Instant now, Host& host, NodeId leader, const std::deque<NamedEvent>& names) {
+    batch_.clock = now;
+    const auto from = [&](std::uint64_t place) {
+        return std::ranges::lower_bound(names, place, {}, &NamedEvent::place);
+    };
+    batch_.names.assign(from(batch_.first), from(batch_.first + batch_.events.size()));
+    host.send(leader, batch_);
+    batch_.gone = {};
+    sent_at_ = now;
 }
 
 DropsGone DropCopy::gone() const {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "protocol/exchange.h"
 #include "protocol/stream.h"
@@ -18,6 +19,9 @@ public:
         std::uint64_t first = 0;
         std::vector<DropEvent> events;  // Held ones included.
     };
+
+    // So many confirmed events stay in memory, for a shard that loses the end of its journal.
+    static constexpr std::size_t confirmed_kept_max = 1 << 16;
 
     explicit DropCopy(std::uint32_t shard) : batch_{shard} {}
 
@@ -38,8 +42,15 @@ public:
 
     [[nodiscard]] const StreamSender<DropEvent>& stream() const { return stream_; }
     [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
-    // Its shard has lost events that it had confirmed.
-    [[nodiscard]] bool has_gone_back() const { return has_gone_back_; }
+    // Its shard has lost events that are no longer kept, and has not had this login's list since.
+    [[nodiscard]] bool may_lack_list(Incarnation login) const {
+        return relisted_ && !relisted_->contains(login);
+    }
+    void note_relisted(Incarnation login) {
+        if (relisted_) relisted_->insert(login);
+    }
+    // A leader has just shown that it has all that was ever confirmed.
+    [[nodiscard]] bool is_level(Instant now) const { return now < level_until_; }
     [[nodiscard]] std::uint64_t fills() const { return fills_; }
     // Each fill with a higher id, once. Empty if some are no longer kept, or this id is unknown.
     [[nodiscard]] std::optional<std::vector<DropEvent>> fills_after(std::uint64_t id) const;
@@ -57,11 +68,17 @@ private:
         bool lasts(Instant now, bool holds);
     };
 
+    void put_away(Instant now, std::uint64_t position);
+    void go_back(std::uint64_t position);
+    void send(Instant now, Host& host, NodeId leader, const std::deque<NamedEvent>& names);
     [[nodiscard]] DropsGone gone() const;
 
     StreamSender<DropEvent> stream_;
     std::multimap<Instant, DropEvent> held_;
     std::deque<NamedEvent> names_;
+    StreamSender<DropEvent>::Items confirmed_;  // They end where the stream begins.
+    std::deque<NamedEvent> confirmed_names_;
+    std::optional<std::uint64_t> wanted_again_;
     std::optional<NodeId> leader_;
     std::uint64_t epoch_ = 0;
     std::uint64_t fills_ = 0;
@@ -69,7 +86,8 @@ private:
     Instant sent_at_;
     Spell lower_;   // It hears only of lower epochs,
     Spell behind_;  // or only of positions that it has left behind.
-    bool has_gone_back_ = false;
+    std::optional<std::set<Incarnation>> relisted_;
+    Instant level_until_;
 };
 
 }  // namespace headroom::venue

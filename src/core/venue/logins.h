@@ -27,7 +27,6 @@ struct Login {
     Incarnation id{};
     std::uint32_t place = 0;
     std::uint32_t shards_answered = 0;  // A bit for each shard that has closed it.
-    std::uint32_t shards_reminded = 0;  // And for each that has lost the answer, and had another.
     std::uint64_t requests_wanted = 0;
     std::uint64_t open_orders = 0;
     std::unique_ptr<Session> session;      // Until it is closed.

@@ -397,7 +397,7 @@ void Orders::list_orders(const Login& login, const CloseLogin& request, bool wit
 
 void Orders::list_again(Login& login, std::uint32_t shard) {
     DropCopy& copy = clearing_.drop_copy(shard);
-    if (!copy.has_gone_back() || (login.shards_reminded >> shard & 1) != 0) return;
+    if (!copy.may_lack_list(login.id)) return;
     const auto is_under_way = [&](const Listing& each) {
         return each.login == login.place && each.shard == shard;
     };
@@ -407,7 +407,7 @@ void Orders::list_again(Login& login, std::uint32_t shard) {
     if (std::ranges::any_of(listings_, is_under_way) ||
         std::ranges::any_of(copy.stream().unconfirmed(), ends_list))
         return;
-    login.shards_reminded |= 1U << shard;
+    copy.note_relisted(login.id);
     copy.release_held(Instant::max());
     const Listing listing = take_listing(login, shard);
     list_part(listing, listing.slots.size(), [&](const auto& each) { copy.push(each); });

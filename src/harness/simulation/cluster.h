@@ -72,6 +72,7 @@ public:
     [[nodiscard]] World& world() { return *world_; }
     [[nodiscard]] const Settings& settings() const { return blueprint_.settings; }
     [[nodiscard]] const Reference& firm() const { return blueprint_.firm; }
+    [[nodiscard]] Duration keeps_packs_for() const { return blueprint_.archiver_sizes.keep_for; }
     [[nodiscard]] Post* post() { return post_ ? &*post_ : nullptr; }
     [[nodiscard]] Market& market() { return market_; }
     [[nodiscard]] Operator& tool() { return *tool_; }

@@ -26,6 +26,7 @@ public:
     // Starts about `count` faults within `length`. All are repaired by its end.
     void inject(Duration length, std::uint32_t count);
     [[nodiscard]] std::uint32_t injected() const { return injected_; }
+    [[nodiscard]] NodeId unreliable_keeper() const { return unreliable_keeper_; }
 
 private:
     using Fault = Cluster::Fault;

@@ -14,6 +14,7 @@
 #include "simulation/late_import.h"
 #include "simulation/misprints.h"
 #include "simulation/night.h"
+#include "simulation/storage.h"
 #include "simulation/stream_watch.h"
 #include "simulation/terms_drill.h"
 #include "simulation/traders.h"
@@ -276,6 +277,21 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         });
 }
 
+Result<> play_storage(Cluster& cluster, Random& random, Outcome& outcome) {
+    if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
+    Traders traders(cluster, cluster.settings().topology.shards);
+    StorageDrill drill(cluster, traders, random.split());
+    const Result<> played = drill.play();
+    outcome.faults = drill.faults();
+    // Packs have expired behind a checkpoint of the lost history, so only a restore is left.
+    if (!played && played.error() == Steward::refusal && drill.expires()) return {};
+    return played.and_then([&] { return require_approvals(cluster, traders); })
+        .and_then([&] {
+            return drill.has_every_record() ? cluster.finish().and_then(judge) : settle(cluster);
+        })
+        .and_then([&] { return drill.check(); });
+}
+
 void count_events(Cluster& cluster, Outcome& outcome) {
     const Topology& topology = cluster.settings().topology;
     for (std::uint32_t gateway = 0; gateway < topology.gateways; ++gateway) {
@@ -296,10 +312,9 @@ void count_events(Cluster& cluster, Outcome& outcome) {
     outcome.fingerprint = cluster.world().fingerprint();
 }
 
-}  // namespace
-
-Outcome simulate(std::uint64_t seed, std::FILE* log) {
-    Random random(seed);
+Blueprint blueprint_of(std::uint64_t seed, Random& random) {
+    if (seed >= first_storage_seed)
+        return for_storage(draw_blueprint(random, /*varied=*/false, 2), random);
     Blueprint blueprint = draw_blueprint(random, is_varied(seed), archivers_of(seed));
     if (imports_late(seed)) add_late_entries(blueprint);
     if (has_lenders(seed)) add_lenders(blueprint, seed);
@@ -307,6 +322,14 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
     if (has_sites(seed)) add_sites(blueprint.settings, has_five_copies(seed) ? 5 : 3);
     if (tells_only_holders(seed)) blueprint.policies.small_shard_max = 0;
     if (has_two_feeds(seed)) blueprint.settings.price_feeds = 2;
+    return blueprint;
+}
+
+}  // namespace
+
+Outcome simulate(std::uint64_t seed, std::FILE* log) {
+    Random random(seed);
+    Blueprint blueprint = blueprint_of(seed, random);
     blueprint.log = log;
     Cluster cluster(random.next(), std::move(blueprint));
     const Settings& settings = cluster.settings();
@@ -316,8 +339,9 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
         cluster.firm().accounts().size(), answer_when_names.at(raw(settings.answer_when)));
 
     Outcome outcome;
-    if (const auto played = play(cluster, random, seed, outcome); !played)
-        outcome.problem = played.error();
+    const Result<> played = seed >= first_storage_seed ? play_storage(cluster, random, outcome)
+                                                       : play(cluster, random, seed, outcome);
+    if (!played) outcome.problem = played.error();
     count_events(cluster, outcome);
     return outcome;
 }

@@ -20,13 +20,15 @@ struct StreamWatch::Given final : stream::Sink {
 
     void on_decision(const records::Record& record, stream::Source source) override {
         const Serial serial = serial_of(record.token);
-        const bool is_new = seen.emplace(serial, record.kind, record.sequence, record.account,
-                                         record.quantity, record.reason)
-                                .second;
+        const bool is_new =
+            seen.emplace(serial, record.kind, record.sequence, record.account, record.instrument,
+                         record.side, record.quantity, record.reason)
+                .second;
         if (record.kind == records::Kind::approval)
             decisions.try_emplace(serial, world.now(), source);
         if (record.reason == Reason::stale_connection) ++stale;
-        if (!is_new) status = failure("gives {:x}-{} twice", raw(serial.first), serial.second);
+        if (!is_new)
+            status = failure("gives the decision {:x}-{} twice", raw(serial.first), serial.second);
         if (record.kind != records::Kind::denial) return;
         const Connection connection{serial.first, record.connection};
         denials.insert({connection, record.sequence});
@@ -46,7 +48,9 @@ struct StreamWatch::Given final : stream::Sink {
     std::map<Serial, std::pair<Duration, stream::Source>> decisions;
     // A denial has the incarnation that its client named, so two may have one token, even the two
     // answers to an order and its retry.
-    std::set<std::tuple<Serial, records::Kind, std::uint64_t, AccountId, Quantity, Reason>> seen;
+    std::set<std::tuple<Serial, records::Kind, std::uint64_t, AccountId, InstrumentId, Side,
+                        Quantity, Reason>>
+        seen;
     std::size_t stale = 0;
     std::set<OrderId> denials;
     std::map<Connection, int> omitted;  // Denials that found the ring full, and are only counted.
@@ -152,7 +156,7 @@ Result<> StreamWatch::check_fills(Counts& counts) {
     return failure("has {} fills for the exchanges' {}", given_->fills.size(), counts.fills);
 }
 
-Result<StreamWatch::Counts> StreamWatch::check() {
+Result<StreamWatch::Counts> StreamWatch::check(bool has_every_decision) {
     World& world = cluster_.world();
     world.kill(id_);
     given_->restart_every = catch_up_time_max;
@@ -163,7 +167,8 @@ Result<StreamWatch::Counts> StreamWatch::check() {
         given_->status = failure("does not catch up");
     world.kill(id_);
     Counts counts{.stale = given_->stale, .cursor_size = given_->cursor.size()};
-    return given_->status.and_then([&] { return check_decisions(counts); })
+    return given_->status
+        .and_then([&] { return has_every_decision ? check_decisions(counts) : Result<>{}; })
         .and_then([&] { return check_fills(counts); })
         .map([&] { return counts; })
         .map_error([](const std::string& cause) { return "the stream " + cause; });

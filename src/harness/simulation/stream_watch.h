@@ -20,8 +20,8 @@ public:
 
     StreamWatch(Cluster& cluster, Duration restart_every);
 
-    // Once the cluster has settled. It ends the reader.
-    Result<Counts> check();
+    // Once the cluster has settled. It ends the reader. Decisions may lack after `accept-loss`.
+    Result<Counts> check(bool has_every_decision = true);
 
 private:
     struct Given;

@@ -1,9 +1,13 @@
 #include "cluster/keepers.h"
 
+#include <fmt/ranges.h>
+
+#include <set>
 #include <thread>
 
 #include "archive/archiver.h"
 #include "cluster/probes.h"
+#include "journal/holes.h"
 #include "journal/messages.h"
 #include "runtime/clock.h"
 
@@ -46,19 +50,18 @@ Result<std::vector<journal::CopyState>> best_copies(runtime::Client& client,
 }
 
 // One that stayed with the lost history would stop the keepers again, or mix the two.
-Result<> rewind_archivers(runtime::Client& client, const config::ClusterFile& file) {
+Result<> rewind_archivers(runtime::Client& client, const config::ClusterFile& file,
+                          const std::vector<journal::CopyState>& copies) {
     const std::vector<NodeId> archivers = file.nodes(Role::archiver);
     if (archivers.empty()) return {};
-    const auto copies = best_copies(client, file.settings.topology);
-    if (!copies) return tl::unexpected(copies.error());
     for (const std::uint8_t is_decided : {0, 1}) {
         const auto answers = client.ask_each<archive::Rewound>(
-            archivers, archive::Rewind{*copies, is_decided}, consent_patience);
+            archivers, archive::Rewind{copies, is_decided}, consent_patience);
         for (const NodeId each : archivers) {
             if (!answers.contains(each))
                 return failure("{} does not answer; start every archiver first", node_name(each));
         }
-        for (std::uint32_t shard = 0; shard < copies->size(); ++shard) {
+        for (std::uint32_t shard = 0; shard < copies.size(); ++shard) {
             const auto suffices = [&](const auto& each) {
                 return each.second.suffices.at(shard) != 0;
             };
@@ -72,12 +75,70 @@ Result<> rewind_archivers(runtime::Client& client, const config::ClusterFile& fi
     return {};
 }
 
+// An emptied ledger may have taken one of the lost history from an archiver.
+Result<> check_checkpoints(runtime::Client& client, const config::ClusterFile& file,
+                           const std::vector<journal::CopyState>& copies) {
+    const Topology& topology = file.settings.topology;
+    std::set<std::string> holders;
+    for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
+        for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
+            const NodeId ledger{Role::ledger, topology.ledger_of(shard, rank)};
+            const auto part = client.ask<journal::CheckpointPart>(
+                {ledger}, journal::CheckpointQuery{shard, shard}, consent_patience,
+                [&](const auto& each) { return each.client == shard; });
+            if (!part) return failure("{} no longer answers", node_name(ledger));
+            if (part->message.index > copies[shard].lineage.last) holders.insert(node_name(ledger));
+        }
+    }
+    if (holders.empty()) return {};
+    return failure(
+        "stop {} and move aside the data, which is newer than the keepers', then start "
+        "them and run this again",
+        fmt::join(holders, ", "));
+}
+
+// The keeper that has outlived the others may itself have been copying from them.
+Result<> give_up_holes(runtime::Client& client, const config::ClusterFile& file) {
+    journal::HolesQuery query;
+    const auto narrow = [&](NodeId node) -> Result<> {
+        ++query.id;
+        const auto holes = client.ask<journal::Holes>(
+            {node}, query, consent_patience, [&](const auto& each) { return each.id == query.id; });
+        if (!holes) return failure("{} no longer answers", node_name(node));
+        query.among = holes->message.lacking;
+        return {};
+    };
+    std::vector<NodeId> holders = file.nodes(Role::keeper);
+    std::ranges::copy(file.nodes(Role::archiver), std::back_inserter(holders));
+    for (const NodeId keeper : file.nodes(Role::keeper)) {
+        query.gives_up = 0;
+        Result<> asked = narrow(keeper);
+        for (const NodeId holder : holders) {
+            if (asked && !query.among.empty()) asked = narrow(holder);
+        }
+        query.gives_up = 1;
+        for (const Instant deadline = runtime::now() + 60s; asked && !query.among.empty();) {
+            if (runtime::now() >= deadline)
+                return failure("{} has yet to mark what is lost; try again", node_name(keeper));
+            asked = narrow(keeper);
+        }
+        if (!asked) return asked;
+    }
+    return {};
+}
+
 Result<> prepare_witnesses(runtime::Client& client, const config::ClusterFile& file) {
     return check_answering(client, file.nodes(Role::ledger))
         .map_error([](const std::string& cause) {
             return cause + "; start every ledger first, as it may hold what is lost";
         })
-        .and_then([&] { return rewind_archivers(client, file); });
+        .and_then([&] { return best_copies(client, file.settings.topology); })
+        .and_then([&](const auto& copies) {
+            return rewind_archivers(client, file, copies).and_then([&] {
+                return check_checkpoints(client, file, copies);
+            });
+        })
+        .and_then([&] { return give_up_holes(client, file); });
 }
 
 }  // namespace

@@ -27,6 +27,8 @@
 namespace headroom::node {
 namespace {
 
+constexpr std::uint64_t reserve_bytes = 64 << 20;  // Of a keeper's disk, and of an archiver's.
+
 struct Stage {
     const config::ClusterFile& file;
     runtime::Loop& loop;
@@ -47,7 +49,6 @@ Result<> run_keeper(const Stage& stage) {
         warming = runtime::warm_heap_behind(journal::KeeperSizes{}.image_bytes() * 2 *
                                             journal::log_count);
     }
-    constexpr std::uint64_t reserve_bytes = 64 << 20;
     journal::KeeperSizes sizes;
     if (stage.file.small_files) sizes.segment_bytes = 256 << 10;
     const auto run = [&](journal::Disk& disk) {
@@ -94,12 +95,13 @@ Result<> run_archiver(const Stage& stage) {
     if (stage.file.cpus_of(node_name(stage.loop.self())).empty()) {
         setpriority(PRIO_PROCESS, 0, least_priority);
     }
-    return with_disk(stage.file, stage.loop, [&](journal::Disk& disk) {
+    const auto run = [&](journal::Disk& disk) {
         const archive::ArchiverSizes sizes{
             .keep_for = std::chrono::ceil<Duration>(stage.file.archive_keep_days * 24h)};
         stage.loop.run(
             *archive::make_archiver(stage.loop, disk, stage.settings, stage.index(), sizes));
-    });
+    };
+    return with_disk(stage.file, stage.loop, run, reserve_bytes);
 }
 
 Result<> run_risk_worker(const Stage& stage) {

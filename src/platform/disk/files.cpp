@@ -91,6 +91,8 @@ Descriptor open_to_read(const std::filesystem::path& path, DiskJob& job) {
     return file;
 }
 
+bool is_out_of_room() { return errno == ENOSPC || errno == EDQUOT; }
+
 }  // namespace
 
 // Only the last files of each series can have had a write under way, and each sync costs a disk
@@ -174,7 +176,7 @@ Result<> Files::write(const DiskJob& job) {
     bool has_drawn = false;
     while (!write_in_pieces(written_.get(), job.data, job.offset, stage) ||
            fdatasync(written_.get()) != 0) {
-        const bool is_full = errno == ENOSPC || errno == EDQUOT;
+        const bool is_full = is_out_of_room();
         auto error = system_failure(folder_ / job.file);
         if (!is_full || !reserve_.release(job.data.size(), job.lane)) return error;
         has_drawn = true;
@@ -197,14 +199,18 @@ Result<> Files::reserve(const DiskJob& job) {
 Result<> Files::replace(const DiskJob& job) {
     const auto path = folder_ / job.file;
     const auto draft = path.string().append(unfinished_extension);
-    const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
-    if (!file || !write_in_pieces(file.get(), job.data, 0, std::identity{}) ||
-        fdatasync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
+    for (;;) {
+        const Descriptor file(
+            open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
+        if (file && write_in_pieces(file.get(), job.data, 0, std::identity{}) &&
+            fdatasync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0) {
+            return sync_folder();
+        }
+        const bool may_draw = is_out_of_room() && job.lane == journal::Lane::urgent;
         auto error = system_failure(path);
         unlink(draft.c_str());
-        return error;
+        if (!may_draw || !reserve_.release(job.data.size(), job.lane)) return error;
     }
-    return sync_folder();
 }
 
 Result<> Files::remove(const DiskJob& job) {

@@ -2,7 +2,7 @@
 //
 // A threshold of free space would not do, as other programs ignore it. Once a write has drawn on
 // the file, the keeper takes no more orders, so it lasts for fills and operators' commands. See
-// journal/rationing.h.
+// journal/rationing.h. An archiver has one for its checkpoints.
 #pragma once
 
 #include <atomic>

@@ -1,13 +1,35 @@
 #include "ledger/leases/recovery.h"
 
+#include "journal/placement.h"
+#include "protocol/arrears.h"
 #include "records/codec.h"
 
 namespace headroom::ledger {
 namespace {
 constexpr Duration ask_again_after = 100ms;
+
+bool can_be_sealed(const Topology& topology, Incarnation login) {
+    const journal::JournalId id = journal::journal_of(login);
+    return journal::has_one_writer(id) && journal::Placement(topology, id).valid();
 }
+}  // namespace
 
 bool Recovery::on_message(Instant now, NodeId from, Frame frame) {
+    const auto arrears =
+        frame.type == Arrears::type ? wire::decode<Arrears>(frame.body) : std::nullopt;
+    if (arrears && arrears->shard == office_.shard) {
+        for (const Incarnation login : arrears->logins) {
+            const auto seat = office_.books.seat_of(login);
+            // It tells itself of those that a drop copy shows to be closed.
+            if (seat && from.role == Role::ledger &&
+                office_.books.holders()[*seat].stage == Stage::live)
+                give_up(*seat, "an exchange has closed its login");
+            if (!seat && !office_.books.was_reclaimed(login) &&
+                can_be_sealed(office_.settings.topology, login))
+                give_up(sessions_.seat_for(now, login), "the record of its joining is lost");
+        }
+        return true;
+    }
     return std::any_of(cases_.begin(), cases_.end(), [&](auto& each) {
         return each.second.sealer && each.second.sealer->on_message(now, from, frame);
     });

@@ -90,6 +90,8 @@ public:
     // The seat, if the report is the next of a session. One with sequence zero starts a session,
     // and may take a new seat.
     std::optional<Seat> admit(Instant now, NodeId from, const BudgetReport& report);
+    // It joins, if it has no seat yet.
+    Seat seat_for(Instant now, Incarnation incarnation);
     // Call it once all the use in an admitted report is in the books.
     void on_report(Instant now, Seat seat, const BudgetReport& report);
     // Ends sessions whose lease has run out, and works out what is confirmed.
@@ -138,7 +140,6 @@ private:
     void note_contact(Instant now, Session& session) const;
     // After a cut, connections that have stalled must be made again.
     [[nodiscard]] Duration reconnection_time() const { return office_.settings.lease_term / 10; }
-    Seat seat_for(Instant now, Incarnation incarnation);
     void confirm(Instant now, Session& session, std::uint64_t applied);
     void note_departures(Instant now, Session& session) const;
     void renew(Instant now, Session& session, Instant request);

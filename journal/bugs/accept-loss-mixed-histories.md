@@ -1,0 +1,22 @@
+# Parts of the history that `accept-loss` gave up came back
+
+**Found by** the storage seeds.
+
+**How it showed.** Keepers stopped again, a shard did not open, or a standby ended on a record that did not fit its books.
+
+**Cause.** There were six. The numbers are seeds beyond the first storage seed.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 731 | An emptied ledger read on in the archive beyond the keepers' end, and later followed the new history from there. | A replica takes from an archive only what a keeper calls saved. The command names a ledger with too new a checkpoint. |
+| 600 | A gateway that was down at the consent attested its lost journal afterwards. | The consent covers it, and so does a seal. |
+| 85 | The one pack with the mark of the cut was lost. | Two packs in a row have it. |
+| 149, 358 | An archive had more of a gateway's journal than the keepers sealed, and called it foreign or never trimmed it. | It is cut at the seal. |
+| 745 | Expiry took a block for void whose end alone was cut, and deleted it with no checkpoint. | It goes by the last entry that is left. |
+| 1422 | An archiver would not serve a hole of the last keeper until it had compared an entry that only a leader could save. | The keepers' lineage proves it too. |
+
+**Fix.** See the table.
+
+**Test.** `StorageSeeds.*`.
+
+**Cost.** The command waits for one more pack. With more keepers than copies, such a gateway still needs a second consent if the keepers have restarted meanwhile.

@@ -1,0 +1,16 @@
+# A hole in the last keeper stopped every reader
+
+**Found by** a review.
+
+**How it showed.** The keeper that outlived two others was still copying, and no archive had that stretch. After `accept-loss`, exports and sealers waited for it for ever.
+
+**Cause.** Readers pass over only what has been dropped, which is always the start of a journal.
+
+**Fix.** The command finds the entries that no keeper or archiver has, and has a stand-in written for each. Readers report those as a loss and read on. A replica
+looks for a checkpoint beyond them.
+
+Dropping the journal up to the hole would delete sound records. Cutting it at the hole would void all later ones, even while ledgers still have the books. And a replaced keeper's hole begins near the start.
+
+**Test.** `HoleInTheLastKeeper.*`.
+
+**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so that shard can't open and needs a restore. A hole in a FIX session stays, as does one in the books of an adapter that has ended.

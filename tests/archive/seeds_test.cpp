@@ -1,0 +1,30 @@
+#include <gtest/gtest.h>
+
+#include "simulation/simulation.h"
+
+namespace headroom::sim {
+namespace {
+
+std::string problem_of(std::uint64_t seed) { return simulate(first_storage_seed + seed).problem; }
+
+TEST(StorageSeeds, LoseNoRecordAndNoFill) {
+    for (std::uint64_t seed = 0; seed < 20; ++seed) EXPECT_EQ(problem_of(seed), "") << seed;
+}
+
+TEST(StorageSeeds, ANewArchiverOwesAllThatItsPredecessorMayHaveCalledSafe) {
+    EXPECT_EQ(problem_of(474), "");
+}
+
+TEST(StorageSeeds, AnEmptiedLedgerTakesNoLostHistoryFromTheArchive) {
+    EXPECT_EQ(problem_of(731), "");
+}
+
+TEST(StorageSeeds, AGatewayThatReturnsAfterConsentStopsNoKeeper) { EXPECT_EQ(problem_of(600), ""); }
+
+TEST(StorageSeeds, ArchivesFollowTheNewHistory) {
+    for (const std::uint64_t seed : {85, 149, 358, 745, 1422})
+        EXPECT_EQ(problem_of(seed), "") << seed;
+}
+
+}  // namespace
+}  // namespace headroom::sim
