@@ -1,5 +1,6 @@
 #include "simulation/steward.h"
 
+#include "journal/holes.h"
 #include "journal/keeper_view.h"
 #include "journal/messages.h"
 #include "protocol/arrears.h"
@@ -121,6 +122,19 @@ Result<> Steward::rewind_archivers() {
     return failure("{}", refusal);
 }
 
+void Steward::give_up_holes() {
+    for (const NodeId keeper : nodes(Role::keeper)) {
+        journal::HolesQuery query;
+        const auto narrow = [&](NodeId node) {
+            query.among = ask<journal::Holes>(node, query).value_or(journal::Holes{}).lacking;
+            return !query.among.empty();
+        };
+        query.gives_up = narrow(keeper) && std::ranges::all_of(nodes(Role::keeper), narrow) &&
+                         std::ranges::all_of(nodes(Role::archiver), narrow);
+        if (query.gives_up != 0) narrow(keeper);
+    }
+}
+
 Result<> Steward::level_shards() {
     const Duration deadline = world_.now() + patience;
     for (std::uint32_t shard = 0; shard < cluster_.settings().topology.shards;) {
@@ -147,6 +161,7 @@ Result<> Steward::accept_loss() {
     if (!is_loss_known()) return failure("the keepers have noticed no loss");
     for (const NodeId gateway : nodes(Role::gateway)) stop(Fault::kill, gateway);
     if (auto rewound = rewind_archivers(); !rewound) return rewound;
+    give_up_holes();
     // The command names those that have taken an archiver's checkpoint of the lost history.
     if (cluster_.keeps_packs_for() != Duration{}) restart(Fault::wipe, Role::ledger);
     for (const Duration deadline = world_.now() + patience; is_loss_known();) {

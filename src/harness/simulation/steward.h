@@ -38,6 +38,7 @@ private:
     std::optional<Buffer> exchange(NodeId node, Frame question, MessageType answer);
     [[nodiscard]] bool is_loss_known();
     [[nodiscard]] Result<> rewind_archivers();
+    void give_up_holes();
     [[nodiscard]] Result<> level_shards();
 
     Cluster& cluster_;
