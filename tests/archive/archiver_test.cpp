@@ -658,7 +658,7 @@ protected:
         start_again(Fault::wipe, Role::keeper, 2);
         cluster().apply(Fault::start, last_keeper);
         const Result<> accepted = steward->accept_loss();
-ASSERT_TRUE(accepted) << accepted.error();
+        ASSERT_TRUE(accepted) << accepted.error();
         world().run_for(6s);
     }
 

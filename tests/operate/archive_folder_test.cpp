@@ -34,8 +34,8 @@ TEST(Tables, ASecondWriterOfOneFileIsRefusedAndHarmsNothing) {
 TEST(ArchiveFolders, KnowTheApprovalsThatAnExchangeOrALaterLifeHasBrought) {
     const support::TemporaryFolder root;
     const ArchiveFolder folder = must(ArchiveFolder::open(root / "books"));
-    const Incarnation lost = make_incarnation(0, 3, 1);
-    const Incarnation later = make_incarnation(0, 3, 2);
+    const Incarnation lost = make_incarnation(0, 3, 1ULL << 40);
+    const Incarnation later = make_incarnation(0, 3, 2ULL << 40);
     const Header header{"event", "token"};
     const auto file = [&](journal::JournalId journal, std::uint64_t approved) {
         must(write_table(folder.draft(journal), header, [&](Table& table) {
