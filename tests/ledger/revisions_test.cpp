@@ -56,6 +56,49 @@ TEST_F(Revised, StocksThatAwaitAPriceAreListedWithoutTheirOptions) {
     EXPECT_EQ(books.restricted().size(), 198U);
 }
 
+TEST_F(Revised, ADayOpensWithABoundedNumberOfSettlementsAndTheRestComeToTheSame) {
+    constexpr std::uint32_t stocks = 100, accounts = 1000;
+    Reference firm = new_books(stocks, 1).reference();
+    for (std::uint32_t id = 1; id < accounts; ++id)
+        std::ignore = firm.add(Account{.name = fmt::format("A{}", id), .desk = "D"});
+    books = {Settings{.topology = {.shards = 1}}, 0, firm};
+    Revision day{firm.extent(), 0, 1, 1};
+    std::vector<Position> calls;
+    for (std::uint32_t id = 0; id < stocks; ++id) {
+        calls.push_back({InstrumentId{stocks + id}, 0, 3});
+        day.settlements.push_back({InstrumentId{id}, 0, price_near(50 + id)});
+    }
+    for (std::uint32_t id = 0; id < accounts; ++id)
+        books.apply(records::AccountOpened{AccountId{id}, {}, calls});
+    books.apply(Command{.kind = CommandKind::close_day});
+    Books at_once = books;
+    books.apply(Command{.kind = CommandKind::open_day, .revision = {day}});
+    day.era = Revision::Era::v4;
+    at_once.apply(Command{.kind = CommandKind::open_day, .revision = {day}});
+    std::size_t settled = 0;
+    for (std::uint32_t place = 0; place < accounts; ++place) {
+        const AccountId id{place};
+        const records::LeftoversSettled rest = books.leftovers_of(id);
+        settled += stocks - rest.prices.size();
+        ASSERT_EQ(books.awaits_price(id), !rest.prices.empty());
+        ASSERT_TRUE(books.is_outdated(id));
+        books.apply(rest);
+        ASSERT_EQ(books.account(id).cash, at_once.account(id).cash);
+        ASSERT_EQ(wire::encode(books.account(id).positions()),
+                  wire::encode(at_once.account(id).positions()));
+    }
+    EXPECT_LT(settled, stocks * accounts / 2);
+}
+
+// Each edition takes a step for each family.
+TEST_F(Revised, OptionsInNoOrderOfUnderlyingShareTheirFamilies) {
+    books = new_books(2000, 60);
+    std::set<std::uint32_t> families;
+    for (std::uint32_t index = 0; index < books.reference().contracts().size(); ++index)
+        families.insert(books.reference().contracts().family_at(index));
+    EXPECT_LT(families.size(), 30'000U);
+}
+
 TEST_F(Revised, ATradeThatComesAsItsStockDepartsIsPaidOutAtTheLastPrice) {
     Contract delisted = books.reference().contract(acme);
     delisted.retired = 1;

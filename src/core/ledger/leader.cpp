@@ -109,7 +109,8 @@ void Leader::on_command(Instant now, NodeId from, const CommandRequest& request)
         now - elected_at_ < 2 * drop_silence_max)
         return;
     // The opening runs of a large import take a while, and a kill switch needs none of them.
-    if (!runs_.is_opening(now) || request.command.kind == CommandKind::kill) {
+    if (!(runs_.is_opening(now) || leftovers_.is_behind()) ||
+        request.command.kind == CommandKind::kill) {
         commands_.on_request(now, from, request);
     }
 }
@@ -181,6 +182,7 @@ Instant Leader::on_tick(Instant now) {
         drop_copies_.book_held(now);
         left_out_.on_tick(now);
         absences_.on_tick(now);
+        if (leftovers_.on_tick(now)) budgets_.on_standing_changed(now);
         revisions_.on_tick(now);
         terms_.on_tick(now);
         editions_.on_tick(now);

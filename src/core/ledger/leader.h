@@ -9,6 +9,7 @@
 #include "ledger/leases/absences.h"
 #include "ledger/leases/roll_call.h"
 #include "ledger/left_out.h"
+#include "ledger/leftovers.h"
 #include "ledger/limits/runs.h"
 #include "ledger/revisions.h"
 #include "ledger/traders.h"
@@ -82,6 +83,7 @@ private:
     std::deque<Views::Pass> passes_;
     std::optional<std::uint32_t> unannounced_node_;
     Instant elected_at_;
+    Leftovers leftovers_{office_};
     Instant work_due_;
     int readings_ = 0;     // Rounds in a row that have left the budgets alone, as reports waited.
     BudgetReport report_;  // Kept for its memory.

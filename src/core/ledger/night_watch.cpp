@@ -28,7 +28,7 @@ bool NightWatch::on_tick(Instant now) {
     }
     if (!is_fresh) return false;
 
-    bool has_changed = settles_leftovers();
+    bool has_changed = false;
     records::StocksFollowed record;
     if (std::exchange(awaited_, standing.turnover.awaited.size()) != awaited_) seen_.reset();
     if (const auto seen = std::exchange(seen_, market_.place()); seen != market_.place())
@@ -209,16 +209,6 @@ bool NightWatch::doubts(InstrumentId stock, Price last, bool is_early) {
         fmt::format("{} has gone from {} to {}, as if it had split, so it and its "
                     "holders wait; enter the `split`, or `unrestrict` it",
                     reference.instrument(stock).symbol, to_double(last), to_double(price)));
-    return true;
-}
-
-// One account at a time, as they are rare. On a closed day a statement may be about to settle them.
-bool NightWatch::settles_leftovers() {
-    const Books& books = office_.books;
-    if (books.standing().day_closed || books.size() == 0) return false;
-    const auto record = books.leftovers_of(books.account_at(turns_++ % books.size()));
-    if (record.prices.empty()) return false;
-    office_.commit(record);
     return true;
 }
 

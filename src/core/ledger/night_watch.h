@@ -35,7 +35,6 @@ private:
     void mend_closes();
     void settle_doubted_closes();
     bool doubts(InstrumentId stock, Price last, bool is_early);
-    bool settles_leftovers();
 
     Office& office_;
     const prices::Client& market_;
@@ -48,7 +47,6 @@ private:
     std::vector<UnderlyingPrice> superseded_;      // Stocks that have yet to leave such a price,
     std::uint32_t superseded_in_ = 0;              // in this edition.
     std::map<InstrumentId, double> before_close_;  // What was believed, if the close is doubted.
-    std::size_t turns_ = 0;
 };
 
 }  // namespace headroom::ledger

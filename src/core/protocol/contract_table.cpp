@@ -44,6 +44,8 @@ void ContractTable::put(InstrumentId id, const Contract& contract, Stamp stamp) 
     family.terms.volatility = 0;
     const double strike = contract.is_option() ? std::exchange(family.terms.strike, 0) : 0;
     put(index_of(id), {strike, contract.volatility, number_of(family), generation_of(id), stamp});
+    if (families_.size() > 2 * families_used_ + std::max(size() / 8, 16 * block_rows))
+        drop_unused_families();
 }
 
 void ContractTable::revise_family(std::uint32_t number, const Contract& terms,
@@ -85,16 +87,27 @@ void ContractTable::follow_underlyings(std::uint32_t edition) {
     }
 }
 
+// It also joins those that are stored twice. Options that come in no order of underlying would
+// otherwise have a family each, and every edition would cost as much as there are options.
 void ContractTable::drop_unused_families() {
     constexpr std::uint32_t unused = UINT32_MAX;
     const std::uint32_t count = size();
     std::vector<std::uint32_t> numbers(families_.size(), unused);
     for (std::uint32_t index = 0; index < count; ++index) numbers[rows_[index].family] = 0;
-    families_used_ = std::ranges::count(numbers, 0);
+    boost::unordered_flat_map<Family, std::uint32_t, FamilyHash> of_options;
+    std::uint32_t used = 0;
+    for (std::uint32_t number = 0; number < numbers.size(); ++number) {
+        if (numbers[number] == unused) continue;
+        const Family& family = families_[number];
+        numbers[number] =
+            family.terms.is_option() ? of_options.try_emplace(family, used).first->second : used;
+        if (numbers[number] == used) ++used;
+    }
+    families_used_ = used;
     if (families_.size() <= families_used_ + families_used_ / 4) return;
     const Pages<Family> all = std::exchange(families_, {});
     for (std::uint32_t number = 0; number < all.size(); ++number) {
-        if (numbers[number] != unused) numbers[number] = number_of(all[number]);
+        if (numbers[number] == families_.size()) families_.push_back(all[number]);
     }
     for (std::uint32_t index = 0; index < count; ++index) {
         Row& row = rows_.edit(index);

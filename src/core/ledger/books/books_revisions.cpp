@@ -2,6 +2,7 @@
 #include "base/invariant.h"
 #include "ledger/books/books.h"
 #include "ledger/books/order_growth.h"
+#include "ledger/books/settling.h"
 
 namespace headroom::ledger {
 namespace {
@@ -41,6 +42,10 @@ std::vector<InstrumentId> underlyings_of(const std::vector<AwaitedPrice>& awaite
     std::ranges::transform(awaited, std::back_inserter(ids), &AwaitedPrice::underlying);
     std::ranges::sort(ids);
     return ids;
+}
+
+bool awaits_opening_run(const AccountBook& book) {
+    return book.overnight != 0 && book.run_started < book.first_valid_run;
 }
 
 template <class Among>
@@ -108,11 +113,30 @@ void Books::settle_all(const Revision& revision) {
     for (std::uint32_t index = 0; index < is_retired.size(); ++index) {
         if (reference_.contracts()[index].retired != 0) is_retired[index] = true;
     }
+    std::vector<bool> is_final(is_retired.size());
+    for (const auto& [id, price] : final_prices_) {
+        // What an option delivers may have ended too.
+        const InstrumentId underlying = reference_.contract(id).underlying;
+        is_final[index_of(id)] = underlying == id || !is_retired[index_of(underlying)];
+    }
     const auto has_ended = [&](const Holding& each) -> bool {
         return is_retired[index_of(each.instrument)];
     };
+    // The leader settles the rest once the day is open, if the final prices give the same.
+    const bool opens_day = revision.era >= Revision::Era::v5 &&
+                           state_.commands.for_all.back().kind == CommandKind::open_day &&
+                           std::ranges::count(revision.settlements, Revision::has_split,
+                                              &UnderlyingPrice::padding) == 0;
+    const auto can_wait = [&](const Holding& each) {
+        return !has_ended(each) || is_final[index_of(each.instrument)];
+    };
+    std::size_t settled = 0;
     for (std::size_t place = 0; place < size(); ++place) {
-        if (std::ranges::none_of(state_.accounts[place].holdings, has_ended)) continue;
+        const auto& holdings = state_.accounts[place].holdings;
+        if (std::ranges::none_of(holdings, has_ended)) continue;
+        if (opens_day && settled >= settled_per_turn_max && std::ranges::all_of(holdings, can_wait))
+            continue;
+        settled += holdings.size();
         settle(account_at(place), revision,
                [&](InstrumentId id) { return settlement_of(revision, reference_.contract(id)); });
     }
@@ -471,7 +495,9 @@ void Books::apply(const records::StocksFollowed& record) {
 }
 
 void Books::apply(const records::LeftoversSettled& record) {
+    const bool is_overnight = awaits_opening_run(account(record.account));
     settle(record.account, {}, [&](InstrumentId id) { return price_among(record.prices, id); });
+    if (is_overnight) outdate(record.account, true);
 }
 
 Price Books::close_of(InstrumentId id) const {
@@ -486,8 +512,11 @@ bool Books::is_awaited(InstrumentId underlying) const {
 bool Books::awaits_price(AccountId id) const {
     return std::ranges::any_of(account(id).holdings, [&](const Holding& each) {
         const Contract& contract = reference_.contract(each.instrument);
+        const bool is_leftover = contract.retired != 0 && !standing_.day_closed &&
+                                 awaits_opening_run(account(id)) &&
+                                 final_prices_.contains(each.instrument);
         return each.quantity != 0 &&
-               (awaits_settlement(contract) || is_awaited(contract.underlying));
+               (is_leftover || awaits_settlement(contract) || is_awaited(contract.underlying));
     });
 }
 
