@@ -63,7 +63,7 @@ void ContractTable::age(std::uint32_t days, std::uint32_t edition) {
 // An option that retires with its underlying stops ageing. A node that hears of several nights at
 // once could not tell when, so such an option is stamped.
 void ContractTable::follow_underlyings(std::uint32_t edition) {
-    if (families_.size() > families_used_ + families_used_ / 2) drop_unused_families();
+    if (families_.size() > families_used_ + families_used_ / 2 + size() / 8) drop_unused_families();
     std::vector<bool> retires;
     for (std::uint32_t number = 0; number < families_.size(); ++number) {
         Contract terms = families_[number].terms;

@@ -352,7 +352,7 @@ private:
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
         if (command_.why.ends_with(more_follows)) command_.why += '.';
         command_.target = plan->stated_positions;
-        if (!change.is_trade || plan->books_held_report) command_.flag = plan->night_days;
+        if (!change.is_trade || plan->books_reversal) command_.flag = plan->night_days;
         command_.revision = {std::move(plan->revision)};
         auto later = take_instalments(command_.revision.front(), *session_.reference());
         if (!later) return tl::unexpected(later.error());

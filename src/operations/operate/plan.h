@@ -33,7 +33,7 @@ struct Plan {
     std::uint8_t night_days = 0;         // Likewise, from the last business day to its date.
     // Contracts that age by other days than the revision's. See Recent::imports.
     std::map<InstrumentId, std::uint32_t> own_days;
-    bool books_held_report = false;  // The adapter counts what that takes of the day's limits.
+    bool books_reversal = false;  // An adapter holds a bust or a correction for its account.
     // The closes of stocks that a load states without their dividends. Options expire at these.
     std::map<InstrumentId, Price> closes_with_dividends;
 };

@@ -2,8 +2,10 @@
 
 #include <thread>
 
+#include "broker/control.h"
 #include "client/names.h"
 #include "csv/reader.h"
+#include "operate/adapters.h"
 #include "operate/calendar.h"
 #include "operate/morning.h"
 #include "operate/settled.h"
@@ -14,6 +16,7 @@ namespace {
 
 constexpr Duration ask_again_after = 20ms;
 constexpr Duration feed_patience = 3s;
+constexpr Duration adapter_patience = 3s;
 // A mistyped month or year would expire every option, and that can't be undone.
 constexpr std::int32_t days_between_max = 14;
 // With the longest symbols, these take under half of a command.
@@ -30,6 +33,16 @@ void for_each_on(const Reference& reference, InstrumentId underlying, const Visi
 Result<> check_price(const std::string& symbol, const Contract& contract, Price price) {
     if (price >= Price{} || contract.kind == InstrumentKind::future) return {};
     return failure("'{}' is not a future, so its price can't be negative", symbol);
+}
+
+// If an adapter is silent, the correction counts as a trade, which can only refuse orders.
+bool has_held_reversal(Session& session, AccountId id) {
+    const broker::VenueCommand list{.id = session.client().loop().random()};
+    const auto answers = session.client().ask_each<broker::VenueAnswer>(
+        find_adapters(session.file(), "").value_or(std::vector<NodeId>{}), list, adapter_patience);
+    return std::ranges::any_of(answers, [&](const auto& each) {
+        return std::ranges::count(each.second.with_reversals, id) != 0;
+    });
 }
 
 bool takes_away(const AccountDetail& book, InstrumentId id, Quantity lots) {
@@ -498,8 +511,9 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
         return book.and_then([&](const AccountDetail& found) -> Result<> {
             if (is_settled(contract) && !final_price && !takes_away(found, *instrument, way * lots))
                 return failure("'{}' can no longer be settled; book what it came to", symbol);
-            plan->books_held_report = found.adapters_stops != 0;
             const AccountId id = found.row.account;
+            plan->books_reversal =
+                !seller && found.adapters_stops != 0 && has_held_reversal(session_, id);
             const Money cash{-way * std::llround(micros)};
             check_holder(*plan, found, *prices,
                          static_cast<double>(way * lots) * fair + to_double(cash));
