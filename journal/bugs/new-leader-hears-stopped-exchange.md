@@ -6,8 +6,8 @@
 
 **Cause.** A leader counts every exchange's silence from its own election.
 
-**Fix.** It answers that command only once it has led for 0.8 s. The sender asks again meanwhile.
+**Fix.** If it has not heard that exchange, it answers only once it has led for 0.8 s. The sender asks again meanwhile.
 
-**Test.** The seeds that retire an exchange. They no longer give a rejected command again.
+**Test.** `AbsentExchange.ANewLeaderRetiresOneThatItHasNeverHeard`. The seeds no longer give a rejected command again.
 
 **Cost.** The command can take that much longer.

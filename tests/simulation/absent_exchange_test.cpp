@@ -214,6 +214,17 @@ TEST_F(AbsentExchange, OnceRetiredItHoldsNothingUp) {
     EXPECT_EQ(cluster().tool().shard(0, {.with_market = 1}).value_or(ShardView{}).at_rest, 1);
 }
 
+TEST_F(AbsentExchange, ANewLeaderRetiresOneThatItHasNeverHeard) {
+    blueprint.settings.topology.shards = blueprint.settings.topology.ledgers = 1;
+    start();
+    cluster().apply(Fault::pause, absent);
+    cluster().apply(Fault::kill, {Role::ledger, 0});
+    world().run_for(1s);
+    cluster().apply(Fault::start, {Role::ledger, 0});
+    command({.kind = CommandKind::retire_exchange, .target = 1});
+    EXPECT_FALSE(cluster().tool().given().back().is_rejected);
+}
+
 TEST_F(AbsentExchange, OneThatIsHeardIsNotRetired) {
     blueprint.settings.topology.shards = 1;
     start();

@@ -104,9 +104,11 @@ void Leader::on_probe(Instant now, NodeId from, const LeaderProbe& probe) {
 }
 
 void Leader::on_command(Instant now, NodeId from, const CommandRequest& request) {
-    // Until then every exchange passes for heard, and the sender asks again.
+    // Until then an exchange that has never spoken passes for heard, so the sender asks again.
+    const std::uint32_t exchange = request.command.target;
     if (request.command.kind == CommandKind::retire_exchange && office_.shard == 0 &&
-        now - elected_at_ < 2 * drop_silence_max)
+        now - elected_at_ < 2 * drop_silence_max && exchange < office_.routes.size() &&
+        office_.routes[exchange].clock == ExchangeRoute{}.clock)
         return;
     // The opening runs of a large import take a while, and a kill switch needs none of them.
     if (!(runs_.is_opening(now) || leftovers_.is_behind()) ||
