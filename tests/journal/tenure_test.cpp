@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "journal/keeper_view.h"
 #include "journal/site.h"
 #include "support/known_issue.h"
 
@@ -70,6 +71,33 @@ TEST_F(Tenures, ARestartTakesItAtOnceWithAllThatWasSavedThoughAKeeperIsLost) {
     const Duration began = world.now();
     EXPECT_THAT(take(0).tenure.take_earlier(), ElementsAre(Buffer{1}, Buffer{2}));
     EXPECT_LT(world.now() - began, site.settings.lease_term / 2);
+}
+
+TEST_F(Tenures, TheLastKeeperStopsTooAndTheNextHolderLearnsOfAnAcceptedLoss) {
+    const Holder first = take(0, true);
+    ASSERT_TRUE(saves(first, 1));
+    EXPECT_FALSE(first.tenure.follows_accepted_loss());
+    world.run_for(1s);
+    world.kill(first.node);
+    for (const NodeId lost : {keeper(0), keeper(1)}) {
+        site.crash(lost);
+        site.disk(lost).wipe();
+        world.start(lost);
+    }
+    world.run_for(1s);
+    int consents = 0;
+    world.on_log = [&](NodeId, Severity, std::string_view text) {
+        consents += text.starts_with("An operator has accepted") ? 1 : 0;
+    };
+    for (const std::uint32_t index : {0, 1, 2})
+        world.host({Role::tool, 999}).send(keeper(index), KeeperQuery{.accepts_loss = 1});
+    const Holder second = take(0);
+    world.on_log = {};
+    EXPECT_EQ(consents, 3);
+    EXPECT_TRUE(second.tenure.follows_accepted_loss());
+    ASSERT_TRUE(saves(second, 2));
+    world.kill(second.node);
+    EXPECT_FALSE(take(0).tenure.follows_accepted_loss());
 }
 
 TEST_F(Tenures, AnotherGatewayLeavesAHolderThatIsWellAlone) {

@@ -21,6 +21,15 @@ TEST(History, AShardLacksWhatFollowsTheLastCommandThatItHas) {
     EXPECT_EQ(lacking[1].number, 4U);
 }
 
+TEST(History, ShardZeroHasLostWhatOnlyAnotherHasButForStopgaps) {
+    History first;
+    first.add(head(0));
+    History other;
+    other.add({head(0), head(1), head(2, Scope::account), stopgap_for(head(3))}, {.count = 4});
+    ASSERT_EQ(other.lost_by(first).size(), 1U);
+    EXPECT_EQ(other.lost_by(first)[0].number, 1U);
+}
+
 TEST(History, AStopgapAsksForItsKillUntilShardZeroHasThatOrARevive) {
     Command kill = head(0);
     kill.wall_ns = 50;

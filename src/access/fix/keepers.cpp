@@ -24,6 +24,7 @@ struct Shared {
     std::atomic<State> state{State::taking};
     std::atomic<journal::Index> saved{0};
     std::vector<Buffer> earlier;            // It passes to the check's thread with State::held.
+    bool follows_accepted_loss = false;     // So does this.
     std::optional<journal::Tenure> tenure;  // The other thread's.
     Instant looks_until;                    // That one's too.
     std::atomic<bool> is_watched{false};
@@ -49,6 +50,9 @@ public:
     [[nodiscard]] State state() const override { return shared_->state.load(); }
     [[nodiscard]] std::vector<Buffer> take_earlier() override {
         return std::move(shared_->earlier);
+    }
+    [[nodiscard]] bool follows_accepted_loss() const override {
+        return shared_->follows_accepted_loss;
     }
     void append(std::shared_ptr<Entry> entry) override {
         unqueued_.push_back(std::move(entry));
@@ -178,8 +182,10 @@ private:
             if (append_queued(now, *session)) pause = look_every;
             tenure.on_tick(now);
             if (tenure.state() == State::held) {
-                if (session->state.load() == State::taking)
+                if (session->state.load() == State::taking) {
                     session->earlier = tenure.take_earlier();
+                    session->follows_accepted_loss = tenure.follows_accepted_loss();
+                }
                 publish(session->saved, tenure.saved());
             }
             publish(session->state, tenure.state());

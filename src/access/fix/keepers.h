@@ -30,6 +30,7 @@ public:
     virtual ~SessionJournal() = default;
     [[nodiscard]] virtual State state() const = 0;
     [[nodiscard]] virtual std::vector<Buffer> take_earlier() = 0;
+    [[nodiscard]] virtual bool follows_accepted_loss() const { return false; }
     virtual void append(std::shared_ptr<Entry> entry) = 0;
     [[nodiscard]] virtual journal::Index saved() const = 0;
     virtual void drop_before(journal::Index entry) = 0;

@@ -26,6 +26,7 @@ Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
                                            const std::optional<Beginning>& beginning, Moment moment,
                                            Annals::Options annals) {
     std::vector<Buffer> entries = journal->take_earlier();
+    const bool follows_loss = journal->follows_accepted_loss();
     std::unique_ptr<Store> store(new Store(std::move(journal), std::move(annals)));
     BatchReader reader([&](Kind kind, Bytes record) { store->replay(kind, record); });
     for (Buffer& entry : entries) {
@@ -43,6 +44,10 @@ Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
         return failure("its own gateway has not begun it");
     } else if (auto begun = store->begin(*beginning, moment); !begun) {
         return tl::unexpected(begun.error());
+    }
+    if (follows_loss) {
+        store->numbers_.unsure = 1;
+        store->numbers_.loss_ns = store->counters_.clock_ns;
     }
     store->resume(name, moment);
     return store;

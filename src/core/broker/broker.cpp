@@ -5,6 +5,7 @@
 #include "broker/ticket_words.h"
 #include "broker/v1.h"
 #include "broker/v5.h"
+#include "protocol/arrears.h"
 
 namespace headroom::broker {
 namespace {
@@ -92,6 +93,9 @@ public:
             if (command.action > VenueAction::dismiss_account) return host_.reject_frame();
             if (command.id != last_answer_.id) last_answer_ = carry_out(now, command);
             host_.send(from, last_answer_);
+        });
+        host_.dispatch<KnownNamesQuery>(frame, [&](KnownNamesQuery) {
+            host_.send(from, KnownNames{reference_.extent(), reference_.edition()});
         });
         host_.dispatch<RequestsEnd>(frame,
                                     [&](const auto& end) { orders_.handover().on_answer(end); });

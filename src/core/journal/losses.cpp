@@ -95,8 +95,10 @@ bool Losses::is_short_of(JournalId journal) const {
 std::optional<Losses::Shortfall> Losses::find_shortfall() const {
     for (const auto& [journal, views] : peers_.all_views()) {
         const Copy* own = store_.find(journal);
-        // The shards' journals show a loss first, and the others add up over the years.
-        if (own == nullptr || (!is_shard(journal) && !is_short_of(journal))) continue;
+        // Ended journals add up over the years, and no writer can put a hole in one.
+        if (own == nullptr ||
+            (has_one_writer(journal) && own->state.sealed() && !is_short_of(journal)))
+            continue;
         const Placement placement(topology_, journal);
         const Holdings remembered = own->remembered();
         Shortfall found{journal, {}, moment(journal)};
@@ -176,7 +178,8 @@ bool Losses::is_opposed(Instant now) const {
 // A promise would leave an incarnation's last entries undecided, if no shard knows to seal it.
 void Losses::fence_gateways() {
     for (auto& [journal, copy] : store_.copies()) {
-        if (is_clients_session(journal)) store_.promise(copy, copy.state.promised + 1);
+        if (is_clients_session(journal))
+            store_.promise(copy, copy.state.promised + epochs_per_loss);
         if (has_one_writer(journal)) given_up_.insert(journal);
     }
 }

@@ -98,7 +98,9 @@ void Tenure::bid(Instant now) {
 void Tenure::read(Instant now) {
     while (auto item = cursor_->next()) {
         if (item->follows_loss) earlier_.clear(), has_loss_ = true;
-        if (!item->bytes.empty()) earlier_.push_back(std::move(item->bytes));
+        if (item->bytes.empty()) continue;
+        epoch_read_ = item->stamp.epoch;
+        earlier_.push_back(std::move(item->bytes));
     }
     if (!takeover_ || !takeover_->won() || cursor_->next_index() <= inherited_)
         return cursor_->on_tick(now);

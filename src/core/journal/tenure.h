@@ -20,6 +20,9 @@ constexpr bool is_clients_session(JournalId journal) {
 }
 
 // A part of a node, like the classes in journal.h. Tick it at least every 10 ms.
+// `accept-loss` moves the epochs of a session on by this much, which tells its next holder.
+inline constexpr Epoch epochs_per_loss = Epoch{1} << 52;
+
 class Tenure {
 public:
     // The last three are final.
@@ -52,6 +55,10 @@ public:
     [[nodiscard]] Duration unanswered_for() { return takeover_->appender().unanswered_for(); }
     // The keepers have lost some of its entries.
     [[nodiscard]] bool is_rewrite_wanted() { return takeover_->appender().is_rewrite_wanted(); }
+    // An operator may have given up entries after the last one that it has read.
+    [[nodiscard]] bool follows_accepted_loss() const {
+        return takeover_->epoch() / epochs_per_loss > epoch_read_ / epochs_per_loss;
+    }
     void append(Instant now, Bytes entry);
     [[nodiscard]] Index saved() const { return takeover_->saved() - inherited_; }
     // Its later entries, which must be saved, have made all before this one needless.
@@ -80,6 +87,7 @@ private:
     std::unique_ptr<Dropper> dropper_;
     std::vector<Buffer> earlier_;
     Index inherited_ = 0;
+    Epoch epoch_read_ = 0;
 };
 
 }  // namespace headroom::journal

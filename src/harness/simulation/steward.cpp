@@ -131,7 +131,9 @@ void Steward::give_up_holes() {
         };
         query.gives_up = narrow(keeper) && std::ranges::all_of(nodes(Role::keeper), narrow) &&
                          std::ranges::all_of(nodes(Role::archiver), narrow);
-        if (query.gives_up != 0) narrow(keeper);
+        if (query.gives_up == 0) continue;
+        narrow(keeper);
+        has_given_up_holes_ = true;
     }
 }
 

@@ -30,6 +30,7 @@ public:
     // Reads every journal to its end, and gives how often entries were missing.
     [[nodiscard]] Result<std::size_t> read_journals();
 
+    [[nodiscard]] bool has_given_up_holes() const { return has_given_up_holes_; }
     [[nodiscard]] std::vector<NodeId> nodes(Role role) const;
 
 private:
@@ -44,6 +45,7 @@ private:
     Cluster& cluster_;
     World& world_;
     Desk* desk_ = nullptr;
+    bool has_given_up_holes_ = false;
 };
 
 }  // namespace headroom::sim

@@ -198,7 +198,8 @@ Result<> StorageDrill::check_positions() {
 Result<> StorageDrill::check() {
     const auto losses = steward_.read_journals();
     if (!losses) return tl::unexpected(losses.error());
-    if (*losses != 0 && !expires()) return failure("saved entries are neither kept nor archived");
+    if (steward_.has_given_up_holes()) stream_.reset();
+    if (*losses != 0 && stream_) return failure("saved entries are neither kept nor archived");
     // The first reader's cursor is of the history that was given up.
     if (stream_ && has_lost_) stream_.emplace(cluster_, 1s);
     if (stream_) {

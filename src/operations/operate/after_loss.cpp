@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "operate/adapters.h"
 #include "operate/request.h"
 #include "protocol/arrears.h"
 #include "runtime/clock.h"
@@ -34,9 +35,23 @@ Result<> check_exchange(Session& session, NodeId exchange, const runtime::Reply<
     return outcome;
 }
 
+// It would go on giving those ids their old meaning, and so trade for the wrong account.
+std::optional<NodeId> adapter_with_lost_names(Session& session) {
+    const std::vector<NodeId> adapters =
+        find_adapters(session.file(), "").value_or(std::vector<NodeId>{});
+    const auto view = session.look({}, answer_patience);
+    if (!view) return std::nullopt;
+    const KnownNames kept{view->message.extent, view->message.edition.number};
+    for (const auto& [adapter, names] :
+         session.client().ask_each<KnownNames>(adapters, KnownNamesQuery{}, 3 * answer_patience)) {
+        if (names.go_beyond(kept)) return adapter;
+    }
+    return std::nullopt;
+}
+
 // True if the firm is killed on some shard.
 Result<bool> check_shards(Session& session, std::set<Incarnation>& forgotten) {
-    Result<> outcome;
+    Result<> outcome = session.reunite();
     bool is_killed = false;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
         auto view = session.look({.shard = shard}, answer_patience);
@@ -66,6 +81,9 @@ Result<std::string> stop_unless_level(const config::ClusterFile& file) {
     Result<bool> is_killed = check_shards(*session, forgotten);
     for (; !is_killed && runtime::now() < deadline; is_killed = check_shards(*session, forgotten))
         std::this_thread::sleep_for(100ms);
+    const auto misled = adapter_with_lost_names(*session);
+    if (misled)
+        is_killed = failure("{} has imports, renames or loads that are lost", node_name(*misled));
     if (is_killed)
         return *is_killed ? fmt::format("the firm is killed, and `actions` says why: {}", remedy)
                           : "";
@@ -78,6 +96,12 @@ Result<std::string> stop_unless_level(const config::ClusterFile& file) {
     if (!is_taken) {
         return failure("the keepers go on, but {}; run `kill firm` before any gateway starts, {}",
                        doubt, remedy);
+    }
+    if (misled) {
+        return failure(
+            "the keepers go on, but the firm is killed, as {}. Restore a backup, or repeat exactly "
+            "those, in their first order, before `revive firm`",
+            doubt);
     }
     return fmt::format("the firm is killed, as {}: {}", doubt, remedy);
 }

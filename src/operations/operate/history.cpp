@@ -49,6 +49,12 @@ std::optional<std::vector<Command>> History::lacking_in(const History& other) co
     return lacking;
 }
 
+std::vector<Command> History::lost_by(const History& first) const {
+    std::vector<Command> lost = lacking_in(first).value_or(std::vector<Command>{});
+    std::erase_if(lost, is_stopgap);
+    return lost;
+}
+
 std::vector<Command> History::mistaken_in(const History& other) const {
     std::vector<Command> mistaken;
     for (const auto& [number, head] : heads) {

@@ -26,6 +26,8 @@ struct History {
     // The commands for every shard that come after the last one that `other` has, oldest first.
     // Empty if a gap may hide some of them.
     [[nodiscard]] std::optional<std::vector<Command>> lacking_in(const History& other) const;
+    // Those that only this shard has, as shard 0 has lost them. Oldest first.
+    [[nodiscard]] std::vector<Command> lost_by(const History& first) const;
     // The imports and revisions that `other` lacks, while it has their ids for commands of its own.
     // Earlier releases passed over those.
     [[nodiscard]] std::vector<Command> mistaken_in(const History& other) const;

@@ -121,14 +121,33 @@ Result<> Session::learn(ShardView& view) {
     return {};
 }
 
+// It always fails, as the caller may have drawn on what is now forgotten.
+Result<> Session::start_afresh() {
+    auto founding = has_reference_ ? config::founding_reference(file_) : Reference{};
+    if (!founding) return tl::unexpected(founding.error());
+    reference_ = std::make_shared<Reference>(std::move(*founding));
+    std::ranges::fill(lists_, History{});
+    retired_exchanges_ = 0;
+    return failure("the cluster has gone back to earlier records; try again");
+}
+
 // Copying commands takes no more than this, so a kill never waits for a long list of imports.
 Result<runtime::Reply<ShardView>> Session::ask(ShardQuery query, Duration timeout) {
     query.with_commands = 1;
     query.first_command = lists_[query.shard].span.count;
     query.known = reference_->extent();
     query.edition = UINT32_MAX;  // Contracts may be too many for a view.
-    auto reply = client_.ask<ShardView>(file_.nodes(Role::ledger), query, timeout,
-                                        [&](const ShardView& view) { return view.query == query; });
+    const auto put = [&] {
+        return client_.ask<ShardView>(file_.nodes(Role::ledger), query, timeout,
+                                      [&](const ShardView& view) { return view.query == query; });
+    };
+    auto reply = put();
+    // A deposed leader has fewer commands too, but not for so long.
+    for (int tries = 0; reply && reply->message.span.count < query.first_command; ++tries) {
+        if (tries == 3) return tl::unexpected(start_afresh().error());
+        std::this_thread::sleep_for(tries * 300ms);
+        reply = put();
+    }
     cut_off_ = !reply;
     if (!reply) return failure("shard {} has no leader; is the cluster up?", query.shard);
     return cluster::add_pages(client_, *reply, timeout)
@@ -169,7 +188,7 @@ Result<> Session::fill_gaps(std::uint32_t shard) {
     return {};
 }
 
-Result<Command> Session::read_in_full(const Command& head) {
+Result<Command> Session::read_in_full(const Command& head, std::uint32_t shard) {
     if (!has_body(head)) return head;
     std::optional<Command> found;
     const auto search = [&](const journal::Entry& entry) {
@@ -177,11 +196,11 @@ Result<Command> Session::read_in_full(const Command& head) {
             if (command.id == head.id) found = command;
         });
     };
-    const auto read =
-        read_from(*this, journal::journal_of_shard(0), std::max<journal::Index>(head.saved_from, 1),
-                  search, [&] { return found.has_value(); }, {archive::about_commands()});
+    const auto read = read_from(*this, journal::journal_of_shard(shard),
+                                std::max<journal::Index>(head.saved_from, 1), search,
+                                [&] { return found.has_value(); }, {archive::about_commands()});
     if (!read) return tl::unexpected(read.error());
-    if (!found) return failure("the journal of shard 0 lacks command {:016x}", head.id);
+    if (!found) return failure("the journal of shard {} lacks command {:016x}", shard, head.id);
     return std::move(*found);
 }
 
@@ -406,6 +425,23 @@ Result<std::size_t> Session::catch_up(std::uint32_t shard) {
         ++copied;
     }
     return copied;
+}
+
+Result<> Session::reunite() {
+    for (std::uint32_t shard = 1; shard < shards(); ++shard) {
+        const auto view = try_to_look(shard).and_then([&](const auto&) { return try_to_look(0); });
+        if (!view) return tl::unexpected(view.error());
+        for (const Command& head : lists_[shard].lost_by(lists_[0])) {
+            auto whole = read_in_full(head, shard);
+            if (!whole) return tl::unexpected(whole.error());
+            if (copy(0, std::move(*whole))) continue;
+            return failure("shard 0 has lost command {:016x}, which shard {} has", head.id, shard);
+        }
+    }
+    Result<> done = try_to_look(0).map([](const auto&) {});
+    for (std::uint32_t shard = 1; done && shard < shards(); ++shard)
+        done = catch_up(shard).map([](std::size_t) {});
+    return done;
 }
 
 std::size_t Session::repair() {

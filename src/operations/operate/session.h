@@ -91,6 +91,9 @@ public:
     // The same as repair() for one shard, whose books then have all that shard 0's had at the
     // latest look.
     Result<std::size_t> catch_up(std::uint32_t shard);
+    // After `accept-loss`: gives shard 0 the commands that only others have, and then all its own
+    // to each.
+    Result<> reunite();
     // For a command that the shard was seen to have.
     bool is_in_force(std::uint32_t shard, const Command& command);
 
@@ -125,7 +128,8 @@ private:
     Result<> learn_ids(std::uint32_t shard, std::uint64_t id, Duration timeout);
     Result<> fill_gaps(std::uint32_t shard);
     Result<> read_departures(journal::Sieve sieve);
-    Result<Command> read_in_full(const Command& head);
+    Result<Command> read_in_full(const Command& head, std::uint32_t shard = 0);
+    Result<> start_afresh();
     Result<std::uint64_t> unused_until(const CommandRequest& request, Duration timeout,
                                        bool may_be_old);
     bool stop_meanwhile(std::uint32_t shard, const Command& kill);
