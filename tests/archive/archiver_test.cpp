@@ -179,7 +179,7 @@ protected:
             if (to == tool) view = wire::decode<archive::ArchiveView>(frame.body).value_or(view);
             return true;
         };
-        world().host(tool).send(node, archive::ArchiveQuery{hurry});
+        world().host(tool).send(node, archive::ArchiveQuery{hurry, hurry == 0});
         world().run_for(5ms);
         world().on_send = {};
         return view.is_whole != 0;

@@ -30,6 +30,14 @@ TEST(History, ShardZeroHasLostWhatOnlyAnotherHasButForStopgaps) {
     EXPECT_EQ(other.lost_by(first)[0].number, 1U);
 }
 
+TEST(History, AShardWithFewerCommandsOrOthersHasGoneBack) {
+    History known;
+    known.add({head(0), head(1)}, {.count = 2});
+    EXPECT_TRUE(known.leads_to({head(1), head(2)}, {.count = 3}));
+    EXPECT_FALSE(known.leads_to({}, {.count = 1}));
+    EXPECT_FALSE(known.leads_to({{.id = 7, .number = 1}, head(2)}, {.count = 3}));
+}
+
 TEST(History, AStopgapAsksForItsKillUntilShardZeroHasThatOrARevive) {
     Command kill = head(0);
     kill.wall_ns = 50;

@@ -154,7 +154,7 @@ private:
     void on_query(Instant now, NodeId from, const ArchiveQuery& query) {
         if (query.hurry != 0) hurry_until_ = now + hurry_for;
         if (from.role != Role::archiver) awaited_until_ = now + hurry_for;
-        if (query.hurry == 0 && from.role != Role::archiver) scrubber_.sprint(now);
+        if (query.rereads != 0) scrubber_.sprint(now);
         ArchiveView view{.is_whole = listed_at_ && !has_copies_ && !writes_copies_ &&
                                      shelves_.unreadable().empty() && !scrubber_.is_sprinting(now)};
         for (const auto& [journal, source] : sources_) {

@@ -25,6 +25,7 @@ struct ArchiveQuery {
     static constexpr MessageType type = 216;
     // For the next moments, write what there is at once, and trim without waiting for `trim_after`.
     std::uint8_t hurry = 0;
+    std::uint8_t rereads = 0;  // It is then not whole for a moment. See Scrubber::sprint().
 };
 struct ArchiveView {
     static constexpr MessageType type = 217;

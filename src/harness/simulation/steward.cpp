@@ -88,7 +88,7 @@ Result<> Steward::await_whole(NodeId node) {
             if (view && !view->loss.empty()) return failure("{}: {}", node_name(node), view->loss);
             if (view && view->is_copying == 0) return {};
         } else {
-            const auto view = ask<archive::ArchiveView>(node, archive::ArchiveQuery{});
+            const auto view = ask<archive::ArchiveView>(node, archive::ArchiveQuery{.rereads = 1});
             if (view && view->is_whole != 0) return {};
         }
         world_.run_for(5ms);

@@ -57,6 +57,11 @@ RollCall settled_roll_call(runtime::Client& client, const config::ClusterFile& f
                            std::vector<NodeId> nodes) {
     RollCall call = RollCall::take(client, file, nodes, patience);
     std::erase_if(nodes, [&](NodeId node) { return !call.pongs.contains(node); });
+    for (auto& [node, view] : call.archivers) {
+        const auto reply =
+            client.ask<archive::ArchiveView>({node}, archive::ArchiveQuery{.rereads = 1}, patience);
+        if (reply) view = reply->message;
+    }
     const auto waits = [&](NodeId node) { return call.is_catching_up(node); };
     for (const Instant deadline = runtime::now() + 2 * patience;
          std::ranges::any_of(nodes, waits) && runtime::now() < deadline;) {

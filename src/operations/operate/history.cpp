@@ -16,6 +16,12 @@ void History::add(std::vector<Command> newer, const CommandSpan& kept) {
     span.ids_from = std::max(span.ids_from, kept.ids_from);
 }
 
+bool History::leads_to(const std::vector<Command>& newer, const CommandSpan& kept) const {
+    return kept.count >= span.count && std::ranges::all_of(newer, [this](const Command& head) {
+               return !heads.contains(head.number) || heads.at(head.number).id == head.id;
+           });
+}
+
 // Commands are numbered by counting them.
 bool History::add_older(std::vector<Command> older) {
     unnumbered.clear();

@@ -19,8 +19,10 @@ struct History {
     CommandSpan span;
 
     void add(Command head);
-    // Takes the answer to a query for the commands from span.count on.
+    // Takes the answer to a query for the commands from its last one on.
     void add(std::vector<Command> newer, const CommandSpan& kept);
+    // False if a shard with these commands has lost some that this has.
+    [[nodiscard]] bool leads_to(const std::vector<Command>& newer, const CommandSpan& kept) const;
     // Takes all that a journal has before span.all_from. False if that is too few.
     bool add_older(std::vector<Command> older);
     // The commands for every shard that come after the last one that `other` has, oldest first.

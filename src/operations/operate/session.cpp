@@ -121,20 +121,20 @@ Result<> Session::learn(ShardView& view) {
     return {};
 }
 
-// It always fails, as the caller may have drawn on what is now forgotten.
 Result<> Session::start_afresh() {
     auto founding = has_reference_ ? config::founding_reference(file_) : Reference{};
     if (!founding) return tl::unexpected(founding.error());
     reference_ = std::make_shared<Reference>(std::move(*founding));
     std::ranges::fill(lists_, History{});
     retired_exchanges_ = 0;
-    return failure("the cluster has gone back to earlier records; try again");
+    return {};
 }
 
 // Copying commands takes no more than this, so a kill never waits for a long list of imports.
 Result<runtime::Reply<ShardView>> Session::ask(ShardQuery query, Duration timeout) {
     query.with_commands = 1;
-    query.first_command = lists_[query.shard].span.count;
+    const History& known = lists_[query.shard];
+    query.first_command = std::max<std::uint64_t>(known.span.count, 1) - 1;
     query.known = reference_->extent();
     query.edition = UINT32_MAX;  // Contracts may be too many for a view.
     const auto put = [&] {
@@ -143,10 +143,17 @@ Result<runtime::Reply<ShardView>> Session::ask(ShardQuery query, Duration timeou
     };
     auto reply = put();
     // A deposed leader has fewer commands too, but not for so long.
-    for (int tries = 0; reply && reply->message.span.count < query.first_command; ++tries) {
-        if (tries == 3) return tl::unexpected(start_afresh().error());
+    const auto has_gone_back = [&] {
+        return reply && !known.leads_to(reply->message.commands, reply->message.span);
+    };
+    for (int tries = 0; tries < 3 && has_gone_back(); ++tries) {
         std::this_thread::sleep_for(tries * 300ms);
         reply = put();
+    }
+    if (has_gone_back()) {
+        if (auto fresh = start_afresh(); !fresh) return tl::unexpected(fresh.error());
+        if (query.with_additions != 0) return look(query, timeout);
+        return failure("the cluster has gone back to earlier records; try again");
     }
     cut_off_ = !reply;
     if (!reply) return failure("shard {} has no leader; is the cluster up?", query.shard);
