@@ -7,6 +7,7 @@
 #include "operate/exchanges.h"
 #include "operate/plans.h"
 #include "runtime/clock.h"
+#include "support/known_issue.h"
 
 namespace headroom::operate {
 namespace {
@@ -250,6 +251,16 @@ TEST_F(Decisions, OneIdIsNotTakenForAccountsOnTwoShards) {
                               "correct A002 ACME 1 --price 180 --id 7"})
         EXPECT_THAT(refusal(other), HasSubstr("another command"));
     order("deposit A002 5 --id 7");
+}
+
+TEST_F(Decisions, OneIdIsNotTakenByTwoShardsAtOnce) {
+    // Its sender has asked the other shards just before this.
+    order("deposit A002 5 --id 7");
+    const Command second =
+        signed_as(7, {.kind = CommandKind::transfer, .target = 2, .amount = money_below(5)});
+    const bool is_rejected =
+        session_->submit({.command = second}, 40s).state == CommandState::rejected;
+    support::known_issue("one_id_on_two_shards", is_rejected, {.right = true, .wrong = false});
 }
 
 TEST_F(Decisions, WhatAnEarlierNightSettledIsValuedAtThatNightsPrice) {

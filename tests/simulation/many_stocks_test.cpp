@@ -93,6 +93,44 @@ TEST(ManyOptions, AreCaughtUpWithByAGatewayInPartsAndByAStandby) {
 }
 
 // A ledger applies an entry in one turn, and 25,000 instruments take it over 40 ms.
+// An adapter asks so ten times a second.
+TEST(ManyStocks, HaveTooManyOptionsForOneView) {
+    Blueprint blueprint{.firm = make_instruments(), .keeper_sizes = {}, .replica_sizes = {}};
+    Topology& topology = blueprint.settings.topology;
+    topology.shards = topology.ledgers = topology.gateways = topology.exchanges = 1;
+    const Contract call{.underlying = alfa,
+                        .kind = InstrumentKind::call,
+                        .scan_range = 0.1,
+                        .strike = 100,
+                        .expiry_days = 30,
+                        .volatility = 0.3};
+    for (int each = 0; each < 70'000; ++each)
+        ASSERT_TRUE(blueprint.firm.add(Instrument{fmt::format("O{}", each), "", call}));
+    add_account(blueprint.firm, 1000);
+    Cluster cluster(1, blueprint);
+    ASSERT_TRUE(cluster.wait_until_ready());
+    const Extent extent = blueprint.firm.extent();
+    for (const Command& command :
+         {Command{.kind = CommandKind::close_day},
+          Command{.kind = CommandKind::open_day, .revision = {Revision{extent, 0, 1, 1}}}}) {
+        const std::uint64_t id = cluster.tool().command(command);
+        ASSERT_TRUE(cluster.world().run_until([&] { return cluster.tool().finished(id); }, 3s));
+    }
+    constexpr NodeId adapter{Role::exchange, 0};
+    ShardView view;
+    cluster.world().on_send = [&](NodeId /*from*/, NodeId to, Frame frame) {
+        if (to != adapter || frame.type != ShardView::type) return true;
+        view = wire::decode<ShardView>(frame.body).value_or(view);
+        return false;
+    };
+    cluster.world().host(adapter).send(
+        {Role::ledger, 0}, ShardQuery{.brief = 1, .with_additions = 1, .known = extent});
+    ASSERT_TRUE(cluster.world().run_until([&] { return view.edition.number == 1; }, 1s));
+    cluster.world().on_send = {};
+    EXPECT_EQ(view.edition.contracts.size(), 0U);
+    EXPECT_EQ(view.has_next_page, 1);
+}
+
 TEST(ManyStocks, AreImportedInShortTurns) {
     Blueprint blueprint{.firm = make_instruments(), .keeper_sizes = {}, .replica_sizes = {}};
     Topology& topology = blueprint.settings.topology;

@@ -12,6 +12,7 @@
 #include "broker/mirror.h"
 #include "config/founding.h"
 #include "directory/member.h"
+#include "protocol/editions.h"
 #include "protocol/operator.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
@@ -153,7 +154,10 @@ public:
             const auto is_known = [&] {
                 return view.extent == known.extent() && view.edition.number <= known.edition();
             };
-            if (view.query == reference_query()) {
+            if (view.query == reference_query() && view.has_next_page != 0) {
+                next_cutoffs_ = view.cutoffs;
+                loop().send(from, editions_.query(known));
+            } else if (view.query == reference_query()) {
                 // A leader that has been deposed may be behind.
                 if (view.edition.number >= known.edition() && view.cutoffs != broker().cutoffs())
                     tell(broker::CutoffsStated{view.cutoffs});
@@ -164,6 +168,7 @@ public:
             reference_heard_at_ = now;
             hear_of_reference({.is_current = true, .day_closed = view.day_closed != 0});
         };
+        const auto on_edition = [&](const Amendments& whole) { learn_large(whole); };
         const auto on_query = [&](runtime::AdapterQuery /*query*/) {
             loop().send(from, own_view(now));
         };
@@ -171,6 +176,8 @@ public:
             !loop().dispatch<runtime::AdapterQuery>(frame, on_query) &&
             !loop().dispatch<ExchangePing>(frame, on_ping) &&
             !loop().dispatch<runtime::AdapterView>(frame, on_sibling) &&
+            !(frame.type == EditionPart::type &&
+              editions_.on_message(loop(), from, frame, broker().reference(), on_edition)) &&
             !loop().dispatch<ShardView>(frame, on_view)) {
             give(std::max(now, ticked_at_), from, frame);
         }
@@ -361,6 +368,18 @@ private:
         if (heard != broker().reference_heard()) tell(heard);
     }
 
+    // An edition that is too large for one turn of a leader has come in parts.
+    void learn_large(const Amendments& whole) {
+        const std::uint32_t known = broker().reference().edition();
+        const auto next = amend(broker().reference(), whole);
+        if (!next) return loop().reject_frame();
+        if (next_cutoffs_ != broker().cutoffs()) tell(broker::CutoffsStated{next_cutoffs_});
+        tell(broker::Learned{whole.additions, next->revised_since(known), whole.restated});
+        if (has_books())
+            log_.write(Severity::info, fmt::format("has fetched edition {} of the contracts",
+                                                   broker().reference().edition()));
+    }
+
     ShardQuery reference_query() {
         const Reference& known = broker().reference();
         return {
@@ -373,6 +392,8 @@ private:
     NodeId self_;
     broker::Siblings siblings_;  // By the cluster file.
     std::optional<std::uint32_t> retired_;
+    EditionFollower editions_;
+    Cutoffs next_cutoffs_;  // They go with the edition that is being fetched.
     bool is_standby_ = file_.acts_as != self_;
     runtime::Log log_{node_name({is_standby_ ? Role::standby : Role::exchange, self_.index})};
     std::unique_ptr<directory::Member> member_;

@@ -87,7 +87,12 @@ void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const
     const Reference& reference = office_.books.reference();
     view.day_is_dated = office_.books.standing().turnover.day_is_dated;
     if (view.query.with_additions != 0 && view.additions.end() == reference.extent()) {
-        view.edition = reference.revised_since(view.query.edition);
+        // More than one command can change are fetched in parts. See editions.h.
+        constexpr std::size_t contracts_max = 65'536;
+        const bool fits = view.query.edition >= reference.edition() ||
+                          reference.changed_since(view.query.edition).size() <= contracts_max;
+        view.edition = reference.revised_since(fits ? view.query.edition : reference.edition());
+        if (!fits) view.has_next_page = 1;
         view.restated = reference.restated_since(view.query.edition);
     }
     if (view.query.with_recent != 0) view.recent = office_.books.standing().recent;
