@@ -9,6 +9,8 @@ A dismissed correction to more lots or another price was never told either, and 
 
 **Fix.** The record has the terms that the order counted, with the mark. A dismissed bust or correction reaches the order as a booked one does, and so cancels an order that it puts back. It takes the earlier held reports of its trade with it, so that they count in order.
 
-**Test.** `Dismissal.*`, `DismissedCorrection.*`, `CorrectedShortSale.*`.
+That left a third mistake, which failed 247 of 2,916 short stories: a held report's CumQty was compared with a count that later reports had changed. One with an ExecID of its own now needs no such proof, unless a later correction of its trade has been booked.
+
+**Test.** `ModelVenue.AnOrderAndItsClientFollowWhateverIsDismissed`, `Dismissal.*`, `DismissedCorrection.*`, `CorrectedShortSale.*`.
 
 **Cost.** Lots that a dismissed correction adds are booked and taken back, as two `attribution` lines.

@@ -1,6 +1,8 @@
 // The drop copy's first session: it must bring the founding day's trades, and no earlier day's.
 #include "broker/session_fixture.h"
+#include "fix_venue/as_of.h"
 #include "fix_venue/bookmark.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -98,6 +100,22 @@ TEST(Founding, NoTradeOfAnEarlierDayIsBooked) {
     EXPECT_EQ(on_a_close.from_s, midnight_s);
     EXPECT_EQ(on_a_close.judge({.day = today - 1}, first_sent_at(evening_s)), unclear);
     EXPECT_EQ(on_a_close.judge({.day = today}, first_sent_at(midnight_s)), later);
+}
+
+TEST(Founding, NoTradeOfAMiddaySnapshotIsBookedAgain) {
+    const support::TemporaryFolder folder;
+    EXPECT_EQ(fix_venue::read_as_of(folder.path()).value(), 0);
+    const std::int64_t noon_s = midnight_s + 12 * hour_s;
+    ASSERT_TRUE(fix_venue::write_as_of(folder.path(), noon_s));
+    const Founding founding = Founding::at_first_start(
+        today, noon_s + hour_s, {}, fix_venue::read_as_of(folder.path()).value());
+    const auto judge = [&](std::int64_t time_s, std::int64_t sent_s) {
+        return founding.judge({.day = today, .time_s = time_s}, first_sent_at(sent_s));
+    };
+    EXPECT_EQ(judge(reset_s, reset_s), in_positions);
+    EXPECT_EQ(judge(reset_s, noon_s + 9), unclear);
+    EXPECT_EQ(judge(noon_s, noon_s), unclear);
+    EXPECT_EQ(judge(noon_s + 1, noon_s + 1), later);
 }
 
 TEST(Founding, EachTradeOfItsDayOrSinceTheFirstStartIsBooked) {

@@ -159,9 +159,10 @@ protected:
                 story_ += fmt::format("{}={}|", tag, message.field(tag));
         }
         story_ += "\n";
-        for (const Event& event :
+        for (Event event :
              is_copy ? fix_venue::events_in_copy(message) : fix_venue::events_in(message)) {
-            pass_on(event);
+            fix_venue::read_units(message, "USD", event);
+            pass_on(std::move(event));
         }
     }
     virtual void pass_on(Event event) { tell(self, Reported{std::move(event)}); }

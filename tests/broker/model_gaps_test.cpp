@@ -197,5 +197,8 @@ TEST(ModelVenue, ThroughGapsTheLedgerHasTheVenuesPositionOrStopsTheAccountAndSay
     EXPECT_EQ(play_games(needs_an_operator).value_or(303), 303);
 }
 
+// A listed trade got a key that another order's short ExecID shared.
+TEST(ModelVenue, AListedTradeIsNotTakenForAnotherOrders) { needs_an_operator(219'926); }
+
 }  // namespace
 }  // namespace headroom::broker

@@ -84,11 +84,14 @@ public:
         trades.push_back({index, next_id("E"), lots});
         tell_trade(order, "F", trades.back().exec_id, "", lots);
     }
-    // To nothing, it is a bust. The undone lots don't trade again.
+    // To nothing, it is a bust. Added lots come out of those that are open.
     void correct(Trade& trade, Quantity lots) {
         const Quantity before = std::exchange(trade.quantity, lots);
         orders[trade.order].filled += lots - before;
         orders[trade.order].has_undoings = true;
+        Quantity& open = orders[trade.order].open;
+        if (open > 0 && (puts_back || lots > before))
+            open = std::max<Quantity>(0, open + before - lots);
         tell_trade(orders[trade.order], lots == 0 ? "H" : "G", next_id("E"), trade.exec_id,
                    lots == 0 ? before : lots);
     }
@@ -115,6 +118,8 @@ public:
     const bool renames_on_amend;
     const bool leaves_price_out;  // Of trades.
     bool gives_times;
+    bool puts_back = false;  // Undone lots are open again.
+    std::string currency;    // Of trades.
     std::int64_t time_s = 1'800'000'000;
     Quantity lots_traded = 0;  // No bust takes them back.
     std::vector<Order> orders;
@@ -165,7 +170,8 @@ private:
 
     void tell_trade(const Order& order, const char* type, const std::string& exec_id,
                     const std::string& undoes, Quantity lots) {
-        Fields fields{{17, exec_id}, {19, undoes}, {32, std::to_string(lots)}, {31, "90"}};
+        Fields fields{
+            {17, exec_id}, {19, undoes}, {32, std::to_string(lots)}, {31, "90"}, {15, currency}};
         if (leaves_price_out) fields.push_back({44, ""});
         tell(report(order, type, std::move(fields)), !order.names.empty());
         tape.push_back(copy.back());

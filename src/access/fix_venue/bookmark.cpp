@@ -99,12 +99,15 @@ std::optional<Bookmark> Bookmark::parse(const std::string& text) {
 }
 
 // The venue's numbers go back no further than its last reset.
-void Bookmark::begin(std::int32_t business_date, std::int64_t wall_s, const Hours& hours) {
+void Bookmark::begin(std::int32_t business_date, std::int64_t wall_s, const Hours& hours,
+                     std::int64_t as_of_s) {
     if (gaps.complete_ms != 0) return;
-    founding = Founding::at_first_start(business_date, wall_s, hours.zone);
-    gaps.complete_ms = founding.from_s * 1000;
-    const auto reset_s = hours.last_reset_between(founding.from_s, wall_s);
-    if (business_date == 0 || !reset_s || hours.is_quiet(founding.from_s, *reset_s)) return;
+    founding = Founding::at_first_start(business_date, wall_s, hours.zone, as_of_s);
+    const std::int64_t from_s =
+        std::max(founding.from_s, founding.as_of_s - Founding::as_of_margin_s);
+    gaps.complete_ms = from_s * 1000;
+    const auto reset_s = hours.last_reset_between(from_s, wall_s);
+    if (business_date == 0 || !reset_s || hours.is_quiet(from_s, *reset_s)) return;
     inquiry.unheld.push_back({gaps.complete_ms, *reset_s * 1000, 0,
                               "its numbers were reset after the founding positions' day began"});
 }

@@ -12,7 +12,8 @@ struct Bookmark {
     static std::optional<Bookmark> parse(const std::string& text);
     [[nodiscard]] std::string text() const;
     // Does nothing once the drop copy's time has a beginning.
-    void begin(std::int32_t business_date, std::int64_t wall_s, const Hours& hours);
+    void begin(std::int32_t business_date, std::int64_t wall_s, const Hours& hours,
+               std::int64_t as_of_s = 0);
 
     Place orders;
     Place drop_copy;

@@ -5,7 +5,7 @@
 namespace headroom::fix_venue {
 
 Founding Founding::at_first_start(std::int32_t business_date, std::int64_t wall_s,
-                                  const cctz::time_zone& zone) {
+                                  const cctz::time_zone& zone, std::int64_t as_of_s) {
     const cctz::civil_day today(
         cctz::convert(std::chrono::sys_seconds(cctz::seconds(wall_s)), zone));
     const cctz::civil_day day =
@@ -16,9 +16,10 @@ Founding Founding::at_first_start(std::int32_t business_date, std::int64_t wall_
         cctz::convert(cctz::civil_second(day < today ? day + 1 : day), zone)
             .time_since_epoch()
             .count();
+    const std::int64_t from_s = std::min(start_s, wall_s);
     return {business_date,
             static_cast<std::int32_t>(today.year()) * 10'000 + today.month() * 100 + today.day(),
-            wall_s, std::min(start_s, wall_s)};
+            wall_s, from_s, as_of_s > from_s ? std::min(as_of_s, wall_s) : 0};
 }
 
 // An earlier day's trade that the venue first reported on a later one may have missed the
@@ -32,6 +33,10 @@ Founding::Verdict Founding::judge(const adapter::Event& trade, const fix::Incomi
     const auto is_before = [](std::int64_t stated, std::int64_t end) {
         return stated != 0 && stated < end;
     };
+    if (as_of_s != 0 && is_before(time_s, as_of_s + 1 + trade.clock_lead_s)) {
+        const bool is_sure = is_before(trade.is_listed ? time_s : sent_s, as_of_s - as_of_margin_s);
+        return is_sure ? Verdict::in_positions : Verdict::unclear;
+    }
     if (!is_before(time_s, first_start_s) && !is_before(trade.day, first_day))
         return Verdict::later;
     const bool is_past = business_date != 0 && business_date < first_day;

@@ -240,8 +240,8 @@ private:
 void run_link(adapter::Adapter& adapter, const VenueFile& file) {
     auto places = Bookmark::parse(adapter.bookmark());
     if (!places) throw std::runtime_error("the node's books belong to another kind of adapter");
-    places->begin(adapter.business_date(), runtime::wall_ns() / 1'000'000'000,
-                  file.drop_copy.hours);
+    places->begin(adapter.business_date(), runtime::wall_ns() / 1'000'000'000, file.drop_copy.hours,
+                  file.founded_as_of_s);
     FixLink link(adapter, file, *places);
     adapter.run(link);
     link.close();

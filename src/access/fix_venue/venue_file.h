@@ -43,7 +43,8 @@ struct VenueFile {
     std::vector<std::string> whole_symbols;  // Futures whose names only look like a root and month.
     bool is_shadow = false;
     bool has_only_trades = false;
-    frontend::Listings listings;  // These are the cluster's.
+    frontend::Listings listings;       // These are the cluster's,
+    std::int64_t founded_as_of_s = 0;  // and so is the time that its founding files state, if any.
 };
 
 // It holds passwords, so it is refused if other users have access to it.

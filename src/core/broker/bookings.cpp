@@ -41,6 +41,13 @@ std::string_view plain_name_of(const Event& event) {
                                                              : name;
 }
 
+// Its own ExecID shows that it is no repeat. A held report's CumQty can't, once later ones have
+// changed its order's count.
+bool is_news(const Event& event) {
+    return event.is_verbatim && !event.may_be_repeat && !event.is_listed &&
+           !has_its_trades_name(event) && event.trade.find('#') == std::string::npos;
+}
+
 // Some venues give an order a new name with each amend, or another on the drop copy.
 std::uint64_t key_within(const Ticket* ticket, const Event& event, std::string_view name) {
     if (ticket == nullptr || !event.is_verbatim) return 0;
@@ -173,10 +180,13 @@ std::uint32_t hash_contract(const Reference& reference, InstrumentId id) {
 }
 
 std::array<std::uint64_t, 3> Bookings::keys_of(const Event& event) {
+    // That of such an undoing may change while it is held.
+    const Quantity count =
+        event.news == News::unreadable && !event.undoes.empty() ? overruled : event.filled;
     const std::string_view undone =
         event.undoes.empty() ? plain_name_of(event) : std::string_view(event.undoes);
     return {Trades::key_of(event.trade), undone == event.trade ? 0 : Trades::key_of(undone),
-            event.part == Part::whole ? key_of_count(event, event.filled) : key_of_legs(event)};
+            event.part == Part::whole ? key_of_count(event, count) : key_of_legs(event)};
 }
 
 Result<> Bookings::book(Instant now, const Arrival& arrival) {
@@ -208,7 +218,9 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
                 auto checked = check_stated_contract(reference_, trades_[number].instrument, event);
                 if (!checked) return checked;
             }
-            if (!follows_v4_) trades_.give_second_key(number, second_key);
+            // One that is only compared gives no trade to its order.
+            if (!follows_v4_ && (follows_v5_ || event.news != News::unreadable))
+                trades_.give_second_key(number, second_key);
             if (!follows_v5_ && second_key != 0)
                 assign_unless_adopted(trades_[number], *order.ticket);
             if (needs_placing(event) && !event.is_latest) overrule_before(number);
@@ -820,8 +832,11 @@ void Bookings::count_fill(Instant now, const Arrival& arrival, Tickets::Named or
     if (order.ticket == nullptr || event.quantity == 0) return;
     Ticket& ticket = *order.ticket;
     const OrderRequest& terms = ticket.terms.request;
-    if (!ticket.has_room_for(event.quantity, event.filled)) return;
     const bool has_price = check_price(event, terms.instrument, &ticket).has_value();
+    const bool is_only_flawed = (event.news == News::unreadable || !has_price) && is_news(event) &&
+                                event.filled >= event.quantity &&
+                                ticket.filled + event.quantity <= terms.quantity;
+    if (!is_only_flawed && !ticket.has_room_for(event.quantity, event.filled)) return;
     // For want of a sound price they have the worst that they can.
     Event fill = event;
     if (!has_price) fill.price = terms.price;
@@ -842,17 +857,19 @@ void Bookings::count_fill(Instant now, const Arrival& arrival, Tickets::Named or
 void Bookings::count_undoing(Instant now, const Event& event, const Ticket* named) {
     const auto found = find_undone(event, named);
     const bool is_read = event.news != News::unreadable;
-    if (!found || !event.is_verbatim || event.is_listed) return;
+    if (!found || !event.is_verbatim || event.is_listed || event.filled == overruled) return;
     Trade& fill = trades_[*found];
     Ticket* ticket = fill.origin == Origin::ours ? orders_.ticket(fill.ticket) : nullptr;
     if (ticket == nullptr || (follows_v5_ && (fill.is_dismissed != 0 || !is_read))) return;
     Trade after = fill;
     after.quantity = static_cast<std::int32_t>(event.quantity);
+    if (fill.quantity == 0) after.price = ticket->terms.request.price;
     if (event.news == News::bust) {
         after.quantity = event.quantity == 0 ? 0 : std::max(0, fill.quantity - after.quantity);
     } else if (!is_read && event.filled + event.open == 0) {
         return;
-    } else if (!is_read && event.filled == ticket->booked() - fill.quantity) {
+    } else if (!is_read && after.quantity == fill.quantity &&
+               event.filled == ticket->booked() - fill.quantity) {
         after.quantity = 0;
     } else if (is_read && check_price(event, fill.instrument, ticket)) {
         after.price = event.price;
@@ -861,7 +878,13 @@ void Bookings::count_undoing(Instant now, const Event& event, const Ticket* name
     const bool is_borne_out = added > 0   ? ticket->has_room_for(added, event.filled)
                               : added < 0 ? event.filled <= ticket->booked() + added
                                           : after.price != fill.price && !follows_v5_;
-    if (!is_borne_out) return;
+    const bool is_plain = !follows_v5_ && is_news(event) && added != 0 &&
+                          (is_read || event.quantity != 0) && event.filled != ticket->booked() &&
+                          event.filled >= after.quantity;
+    if (!is_borne_out && !is_plain) return;
+    // Any other count of the venue's has this report already.
+    const Quantity reported =
+        ticket->reported != ticket->booked() && !follows_v5_ ? ticket->reported : 0;
     if (added > 0 ? follows_v5_ || !can_transfer_to(*ticket)
                   : ticket->undone < 0 && fill.is_dismissed != 0) {
         // Its client has not heard of these lots.
@@ -869,13 +892,23 @@ void Bookings::count_undoing(Instant now, const Event& event, const Ticket* name
     } else {
         if (added > 0) orders_.count_for_the_day(*ticket, added, after.price);
         Trade more = after;
+        take_terms(ticket->terms.request, more);
         more.quantity =
             orders_.on_undone(now, ticket->number, fill, after, event, FillRole::transfer,
                               follows_v5_ ? 0 : later_twins(trades_, *found, ticket));
         post(now, opposite_of(more), FillRole::transfer);
     }
     fill = after;
+    if (reported != 0) orders_.take_count(now, *ticket, reported);
     if (!follows_v5_) orders_.on_put_back(now, ticket->number, event, added < 0);
+}
+
+bool Bookings::has_sound_copy(const Event& event, const Ticket* ticket) const {
+    const std::string_view name = plain_name_of(event);
+    return name != event.trade &&
+           std::ranges::any_of(
+               trades_.named(Trades::key_of(name), key_within(ticket, event, name)),
+               [&](Trades::Number number) { return may_belong(trades_[number], ticket); });
 }
 
 void Bookings::dismiss(Instant now, const Arrival& arrival, bool may_be_repeat) {
@@ -890,7 +923,8 @@ void Bookings::dismiss(Instant now, const Arrival& arrival, bool may_be_repeat) 
     const Tickets::Named order = attribution_.find(event);
     Trade record = record_of(arrival, order.ticket);
     if (!may_be_repeat && !follows_v4_ && event.quantity >= 0 &&
-        event.quantity <= order_quantity_max && !is_dismissed(arrival)) {
+        event.quantity <= order_quantity_max && !is_dismissed(arrival) &&
+        !has_sound_copy(event, order.ticket)) {
         name_fills_after(event, order.ticket);
         event.undoes.empty() ? count_fill(now, arrival, order, record)
                              : count_undoing(now, event, order.ticket);

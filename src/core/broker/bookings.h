@@ -28,6 +28,9 @@ public:
     static constexpr std::string_view may_have_come_round =
         "it is like an earlier correction or bust of its trade, and may be a new one";
 
+    // In place of the `filled` of a held bust or correction, once a later one has been booked.
+    static constexpr Quantity overruled = -1;
+
     Bookings(const Reference& reference, SecurityIndex& securities, PlacedOrders& orders,
              venue::Clearing& clearing, const Circumstances& circumstances)
         : reference_(reference),
@@ -95,6 +98,7 @@ private:
                                        const Ticket* ticket) const;
     Result<> book_fill(Instant now, const Arrival& arrival, Tickets::Named order);
     void count_fill(Instant now, const Arrival& arrival, Tickets::Named order, Trade& record);
+    [[nodiscard]] bool has_sound_copy(const adapter::Event& event, const Ticket* ticket) const;
     [[nodiscard]] bool can_transfer_to(const Ticket& ticket) const;
     void count_undoing(Instant now, const adapter::Event& event, const Ticket* named);
     Result<> adopt(Instant now, Trade& trade, const adapter::Event& event, Tickets::Named order);

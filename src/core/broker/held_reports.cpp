@@ -57,6 +57,7 @@ void HeldReports::on_report(Instant now, const Arrival& arrival) {
     if (booked) {
         if (was_overdue && bookings_.trades().next() != next) count_as_found(arrival.event);
         drop_overruled(arrival.event, UINT64_MAX);
+        if (bookings_.trades().next() != next) mark_overruled(arrival.event);
         wake_related(arrival.event);
         if (follows_v1_ && !due_.empty()) retry_all(now);
     } else if (!has_copy(arrival.event, booked.error())) {
@@ -116,6 +117,17 @@ void HeldReports::drop_overruled(const Event& event, std::uint64_t before) {
         host_.log(Severity::info,
                   fmt::format("report {} is settled by a later correction or bust", number));
         remove(held_.find(number));
+    }
+}
+
+// Those that can't be read stay held, but no longer count for their order.
+void HeldReports::mark_overruled(const Event& undoing) {
+    if (follows_v5_ || held_.empty() || undoing.undoes.empty()) return;
+    for (const auto& [key, number] : under(by_key_, Trades::key_of(undoing.undoes))) {
+        Event& other = held_.at(number).arrival.event;
+        if (other.undoes != undoing.undoes || other.news != adapter::News::unreadable) continue;
+        other.filled = Bookings::overruled;
+        touched_.note(number);
     }
 }
 

@@ -54,6 +54,7 @@ private:
     [[nodiscard]] bool has_copy(const adapter::Event& event, std::string_view cause = {}) const;
     [[nodiscard]] bool is_followed(const Held& held) const;
     void drop_overruled(const adapter::Event& event, std::uint64_t before);
+    void mark_overruled(const adapter::Event& undoing);
     void add(Held held);
     void remove(Place place);
     void dismiss(Instant now, Place place);

@@ -97,6 +97,10 @@ public:
                      bool undid_lots);
     // The venue counts these lots, and an operator has settled them.
     void count_by_hand(Instant now, Ticket& ticket, Quantity lots);
+    void take_count(Instant now, Ticket& ticket, Quantity reported) {
+        ticket.reported = reported;
+        review(now, ticket);
+    }
     // See DropKind::counted.
     void count_for_the_day(const Ticket& ticket, Quantity lots, Price price);
     // Whether the event's order has filled more, by the venue's word, than is booked.

@@ -8,6 +8,7 @@
 #include "adapter/quick_link.h"
 #include "base/system_failure.h"
 #include "config/founding.h"
+#include "fix_venue/as_of.h"
 #include "fix_venue/link.h"
 #include "frontend/listings.h"
 #include "runtime/clock.h"
@@ -40,6 +41,9 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
     const auto listings = frontend::load_listings(file.reference_folder, folder / "listings.csv");
     if (!listings) return tl::unexpected(listings.error());
     venue->listings = *listings;
+    const auto as_of_s = fix_venue::read_as_of(file.reference_folder);
+    if (!as_of_s) return tl::unexpected(as_of_s.error());
+    venue->founded_as_of_s = *as_of_s;
     if (venue->currency.empty()) {
         // The files' "usd" is a venue's USD, but their GBp is not its GBP.
         const bool is_lower = boost::to_lower_copy(listings->currency) == listings->currency;

@@ -1,0 +1,15 @@
+// The time up to which a folder's positions have the venues' trades, if it says so. See
+// docs/venues.md.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace headroom::fix_venue {
+
+// Both are in seconds since 1970. It is zero for a folder that doesn't say.
+Result<std::int64_t> read_as_of(const std::filesystem::path& folder);
+Result<> write_as_of(const std::filesystem::path& folder, std::int64_t time_s);
+
+}  // namespace headroom::fix_venue
