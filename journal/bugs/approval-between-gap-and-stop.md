@@ -8,6 +8,8 @@
 
 **Fix.** On getting in step, it stays silent to pings until the ledgers have saved the stops that it has told so far, and a lease term has passed. Waiting only for the adapter's own save would have left the ledger's and the gateway's share of the race.
 
+The test still failed then. A gateway relies on an answer for half a lease term, and the adapter had been stopped and started within that. So one that is asked to stop first falls silent for that long. After a kill that window stays, and the next adapter rejects such orders.
+
 **Test.** `BackInStep.*`.
 
-**Cost.** If catching up stops any account, that exchange's instruments are refused for a second more.
+**Cost.** If catching up stops any account, that exchange's instruments are refused for a second more. An adapter takes up to half a lease term longer to stop.

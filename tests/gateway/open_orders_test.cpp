@@ -83,6 +83,21 @@ TEST_F(Books, AnAmendThatLosesTheRaceToAFillCostsNothing) {
     EXPECT_EQ(used(), 10 * old.unit_charge.micros);
 }
 
+TEST_F(Books, TheLotsThatAnAmendAddsStayChargedUntilItsAnswerThoughTheOthersHaveFilled) {
+    for (const double price : {100, 99}) {
+        const std::int64_t before = used();
+        const Token old = approve(desk.order(10));
+        const Token larger = amend(old, 10, 50, price);
+        report(old, ReportKind::fill, 10);
+        EXPECT_EQ(used() - before, 50 * old.unit_charge.micros);
+        report(larger, ReportKind::amended);
+        EXPECT_EQ(orders.size(), 1U);
+        report(larger, ReportKind::cancelled);
+        EXPECT_EQ(used() - before, 10 * old.unit_charge.micros);
+        EXPECT_EQ(orders.size(), 0U);
+    }
+}
+
 TEST_F(Books, AFillBeyondTheOpenQuantityIsChargedInFullDespiteAPendingAmend) {
     const Token old = approve(desk.order(10));
     const Token larger = amend(old, 10, 50, 100);

@@ -16,7 +16,8 @@ Life::Life(Surroundings& around, Incarnation incarnation)
       purses_(around.board),
       closings_(around.board),
       orders_(purses_, closings_, credit_, around.market.guard(),
-              around.ring.capacity() * open_orders_per_ring_record),
+              around.ring.capacity() * open_orders_per_ring_record,
+              !around.own_exchange_connection),
       routing_(around, incarnation),
       flow_(around, incarnation, purses_, closings_, orders_, routing_) {
     const Incarnation predecessor = around.ring.hand_to(incarnation);

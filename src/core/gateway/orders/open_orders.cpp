@@ -259,6 +259,7 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
     const bool refused =
         report.kind == ReportKind::rejected || report.kind == ReportKind::amend_rejected;
     if (order.amending && amends_.at(place).serial == serial) {
+        if (refused && order.open() == 0) return end(place, serial);
         settle_amend(place, !refused);
         hold_backing(place);
         if (refused) return;
@@ -268,6 +269,10 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
         if (refused) return end(place, serial);
         take_over(place, replaced_serial);
     }
+    // A last fill may overtake the answer to an amend that adds lots, which then stay charged.
+    const bool awaits_answer = order.amending && hears_each_answer_ &&
+                               amends_.at(place).quantity > order.quantity &&
+                               (report.kind != ReportKind::fill || report.quantity <= order.open());
     if (report.kind == ReportKind::fill && report.quantity > 0) {
         on_fill(place, report.quantity);
         credit_.on_fill(order.account, order.instrument, report,
@@ -275,7 +280,8 @@ void OpenOrders::on_open_report(Place place, const Report& report) {
         credit_.update(place, order);
     }
     const bool ended = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
-    if (ended || order.open() == 0) return end(place, serial);
+    if (ended || (order.open() == 0 && !awaits_answer)) return end(place, serial);
+    if (order.open() == 0) reclaim(place);
     hold_backing(place);
 }
 

@@ -32,15 +32,17 @@ public:
     using Place = SerialMap::Place;
 
     // Memory for `expected` orders is taken at once. Half as many are remembered after their end.
+    // An exchange node answers every amend, while a caller's own reports may not.
     OpenOrders(Purses& purses, Closings& closings, Credit& credit, const PriceGuard& prices,
-               std::size_t expected)
+               std::size_t expected, bool hears_each_answer = true)
         : purses_(purses),
           closings_(closings),
           credit_(credit),
           places_(expected),
           claims_(places_, purses, prices, expected),
           ended_(expected / 2),
-          successors_(expected / 2) {
+          successors_(expected / 2),
+          hears_each_answer_(hears_each_answer) {
         by_serial_.reserve(2 * expected);
     }
 
@@ -170,6 +172,7 @@ private:
     std::size_t added_claims_ = 0;
     // The serial that each unfitting amend replaces, until the exchange has answered it.
     boost::unordered_flat_map<std::uint64_t, std::uint64_t> unfitting_;
+    bool hears_each_answer_;
 };
 
 }  // namespace headroom::gateway
