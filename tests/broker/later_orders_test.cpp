@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
+
 namespace headroom::fix_venue {
 namespace {
 
@@ -46,6 +48,12 @@ TEST_F(AfterAReset, NorDoesAnOrdinaryStartWithNoList) {
     stay_in_step();
     EXPECT_THAT(news_, IsEmpty());
     EXPECT_EQ(alerts_, 1);
+}
+
+// The venue has begun its own numbers again since the backup, so it refuses no Logon.
+TEST_F(AfterAReset, KnownIssueARestoreThatNoNumberShowsStopsEveryAccount) {
+    stay_in_step();
+    support::known_issue("unseen-restore", news_, {.right = {News::missed}, .wrong = {}});
 }
 
 TEST(RefusedLogon, ShowsABackupOnlyIfItsNumberWasTooLow) {

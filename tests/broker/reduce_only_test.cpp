@@ -219,5 +219,16 @@ TEST_F(ReduceOnlyAtAVenue, TheLastPositionStandsWhileItsShardIsSilent) {
     EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
 }
 
+TEST_F(ReduceOnlyAtAVenue, SoItDoesAtASimulatedExchange) {
+    start();
+    hold(100);
+    sent_for(close(1, 102));
+    run_for(2 * positions_believed_for);
+    EXPECT_EQ(new_reports(), Lines{});
+    tell({Role::tool, 1}, venue::OutsideTrade{.id = 1, .quantity = 30, .side = Side::sell});
+    run_for(5ms);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x100"});
+}
+
 }  // namespace
 }  // namespace headroom::broker

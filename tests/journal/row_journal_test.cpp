@@ -6,6 +6,7 @@
 #include <random>
 
 #include "journal/site.h"
+#include "support/known_issue.h"
 
 namespace headroom::journal {
 namespace {
@@ -122,6 +123,14 @@ TEST_F(RowJournals, ItStaysForAsLongAsItsStandbySaysThatItHasNoBooksEither) {
     world.cut(first.node, keeper(2));
     ASSERT_TRUE(becomes(standby, State::held, 3s));
     EXPECT_TRUE(becomes(first, State::lost, 200ms));
+}
+
+TEST_F(RowJournals, KnownIssueTheHolderStaysWhileTwoKeepersAndItsStandbyAreDown) {
+    const Process first = start(false);
+    ASSERT_TRUE(becomes(first, State::held, 5s) && saves(first, 1, 10));
+    for (const std::uint32_t index : {0, 1}) world.pause(keeper(index));
+    support::known_issue("no-cancel-without-standby", becomes(first, State::lost, 3s),
+                         {.right = false, .wrong = true});
 }
 
 TEST_F(RowJournals, OldEntriesAreDroppedAndAStandbyThatMissedThemKeepsNoErasedRow) {

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-constexpr std::uint32_t saved_version = 7;
+constexpr std::uint32_t saved_version = 8;
 
 class NoObserver final : public ExchangeObserver {
 public:

@@ -67,6 +67,10 @@ public:
             lengthened.resize(frame.body.size() + lacking);
             frame.body = lengthened;
         }
+        host_.dispatch<DropConfirm>(frame, [&](const DropConfirm& confirm) {
+            if (!follows_v7_ && confirm.shard < settings_.topology.shards)
+                market_.on_shard_heard(now, confirm.shard);
+        });
         Counter::on_message(now, from, frame);
         host_.dispatch<OutsideTrade>(frame,
                                      [&](const auto& trade) { on_outside(now, from, trade); });
@@ -117,6 +121,9 @@ public:
                 return failure("the exchange's saved contracts are damaged");
             bytes = rest;
         }
+        std::pair<std::uint64_t, std::uint32_t> format;
+        Bytes rest = bytes;
+        follows_v7_ = wire::take(rest, format) && format.second <= 7;
         return Counter::restore(now, bytes);
     }
 
@@ -211,6 +218,8 @@ private:
     std::set<std::uint64_t> outside_trades_;
     Instant flush_at_;
     bool has_news_ = false;
+    // The inputs that follow such books are replayed as then, when a silent shard's positions aged.
+    bool follows_v7_ = false;
 };
 
 }  // namespace

@@ -1,0 +1,15 @@
+# A simulated exchange let a reduce-only order pass zero while its shard was silent
+
+**Found by** a review.
+
+**How it showed.** After 2 s with no word from the shard, a reduce-only sale rested on though another trade had taken its holding.
+
+**Cause.** Only an adapter kept a silent shard's last word. A simulated exchange replays its inputs, so its rules can't change within one version of its books.
+
+**Fix.** It keeps that word too, from version 8 of its books on.
+
+**Still open** if it restarts or writes a checkpoint during the silence, as its books keep no position that is over 2 s old.
+
+**Test.** `ReduceOnlyAtAVenue.SoItDoesAtASimulatedExchange`.
+
+**Cost.** An earlier release can't open the books.

@@ -1,0 +1,95 @@
+// Bugs of an adapter's books that are still open. See docs/known-issues.md.
+#include "broker/matrices_fixture.h"
+#include "broker/tickets.h"
+#include "fix_venue/founding.h"
+#include "protocol/labels.h"
+#include "protocol/trader_cancel.h"
+#include "support/known_issue.h"
+
+namespace headroom::broker {
+namespace {
+
+using KnownIssueAtAVenue = Matrices;
+using support::known_issue;
+
+TEST_F(KnownIssueAtAVenue, ALastingOutsideOrderThatEndsWithAMissingTradeIsHeld) {
+    is_copy_ = true;
+    says("11=|37=W|150=4|39=4|59=1|14=5");
+    known_issue("lasting-order-lacks-a-trade", is_stopped(), {.right = true, .wrong = false});
+}
+
+TEST_F(KnownIssueAtAVenue, ALostTradeThatTheStatementLacksThoughItIsOlderIsHeld) {
+    says("150=4|39=4");
+    load();
+    link(Reported{{.news = News::unreadable,
+                   .trade = "lost",
+                   .account = "A",
+                   .time_s = seconds_at("20270121-09:00:00"),
+                   .may_be_repeat = true,
+                   .is_listed = true}});
+    known_issue("lost-trade-before-the-load", is_stopped(), {.right = true, .wrong = false});
+}
+
+TEST_F(KnownIssueAtAVenue, MiddayFilesThatStateNoTimeGetNoTradeOfTheMorningAgain) {
+    const auto founding =
+        fix_venue::Founding::at_first_start(20270121, seconds_at("20270121-12:00:00"), {});
+    const auto verdict = founding.judge({.time_s = seconds_at("20270121-09:00:00")}, {});
+    known_issue("midday-files-with-no-time", verdict == fix_venue::Founding::Verdict::later,
+                {.right = false, .wrong = true});
+}
+
+TEST_F(KnownIssueAtAVenue, AFillInAnUnstatedCurrencyOfHalfTheValueIsHeld) {
+    outside("32=5|31=200");
+    known_issue("unstated-unit", is_stopped(), {.right = true, .wrong = false});
+}
+
+TEST_F(KnownIssueAtAVenue, AnOrderIdThatIsGivenAgainWithNoTimeTellsItsFormerClientNothing) {
+    says("150=4|39=4");
+    new_reports();
+    is_copy_ = true;
+    says("11=|150=F|39=2|32=4|31=100|14=4");
+    known_issue("order-id-given-again", new_reports(), {.right = {}, .wrong = {"fill 1 x4"}});
+}
+
+TEST_F(KnownIssueAtAVenue, ALateFillOfAForgottenOrderReachesItsClient) {
+    says("150=4|39=4");
+    for (std::uint64_t serial = 2; serial <= Tickets::ended_max + 1; ++serial) {
+        request({order(serial, 1)});
+        tell(self, Reported{{.news = News::rejected, .id = books_ + std::to_string(serial)}});
+    }
+    tell(self, Reported{{.id = books_ + "1",
+                         .quantity = 4,
+                         .price = price_near(100),
+                         .trade = "late",
+                         .account = "A",
+                         .security = {"S"}}});
+    for (std::size_t heard = SIZE_MAX; std::exchange(heard, reports_.size()) != reports_.size();)
+        request({}), run_for(5ms);
+    ASSERT_EQ(position(), 4);
+    ASSERT_GT(reports_.size(), Tickets::ended_max);
+    known_issue("fill-of-a-forgotten-order", reports_.back().kind == ReportKind::fill,
+                {.right = true, .wrong = false});
+}
+
+TEST_F(KnownIssueAtAVenue, AMassCancelNamesItsOwnTrader) {
+    const std::uint64_t first = requests_sent_++;
+    const OrderRequest all{
+        .serial = 2, .instrument = any_instrument, .kind = RequestKind::mass_cancel};
+    tell(venue::gateway, LabelledBatch{{venue::login, reports_.size(), first, {all}},
+                                       {{first, pack(Labels{.trader = "ANN"})}}});
+    ASSERT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+    known_issue("parties-of-a-mass-cancel", last_labels_.trader, {.right = "ANN", .wrong = ""});
+}
+
+// An earlier release's gateway passed the name on as it was given.
+TEST_F(KnownIssueAtAVenue, ASimulatedExchangeCancelsForATraderWhoseNameWasPadded) {
+    start();
+    tell(venue::gateway, LabelledBatch{{venue::login, 0, 0, {order(1, 10)}},
+                                       {{0, pack(Labels{.trader = "ANN "})}}});
+    tell(venue::ledger, TraderCancel{{trader_key("ANN")}});
+    known_issue("padded-trader-through-the-upgrade", control().open_orders,
+                {.right = 0, .wrong = 1});
+}
+
+}  // namespace
+}  // namespace headroom::broker
