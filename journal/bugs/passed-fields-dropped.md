@@ -11,4 +11,4 @@ caller gives them and where they leave, so no OrderQty can pass the check among 
 
 **Test.** `FixOrdinary.EachFieldThatIsTakenReachesTheVenue`, `FixOrdinary.AnOrderWhoseFieldsCannotBePassedOnIsRejected`, `Labels.*`.
 
-**Cost.** A venue may reject an order for a tag that it used not to get. The parties of a mass cancel, or of a cancel for another gateway's order, are recorded, but the venue gets each order's.
+**Cost.** A venue may reject an order for a tag that it used not to get. The parties of a mass cancel, or of a cancel for another gateway's order, were at first only recorded, as a review found. They now travel with it (`Canceller.*`, `CancelLabels.*`). A cancel with no parties still has its order's, as has one that a gateway repeats after its restart.

@@ -71,16 +71,6 @@ TEST_F(KnownIssueAtAVenue, ALateFillOfAForgottenOrderReachesItsClient) {
                 {.right = true, .wrong = false});
 }
 
-TEST_F(KnownIssueAtAVenue, AMassCancelNamesItsOwnTrader) {
-    const std::uint64_t first = requests_sent_++;
-    const OrderRequest all{
-        .serial = 2, .instrument = any_instrument, .kind = RequestKind::mass_cancel};
-    tell(venue::gateway, LabelledBatch{{venue::login, reports_.size(), first, {all}},
-                                       {{first, pack(Labels{.trader = "ANN"})}}});
-    ASSERT_EQ(new_requests(), Lines{"cancel 1-1 1"});
-    known_issue("parties-of-a-mass-cancel", last_labels_.trader, {.right = "ANN", .wrong = ""});
-}
-
 // An earlier release's gateway passed the name on as it was given.
 TEST_F(KnownIssueAtAVenue, ASimulatedExchangeCancelsForATraderWhoseNameWasPadded) {
     start();

@@ -310,7 +310,8 @@ void OrderFlow::take_reports() {
 void OrderFlow::route_foreign_cancel(const OrderRequest& cancel, bool is_awaited) {
     if (around_.own_exchange_connection) return;
     foreign_cancels_.on_sent(cancel, is_awaited);
-    routing_.router().route_to_all(cancel);
+    routing_.router().route_to_all(cancel, recorder_.take_venue_labels_of_cancel(
+                                               {Incarnation{cancel.replaces}, cancel.serial}));
 }
 
 std::vector<OrderRequest> OrderFlow::waiting_cancels() {
@@ -331,7 +332,8 @@ void OrderFlow::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
         for (const auto& parcel : unsent) end_unsent(parcel.request, CancelCause::mass_request);
         mass_cancels_.on_asked(request, static_cast<std::int32_t>(unsent.size()));
     }
-    routing_.router().route_to_all(request);
+    routing_.router().route_to_all(request,
+                                   recorder_.take_venue_labels_of_cancel({record.incarnation}));
 }
 
 void OrderFlow::on_report(const Report& report) {

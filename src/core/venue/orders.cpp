@@ -36,9 +36,9 @@ void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
         if (!labels.empty()) label_cancel(slot, labels);
         return cancel_because(now, slot, CancelCause::request, &login);
     }
+    labels_ = labels;
     if (request.kind == RequestKind::foreign_cancel) return on_foreign_cancel(now, login, request);
     if (request.kind == RequestKind::mass_cancel) return on_mass_cancel(now, login, request);
-    labels_ = labels;
     login.recent->add(now, remember_for_, request);
     if (request.kind == RequestKind::amend) return on_amend(now, login, request, handling);
     on_order(now, login, request, handling);
@@ -146,7 +146,10 @@ void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& reque
                    order.cause != raw(CancelCause::exchange);
         });
     }
-    for (const Slot slot : slots) cancel_because(now, slot, CancelCause::mass_request, &asker);
+    for (const Slot slot : slots) {
+        if (!labels_.empty()) label_cancel(slot, labels_);
+        cancel_because(now, slot, CancelCause::mass_request, &asker);
+    }
     answer_mass_cancel(asker, {asker.id, request.serial}, slots);
 }
 
@@ -158,6 +161,7 @@ void Orders::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& re
         (request.account != any_account && request.account != book_[slot].account)) {
         return report(asker, {.token = token, .kind = ReportKind::cancel_rejected});
     }
+    if (!labels_.empty()) label_cancel(slot, labels_);
     note_cause(slot, CancelCause::request, &asker);
     cancel_for(now, slot, asker, token);
 }

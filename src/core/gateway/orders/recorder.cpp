@@ -87,6 +87,8 @@ void Recorder::add(std::uint64_t serial, const RingRecord& record) {
         std::string packed = ring_.text_at(serial - 1);
         const bool is_passed = record.incarnation == incarnation_ && concerns_venue(packed);
         cancel_labels_ = {record.sequence, is_passed ? packed : std::string()};
+        other_cancel_labels_ = {{record.incarnation, record.sequence},
+                                concerns_venue(packed) ? packed : std::string()};
         entry_.add({.kind = records::Kind::cancel_request,
                     .token = {record.incarnation, record.sequence},
                     .account = record.account,

@@ -30,6 +30,11 @@ public:
     [[nodiscard]] std::string venue_labels_of_cancel(std::uint64_t serial) const {
         return cancel_labels_.first == serial ? cancel_labels_.second : std::string();
     }
+    // The same, once, for another incarnation's order, or with no serial for a mass cancel.
+    std::string take_venue_labels_of_cancel(const Token& token) {
+        return other_cancel_labels_.first == token ? std::exchange(other_cancel_labels_.second, {})
+                                                   : "";
+    }
     void add(const Report& report);
     // Appends what was added. `serial` is the last that has been read from the ring.
     void flush(Instant now, std::uint64_t serial);
@@ -89,6 +94,7 @@ private:
     std::string venue_labels_;
     Blocker blocker_;  // Of the next answer.
     std::pair<std::uint64_t, std::string> cancel_labels_;
+    std::pair<Token, std::string> other_cancel_labels_;
     bool has_labels_ = false;  // A caller that never gives any costs no look-up.
 };
 

@@ -47,12 +47,14 @@ public:
         prefetch_to_write(request + 4);
     }
     // For the cancels that name no exchange.
-    void route_to_all(OrderRequest request) {
+    void route_to_all(OrderRequest request, const std::string& labels = {}) {
         if (request.kind != RequestKind::mass_cancel) request.flags = OrderRequest::any_token;
         for (Login& login : logins_) {
             const bool is_repeat = request.kind == RequestKind::cancel && login.overdue() &&
                                    !login.cancels.insert(request.serial).second;
-            if (!is_repeat) login.requests.push(request);
+            if (is_repeat) continue;
+            if (!labels.empty()) login.labels.push_back({login.requests.end(), labels});
+            login.requests.push(request);
         }
     }
     void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument,
