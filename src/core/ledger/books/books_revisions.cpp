@@ -70,7 +70,7 @@ void Books::adjust(AccountId id, InstrumentId instrument, Quantity lots, WideMic
     book.proceeds_since_snapshot += to_double(cash);
     book.proceeds_since_run += to_double(cash);
     terms_.move_day_start(id, cash, instrument, lots);
-    outdate(id, standing_.day_closed);
+    outdate(id, standing_.day_closed || awaits_opening_run(book));
 }
 
 void Books::split(AccountId id, const Split& split) {
@@ -495,9 +495,7 @@ void Books::apply(const records::StocksFollowed& record) {
 }
 
 void Books::apply(const records::LeftoversSettled& record) {
-    const bool is_overnight = awaits_opening_run(account(record.account));
     settle(record.account, {}, [&](InstrumentId id) { return price_among(record.prices, id); });
-    if (is_overnight) outdate(record.account, true);
 }
 
 Price Books::close_of(InstrumentId id) const {
