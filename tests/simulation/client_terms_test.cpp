@@ -1,4 +1,5 @@
 // Each client's terms hold on all gateways, and go back when their time is up.
+#include "protocol/deficit.h"
 #include "protocol/terms_book.h"
 #include "scenario.h"
 
@@ -602,6 +603,90 @@ TEST_F(Client, AFalseGainHidesNoDailyLoss) {
     cluster().market().set(alfa, price_near(97.5));
     world().run_for(1s);
     EXPECT_EQ(answer(0, order(client, 1, delta)), Reason::close_only);
+}
+
+TEST_F(DailyLoss, IsHiddenByNoFalseGainOfAnySizeOnLotsOfAnyAge) {
+    begin();
+    for (const double print : {1.06, 1.1, 1.3, 2.0}) {
+        move(acme, print);
+        world().run_for(3s);  // A run sees the print.
+        move(alfa, 0.98);
+        EXPECT_TRUE(is_close_only()) << print;
+        move(alfa, 1 / 0.98);
+        move(acme, 1 / print);
+        give(CommandKind::close_day);
+        give(CommandKind::open_day);
+    }
+}
+
+TEST_F(DailyLoss, ThatADoubtedGainWouldOffsetEndsIfTheGainIsTrue) {
+    begin();
+    world().run_for(3s);
+    move(acme, 1.3);
+    move(alfa, 0.98);
+    EXPECT_TRUE(is_close_only());
+    lose_leader();
+    world().run_for(3s);
+    EXPECT_TRUE(is_close_only());
+    give(CommandKind::confirm_prices);
+    EXPECT_FALSE(is_close_only());
+}
+
+TEST_F(DailyLoss, ThatADoubtedGainWouldOffsetStaysIfTheGainIsFalse) {
+    begin();
+    move(acme, 1.3);
+    move(alfa, 0.98);
+    move(acme, 1 / 1.3);
+    move(alfa, 1 / 0.98);
+    EXPECT_TRUE(is_close_only());
+}
+
+TEST_F(DailyLoss, IsNotMadeByAStepThatTheAccountSatOut) {
+    begin();
+    world().run_for(3s);
+    pass(0, filling(sale(client, 1000)));
+    world().run_for(100ms);
+    move(alfa, 1.05);
+    pass(0, filling(order(client, 1000)));
+    world().run_for(200ms);
+    EXPECT_FALSE(is_close_only());
+}
+
+// The fall is a sudden step for DELTA alone, whose scan range is the smaller.
+TEST_F(DailyLoss, IsNotMadeByAFallOfBothLegsOfAHedge) {
+    begin();
+    pass(0, filling(sale(client, 1400, delta)));
+    world().run_for(3s);
+    cluster().market().move({alfa, delta}, 0.972);
+    world().run_for(1s);
+    EXPECT_FALSE(is_close_only());
+}
+
+TEST_F(Client, AFallOfTheWholeMarketTakesNoBuyingPowerFromAHedge) {
+    blueprint.settings.gain_wait = 10s;
+    start();
+    set({{margin, term::one / 2}});
+    pass(0, filling(buy(950)));
+    pass(0, filling(sale(client, 950)));
+    world().run_for(2s);
+    cluster().market().move({acme, alfa}, 0.92);
+    world().run_for(1s);
+    pass(0, buy(50, 92));
+    EXPECT_EQ(verdict_of(answer(0, buy(150, 92))), Verdict::refuse_unavailable);
+    EXPECT_EQ(answer(0, buy(1000, 92)), Reason::buying_power);
+}
+
+TEST_F(Client, ANewLeaderCancelsTheBidsThatAWithdrawalLeftWithoutBuyingPower) {
+    start();
+    set({{margin, term::cash}});
+    pass(0, buy(150));
+    pass(1, buy(800));
+    world().on_send = [](NodeId, NodeId, Frame frame) { return frame.type != OrdersQuery::type; };
+    command({.kind = CommandKind::transfer, .target = raw(client), .amount = money_below(-80'000)});
+    lose_leader();
+    world().on_send = nullptr;
+    world().run_for(3s);
+    EXPECT_EQ(open_orders(), 1);
 }
 
 struct Withdrawal : Client {

@@ -321,6 +321,18 @@ TEST_F(DeficitProof, OneThatARunHasFoundOutlivesItsLeader) {
     }
 }
 
+TEST_F(DeficitProof, ANewLeaderWaitsOnlyForWhatIsLeftOfTheWaitBeforeCancels) {
+    const AccountId holder = add_account(blueprint.firm, 19'000, {{alfa, 0, 100}});
+    start();
+    rest(order(holder, 1500));
+    move_to(96, 4500ms);
+    ASSERT_TRUE(has_alerted(holder));
+    ASSERT_EQ(open_orders(), 1);
+    restart(cluster().leader(cluster().settings().topology.shard_of(holder)));
+    world().run_for(3s);
+    EXPECT_EQ(open_orders(), 0);
+}
+
 TEST_F(DeficitProof, OneIsFoundInTheOrdersOfASlowExchange) {
     start();
     const auto bids = ten_bids(tight);

@@ -52,10 +52,7 @@ TEST_F(DoubtedWithdrawal, CountsTheLossOfACrashThatIsInDoubt) {
 // The ledgers start again in a closed day, and hear no price.
 class NightWithdrawal : public DoubtedWithdrawal {
 protected:
-    void close_at(double price) {
-        buy();
-        print(alfa, price, 200ms);
-        confirm(200ms);
+    void close() {
         command({.kind = CommandKind::close_day, .scope = Scope::firm});
         world().run_for(2s);
         cluster().apply(Fault::pause, feed);
@@ -78,9 +75,21 @@ protected:
 
 // The fall leaves 14,000 of equity, and 11,280 of margin.
 TEST_F(NightWithdrawal, IsJudgedAtTheClose) {
-    close_at(94);
+    buy();
+    print(alfa, 94, 200ms);
+    confirm(200ms);
+    close();
     EXPECT_FALSE(withdraws(2800));
     EXPECT_TRUE(withdraws(1900));
+}
+
+TEST_F(NightWithdrawal, TakesNoGainOfACloseThatIsInDoubt) {
+    blueprint.settings.gain_wait = 60s;
+    buy();
+    print(alfa, 120, 200ms);
+    close();
+    EXPECT_FALSE(withdraws(8100));
+    EXPECT_TRUE(withdraws(5000));
 }
 
 TEST_F(DoubtedWithdrawal, WaitsForAHeldFill) {

@@ -495,7 +495,7 @@ void Commands::carry_out(Instant now, Command command) {
         budgets_.believe(InstrumentId{command.target}, command.wall_ns);
     }
     if (command.kind == CommandKind::transfer && command.amount < Money{} && command.flag == 0)
-        budgets_.on_withdrawal(now, account_in(command));
+        budgets_.on_withdrawal(account_in(command));
     if (command.kind == CommandKind::confirm_prices) {
         budgets_.believe(command.scope == Scope::firm ? std::nullopt
                                                       : std::optional(InstrumentId{command.target}),

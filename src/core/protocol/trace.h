@@ -47,6 +47,10 @@ enum class TraceKind : std::uint32_t {
     term_saved = 30,
     // Leader only. subject: shard. values: the version of client terms that all gateways go by.
     terms_in_force = 31,
+    // Any node, after a turn in which news may have waited for its thread. values: nanoseconds
+    // since
+    // the turn before, and how many of those it was busy or had no core.
+    stalled = 32,
 };
 
 // One value of one row of client terms. See TermsKey.

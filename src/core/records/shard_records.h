@@ -317,6 +317,22 @@ struct DropsSkipped {
     DropsGone gone;
 };
 
+enum class Watch : std::uint32_t {
+    power_call,    // A withdrawal may have left its orders without buying power.
+    deficit_wait,  // The whole seconds for which its deficit's cancels have waited.
+    doubted_loss,  // It is within its daily loss if a gain that is in doubt is true.
+};
+// What a successor must carry on with for an account. A value of 0 ends that.
+struct WatchNoted {
+    AccountId account{};
+    Watch watch{};
+    std::uint32_t value = 0;
+};
+// Its doubted loss has proved false, so it is no longer held to closing.
+struct LossLifted {
+    AccountId account{};
+};
+
 using ShardRecord =
     std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
                  RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
@@ -326,7 +342,7 @@ using ShardRecord =
                  SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
                  CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed, CreditCounted,
                  CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
-                 LossesReached, AttemptRejected, DropsSkipped>;
+                 LossesReached, AttemptRejected, DropsSkipped, WatchNoted, LossLifted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

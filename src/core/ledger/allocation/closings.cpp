@@ -150,7 +150,7 @@ bool Closings::answer(Session& session, const ClosingUsage& usage) {
 }
 
 BuyingPower Closings::resting_power(AccountId id) const {
-    BuyingPower power(office_.books, marks_, id);
+    BuyingPower power(office_.books, marks_, id, PowerBound::most);
     const AccountBook& book = office_.books.account(id);
     for (const auto& [key, incarnation, granted, returned] : book.closings) {
         const std::optional<Seat> seat = office_.books.seat_of(incarnation);
@@ -192,7 +192,7 @@ void Closings::add_granted(std::span<const ClosingStake> stakes, GrantedPower& g
 }
 
 Closings::GrantedPower Closings::granted_power(AccountId id) const {
-    GrantedPower granted{{office_.books, marks_, id}};
+    GrantedPower granted{{office_.books, marks_, id, PowerBound::least}};
     add_granted(office_.books.account(id).closings, granted);
     return granted;
 }
@@ -263,7 +263,6 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
     if (!powers.resting)
         instruments_valued_ += powers.resting.emplace(resting_power(key.account)).instruments();
     const Quantity most = powers.resting->lots_left(key.instrument, key.side, price_of(usage.bid));
-    if (powers.resting->has_jumps()) return;
     const Quantity free_max =
         left_within(0, key.with(Right::trade), std::bind_front(&Closings::resting_of, this));
     grant(session, 0,

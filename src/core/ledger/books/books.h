@@ -19,6 +19,7 @@
 #include "ledger/books/rejections.h"
 #include "ledger/books/trader_book.h"
 #include "ledger/books/trades_by_hand.h"
+#include "ledger/books/watches.h"
 
 namespace headroom::ledger {
 
@@ -167,6 +168,8 @@ public:
     void apply(const records::TermsLapsed& record);
     void apply(const records::DaysStarted& record);
     void apply(const records::LossesReached& record);
+    void apply(const records::LossLifted& record);
+    void apply(const records::WatchNoted& record) { watches_.take(record); }
     void apply(const records::AttemptRejected& record) { rejections_.add(record); }
     void apply(const records::ClosesDoubted& record) {
         noted_figures_.doubted_closes = record.underlyings;
@@ -231,6 +234,7 @@ public:
                ~holder.logins_closed;
     }
     [[nodiscard]] const std::vector<Absentee>& absentees() const { return absentees_; }
+    [[nodiscard]] const Watches& watches() const { return watches_; }
     [[nodiscard]] const Rejections& rejections() const { return rejections_; }
     // Null unless that exchange has yet to close its login.
     [[nodiscard]] const Absentee* absentee_at(std::uint32_t exchange,
@@ -366,6 +370,7 @@ private:
     std::vector<AccountId> rebacked_;
     std::vector<Absentee> absentees_;
     Rejections rejections_;
+    Watches watches_;
     // By retired instrument: its underlying's price when positions in it were settled.
     std::map<InstrumentId, Price> final_prices_;
     std::set<InstrumentId> just_split_;  // Stocks.

@@ -98,6 +98,7 @@ struct Since5 {
     Pairs<std::string, InstrumentId> doubtful_renames;
     Rejections rejections;
     TradesByHand trades_by_hand;
+    Watches::Stored watches;
 };
 
 // As far as the log goes back. If commands are gone, the day may have been closed by one of them.
@@ -226,7 +227,7 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                           absentees_});
     wire::put(out, terms_.stored());
     wire::put(out, Since5{standing_.recent, standing_.doubtful_renames, rejections_,
-                          standing_.trades_by_hand});
+                          standing_.trades_by_hand, watches_.stored()});
     return true;
 }
 
@@ -307,6 +308,7 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
                  .trades_by_hand = std::move(since_5.trades_by_hand)};
     absentees_ = std::move(since_4.absentees);
     rejections_ = std::move(since_5.rejections);
+    watches_ = Watches(since_5.watches);
     return rest.additions.first == founding_ && amend(reference_, rest, sequel) &&
            reference_.take_packed(since_4.edition);
 }

@@ -234,15 +234,23 @@ void Books::apply(const records::DaysStarted& record) {
     for (const auto& [id, equity] : record.equities) terms_.day_starts[id] = equity;
 }
 
-void Books::apply(const records::LossesReached& record) {
+static TermsRow row_by_loss(AccountId id, std::int64_t trading) {
     TermsRow row{{.scope = Scope::account, .layer = Layer::by_loss, .until = Until::close}};
-    row.values[Term::trading] = term::close_only;
+    row.key.owner = raw(id);
+    row.values[Term::trading] = trading;
+    return row;
+}
+
+void Books::apply(const records::LossesReached& record) {
     change_terms([&] {
-        for (const AccountId id : record.accounts) {
-            row.key.owner = raw(id);
-            terms_.book.change(row);
-        }
+        for (const AccountId id : record.accounts)
+            terms_.book.change(row_by_loss(id, term::close_only));
     });
+}
+
+void Books::apply(const records::LossLifted& record) {
+    watches_.take({record.account, records::Watch::doubted_loss});
+    change_terms([&] { terms_.book.change(row_by_loss(record.account, term::unset)); });
 }
 
 // An account's own is in its book.

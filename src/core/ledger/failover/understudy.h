@@ -26,8 +26,8 @@ public:
         if constexpr (is_one_of<Record, Joined, Granted, Allotted, Reported, FillsReported,
                                 FillsRisen, SlackLent, SlackEarmarked, GivenUp, Sealed, MarksNoted,
                                 VolatilitiesNoted, BeliefsNoted, InterimsNoted, SuspicionNoted,
-                                GuessesNoted, StocksFollowed, CeilingSet, LoansBarred,
-                                VenueNamed>) {
+                                GuessesNoted, StocksFollowed, CeilingSet, LoansBarred, VenueNamed,
+                                WatchNoted>) {
             return true;
         } else if constexpr (is_one_of<Record, ClosingMoved>) {
             if (!counts_orders(record.key.right)) forget(record.key.account);

@@ -12,6 +12,18 @@ namespace headroom::ledger {
 
 using namespace tuning;
 
+static std::chrono::seconds waited_by(const Office& office, AccountId id) {
+    return std::chrono::seconds(office.books.watches().of(id, records::Watch::deficit_wait));
+}
+
+static void note_wait(Office& office, AccountId id, Duration time) {
+    const auto waited =
+        std::chrono::floor<std::chrono::seconds>(std::min(time, doubtful_deficit_wait));
+    if (waited == waited_by(office, id)) return;
+    office.commit(records::WatchNoted{id, records::Watch::deficit_wait,
+                                      static_cast<std::uint32_t>(waited.count())});
+}
+
 std::optional<std::uint8_t> Limits::full_scenario(const Case& each) const {
     const Safety& safety = each.safety;
     const model::Losses& room = safety.room.by_scenario();
@@ -54,9 +66,9 @@ bool Limits::can_prove(const Case& each) const {
 void Limits::set_deficit(const Case& each, double excess) {
     Safety& safety = each.safety;
     if (excess <= 0) {
-        safety.deficit_since = {};
+        if (std::exchange(safety.deficit_since, {}) != Instant{}) note_wait(office_, each.id, {});
     } else if (safety.deficit_since == Instant{}) {
-        safety.deficit_since = each.now;
+        safety.deficit_since = each.now - waited_by(office_, each.id);
         if (each.now - std::exchange(safety.alerted_at, each.now) <= 1s) return;
         office_.host.log(Severity::alert,
                          fmt::format("account {} is in deficit by {:.2f}",
@@ -90,6 +102,7 @@ void Limits::watch_deficit(Case& each) {
     if (!is_suspect) {
         if (safety.inquest_at != Instant{}) inquests_.drop(each.id);
         if (now - safety.run_at > reckoning_time) safety.run_at = {};
+        note_wait(office_, each.id, {});
         safety.inquest_at = {};
         safety.proved_excess = 0;
     } else if (safety.run_at != Instant{} ||
@@ -152,10 +165,9 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     }
     const bool is_doubtful = now - safety.deficit_since < doubtful_deficit_wait &&
                              may_be_by_print(each, evidence.orders);
-    if (!office_.books.reference().account(id).cancel_on_deficit || is_doubtful ||
-        ruling.cancels.empty()) {
-        return;
-    }
+    if (!office_.books.reference().account(id).cancel_on_deficit) return;
+    if (ruling.cancels.empty()) return evidence.is_whole ? note_wait(office_, id, {}) : void();
+    if (is_doubtful) return note_wait(office_, id, now - safety.deficit_since);
     const CancelForDeficit cancel{std::move(ruling.cancels)};
     for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index) {
         office_.tell_exchange(index, cancel);

@@ -2,32 +2,48 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
-#include "ledger/terms/buying_power.h"
-
 namespace headroom::ledger {
 namespace {
+
+using records::Watch;
 
 constexpr Duration ask_interval = 200ms;
 
 }  // namespace
 
-void PowerCalls::on_withdrawal(Instant now, AccountId id) {
+PowerCalls::PowerCalls(Office& office, const Marks& marks, Inquests& inquests)
+    : office_(office), marks_(marks), inquests_(inquests) {
+    for (const AccountId id : office.books.watches().accounts(Watch::power_call))
+        settled_at_.try_emplace(id);
+}
+
+void PowerCalls::on_withdrawal(AccountId id) {
     const Books& books = office_.books;
-    if (books.client_terms_of(id).has_buying_power() &&
-        books.reference().account(id).cancel_on_deficit)
-        settled_at_[id] = now + 2 * office_.settings.lease_term;
+    if (!books.client_terms_of(id).has_buying_power() ||
+        !books.reference().account(id).cancel_on_deficit)
+        return;
+    settled_at_[id] = {};
+    office_.commit(records::WatchNoted{id, Watch::power_call, 1});
+}
+
+void PowerCalls::settle(AccountId id) {
+    settled_at_.erase(id);
+    office_.commit(records::WatchNoted{id, Watch::power_call, 0});
 }
 
 void PowerCalls::on_tick(Instant now) {
     if (settled_at_.empty() || now < ask_at_ || !marks_.are_fresh(now)) return;
     ask_at_ = now + ask_interval;
-    for (const auto& [id, settled_at] : settled_at_) inquests_.wish(now, id);
+    for (auto& [id, settled_at] : settled_at_) {
+        if (settled_at == Instant{}) settled_at = now + 2 * office_.settings.lease_term;
+        inquests_.wish(now, id);
+    }
 }
 
-// The oldest orders keep their power. Empty if a price is too doubtful to cancel by.
-std::optional<std::vector<Token>> PowerCalls::beyond_power(
-    AccountId id, const std::vector<RestingOrder>& orders) const {
-    BuyingPower power(office_.books, marks_, id, /*with_adopted=*/false);
+// The oldest orders keep their power.
+std::vector<Token> PowerCalls::beyond_power(AccountId id, PowerBound bound,
+                                            const std::vector<RestingOrder>& orders) const {
+    BuyingPower power(office_.books, marks_, id, bound, /*with_adopted=*/false);
     std::vector<Token> cancels;
     for (const RestingOrder& order : boost::adaptors::reverse(orders)) {
         if (order.reduce_only != 0) continue;
@@ -38,21 +54,21 @@ std::optional<std::vector<Token>> PowerCalls::beyond_power(
             power.add(order.instrument, order.side, order.quantity, price * order.quantity);
         }
     }
-    return power.has_jumps() ? std::nullopt : std::optional(std::move(cancels));
+    return cancels;
 }
 
 void PowerCalls::on_evidence(Instant now, AccountId id, const Inquests::Evidence& evidence) {
     const auto call = settled_at_.find(id);
-    if (call == settled_at_.end() || !marks_.are_fresh(now) || office_.books.awaits_price(id))
+    if (call == settled_at_.end() || call->second == Instant{} || !marks_.are_fresh(now) ||
+        office_.books.awaits_price(id))
         return;
-    if (!office_.books.client_terms_of(id).has_buying_power()) return void(settled_at_.erase(call));
-    auto cancels = beyond_power(id, evidence.orders);
-    if (!cancels) return;
-    if (cancels->empty()) {
-        if (evidence.is_whole && evidence.asked_at >= call->second) settled_at_.erase(call);
+    if (!office_.books.client_terms_of(id).has_buying_power()) return settle(id);
+    if (beyond_power(id, PowerBound::least, evidence.orders).empty()) {
+        if (evidence.is_whole && evidence.asked_at >= call->second) settle(id);
         return;
     }
-    const CancelForDeficit cancel{std::move(*cancels)};
+    const CancelForDeficit cancel{beyond_power(id, PowerBound::most, evidence.orders)};
+    if (cancel.tokens.empty()) return;
     for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index)
         office_.tell_exchange(index, cancel);
 }

@@ -3,27 +3,28 @@
 #pragma once
 
 #include "ledger/limits/inquests.h"
-#include "ledger/prices/marks.h"
+#include "ledger/terms/buying_power.h"
 
 namespace headroom::ledger {
 
 class PowerCalls {
 public:
-    PowerCalls(Office& office, const Marks& marks, Inquests& inquests)
-        : office_(office), marks_(marks), inquests_(inquests) {}
+    PowerCalls(Office& office, const Marks& marks, Inquests& inquests);
 
-    void on_withdrawal(Instant now, AccountId id);
+    void on_withdrawal(AccountId id);
     void on_tick(Instant now);
     void on_evidence(Instant now, AccountId id, const Inquests::Evidence& evidence);
 
 private:
-    [[nodiscard]] std::optional<std::vector<Token>> beyond_power(
-        AccountId id, const std::vector<RestingOrder>& orders) const;
+    [[nodiscard]] std::vector<Token> beyond_power(AccountId id, PowerBound bound,
+                                                  const std::vector<RestingOrder>& orders) const;
+    void settle(AccountId id);
 
     Office& office_;
     const Marks& marks_;
     Inquests& inquests_;
-    // By then, every order that was approved with the old cash is at its exchange.
+    // By then, every order that was approved with the old cash is at its exchange. It is blank
+    // until the first question.
     std::map<AccountId, Instant> settled_at_;
     Instant ask_at_;
 };

@@ -1,73 +1,31 @@
-// What a cash or margin account may still open, beside the portfolio's margin.
+// What a cash or margin account may still open, wherever its doubted prices truly are.
 //
-// Its equity must cover a part of all that it could come to hold: in each instrument, the larger of
-// the long and the short position that its open orders may leave. Nothing nets between instruments.
-// As with a broker's initial margin, this is tested when lots are granted, and not afterwards.
+// Sudden steps are all true or all false together, as for its room, so that a fall of the whole
+// market stops no hedged book.
 #pragma once
 
-#include <map>
-
-#include "ledger/books/books.h"
-#include "ledger/prices/marks.h"
+#include "ledger/terms/market_power.h"
 
 namespace headroom::ledger {
 
-// What one lot is worth at the two ends of any doubt about its price.
-struct LotWorth {
-    double least = 0;
-    double most = 0;
-};
-LotWorth lot_worth(InstrumentId id, const Reference& reference, const Marks& marks);
-
+// The functions are those of MarketPower, in the market that gives the bound.
 class BuyingPower {
 public:
-    // It begins with the positions and the orders that the ledger has adopted.
-    BuyingPower(const Books& books, const Marks& marks, AccountId account,
+    BuyingPower(const Books& books, const Marks& marks, AccountId account, PowerBound bound,
                 bool with_adopted = true);
 
-    // `cost` is the sum of the lots' prices. Without one they count at the market.
     void add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost);
-    // Takes back all that add() was given in this instrument.
     void forget(InstrumentId id);
 
-    [[nodiscard]] std::size_t instruments() const { return lines_.size(); }
-    // The equity that is left over. It may be negative.
-    [[nodiscard]] double excess() const { return static_cast<double>(excess_); }
-    // Some price that it rests on has jumped, so it proves nothing.
-    [[nodiscard]] bool has_jumps() const { return has_jumps_; }
-    // The most lots of one more order. Those that only close need no equity.
+    [[nodiscard]] std::size_t instruments() const {
+        return markets_.size() * markets_.front().instruments();
+    }
+    [[nodiscard]] double excess() const;
     [[nodiscard]] Quantity lots_left(InstrumentId id, Side side, double price);
 
 private:
-    struct Orders {
-        Quantity bought = 0;
-        Quantity sold = 0;
-        double cost = 0;
-    };
-    struct Line : Orders {
-        double part = 0;  // Of its value, that equity must cover.
-        double multiplier = 0;
-        LotWorth worth;
-        Quantity held = 0;
-        Orders adopted;
-
-        [[nodiscard]] double need(Side side, double lot) const;
-        [[nodiscard]] double need(double lot) const {
-            return std::max(need(Side::buy, lot), need(Side::sell, lot));
-        }
-        // With the need of one side alone, if that is given.
-        [[nodiscard]] double excess(std::optional<Side> side = {}) const;
-    };
-
-    Line& line_of(InstrumentId id);
-    void edit(Line& line, const auto& change);
-
-    const Reference& reference_;
-    const Marks& marks_;
-    const double part_;
-    std::map<InstrumentId, Line> lines_;
-    bool has_jumps_ = false;
-    long double excess_;  // A running sum, which thousands of changes must not blur.
+    PowerBound bound_;
+    std::vector<MarketPower> markets_;
 };
 
 }  // namespace headroom::ledger

@@ -91,6 +91,7 @@ double room_at_noted(const Books& books, AccountId id, const Marks& marks,
         }
         Marks noted(marks.model);
         noted.extend(books.reference(), ticks);
+        noted.inherit(books.noted_figures());
         least = std::min(least, room_of_positions(books, id, noted));
     }
     return least;

@@ -1,7 +1,7 @@
 #include "ledger/terms/daily_loss.h"
 
 #include "ledger/prices/doubted_room.h"
-#include "ledger/terms/buying_power.h"
+#include "ledger/terms/market_power.h"
 
 namespace headroom::ledger {
 namespace {
@@ -20,25 +20,40 @@ double true_worth(const Lots& lots, double present) {
     return is_undone ? other : lots.shown;
 }
 
-// What a holding seems to have gained by its doubt. Lots that were traded since the step have
-// gained nothing by it, so only those count that a run from before it saw.
-double doubted_gain(const Holding& holding, const Basis& basis, const Marks& marks) {
-    const Quantity lots = std::clamp(holding.quantity, std::min<Quantity>(holding.in_run, 0),
-                                     std::max<Quantity>(holding.in_run, 0));
-    if (lots == 0 || !marks.doubts.has_any(Grade::sudden)) return 0;
-    const InstrumentId id = holding.instrument;
-    const Contract& listed = basis.reference.contract(id);
-    Quote lasted = Quote::of(id, listed, marks.ticks());
-    const auto [price, volatility] = QuoteDoubt::of(id, lasted, marks.doubts, Grade::sudden);
-    if (marks.doubts.is_step_to(listed.underlying,
-                                static_cast<float>(to_double(holding.run_price))) ||
-        (listed.is_option() &&
-         marks.doubts.is_step_to(id, static_cast<float>(basis.as_run(holding, listed).volatility))))
-        return 0;
-    if (price.grade != Grade::none) lasted.price = price_near(price.left_from);
-    if (volatility.grade != Grade::none) lasted.contract.volatility = volatility.left_from;
-    const LotWorth worth = lot_worth(id, basis.reference, marks);
-    return static_cast<double>(lots) * ((lots > 0 ? worth.most : worth.least) - lasted.lot_value());
+// What the lots seem to have gained by their doubts. A move of the market may be a sudden step for
+// only one leg of a hedge, so such a gain is believed as far as undoubted lots face the other way.
+double doubted_gain(const HeldThrough& held, const Reference& reference, const Marks& marks) {
+    struct Way {
+        double undoubted = 0;  // These two are the worth of the underlyings.
+        double sudden = 0;
+        double gain = 0;
+    };
+    std::array<Way, 2> ways{};
+    double gain = 0;
+    for (const auto& [id, lots] : held) {
+        Quote left = Quote::of(id, reference.contract(id), marks.ticks());
+        const auto doubt = QuoteDoubt::of(id, left, marks.doubts, Grade::sudden);
+        Way& way = ways[(lots > 0) == (left.contract.kind == InstrumentKind::put) ? 1 : 0];
+        const double worth =
+            std::abs(static_cast<double>(lots) * left.contract.multiplier * to_double(left.price));
+        if (doubt.grade() == Grade::none) {
+            way.undoubted += worth;
+            continue;
+        }
+        if (doubt.price.grade != Grade::none) left.price = price_near(doubt.price.left_from);
+        if (doubt.volatility.grade != Grade::none)
+            left.contract.volatility = doubt.volatility.left_from;
+        const auto [least, most] = lot_worth(id, reference, marks);
+        const bool is_sudden = doubt.grade() == Grade::sudden;
+        way.sudden += is_sudden ? worth : 0;
+        (is_sudden ? way.gain : gain) +=
+            static_cast<double>(lots) * ((lots > 0 ? most : least) - left.lot_value());
+    }
+    for (std::size_t each = 0; each < ways.size(); ++each) {
+        if (ways[each].sudden > ways[1 - each].undoubted)
+            gain += ways[each].gain * (1 - ways[1 - each].undoubted / ways[each].sudden);
+    }
+    return gain;
 }
 
 }  // namespace
@@ -77,8 +92,24 @@ bool price_start(records::StartingEquity& start, const Books& books, const Marks
     return has_changed;
 }
 
-Money loss_since(const records::StartingEquity& start, const Books& books, const Marks& marks,
-                 AccountId id) {
+HeldThrough held_through(const HeldThrough* before, const Books& books, const Marks& marks,
+                         AccountId id) {
+    HeldThrough held;
+    const bool may_be_fewer = before != nullptr && marks.doubts.has_any(Grade::sudden);
+    for (const Holding& each : books.account(id).holdings) {
+        Quantity lots = each.quantity;
+        if (may_be_fewer && grade_of(each.instrument, books.reference(), marks) != Grade::none) {
+            const auto found = before->find(each.instrument);
+            const Quantity had = found != before->end() ? found->second : 0;
+            lots = std::clamp(lots, std::min<Quantity>(had, 0), std::max<Quantity>(had, 0));
+        }
+        if (lots != 0) held.emplace_hint(held.end(), each.instrument, lots);
+    }
+    return held;
+}
+
+DailyLoss loss_since(const records::StartingEquity& start, const HeldThrough& held,
+                     const Books& books, const Marks& marks, AccountId id) {
     const AccountBook& book = books.account(id);
     double equity = to_double(book.cash);
     const auto add = [&](InstrumentId instrument, Quantity lots) {
@@ -91,11 +122,13 @@ Money loss_since(const records::StartingEquity& start, const Books& books, const
     for (const Holding& each : book.holdings) {
         const auto own = unpriced.extract(each.instrument);
         add(each.instrument, each.quantity - (own ? own.mapped() : 0));
-        if (!own && !books.is_outdated(id))
-            equity -= doubted_gain(each, {books.reference(), book}, marks);
     }
     for (const auto& [instrument, lots] : unpriced) add(instrument, -lots);
-    return start.priced - money_below(equity);
+    const bool has_doubts = marks.doubts.has_any(Grade::sudden) && !books.is_outdated(id);
+    HeldThrough priced = has_doubts ? held : HeldThrough{};
+    for (const Lots& each : start.unpriced) priced.erase(each.instrument);
+    return {start.priced - money_below(equity),
+            start.priced - money_below(equity - doubted_gain(priced, books.reference(), marks))};
 }
 
 }  // namespace headroom::ledger

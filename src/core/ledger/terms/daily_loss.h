@@ -5,6 +5,8 @@
 // such lots stay in the starting equity as lots, until their doubt shows which price was true.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "ledger/books/books.h"
 #include "ledger/prices/marks.h"
 
@@ -14,8 +16,19 @@ namespace headroom::ledger {
 records::StartingEquity start_of_day(const AccountBook& book);
 // Prices the lots that it can, which needs fresh marks. True if it has changed anything.
 bool price_start(records::StartingEquity& start, const Books& books, const Marks& marks);
-// A price in doubt makes no loss, and no gain that could hide one. Unpriced lots have made none.
-Money loss_since(const records::StartingEquity& start, const Books& books, const Marks& marks,
-                 AccountId id);
+
+// The lots of each instrument that an account has had for all of its present doubt, if any.
+using HeldThrough = boost::container::flat_map<InstrumentId, Quantity>;
+// `before` is what the last look gave, or null if there was none.
+HeldThrough held_through(const HeldThrough* before, const Books& books, const Marks& marks,
+                         AccountId id);
+
+// A price in doubt makes no loss in either, and nor do unpriced lots.
+struct DailyLoss {
+    Money sure;
+    Money believed;  // Without the gains that are in doubt.
+};
+DailyLoss loss_since(const records::StartingEquity& start, const HeldThrough& held,
+                     const Books& books, const Marks& marks, AccountId id);
 
 }  // namespace headroom::ledger

@@ -1,9 +1,9 @@
 #include "ledger/terms/terms_watch.h"
 
-#include "ledger/terms/daily_loss.h"
-
 namespace headroom::ledger {
 namespace {
+
+using records::Watch;
 
 constexpr std::size_t valuations_per_call = 16;
 constexpr std::size_t rows_per_view = 16'384;
@@ -93,17 +93,44 @@ std::size_t TermsWatch::watch_loss(AccountId id, records::DaysStarted& starts,
     const std::size_t work = book.holdings.size() + start.unpriced.size();
     if (price_start(start, books, budgets_.marks()) || is_new)
         starts.equities.emplace_back(id, start);
-    if (books.awaits_price(id)) return work;
-    if (const Money loss = loss_since(start, books, budgets_.marks(), id);
-        loss >= limit && !is_latched(books.terms().book, id)) {
-        reached.accounts.push_back(id);
-        office_.host.log(
-            Severity::alert,
-            fmt::format("account {} has lost {:.2f} today, with a limit of {:.2f}, and may only "
-                        "close until the day ends",
-                        books.reference().account_name(id), to_double(loss), to_double(limit)));
-    }
+    const HeldThrough& held = held_[id] = held_by(id);
+    if (!books.awaits_price(id))
+        judge_loss(id, loss_since(start, held, books, budgets_.marks(), id), limit, reached);
     return work;
+}
+
+HeldThrough TermsWatch::held_by(AccountId id) const {
+    const auto before = held_.find(id);
+    return held_through(before != held_.end() ? &before->second : nullptr, office_.books,
+                        budgets_.marks(), id);
+}
+
+// Only a loss that is sure lasts for the day.
+void TermsWatch::judge_loss(AccountId id, DailyLoss loss, Money limit,
+                            records::LossesReached& reached) {
+    const Books& books = office_.books;
+    const std::string_view name = books.reference().account_name(id);
+    const bool is_sure = loss.sure >= limit;
+    if (is_latched(books.terms().book, id)) {
+        if (books.watches().of(id, Watch::doubted_loss) == 0) return;
+        if (!is_sure && loss.believed < limit) {
+            office_.host.log(Severity::warning,
+                             fmt::format("account {} is within its daily loss again", name));
+            return office_.commit(records::LossLifted{id});
+        }
+        if (!is_sure) return;
+    } else if (is_sure || loss.believed >= limit) {
+        reached.accounts.push_back(id);
+    } else {
+        return;
+    }
+    office_.commit(records::WatchNoted{id, Watch::doubted_loss, is_sure ? 0U : 1U});
+    office_.host.log(
+        Severity::alert,
+        fmt::format("account {} has lost {:.2f} today, with a limit of {:.2f}, and may only close "
+                    "until {}the day ends",
+                    name, to_double(is_sure ? loss.sure : loss.believed), to_double(limit),
+                    is_sure ? "" : "a gain that is in doubt proves true, or "));
 }
 
 TermsView TermsWatch::view_of(const TermsQuery& query) const {
@@ -127,7 +154,8 @@ Buffer TermsWatch::view_of(AccountId id) const {
     const auto start = books.terms().day_starts.find(id);
     if (start != books.terms().day_starts.end() &&
         view.general[Term::daily_loss_max] != term::unlimited)
-        view.loss_today = loss_since(start->second, books, budgets_.marks(), id);
+        view.loss_today =
+            loss_since(start->second, held_by(id), books, budgets_.marks(), id).believed;
     if (view.general.has_buying_power()) {
         if (const auto excess = budgets_.closings().excess_of(id))
             view.excess = money_below(*excess);

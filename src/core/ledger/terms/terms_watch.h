@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ledger/budgets.h"
+#include "ledger/terms/daily_loss.h"
 
 namespace headroom::ledger {
 
@@ -24,13 +25,16 @@ private:
     // Gives how many holdings it has priced.
     std::size_t watch_loss(AccountId id, records::DaysStarted& starts,
                            records::LossesReached& reached);
+    void judge_loss(AccountId id, DailyLoss loss, Money limit, records::LossesReached& reached);
+    [[nodiscard]] HeldThrough held_by(AccountId id) const;
 
     Office& office_;
     const Sessions& sessions_;
     Budgets& budgets_;
     std::uint64_t version_;
     std::uint64_t in_force_ = 0;
-    std::vector<AccountId> unvalued_;  // Their caps or their backing have changed.
+    std::vector<AccountId> unvalued_;        // Their caps or their backing have changed.
+    std::map<AccountId, HeldThrough> held_;  // At the last look.
     std::size_t next_place_ = 0;
     Instant pass_due_;
 };
