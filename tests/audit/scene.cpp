@@ -239,7 +239,7 @@ std::vector<Trace> Scene::start_capped_run(double ms, Money cap) {
 }
 
 void Scene::renew_leases() {
-    for (int ms = -500; ms <= length_ms; ms += 100) {
+    for (int ms = -500; ms <= std::ranges::max(renewed_until_ms); ms += 100) {
         for (std::uint32_t i = 0; i < gateways; ++i) {
             if (ms > renewed_until_ms[i]) continue;
             leader(ms + hop_ms,
@@ -254,6 +254,7 @@ History Scene::finish() {
     setup_.counts_by_scenario = counts_by_scenario;
     setup_.gateways_ask = gateways_ask;
     setup_.scales_threshold = scales_threshold;
+    setup_.hop_ns = hop_ns;
     setup_.credit = credit;
     on(driver).write(setup_);
     if (held) {

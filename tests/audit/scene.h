@@ -99,6 +99,7 @@ public:
     bool counts_by_scenario = true;
     bool gateways_ask = false;
     bool scales_threshold = true;
+    std::int64_t hop_ns = -1;
     Quantity position_error = 0;
     std::uint64_t orders_dropped = 0;
     std::vector<history::CreditPeriod> credit;

@@ -10,40 +10,50 @@ using Amounts = decltype(CreditStep::added);
 constexpr std::size_t margin = raw(CreditKind::margin);
 constexpr std::size_t value = raw(CreditKind::daily_value);
 
-// As promised for a price move, with any fault.
-constexpr std::int64_t notice_ns = 7'000'000'000;
+// As promised for a price move: a valuation each second and its way to the gateways, or with any
+// fault 7 s.
+constexpr std::int64_t notice_ns_min = 1'200'000'000;
+constexpr std::int64_t notice_ns_max = 7'000'000'000;
+constexpr std::int64_t mark_interval_ns = 250'000'000;
 constexpr double rounding = 1e-6;
 // Relays drop smaller moves, and options are valued between their exact prices.
 constexpr double valuation_error = 0.005;
 
-// The margin of some holdings, if each had the kindest quote of the whole run in each scenario.
+// The margin of some holdings, if each had the kindest quote of an interval in each scenario.
 class LeastMargin {
 public:
     explicit LeastMargin(const Evidence& evidence) : evidence_(evidence) {}
 
-    // Gives what that adds.
+    // These two give what that adds.
     double trade(InstrumentId id, Quantity lots) {
-        Held& held = of(id);
-        ByCell change;
-        for (int cell = 0; cell < model::cell_count; ++cell)
-            change[cell] = held.loss_in(cell, held.lots + lots) - held.loss_in(cell, held.lots);
-        held.lots += lots;
-        spread(losses_, change, evidence_.cells_of(id));
-        const double before = std::exchange(margin_, largest(losses_));
-        return margin_ - before;
+        Held next = of(id);
+        next.lots += lots;
+        replace(id, next);
+        return take_change();
     }
+    double mark(std::int64_t from_ns, std::int64_t to_ns) {
+        from_ns_ = from_ns;
+        to_ns_ = to_ns;
+        std::erase_if(held_, [](const auto& each) { return each.second.lots == 0; });
+        for (const auto& [id, held] : held_) {
+            if (box_of(id) != held.box) replace(id, valued(id, held.lots, box_of(id)));
+        }
+        return take_change();
+    }
+    // These two are at the kindest quotes of the whole run, as an order keeps its charge.
     double alone(InstrumentId id, Side side) {
-        const Held& held = of(id);
+        const Held& held = ever(id);
         double most = 0;
         for (const model::Cell cell : evidence_.cells_of(id))
             most = std::max(most, held.loss_in(cell, signed_quantity(side, 1)));
         return most;
     }
-    double least_value(InstrumentId id) { return of(id).value; }
+    double least_value(InstrumentId id) { return ever(id).value; }
 
 private:
     struct Held {
         Quantity lots = 0;
+        Box box;
         ByCell least{};  // That a long lot loses.
         ByCell most{};
         double value = HUGE_VAL;
@@ -53,14 +63,36 @@ private:
         }
     };
 
-    Held& of(InstrumentId id) {
+    [[nodiscard]] Box box_of(InstrumentId id) const {
+        std::size_t hint = 0;
+        return evidence_.chart_of(id).range(from_ns_, to_ns_, hint);
+    }
+    const Held& of(InstrumentId id) {
         const auto [found, is_new] = held_.try_emplace(id);
-        Held& held = found->second;
-        if (!is_new) return held;
+        return is_new ? found->second = valued(id, 0, box_of(id)) : found->second;
+    }
+    const Held& ever(InstrumentId id) {
+        const auto [found, is_new] = ever_.try_emplace(id);
+        std::size_t hint = 0;
+        if (is_new) found->second = valued(id, 0, evidence_.chart_of(id).range(0, never, hint));
+        return found->second;
+    }
+    void replace(InstrumentId id, const Held& next) {
+        Held& held = held_.at(id);
+        ByCell change;
+        for (int cell = 0; cell < model::cell_count; ++cell)
+            change[cell] = next.loss_in(cell, next.lots) - held.loss_in(cell, held.lots);
+        held = next;
+        spread(losses_, change, evidence_.cells_of(id));
+    }
+    double take_change() {
+        const double before = std::exchange(margin_, largest(losses_));
+        return margin_ - before;
+    }
+    [[nodiscard]] Held valued(InstrumentId id, Quantity lots, const Box& box) const {
+        Held held{lots, box};
         held.least.fill(HUGE_VAL);
         held.most.fill(-HUGE_VAL);
-        std::size_t hint = 0;
-        const Box box = evidence_.chart_of(id).range(0, never, hint);
         const Contract contract = evidence_.reference.contract(id);
         const auto [low, high] = box.prices;
         for (const Price price : {low, std::clamp(Price{}, low, high), high}) {
@@ -82,6 +114,9 @@ private:
 
     const Evidence& evidence_;
     std::map<InstrumentId, Held> held_;
+    std::map<InstrumentId, Held> ever_;
+    std::int64_t from_ns_ = 0;
+    std::int64_t to_ns_ = never;
     ByScenario losses_{};
     double margin_ = 0;
 };
@@ -96,7 +131,9 @@ public:
         for (const Position& each : evidence_.setup.accounts[raw(account_)].positions)
             opening_ += holdings_.trade(each.instrument, each.quantity);
         // An account may have been imported at any time before its first run.
-        if (!story_.completed.empty()) add(story_.completed.front().time_ns, {opening_, 0}, true);
+        all_known_ns_ = story_.completed.empty() ? never : story_.completed.front().time_ns;
+        if (all_known_ns_ > evidence_.setup.start_ns) all_known_ns_ += notice_ns_max;
+        add(all_known_ns_, {opening_, 0});
         for (const Check& check : orders_.checks) {
             if (check.approval != no_approval)
                 legs_[check.approval].closes = check.order->has(history::OrderRecord::closes);
@@ -104,7 +141,11 @@ public:
         std::ranges::sort(orders_.steps, {}, [](const Step& step) {
             return std::tuple(step.time_ns, step.kind, step.index);
         });
-        for (const Step& step : orders_.steps) take(step);
+        for (const Step& step : orders_.steps) {
+            mark_until(step.time_ns);
+            take(step);
+        }
+        mark_until(evidence_.setup.end_ns);
     }
 
 private:
@@ -119,8 +160,26 @@ private:
         Amounts held{};
     };
 
-    void add(std::int64_t time_ns, Amounts added, bool is_opening = false) {
-        if (is_opening && time_ns > evidence_.setup.start_ns) time_ns += notice_ns;
+    // When news of this instant counts at the latest.
+    [[nodiscard]] std::int64_t noticed_ns(std::int64_t time_ns) const {
+        const std::int64_t delay_ns =
+            evidence_.hindrances.delay_ns({}, time_ns, time_ns + notice_ns_max);
+        return time_ns + std::min(notice_ns_min + delay_ns, notice_ns_max);
+    }
+
+    // A rise waits for the fills before it, as it may be on their lots.
+    void mark_until(std::int64_t time_ns) {
+        const std::int64_t doubt_ns = evidence_.clocks.tape_doubt_ns;
+        for (; marked_ns_ <= time_ns; marked_ns_ += mark_interval_ns) {
+            while (noticed_ns(priced_ns_ + mark_interval_ns) <= marked_ns_)
+                priced_ns_ += mark_interval_ns;
+            const double added =
+                holdings_.mark(priced_ns_ - doubt_ns, marked_ns_ + mark_interval_ns + doubt_ns);
+            add(added > 0 ? std::max(marked_ns_, all_known_ns_) : marked_ns_, {added, 0});
+        }
+    }
+
+    void add(std::int64_t time_ns, Amounts added) {
         if (added != Amounts{}) steps_.push_back({time_ns, account_, false, added});
     }
 
@@ -172,7 +231,8 @@ private:
         }
         const double added =
             holdings_.trade(trade.instrument, signed_quantity(trade.side, trade.quantity));
-        const std::int64_t known_ns = std::max(fill.saved_ns, time_ns) + notice_ns;
+        const std::int64_t known_ns = noticed_ns(std::max(fill.saved_ns, time_ns));
+        all_known_ns_ = std::max(all_known_ns_, known_ns);
         add(time_ns, {std::min(added, -freed[margin]), 0});
         add(known_ns, {std::max(added + freed[margin], 0.0), 0});
 
@@ -223,6 +283,9 @@ private:
     std::vector<Leg> legs_ = std::vector<Leg>(orders_.approvals.size());
     LeastMargin holdings_{evidence_};
     double opening_ = 0;
+    std::int64_t all_known_ns_ = 0;  // When all its lots so far count.
+    std::int64_t marked_ns_ = evidence_.setup.start_ns;
+    std::int64_t priced_ns_ = marked_ns_ - notice_ns_max;  // Earlier prices no longer count.
 };
 
 // For each account, the rows that it counts against.

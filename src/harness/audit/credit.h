@@ -1,7 +1,7 @@
 // Judges approvals against the limits above the account, from what clients and exchanges saw.
 //
 // It takes a limit's use at its least: orders end when their exchange says so, a sale is worth its
-// limit, and holdings need the least margin that any prices of the run give them. What a fill adds
+// limit, and holdings need the least margin of any prices that may still count. What a fill adds
 // beyond its order's hold counts only once the ledger must have known of it for a while.
 #pragma once
 

@@ -77,6 +77,7 @@ Evidence::Evidence(const History& history, Reference reference_data, const Optio
       traces(by_account<TraceRecord>(history, clocks, options)),
       lives(settings.topology, traces.sources(), clients, outages),
       floor_trip_ns(floor_trip_ns_of(history)),
+      hindrances(setup, traces.sources(), outages, floor_trip_ns),
       entries(traces.sources().size()) {
     in_parallel(options.threads, entries.size(), [&](std::size_t log, unsigned) {
         entries[log].resize(settings.topology.shards);

@@ -3,6 +3,7 @@
 
 #include "audit/audit.h"
 #include "audit/chart.h"
+#include "audit/hindrances.h"
 #include "audit/lives.h"
 #include "audit/partition.h"
 
@@ -45,7 +46,8 @@ struct Evidence {
     Partition<history::ApprovalRecord> approvals;
     Partition<history::TraceRecord> traces;  // Those whose subject is an account.
     Lives lives;
-    std::int64_t floor_trip_ns;                                 // A round trip on the run's links.
+    std::int64_t floor_trip_ns;  // A round trip on the run's links.
+    Hindrances hindrances;
     std::vector<std::vector<std::vector<EntryStart>>> entries;  // By log of traces, then shard.
 };
 

@@ -28,8 +28,9 @@ enum class Violation : std::uint8_t {
     over_credit_margin,
     over_daily_value,
     beyond_terms,
+    late_reaction,
 };
-inline constexpr std::size_t violation_kinds = 14;
+inline constexpr std::size_t violation_kinds = 15;
 std::string_view name_of(Violation violation);
 
 // Where the room was, for an order that had room and was denied.

@@ -328,7 +328,7 @@ private:
         if (const bool by_run = !fit.by_run || exposure_.readings_differ(); by_run || !fit.truly) {
             suspicions_.push_back({step_, by_run, !fit.truly, exposure_.holds_any_free()});
         }
-        if (is_over) time_reaction(time_ns, evidence_.clients[check.client].gateway());
+        if (is_over) time_reaction(time_ns, check);
     }
 
     // Both times are the gateway's own, so no alignment of clocks enters the lease's length.
@@ -348,7 +348,8 @@ private:
 
     // Looking back takes many valuations, so approvals in quick succession share one. The longest
     // time found is then too long by at most a millisecond, or a sixteenth.
-    void time_reaction(std::int64_t time_ns, std::uint32_t gateway) {
+    void time_reaction(std::int64_t time_ns, const Check& check) {
+        const std::uint32_t gateway = evidence_.clients[check.client].gateway();
         findings_.add(Count::over_true_limit);
         const std::int64_t last_ns = over_.judged_ns - over_.since_ns;
         const Room::Past past{findings_.start_ns, story_.completed, surprises_};
@@ -371,18 +372,26 @@ private:
                             seconds_in(Duration{time_ns - findings_.start_ns}));
         }
         findings_.reaction_ns.add(over_ns);
-        if (over_ns - evidence_.clocks.tape_doubt_ns > reaction_allowed_ns) {
-            findings_.add(Count::over_true_limit_after_reaction);
-            if (is_in_time_but_for_bids(time_ns, past)) findings_.add(Count::over_by_passed_bids);
-        }
+        const std::int64_t allowed_ns = reaction_allowed_ns + evidence_.clocks.tape_doubt_ns;
+        if (over_ns <= allowed_ns) return;
+        findings_.add(Count::over_true_limit_after_reaction);
+        if (++bid_looks_ > bid_looks_max) return;
+        over_ns = over_without_bids_ns(time_ns, past);
+        if (over_ns <= allowed_ns) return findings_.add(Count::over_by_passed_bids);
+        const std::int64_t delay_ns = evidence_.hindrances.delay_ns(
+            evidence_.settings.topology.shard_of(account_), time_ns - over_ns, time_ns);
+        if (over_ns <= allowed_ns + delay_ns + check.order->called_before_ns) return;
+        findings_.add(Violation::late_reaction, time_ns,
+                      "{}: gateway {} went over what prices had allowed for {:.1f} ms, of which "
+                      "links and stalls explain {:.1f}",
+                      evidence_.name_of(account_), gateway, 1e3 * seconds_in(Duration{over_ns}),
+                      1e3 * seconds_in(Duration{delay_ns}));
     }
 
-    bool is_in_time_but_for_bids(std::int64_t time_ns, Room::Past past) {
-        if (++bid_looks_ > bid_looks_max) return false;
+    std::int64_t over_without_bids_ns(std::int64_t time_ns, Room::Past past) {
         past.bids = PassedBids(evidence_, orders_, exposure_, time_ns);
         const std::int64_t over_ns = room_.over_for_ns(use_, time_ns, past);
-        return room_.deepening_for_ns(use_, time_ns, events_, past, over_ns) <=
-               reaction_allowed_ns + evidence_.clocks.tape_doubt_ns;
+        return room_.deepening_for_ns(use_, time_ns, events_, past, over_ns);
     }
 
     // What a run that is computed, but not complete, would allow.

@@ -164,7 +164,8 @@ history::Setup setup_of(const config::ClusterFile& file, const Prepared& prepare
             .start_ns = nanos(start),
             .end_ns = nanos(start) + prepared.length_us * 1000,
             .orders_scheduled = prepared.orders(),
-            .gateways_ask = file.settings.loan_wait > Duration{}};
+            .gateways_ask = file.settings.loan_wait > Duration{},
+            .hop_ns = 0};
 }
 
 Result<> settle(const config::ClusterFile& file, runtime::Client& client, Duration patience) {

@@ -120,6 +120,8 @@ Result<audit::Findings> Cluster::finish() {
     history::Setup setup{settings(), firm().instruments(), firm().accounts(), history_ns(ready_at_),
                          history_ns(end)};
     for (const Terminal& terminal : terminals_) setup.orders_scheduled += terminal.tickets().size();
+    if (const Network& network = blueprint_.network; network.loss_chance == 0)
+        setup.hop_ns = (network.delay_max + (network.centre_trip + network.site_trip) / 2).count();
     add_credit_periods(*tool_, setup);
     recorder_.write(setup);
     return recorder_.history().and_then([](const auto& history) { return audit::audit(history); });

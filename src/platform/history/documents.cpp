@@ -96,6 +96,7 @@ void visit_named(SetupType& setup, Visitor&& visit) {
     visit("tick_step", setup.tick_step);
     visit("gateways_ask", setup.gateways_ask);
     visit("scales_threshold", setup.scales_threshold);
+    visit("hop_ns", setup.hop_ns);
     visit("credit", setup.credit);
     visit("days_opened", setup.days_opened);
     visit_settings(setup.settings, visit);

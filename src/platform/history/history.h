@@ -40,6 +40,9 @@ struct Setup {
     bool counts_by_scenario = true;
     bool gateways_ask = false;
     bool scales_threshold = true;  // By threshold_for(). Releases up to a579be9 did not.
+    // The longest that a message takes with no fault, if the facts don't tell. It is negative if
+    // that is unknown, or if stalls were not traced, as in releases up to 1fbdca7.
+    std::int64_t hop_ns = -1;
     std::vector<CreditPeriod> credit;
     // When each open-day was given, and when it was in force.
     std::vector<std::pair<std::int64_t, std::int64_t>> days_opened;

@@ -21,6 +21,7 @@
 #include "runtime/network.h"
 #include "runtime/ping.h"
 #include "runtime/setup.h"
+#include "runtime/stall_meter.h"
 #include "runtime/tls.h"
 
 namespace headroom::runtime {
@@ -131,9 +132,11 @@ public:
         const Instant before = now();
         const Duration timeout = std::min(wake_at - before, tick_at_ - faults_.node_time(before));
         has_news_ = false;
+        stalls_.on_rest(before, timeout);
         network_.poll(own_frames_.empty() ? timeout : Duration{}, wakers);
         deliver_own_frames();
         const Instant after = now();
+        stalls_.on_work(after);
         faults_.refresh(after);
         const Instant node_now = faults_.node_time(after);
         for (const NodeId peer : network_.take_hangups()) {
@@ -144,6 +147,8 @@ public:
             tick_at_ = std::max(node.on_tick(node_now), node_now);
         }
         flush();
+        if (history_folder_.empty()) return;
+        if (const auto stall = stalls_.end_turn(now())) trace(*stall);
     }
 
     void watch(int descriptor, std::function<void()> on_ready) override {
@@ -231,6 +236,7 @@ private:
     }
 
     bool receive(Instant received, NodeId from, Frame frame) override {
+        stalls_.on_work(received);
         if (faults_.loses_from(from)) return true;
         rejected_ = false;
         const bool is_ping = dispatch<Ping>(frame, [&](const Ping& ping) {
@@ -297,6 +303,7 @@ private:
     std::filesystem::path history_folder_;
     std::filesystem::path disk_folder_;
     std::optional<history::Log<history::TraceRecord>> traces_;
+    StallMeter stalls_;
     Poller poller_;
     Network network_;
     std::list<Watch> watches_;
