@@ -55,6 +55,8 @@ protected:
     void close() {
         command({.kind = CommandKind::close_day, .scope = Scope::firm});
         world().run_for(2s);
+    }
+    void restart() {
         cluster().apply(Fault::pause, feed);
         for (const Fault fault : {Fault::kill, Fault::start}) {
             for (const NodeId node : world().nodes()) {
@@ -79,6 +81,7 @@ TEST_F(NightWithdrawal, IsJudgedAtTheClose) {
     print(alfa, 94, 200ms);
     confirm(200ms);
     close();
+    restart();
     EXPECT_FALSE(withdraws(2800));
     EXPECT_TRUE(withdraws(1900));
 }
@@ -88,8 +91,70 @@ TEST_F(NightWithdrawal, TakesNoGainOfACloseThatIsInDoubt) {
     buy();
     print(alfa, 120, 200ms);
     close();
+    restart();
     EXPECT_FALSE(withdraws(8100));
     EXPECT_TRUE(withdraws(5000));
+}
+
+TEST_F(NightWithdrawal, IsNotJudgedAtAnEarlierDaysClose) {
+    buy();
+    print(alfa, 94, 200ms);
+    confirm(2s);
+    restart();
+    close();
+    EXPECT_FALSE(withdraws(2800));
+}
+
+TEST_F(NightWithdrawal, IsNotJudgedAtACloseThatTheMarketHasLeft) {
+    buy();
+    close();
+    print(alfa, 94, 200ms);
+    confirm(2s);
+    restart();
+    EXPECT_FALSE(withdraws(2800));
+}
+
+// The fall takes 5,280 from a room of 8,000, and the print seems to give back 3,400.
+TEST_F(DoubtedWithdrawal, LetsNoDoubtedGainHideALossInAnotherName) {
+    account = add_account(blueprint.firm, 8000, {{alfa, 0, 1000}, {bravo, 0, 1000}});
+    start();
+    set_workers(Fault::kill);
+    print(alfa, 94, 200ms);
+    confirm(200ms);
+    print(bravo, 44, 200ms);
+    EXPECT_FALSE(withdraws(2800));
+    EXPECT_TRUE(withdraws(2600));
+}
+
+TEST_F(DoubtedWithdrawal, CountsALossOnTheLastHoldingOfALargeBook) {
+    std::vector<Position> positions;
+    Contract stock = blueprint.firm.contract(alfa);
+    for (int each = 0; each < 8200; ++each) {
+        stock.underlying = InstrumentId{blueprint.firm.extent().instruments};
+        const Instrument instrument{fmt::format("S{}", each), "metals", stock};
+        positions.push_back({blueprint.firm.add(instrument).value(), 0, 1});
+    }
+    positions.back().quantity = 1000;
+    account = add_account(blueprint.firm, 8000, positions);
+    blueprint.run_time_per_holding = 1us;
+    start();
+    set_workers(Fault::kill);
+    print(positions.back().instrument, 98, 100ms);
+    EXPECT_FALSE(withdraws(6300));
+    EXPECT_TRUE(withdraws(6200));
+}
+
+TEST_F(DoubtedWithdrawal, CountsTheOrdersAtASilentExchange) {
+    start();
+    set_workers(Fault::kill);
+    ASSERT_TRUE(ask(0, order(account, 1000), 200ms).approved());
+    world().run_for(200ms);
+    const NodeId exchange{Role::exchange, blueprint.settings.topology.exchange_of(alfa)};
+    cluster().apply(Fault::pause, exchange);
+    world().run_for(1s);
+    EXPECT_FALSE(withdraws(8100));
+    EXPECT_TRUE(withdraws(7000));
+    cluster().apply(Fault::resume, exchange);
 }
 
 TEST_F(DoubtedWithdrawal, WaitsForAHeldFill) {

@@ -57,6 +57,11 @@ void ask_for_short_slices() {
     if (attributes.policy == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+bool carries_prices(Role role) {
+    using enum Role;
+    return role == feed || role == prices || role == ledger || role == gateway;
+}
+
 struct Watch final : Pollable {
     explicit Watch(std::function<void()> action) : action(std::move(action)) {}
     void on_ready(std::uint32_t /*events*/) override { action(); }
@@ -147,7 +152,7 @@ public:
             tick_at_ = std::max(node.on_tick(node_now), node_now);
         }
         flush();
-        if (history_folder_.empty()) return;
+        if (history_folder_.empty() || !carries_prices(self_.role)) return;
         if (const auto stall = stalls_.end_turn(now())) trace(*stall);
     }
 

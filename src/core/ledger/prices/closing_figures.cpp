@@ -26,6 +26,18 @@ bool was_last_at(const Office& office, Marks::Slot slot, Price price) {
     return slot >= noted.lows.size() || (is_at(noted.lows[slot]) && is_at(noted.highs[slot]));
 }
 
+// It is an earlier day's if this one was closed with no prices, and the market may have left it.
+bool is_close_the_last(InstrumentId id, const Office& office, const Marks& marks) {
+    const Standing& standing = office.books.standing();
+    const Price close = office.books.close_of(id);
+    return standing.turnover.day_is_dated != 0 ||
+           was_last_at(office, marks.underlyings().slot_of(id), close) ||
+           (standing.has_closes &&
+            model::Scale::of(office.books.reference().contract(id))
+                .is_near(marks.doubts.last(index_of(id)), static_cast<float>(to_double(close)),
+                         model::sudden_ranges));
+}
+
 // With a stopped feed. A price in doubt is left to the closes, which see it settled.
 std::optional<Price> closing_price(InstrumentId id, const Office& office, const Marks& marks) {
     const Books& books = office.books;
@@ -76,8 +88,8 @@ void note_last_prices(Office& office, const Marks& marks) {
     if (doubted.underlyings != books.noted_figures().doubted_closes) office.commit(doubted);
 }
 
-std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Books& books, const Marks& marks,
-                                                            AccountId id) {
+std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office, const Marks& marks, AccountId id) {
+    const Books& books = office.books;
     const std::vector<float>& volatilities = books.noted_volatilities().by_index;
     std::vector<UnderlyingPrice> figures;
     if (marks.doubts.has_begun()) return figures;
@@ -87,9 +99,11 @@ std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Books& books, 
         const std::uint32_t index = index_of(held.instrument);
         if (std::ranges::binary_search(books.noted_figures().doubted_closes, underlying))
             return std::nullopt;
-        if (!last_price_of(underlying, books, marks) &&
-            books.close_of(underlying) != marks.ticks()[index_of(underlying)])
-            figures.push_back({underlying, 0, books.close_of(underlying)});
+        if (!last_price_of(underlying, books, marks)) {
+            if (!is_close_the_last(underlying, office, marks)) return std::nullopt;
+            if (books.close_of(underlying) != marks.ticks()[index_of(underlying)])
+                figures.push_back({underlying, 0, books.close_of(underlying)});
+        }
         if (held.instrument != underlying && marks.ticks()[index] <= Price{} &&
             index < volatilities.size() && volatilities[index] != 0 &&
             volatilities[index] != marks.volatilities()[index])

@@ -66,22 +66,38 @@ Result<> check_part(const KeptTerms::Upload& upload, const TermsChange& change) 
     return {};
 }
 
-// The least in any scenario and at the worst of all doubts, as if it had no open order. Neither a
-// cap nor the firm's backing is money.
-double room_of_positions(const Books& books, AccountId id, Marks& marks) {
-    AccountBook book = books.account(id);
+// Orders there can't be cancelled, and may have filled.
+bool is_any_exchange_silent(const Office& office) {
+    const std::uint32_t known = office.exchanges_heard | office.books.standing().retired_exchanges;
+    return std::cmp_less(std::countr_one(known), office.routes.size());
+}
+
+// The least in any scenario, with each doubted figure at its own worst. Neither a cap nor the
+// firm's backing is money. Open orders count only while an exchange is silent.
+double room_of_positions(const Office& office, AccountId id, Marks& marks) {
+    AccountBook book = office.books.account(id);
     book.cap = money_max;
     book.backing = {};
-    book.resting.clear();
-    book.closings.clear();
+    if (!is_any_exchange_silent(office)) {
+        book.resting.clear();
+        book.closings.clear();
+    }
+    const Basis basis{office.books.reference(), book};
     Room room;
-    room.value({books.reference(), book}, marks);
-    return model::least(room.by_scenario());
+    Room::Unloaded whole;
+    room.value(basis, marks, &whole);
+    DoubtedRoom doubted;
+    doubted.add_holdings(basis, marks, marks.ticks(), Grade::sudden);
+    const DoubtedRoom::Bounds bounds = doubted.of_holdings(-HUGE_VAL, 0);
+    return std::min(model::least(room.by_scenario()), -model::most_of([&](std::size_t s) {
+        return bounds.fear[s] + bounds.hope[s] - whole.present[s];
+    }));
 }
 
 // A noted volatility may be older or newer than a stated one, so the worse counts.
-double room_at_noted(const Books& books, AccountId id, const Marks& marks,
+double room_at_noted(const Office& office, AccountId id, const Marks& marks,
                      std::span<const UnderlyingPrice> figures) {
+    const Books& books = office.books;
     std::vector<Price> ticks(marks.ticks().begin(), marks.ticks().end());
     double least = HUGE_VAL;
     for (const bool are_options : {false, true}) {
@@ -92,7 +108,7 @@ double room_at_noted(const Books& books, AccountId id, const Marks& marks,
         Marks noted(marks.model);
         noted.extend(books.reference(), ticks);
         noted.inherit(books.noted_figures());
-        least = std::min(least, room_of_positions(books, id, noted));
+        least = std::min(least, room_of_positions(office, id, noted));
     }
     return least;
 }
@@ -142,13 +158,15 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     Marks& marks = budgets.marks();
     std::optional<std::vector<UnderlyingPrice>> unheard(std::in_place);
     if (!marks.are_fresh(now) && !books.account(id).positions().empty())
-        unheard = books.standing().day_closed ? unheard_figures(books, marks, id) : std::nullopt;
+        unheard = books.standing().day_closed ? unheard_figures(office, marks, id) : std::nullopt;
     const bool has_buying_power = books.client_terms_of(id).has_buying_power();
     if (books.awaits_price(id) || !unheard || (has_buying_power && !unheard->empty()))
         return unknown_until("its holdings have prices");
-    double free = (unheard->empty() ? room_of_positions(books, id, marks)
-                                    : room_at_noted(books, id, marks, *unheard)) -
+    double free = (unheard->empty() ? room_of_positions(office, id, marks)
+                                    : room_at_noted(office, id, marks, *unheard)) -
                   to_double(books.account(id).in_transit);
+    if (is_any_exchange_silent(office))
+        free -= budgets.state(id).allocation.used_of(to_double(books.account(id).claimed));
     if (has_buying_power) {
         const std::optional<double> excess = budgets.closings().excess_of(id);
         if (!excess) return unknown_until("the ledger has heard of all its orders and fills");
