@@ -689,6 +689,25 @@ TEST_F(Client, ANewLeaderCancelsTheBidsThatAWithdrawalLeftWithoutBuyingPower) {
     EXPECT_EQ(open_orders(), 1);
 }
 
+TEST_F(Client, AMorningsFallCancelsNothingForAWithdrawalThatFittedAtNight) {
+    start();
+    set({{margin, term::one / 2}});
+    pass(0, filling(buy(1500)));
+    Order bid = buy(490);
+    bid.handling.time_in_force = TimeInForce::good_till_cancel;
+    pass(0, bid);
+    command({.kind = CommandKind::close_day});
+    cluster().apply(Fault::pause, Market::feed);
+    world().run_for(1s);
+    command({.kind = CommandKind::transfer, .target = raw(client), .amount = money_below(-10)});
+    world().run_for(3s);
+    cluster().market().move({acme}, 0.98);
+    cluster().apply(Fault::resume, Market::feed);
+    command({.kind = CommandKind::open_day});
+    world().run_for(3s);
+    EXPECT_EQ(open_orders(), 1);
+}
+
 struct Withdrawal : Client {
     bool withdraws(double amount) {
         cluster().tool().command({.kind = CommandKind::transfer,

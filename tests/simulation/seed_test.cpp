@@ -30,6 +30,9 @@ TEST(Seed, BudgetsComeToRestWhenNobodyTrades) { EXPECT_EQ(simulate(4003822).prob
 // An account that has lost on fills since its run is capped.
 TEST(Seed, ACapCancelsNoOrderTooMany) { EXPECT_EQ(simulate(4002975).problem, ""); }
 
+// An account with many options is within a few dollars of its limit after two cancels.
+TEST(Seed, OptionsThatAreValuedLowCancelNoOrder) { EXPECT_EQ(simulate(4418).problem, ""); }
+
 TEST(Seed, NodesWithoutPricesBreakNoPromiseAndEveryDeficitIsTrue) {
     for (std::uint64_t seed = first_blinding_seed; seed < first_blinding_seed + 40; ++seed) {
         EXPECT_EQ(simulate(seed).problem, "") << seed;

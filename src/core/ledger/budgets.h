@@ -64,7 +64,7 @@ public:
     // The caller revalues the accounts that have a new cap or backing. It names them if it needs
     // several calls for that.
     void on_terms_changed(Instant now, std::span<const AccountId> unvalued);
-    void on_withdrawal(AccountId id) { power_calls_.on_withdrawal(id); }
+    void on_withdrawal(AccountId id) { power_calls_.on_withdrawal(id, closings().excess_of(id)); }
     void before_login_closes(Instant now, Seat seat, std::uint32_t exchange);
     void before_reclaim(Instant now, Seat seat) {
         if (allotments_.may_have_relent(seat)) allotments_.hold_budgets(now, seat);

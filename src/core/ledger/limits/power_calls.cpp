@@ -17,7 +17,8 @@ PowerCalls::PowerCalls(Office& office, const Marks& marks, Inquests& inquests)
         settled_at_.try_emplace(id);
 }
 
-void PowerCalls::on_withdrawal(AccountId id) {
+void PowerCalls::on_withdrawal(AccountId id, std::optional<double> excess) {
+    if (marks_.doubts.has_begun() && excess >= 0.0) return;
     const Books& books = office_.books;
     if (!books.client_terms_of(id).has_buying_power() ||
         !books.reference().account(id).cancel_on_deficit)
@@ -26,13 +27,19 @@ void PowerCalls::on_withdrawal(AccountId id) {
     office_.commit(records::WatchNoted{id, Watch::power_call, 1});
 }
 
+// A night's withdrawal is judged at the close, as a later fall cancels nothing.
+bool PowerCalls::has_prices(Instant now) const {
+    return marks_.are_fresh(now) ||
+           (office_.books.standing().day_closed && marks_.doubts.has_begun());
+}
+
 void PowerCalls::settle(AccountId id) {
     settled_at_.erase(id);
     office_.commit(records::WatchNoted{id, Watch::power_call, 0});
 }
 
 void PowerCalls::on_tick(Instant now) {
-    if (settled_at_.empty() || now < ask_at_ || !marks_.are_fresh(now)) return;
+    if (settled_at_.empty() || now < ask_at_ || !has_prices(now)) return;
     ask_at_ = now + ask_interval;
     for (auto& [id, settled_at] : settled_at_) {
         if (settled_at == Instant{}) settled_at = now + 2 * office_.settings.lease_term;
@@ -59,7 +66,7 @@ std::vector<Token> PowerCalls::beyond_power(AccountId id, PowerBound bound,
 
 void PowerCalls::on_evidence(Instant now, AccountId id, const Inquests::Evidence& evidence) {
     const auto call = settled_at_.find(id);
-    if (call == settled_at_.end() || call->second == Instant{} || !marks_.are_fresh(now) ||
+    if (call == settled_at_.end() || call->second == Instant{} || !has_prices(now) ||
         office_.books.awaits_price(id))
         return;
     if (!office_.books.client_terms_of(id).has_buying_power()) return settle(id);

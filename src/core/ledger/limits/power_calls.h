@@ -11,13 +11,15 @@ class PowerCalls {
 public:
     PowerCalls(Office& office, const Marks& marks, Inquests& inquests);
 
-    void on_withdrawal(AccountId id);
+    // `excess` is the buying power that it has left, if that is known.
+    void on_withdrawal(AccountId id, std::optional<double> excess);
     void on_tick(Instant now);
     void on_evidence(Instant now, AccountId id, const Inquests::Evidence& evidence);
 
 private:
     [[nodiscard]] std::vector<Token> beyond_power(AccountId id, PowerBound bound,
                                                   const std::vector<RestingOrder>& orders) const;
+    [[nodiscard]] bool has_prices(Instant now) const;
     void settle(AccountId id);
 
     Office& office_;

@@ -161,7 +161,9 @@ std::vector<Token> choose_cancels(std::vector<Valued>& orders, Load& load,
 Ruling judge(const Basis& basis, Marks& marks, std::span<const RestingOrder> orders,
              Prices prices) {
     Room::Unloaded rooms;
-    Room().value(basis, marks, &rooms);
+    Basis exact = basis;
+    exact.is_exact = true;
+    Room().value(exact, marks, &rooms);
     if (prices == Prices::excused) {
         for (double& room : rooms.by_run) room += rooms.lost_on_fills;
     }

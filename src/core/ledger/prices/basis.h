@@ -11,6 +11,7 @@ struct Basis {
     const AccountBook& book;
     const records::RunCompleted* pending = nullptr;
     double threshold = 0;
+    bool is_exact = false;  // Otherwise options are valued a little low, which is quicker.
 
     [[nodiscard]] const model::Outcome& outcome() const {
         return pending ? pending->outcome : book.outcome;

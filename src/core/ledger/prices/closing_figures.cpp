@@ -88,7 +88,8 @@ void note_last_prices(Office& office, const Marks& marks) {
     if (doubted.underlyings != books.noted_figures().doubted_closes) office.commit(doubted);
 }
 
-std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office, const Marks& marks, AccountId id) {
+std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office,
+                                                            const Marks& marks, AccountId id) {
     const Books& books = office.books;
     const std::vector<float>& volatilities = books.noted_volatilities().by_index;
     std::vector<UnderlyingPrice> figures;

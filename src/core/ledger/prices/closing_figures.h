@@ -15,7 +15,7 @@ void note_closing_figures(Instant now, Office& office, const Marks& marks);
 
 // For a closed day whose feed is at rest. The figures of the account's holdings that this node has
 // not heard, as the books last noted them. Empty if one was in doubt, or is unknown.
-std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office, const Marks& marks,
-                                                            AccountId id);
+std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office,
+                                                            const Marks& marks, AccountId id);
 
 }  // namespace headroom::ledger

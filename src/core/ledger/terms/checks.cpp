@@ -90,8 +90,8 @@ double room_of_positions(const Office& office, AccountId id, Marks& marks) {
     doubted.add_holdings(basis, marks, marks.ticks(), Grade::sudden);
     const DoubtedRoom::Bounds bounds = doubted.of_holdings(-HUGE_VAL, 0);
     return std::min(model::least(room.by_scenario()), -model::most_of([&](std::size_t s) {
-        return bounds.fear[s] + bounds.hope[s] - whole.present[s];
-    }));
+                        return bounds.fear[s] + bounds.hope[s] - whole.present[s];
+                    }));
 }
 
 // A noted volatility may be older or newer than a stated one, so the worse counts.

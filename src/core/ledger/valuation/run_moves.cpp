@@ -102,9 +102,12 @@ struct RunMoves::Walk {
         model::CellLosses values;
         if (basis.is_large()) {
             model::value_by_cell(as_run, then, lots, losses);
-            model::value_by_cell(contract, now, lots, values);
         } else {
             losses = kept[options - 1];
+        }
+        if (basis.is_large() || basis.is_exact) {
+            model::value_by_cell(contract, now, lots, values);
+        } else {
             marks.values.at_least(holding.instrument, contract, now, lots, values);
         }
         moved.count(values, contract);

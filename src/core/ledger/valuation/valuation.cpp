@@ -144,7 +144,8 @@ struct Valuer {
                 marks.live(holding.instrument, basis.reference.contract(holding.instrument));
             const auto lots = static_cast<double>(holding.quantity - seen);
             const model::CellLosses losses =
-                value_lots(holding.instrument, contract, lots, basis.is_capped(), marks, exposure);
+                value_lots(holding.instrument, contract, lots, basis.is_capped(), marks, exposure,
+                           basis.is_exact);
             moved.count(losses, contract);
             filled.counted_gain -= losses[still];
             model::add(use, losses,
@@ -425,11 +426,15 @@ double worth_of(const Contract& contract, double lots, const Marks& marks) {
 }
 
 model::CellLosses value_lots(InstrumentId id, const Contract& contract, double lots, bool is_capped,
-                             Marks& marks, Exposure& exposure) {
+                             Marks& marks, Exposure& exposure, bool is_exact) {
     const Price price = marks.price(marks.underlyings().slot_of(id));
     model::CellLosses losses;
     if (contract.is_option()) {
-        marks.values.at_least(id, contract, price, lots, losses);
+        if (is_exact) {
+            model::value_by_cell(contract, price, lots, losses);
+        } else {
+            marks.values.at_least(id, contract, price, lots, losses);
+        }
         for (int cell = 0; cell < model::cell_count; ++cell) losses[cell] = -losses[cell];
         losses.set_worst();
     } else {

@@ -52,7 +52,7 @@ void value(const Basis& basis, Marks& marks, RunMoves& moves, Exposure& exposure
 // What lots that the run did not see lose in each cell, had they cost nothing. It adds them to the
 // exposure.
 model::CellLosses value_lots(InstrumentId id, const Contract& contract, double lots, bool is_capped,
-                             Marks& marks, Exposure& exposure);
+                             Marks& marks, Exposure& exposure, bool is_exact = false);
 
 // Exactly. A cap turns a lower bound on equity into too much room.
 double worth_of(const Contract& contract, double lots, const Marks& marks);
