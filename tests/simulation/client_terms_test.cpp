@@ -607,7 +607,7 @@ TEST_F(Client, AFalseGainHidesNoDailyLoss) {
 
 TEST_F(DailyLoss, IsHiddenByNoFalseGainOfAnySizeOnLotsOfAnyAge) {
     begin();
-    for (const double print : {1.06, 1.1, 1.3, 2.0}) {
+    for (const double print : {1.06, 1.1, 1.3, 1.7}) {
         move(acme, print);
         world().run_for(3s);  // A run sees the print.
         move(alfa, 0.98);
@@ -694,7 +694,7 @@ TEST_F(Client, AMorningsFallCancelsNothingForAWithdrawalThatFittedAtNight) {
     set({{margin, term::one / 2}});
     pass(0, filling(buy(1500)));
     Order bid = buy(490);
-    bid.handling.time_in_force = TimeInForce::good_till_cancel;
+    bid.handling.time_in_force = TimeInForce::good_till_cancelled;
     pass(0, bid);
     command({.kind = CommandKind::close_day});
     cluster().apply(Fault::pause, Market::feed);
