@@ -145,7 +145,7 @@ public:
             mark_until(step.time_ns);
             take(step);
         }
-        mark_until(evidence_.setup.end_ns);
+        mark_until(evidence_.setup.end_ns + notice_ns_max);
     }
 
 private:

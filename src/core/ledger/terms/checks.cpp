@@ -165,8 +165,10 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     double free = (unheard->empty() ? room_of_positions(office, id, marks)
                                     : room_at_noted(office, id, marks, *unheard)) -
                   to_double(books.account(id).in_transit);
-    if (is_any_exchange_silent(office))
+    if (is_any_exchange_silent(office)) {
         free -= budgets.state(id).allocation.used_of(to_double(books.account(id).claimed));
+        if (const Pool* pool = budgets.escrow().pool(id)) free -= std::ranges::max(pool->held());
+    }
     if (has_buying_power) {
         const std::optional<double> excess = budgets.closings().excess_of(id);
         if (!excess) return unknown_until("the ledger has heard of all its orders and fills");
