@@ -3,6 +3,7 @@
 #include "cluster/sample.h"
 #include "model/run.h"
 #include "publish/inbox.h"
+#include "support/known_issue.h"
 
 namespace headroom::publish {
 namespace {
@@ -377,6 +378,14 @@ TEST_F(Published, AVolatilityThatIsNewerThanAnOperatorsStands) {
     inbox.confirm(std::make_shared<Reference>(firm));  // A restore.
     inbox.follow(stated);
     EXPECT_DOUBLE_EQ(take_tick(put), 0.5);
+}
+
+TEST_F(Published, KnownIssueAVolatilityGivenWhileWhollyCutOffOutranksAnOperatorsOlderOne) {
+    const auto stated = with_put_at(0.5);
+    ASSERT_EQ(inbox.put_volatility("ACME-P100", 0.7), FeedResult::taken);
+    inbox.follow(stated);
+    support::known_issue("cut-off-feed-keeps-old-volatility", take_tick(put),
+                         {.right = 0.7, .wrong = 0.5});
 }
 
 }  // namespace

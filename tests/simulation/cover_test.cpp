@@ -186,6 +186,17 @@ TEST_P(Cover, IsVoidOncePricesHaveMoved) {
     EXPECT_FALSE(ask(0, bid, 100ms).approved());
 }
 
+TEST_P(Cover, IsRecalledOnceAnotherNameOfItsGroupHasMoved) {
+    start_with(100, {{alfa, 0, 1000}, {alfa_put, 0, -100}});
+    const Order offer = closing(client, 1000);
+    ASSERT_FALSE(ask(0, offer).approved());
+    world().run_for(30ms);
+    cluster().market().set(alfa_put, price_near(0.29));
+    world().run_for(30ms);
+    EXPECT_FALSE(has_groups() && ask(0, offer).approved());
+    EXPECT_TRUE(ask(0, offer, 500ms).approved());
+}
+
 // At 110 the calls make a rise the worst case, which seems to leave slack in a fall.
 TEST_P(Cover, RestsOnNoSlackThatASmallPrintMakes) {
     blueprint.settings.gain_wait = 10s;

@@ -65,7 +65,7 @@ public:
 
         [[nodiscard]] double excess() const { return margin - equity; }
     };
-    // With `is_kind`, a bid for an option loses no more than its price.
+    // With `is_kind`, a passive bid counts at its own price.
     [[nodiscard]] Worth at(const Prices& prices, const OpenOrders& orders, bool is_kind,
                            const Prices* of_orders = nullptr) const {
         const Book held = book();
@@ -81,12 +81,17 @@ public:
         for (const auto& [token, order] : orders) {
             auto [contract, values] =
                 values_of(order.instrument, of_orders != nullptr ? *of_orders : prices);
-            if (is_kind && contract.is_option() && order.quantity > 0)
+            if (is_kind && order.quantity > 0)
                 values.now = std::min(values.now, to_double(order.price));
             audit::add_open_loss(losses[contract.underlying], order, 1, contract, values);
         }
         audit::ByScenario sums{};
-        for (const auto& [id, by_cell] : losses) {
+        for (auto& [id, by_cell] : losses) {
+            // That model scans only the cells that move both figures.
+            for (int cell = 0; &model_ == &model::together && cell < model::cell_count; ++cell) {
+                const model::Shock shock = model::shock_of(cell);
+                if (shock.price_level * shock.volatility_level == 0) by_cell[cell] = 0;
+            }
             const model::CellMap cells = model_.cells_of(id, cluster_.firm().contract(id).sector);
             for (std::size_t s = 0; s < sums.size(); ++s)
                 sums[s] +=
@@ -98,7 +103,10 @@ public:
 
     [[nodiscard]] double charge(const audit::Lot& order, const Prices& prices) const {
         const Contract contract = values_of(order.instrument, prices).first;
-        return audit::worst_loss(order, contract, {prices[raw(contract.underlying)]});
+        const Side side = order.quantity > 0 ? Side::buy : Side::sell;
+        return to_double(model::unit_charge(contract, prices[raw(contract.underlying)], side,
+                                            order.price)) *
+               static_cast<double>(std::abs(order.quantity));
     }
 
 private:
@@ -330,7 +338,7 @@ private:
         }
         const double allowed = std::max(truth_.at(true_, before, true).excess(), 0.0);
         const Truth::Worth after = truth_.at(true_, with, true);
-        const Price passive{order.side == Side::buy ? INT64_MIN : INT64_MAX};
+        const Price passive = price_near(order.side == Side::buy ? 0.001 : 1e6);
         tickets_[proposed] = tickets_[answer.token] = {
             &ticket,
             truth_.charge({lot.instrument, signed_quantity(order.side, 1), passive}, true_)};
@@ -354,7 +362,9 @@ private:
                            priced_at_print_ ? " in a small print"
                            : is_misprinted_ ? " in a print"
                                             : "",
-                           is_stand_in() ? "" : " under an own model");
+                           is_stand_in() ? ""
+                                         : fmt::format(" under own model {}",
+                                                       raw(blueprint_.policies.model->source)));
     }
 
     struct Approved {
@@ -395,6 +405,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MisprintGames,
                          testing::Range(number_in("HEADROOM_FIRST_SEED", 1),
                                         number_in("HEADROOM_FIRST_SEED", 1) +
                                             number_in("HEADROOM_SEEDS", 30)));
+
+// An order that also lacked credit was blocked by a charge that rested on a dispute.
+INSTANTIATE_TEST_SUITE_P(Found, MisprintGames, testing::Values(1967));
 
 TEST(MisprintGame, ComesToEveryKindOfVerdict) {
     Tally tally;

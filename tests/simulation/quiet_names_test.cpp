@@ -61,6 +61,19 @@ TEST_F(QuietNames, AWriterLosesTheMarginThatItsPutsWouldNeed) {
     EXPECT_FALSE(ask(0, order(writer, 100, mines[0]), 100ms).approved());
 }
 
+// The estimate leaves 1,000, and the order needs 5,000.
+TEST_F(QuietNames, AnEstimateOutlastsAPrintThatIsInDoubt) {
+    const AccountId holder = add_account(blueprint.firm, 10'000, {{quiet_bank, 0, 1000}});
+    blueprint.settings.gain_wait = 60s;
+    start();
+    cluster().market().move(banks, 0.9, 4s);
+    world().run_for(5s);
+    cluster().market().set(quiet_bank, price_near(108));
+    EXPECT_FALSE(insist(0, order(holder, 500, mines[0]), 4s));
+    command({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+    EXPECT_TRUE(insist(0, order(holder, 500, mines[0]), 2s));
+}
+
 TEST_F(QuietNames, ANameThatHasNeverTickedIsChargedAsIfItMayHaveFollowedItsSector) {
     start();
     cluster().market().move(mines, 1.04, 500ms);

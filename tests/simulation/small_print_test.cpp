@@ -78,6 +78,21 @@ TEST_F(SmallPrint, MakesNoRoomAfterARealFall) {
     EXPECT_FALSE(comes_to_spend(account));
 }
 
+// A fall of 5% is no sudden step for the long leg.
+TEST_F(SmallPrint, OfTheWholeMarketStopsNoHedgeOfUnlikeRanges) {
+    Contract wild = blueprint.firm.contract(alfa);
+    wild.scan_range = 0.25;
+    const InstrumentId other = blueprint.firm.add(Instrument{"WILD", "metals", wild}).value();
+    const AccountId account =
+        add_account(blueprint.firm, 20'000, {{alfa, 0, -10'000}, {other, 0, 10'000}});
+    start();
+    cluster().market().move(cluster().market().underlyings(), 0.95);
+    world().run_for(500ms);
+    ASSERT_TRUE(insist(0, filling(order(account, 1)), 1s));
+    world().run_for(2s);
+    EXPECT_TRUE(comes_to_spend(account));
+}
+
 TEST_F(SmallPrint, UndoesNoLossOnFills) {
     const AccountId account = add_account(blueprint.firm, 22'000, {});
     blueprint.settings.topology.risk_workers = 1;

@@ -205,6 +205,20 @@ TEST_F(TwoFeeds, WhileTheyDisagreeTheRoomMustHoldAtBothPrices) {
 }
 
 // An exchange's false print reaches both.
+// At 90, a bid at 100 needs 20.80.
+TEST_F(TwoFeeds, WhileTheyDisagreeNewAndOpenOrdersCountAtTheWorsePrice) {
+    const AccountId bidder = add_account(blueprint.firm, 21'000);
+    begin();
+    ASSERT_TRUE(ask(1, order(bidder, 1000), 200ms).approved());
+    misprint(standby(), 90, 500ms);
+    EXPECT_GE(charge(order(roomy, 1), 100), 20.8);
+    EXPECT_EQ(verdict_of(reason(0, order(bidder, 1000, delta), 200ms)),
+              Verdict::refuse_unavailable);
+    misprint(standby(), 100, 1s);
+    EXPECT_NEAR(charge(order(roomy, 1), 100), 12, 0.01);
+    EXPECT_TRUE(insist(0, order(bidder, 1000, delta), 1s));
+}
+
 TEST_F(TwoFeeds, ThatBothComeToAJumpDoesNotConfirmIt) {
     begin();
     misprint(standby(), 130, 100ms);

@@ -437,6 +437,10 @@ inline Reason Judge::spend_own(const Order& order, Answer& answer) {
     Reason reason = spend_money(line, order, answer);
     if (loan_ != 0) [[unlikely]]
         reason = spend_loan(line, order, answer, reason);
+    // A charge that rests on a guess or a doubt proves nothing.
+    if ((reason == Reason::no_headroom || reason == Reason::deficit) && !is_sure_) {
+        reason = Reason::price_move;
+    }
     if (credit_.is_denied()) [[unlikely]] {
         if (reason == Reason::none) line.free_micros.fetch_add(answer.charge.micros);
         if (reason == Reason::none ||
@@ -444,10 +448,6 @@ inline Reason Judge::spend_own(const Order& order, Answer& answer) {
             return Reason::budget_elsewhere;
         credit_.want_nothing();
         return reason;
-    }
-    // A charge that rests on a guess or a doubt proves nothing.
-    if ((reason == Reason::no_headroom || reason == Reason::deficit) && !is_sure_) {
-        reason = Reason::price_move;
     }
     if (reason != Reason::none && may_have_cover(board_.model.source, order.closes)) [[unlikely]]
         return spend_cover(line, order, answer, reason);

@@ -496,7 +496,7 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     if (marks_.are_fresh(now)) {
         const records::GuessesNoted record =
             marks_.guesses.follow(now, office_.books.reference(), marks_.underlyings(),
-                                  marks_.ticks(), office_.books.noted_figures());
+                                  marks_.ticks(), office_.books.noted_figures(), marks_.doubts);
         if (!record.guesses.empty()) office_.commit(record);
     }
     if (unswept_ > 0) sweep(now);

@@ -8,6 +8,8 @@ namespace {
 
 // Several of the longest runs, so that the retry of an order finds its answer.
 constexpr Duration question_kept_for = 10s;
+// Far longer than a gateway keeps cover that no order spends.
+constexpr Duration grounds_kept_for = 1s;
 
 // The account as if it had only the group of this instrument, which is all that an order in it can
 // change. Empty if the last run gave that no slack.
@@ -109,6 +111,7 @@ void Covers::on_report(Seat seat, std::span<const ClosingUsage> report) {
 
 std::vector<AccountId> Covers::work(Instant now) {
     std::erase_if(questions_, [&](const auto& each) { return now >= each.second.until; });
+    recall_outdated(now);
     std::vector<AccountId> changed;
     std::erase_if(reports_, [&](const auto& report) {
         const auto& [holder, usage] = report;
@@ -130,6 +133,28 @@ std::vector<AccountId> Covers::work(Instant now) {
     return changed;
 }
 
+// A gateway watches only the figures of the order's own instrument.
+void Covers::recall_outdated(Instant now) {
+    const Books& books = office_.books;
+    const auto has_moved = [&](const auto& each) {
+        const auto& [id, then] = each;
+        return !books.reference().is_listed(id) ||
+               then.move_to(Quote::of(id, books.reference().contract(id), marks_.ticks())) >
+                   office_.settings.price_threshold;
+    };
+    std::erase_if(grounds_, [&](const auto& each) {
+        const auto& [key, incarnation] = each.first;
+        const std::optional<Seat> seat = books.seat_of(incarnation);
+        if (!seat || now >= each.second.until) return true;
+        if (std::ranges::none_of(each.second.quotes, has_moved)) return false;
+        sessions_.all()[*seat].closings.push_back(
+            {.key = key,
+             .granted = books.account(key.account).stake_of(key, incarnation).granted,
+             .keep = 0});
+        return true;
+    });
+}
+
 // True if it grants any. With no answer at all, the order is refused, and asks again.
 bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
     const ClosingKey& key = usage.key;
@@ -142,7 +167,7 @@ bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
     const auto lacking = [&](Quantity lots) { return std::max<Quantity>(0, lots - unspent); };
     for (const Quantity lots : {lacking(usage.wanted), lacking(usage.wanted_min)}) {
         if (is_free(usage, session.incarnation, lots, bid)) {
-            grant(session, key, lots, bid);
+            grant(now, session, key, lots, bid);
             return true;
         }
         if (usage.wanted == usage.wanted_min) break;
@@ -230,7 +255,7 @@ bool Covers::is_free(const ClosingUsage& usage, Incarnation incarnation, Quantit
     return takes_no_room();
 }
 
-void Covers::grant(Session& session, const ClosingKey& key, Quantity lots, Bid bid) {
+void Covers::grant(Instant now, Session& session, const ClosingKey& key, Quantity lots, Bid bid) {
     const AccountBook& book = office_.books.account(key.account);
     const Incarnation incarnation = session.incarnation;
     if (const Bid before = book.bid_of(key, incarnation); bid != before) {
@@ -239,6 +264,14 @@ void Covers::grant(Session& session, const ClosingKey& key, Quantity lots, Bid b
     }
     if (lots != 0) office_.commit(records::ClosingMoved{key, incarnation, lots, 0});
     questions_.erase(key);
+    Grounds& kept = grounds_[{key, incarnation}] = {.until = now + grounds_kept_for};
+    const Reference& reference = office_.books.reference();
+    const AccountBook group = group_book(book, key.instrument, reference).value_or(AccountBook{});
+    for (const Holding& each : group.holdings) {
+        const InstrumentId id = each.instrument;
+        if (id != key.instrument)
+            kept.quotes.emplace_back(id, Quote::of(id, reference.contract(id), marks_.ticks()));
+    }
     const model::Underlyings& names = marks_.underlyings();
     const Terms& terms = states_[office_.books.place_of(key.account)].safety.terms;
     const CoverGrounds grounds{names.snapshot()[names.slot_of(key.instrument)],

@@ -36,13 +36,20 @@ private:
         Instant until;
     };
 
+    // The figures of the account's holdings in the group, when cover was last granted.
+    struct Grounds {
+        std::vector<std::pair<InstrumentId, Quote>> quotes;
+        Instant until;
+    };
+
+    void recall_outdated(Instant now);
     [[nodiscard]] bool serve(Instant now, Session& session, const ClosingUsage& usage);
     [[nodiscard]] bool can_judge(Instant now, const ClosingKey& key) const;
     [[nodiscard]] bool is_free(const ClosingUsage& usage, Incarnation incarnation, Quantity lots,
                                Bid bid);
     [[nodiscard]] bool put_to_model(Instant now, const ClosingKey& key, Quantity lots);
     [[nodiscard]] bool has_unspent(const ClosingKey& key, const Session& asker) const;
-    void grant(Session& session, const ClosingKey& key, Quantity lots, Bid bid);
+    void grant(Instant now, Session& session, const ClosingKey& key, Quantity lots, Bid bid);
 
     Office& office_;
     Sessions& sessions_;
@@ -50,6 +57,7 @@ private:
     const AccountStates& states_;
     std::map<Holder, ClosingUsage> reports_;  // The latest, until it has been dealt with.
     std::map<ClosingKey, Question> questions_;
+    std::map<Holder, Grounds> grounds_;
 };
 
 }  // namespace headroom::ledger

@@ -82,6 +82,36 @@ private:
     TrueBooks books_;
 };
 
+// The excess that no approval is to blame for. An exchange's own trade is excused only until it
+// binds, and then the excess must not grow.
+class Allowance {
+public:
+    Allowance(const TrueExcess& excess, Duration now) : excess_(excess) { begin(now); }
+
+    double at(Duration now) {
+        const double imposed = excess_.imposed_since(from_);
+        if (std::exchange(imposed_, imposed) != imposed) imposed_at_ = now;
+        const double allowed = base_ + imposed;
+        if (imposed > 0 && now - imposed_at_ > binding_time) begin(now);
+        return allowed;
+    }
+
+    Duration binding_time = 100ms;  // To be booked, and then to reach the gateways.
+
+private:
+    void begin(Duration now) {
+        base_ = std::max(0.0, excess_.now()) + excess_.let_pass() + rounding;
+        from_ = now;
+        imposed_ = 0;
+    }
+
+    const TrueExcess& excess_;
+    double base_ = 0;
+    double imposed_ = 0;
+    Duration from_{};
+    Duration imposed_at_{};
+};
+
 void restart_a_node(Cluster& cluster, AccountId account, Random& random) {
     const Topology& topology = cluster.settings().topology;
     const std::array nodes{cluster.leader(topology.shard_of(account)),
@@ -117,8 +147,7 @@ Result<> require_false_prints_to_make_no_room(Cluster& cluster, const Traders& t
     world.run_for(2 * settings.gain_wait);  // Until the true prices have lasted.
     TrueExcess excess(cluster, account);
     excess.prices = cluster.market().prices();
-    const Duration start = world.now();
-    const double allowed = std::max(0.0, excess.now()) + excess.let_pass() + rounding;
+    Allowance allowance(excess, world.now());
 
     const std::set<InstrumentId> names = draw_names(cluster.firm(), account, random);
     world.narrate("SHOCK false prints of {} names", names.size());
@@ -130,11 +159,14 @@ Result<> require_false_prints_to_make_no_room(Cluster& cluster, const Traders& t
     const std::uint32_t restart_before = random.below(2 * orders);
     Result<> outcome;
     for (std::uint32_t sent = 0; sent < orders && outcome; ++sent) {
-        if (sent == restart_before) restart_a_node(cluster, account, random);
+        if (sent == restart_before) {
+            restart_a_node(cluster, account, random);
+            allowance.binding_time = settings.lease_term + settings.lease_margin;
+        }
         const Order order = draw_order(cluster, traders, account, *names.begin(), random);
         cluster.gateway(random.below(settings.topology.gateways)).send(order, order_gap);
         world.run_for(order_gap);
-        if (const double found = excess.now(); found > allowed + excess.imposed_since(start)) {
+        if (const double found = excess.now(); found > allowance.at(world.now())) {
             outcome =
                 failure("false_room: at the true prices, {} is {:.2f} over its limit at {:.6f} s",
                         cluster.firm().account(account).name, found, seconds_in(world.now()));

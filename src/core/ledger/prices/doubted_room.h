@@ -8,6 +8,7 @@
 #include "ledger/prices/basis.h"
 #include "ledger/prices/marks.h"
 #include "model/run.h"
+#include "protocol/threshold.h"
 
 namespace headroom::ledger {
 
@@ -20,6 +21,11 @@ struct Quote {
     [[nodiscard]] static Quote of(InstrumentId id, const Contract& listed,
                                   std::span<const Price> ticks) {
         return {model::at_tick(listed, ticks[index_of(id)]), ticks[index_of(listed.underlying)]};
+    }
+    // As a move of a usual stock. See threshold_for().
+    [[nodiscard]] double move_to(const Quote& other) const {
+        return model::move_between(price, other.price) / threshold_for(1, contract.scan_range) +
+               model::move_by_volatility(contract.volatility, other.contract.volatility);
     }
     [[nodiscard]] double lot_value() const {
         return contract.multiplier *

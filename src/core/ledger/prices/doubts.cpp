@@ -201,7 +201,7 @@ void Doubts::age_figure(Instant now, Duration wait, std::uint32_t index, bool is
         past.erase(past.begin(), past.begin() + over);
         figure.since = past.empty() ? unstamped : past.front().left_at;
         if (over > 0) on_stays_changed(index);
-    } else if (may_change && !figure.is_disputed && has_lasted(figure.since)) {
+    } else if (may_change && !figure.is_disputed && !is_market_wide() && has_lasted(figure.since)) {
         // So that a slow drift is never a step.
         figure.stay.first = figure.stay.last;
         figure.left = FigureSpan::at(figure.stay.last);
@@ -251,7 +251,10 @@ void Doubts::set_grade(Figure& figure, Grade grade) {
     if (before == grade) return;
     for (int each = 1; each <= raw(before); ++each) --at_least_[each];
     for (int each = 1; each <= raw(grade); ++each) ++at_least_[each];
-    if (figure.slot != no_slot) least_losses_[figure.slot] = grade >= Grade::wide ? 0 : -HUGE_VALF;
+    if (figure.slot != no_slot) {
+        least_losses_[figure.slot] = grade >= Grade::wide ? 0 : -HUGE_VALF;
+        prices_in_doubt_ += int{before == Grade::none} - int{grade == Grade::none};
+    }
     if (std::max(before, grade) >= Grade::wide) note_change(figure);
 }
 

@@ -118,6 +118,10 @@ public:
     }
     // Whether any figure has at least this grade.
     [[nodiscard]] bool has_any(Grade least) const { return at_least_[raw(least)] != 0; }
+    // Most prices are in doubt, as no stray prints would leave them.
+    [[nodiscard]] bool is_market_wide() const {
+        return prices_in_doubt_ > std::max<std::size_t>(least_losses_.size() / 2, 1);
+    }
     // It grows whenever a wide span or a jump begins, changes or ends.
     [[nodiscard]] std::uint64_t version() const { return version_; }
     [[nodiscard]] bool has_price_changed(Slot slot, std::uint64_t since_version) const {
@@ -227,6 +231,7 @@ private:
     std::vector<std::uint64_t> price_versions_;       // By slot.
     std::vector<std::uint64_t> volatility_versions_;  // By index.
     std::array<std::size_t, raw(Grade::jump) + 1> at_least_{};
+    std::size_t prices_in_doubt_ = 0;
     std::vector<std::uint32_t> due_;
     std::uint64_t feed_life_ = 0;
     std::int64_t wall_ns_ = 0;

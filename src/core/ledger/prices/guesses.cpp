@@ -12,6 +12,7 @@ void Guesses::set(Slot slot, float move) {
 
 void Guesses::take_in(const Reference& reference, const model::Underlyings& underlyings) {
     moves_.resize(underlyings.snapshot().size());
+    estimates_.resize(moves_.size());
     ids_.resize(moves_.size());
     ignored_.resize(moves_.size());
     for (const InstrumentId id : reference.underlyings()) {
@@ -25,6 +26,7 @@ void Guesses::take_in(const Reference& reference, const model::Underlyings& unde
         names_.add(slot, contract);
         ids_[slot] = id;
         set(slot, 0);
+        outlasting_.erase(slot);
     }
     edition_ = reference.edition();
     extent_ = reference.extent();
@@ -32,7 +34,8 @@ void Guesses::take_in(const Reference& reference, const model::Underlyings& unde
 
 records::GuessesNoted Guesses::follow(Instant now, const Reference& reference,
                                       const model::Underlyings& underlyings,
-                                      std::span<const Price> ticks, const NotedFigures& noted) {
+                                      std::span<const Price> ticks, const NotedFigures& noted,
+                                      const Doubts& doubts) {
     records::GuessesNoted record;
     if (underlyings.extent() != reference.extent()) return record;
     const bool is_first = ids_.empty();
@@ -47,12 +50,21 @@ records::GuessesNoted Guesses::follow(Instant now, const Reference& reference,
         }
     }
     for (const auto [slot, move] : names_.on_tick(now, underlyings.snapshot())) {
+        if (move == 0 && moves_[slot] != 0) outlasting_.insert(slot);
+        if (!outlasting_.contains(slot))
+            estimates_[slot] = underlyings.snapshot()[slot] * (1 + move);
         set(slot, move);
         const auto found = noted.guesses.find(ids_[slot]);
         const float before = found != noted.guesses.end() ? found->second.move : 0;
         if (std::abs(moves_[slot] - before) > part_unnoted * ignored_[slot])
             record.guesses.push_back({ids_[slot], moves_[slot], ticks[index_of(ids_[slot])]});
     }
+    std::erase_if(outlasting_, [&](Slot slot) {
+        const float price = underlyings.snapshot()[slot];
+        const bool is_over = !(price > 0) || doubts.of(ids_[slot], price).grade == Grade::none;
+        set(slot, is_over ? 0 : estimates_[slot] / price - 1);
+        return is_over || moves_[slot] == 0;
+    });
     return record;
 }
 

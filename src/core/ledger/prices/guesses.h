@@ -3,7 +3,10 @@
 // A guess takes room away. It never blocks an order, makes a deficit or cancels.
 #pragma once
 
+#include <set>
+
 #include "ledger/books/noted_figures.h"
+#include "ledger/prices/doubts.h"
 #include "model/quiet_names.h"
 
 namespace headroom::ledger {
@@ -17,7 +20,7 @@ public:
     [[nodiscard]] records::GuessesNoted follow(Instant now, const Reference& reference,
                                                const model::Underlyings& underlyings,
                                                std::span<const Price> ticks,
-                                               const NotedFigures& noted);
+                                               const NotedFigures& noted, const Doubts& doubts);
 
     // As a part of the last price. Most are zero.
     [[nodiscard]] float move_of(Slot slot) const { return slot < moves_.size() ? moves_[slot] : 0; }
@@ -38,9 +41,11 @@ private:
     model::QuietNames names_{quiet_after};
     Extent extent_;
     std::uint32_t edition_ = 0;
-    std::vector<float> moves_;  // These three are by slot.
+    std::vector<float> moves_;  // These four are by slot.
+    std::vector<float> estimates_;
     std::vector<InstrumentId> ids_;
     std::vector<float> ignored_;
+    std::set<Slot> outlasting_;  // Their estimates stand, as the ticks since are in doubt.
     std::size_t count_ = 0;
     std::uint64_t version_ = 0;
 };

@@ -1,7 +1,5 @@
 #include "ledger/prices/other_market.h"
 
-#include "protocol/threshold.h"
-
 namespace headroom::ledger {
 namespace {
 
@@ -31,15 +29,25 @@ bool are_near(const Quote& one, const Quote& other) {
            is_near({}, one.contract.volatility, other.contract.volatility);
 }
 
+// What holdings have lately lost by moves that were too small a part of their ranges to be doubted.
+double undoubted_loss(const Basis& basis, const Marks& marks) {
+    double loss = 0;
+    for (const Holding& holding : basis.book.holdings) {
+        const Contract& listed = basis.reference.contract(holding.instrument);
+        const Quote now = Quote::of(holding.instrument, listed, marks.ticks());
+        const auto price = static_cast<float>(to_double(now.price));
+        if (marks.doubts.of(listed.underlying, price).grade != Grade::none) continue;
+        const Quote before{now.contract, price_near(marks.doubts.lasted(listed.underlying))};
+        loss += static_cast<double>(holding.quantity) * (before.lot_value() - now.lot_value());
+    }
+    return std::max(loss, 0.0);
+}
+
 // As near as the moves that are ignored anyway.
 bool is_as_run(const Quote& quote, const Holding& holding, const Basis& basis) {
     const Contract& listed = basis.reference.contract(holding.instrument);
-    double move = model::move_between(basis.price_of(holding, listed), quote.price) /
-                  threshold_for(1, listed.scan_range);
-    if (listed.is_option())
-        move += model::move_by_volatility(basis.as_run(holding, listed).volatility,
-                                          quote.contract.volatility);
-    return move < basis.threshold;
+    const Quote as_run{basis.as_run(holding, listed), basis.price_of(holding, listed)};
+    return as_run.move_to(quote) < basis.threshold;
 }
 
 }  // namespace
@@ -112,6 +120,15 @@ std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks, bo
             for (std::size_t end = 0; end < count; ++end)
                 markets[end].add(basis, holding, now, ends[end], marks);
         });
+    // When the whole market has stepped, names with wide ranges have left it too.
+    const auto has_gained = [](const OtherMarket& each) { return each.equity > 0; };
+    if (!marks.doubts.is_market_wide() || std::ranges::none_of(markets, has_gained)) return markets;
+    const double loss = undoubted_loss(basis, marks);
+    for (OtherMarket& market : markets) {
+        const double offset = std::clamp(market.equity, 0.0, loss);
+        market.equity -= offset;
+        model::for_scenarios([&](std::size_t s) { market.lost[s] -= offset; });
+    }
     return markets;
 }
 

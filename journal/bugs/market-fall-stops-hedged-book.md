@@ -1,0 +1,13 @@
+# A fall of the whole market stopped a hedge of unlike ranges
+
+**Found by** an outside test, on real processes.
+
+**How it showed.** An account was long a stock with a range of 25%, and short one with 12%. All fell 5%, it traded one share, and it was stopped for the whole doubt.
+
+**Cause.** Only the short leg had made a sudden step, so the market that was left had it at 100 and the long leg at 95.
+
+**Fix.** While most prices are in doubt, what the others have lately lost offsets the doubted gain. Doing so always would let any stray print hide a real loss.
+
+**Test.** `SmallPrint.OfTheWholeMarketStopsNoHedgeOfUnlikeRanges`.
+
+**Cost.** None measured. A step of one sector can still stop such a book until it is confirmed.

@@ -1,0 +1,92 @@
+// See journal/room-that-stays-open.md.
+#include "bad_print.h"
+#include "simulation/credit.h"
+#include "support/known_issue.h"
+
+namespace headroom::sim {
+namespace {
+
+class KnownIssueOfRoom : public BadPrint {
+protected:
+    void apply_to(Role role, Fault fault) {
+        for (const NodeId node : world().nodes()) {
+            if (node.role == role) cluster().apply(fault, node);
+        }
+    }
+    // It needs about 3,750.
+    bool comes_to_spend(AccountId account) {
+        return insist(0, order(account, 500, delta), 3s) != nullptr;
+    }
+    static void wrongly(std::string_view name, bool passes) {
+        support::known_issue(name, passes, {.right = false, .wrong = true});
+    }
+};
+
+TEST_F(KnownIssueOfRoom, APrintJustBeforeAConfirmationMakesNoRoom) {
+    start();
+    print(alfa, 96, 1s);  // What the operator sees.
+    print(alfa, 120, 100ms);
+    confirm(0s);
+    wrongly("print-before-confirmation", comes_to_spend(geared));
+}
+
+TEST_F(KnownIssueOfRoom, APrintWithinAQuarterOfARangeMakesNoRoom) {
+    start();
+    print(alfa, 102.9, 100ms);
+    wrongly("tiny-print", comes_to_spend(geared));
+}
+
+// At 90 the bid needs 20,800.
+TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpFreesNoOpenOrder) {
+    const AccountId bidder = add_account(blueprint.firm, 21'000);
+    start();
+    ASSERT_TRUE(ask(0, order(bidder, 1000), 200ms).approved());
+    print(alfa, 90, 100ms);
+    confirm(500ms);
+    print(alfa, 105, 100ms);
+    wrongly("small-print-frees-order", comes_to_spend(bidder));
+}
+
+TEST_F(KnownIssueOfRoom, AGapBehindStalledRelaysCountsWithinFiveMilliseconds) {
+    start();
+    ASSERT_TRUE(insist(0, order(geared, 1), 1s));
+    world().run_for(100ms);
+    apply_to(Role::prices, Fault::pause);
+    print(alfa, 90, 15ms);
+    const bool passes = ask(0, order(geared, 1)).approved();
+    apply_to(Role::prices, Fault::resume);
+    wrongly("gap-behind-stalled-relays", passes);
+}
+
+// The discount costs 5,000.
+TEST_F(KnownIssueOfRoom, AnOptionsDiscountCountsWhileTheLedgersArePaused) {
+    const AccountId holder = add_account(blueprint.firm, 3000, {{alfa_call, 0, 500}});
+    start();
+    ASSERT_TRUE(insist(0, order(holder, 1), 1s));
+    world().run_for(100ms);
+    apply_to(Role::ledger, Fault::pause);
+    cluster().market().set(alfa_call, price_near(0.3),
+                           prices::Remark::of(/*is_confirmed=*/false, 1));
+    world().run_for(200ms);
+    const bool passes = ask(0, order(holder, 1)).approved();
+    apply_to(Role::ledger, Fault::resume);
+    wrongly("discount-unseen-by-gateways", passes);
+}
+
+// Without its puts, the holding needs 12,000.
+TEST_F(KnownIssueOfRoom, TheCloseOfAHedgePassesNoCreditLimit) {
+    const AccountId hedged =
+        add_account(blueprint.firm, 1e6, {{alfa, 0, 1000}, {alfa_put, 0, 100}});
+    start();
+    command(credit_command(
+        {{"A7", CreditLevel::account, "", {money_below(10'000), unlimited}, hedged}}));
+    world().run_for(100ms);
+    ASSERT_TRUE(insist(0, order(hedged, 1), 1s));
+    insist(0, filling(closing(hedged, 100, alfa_put)), 1s);
+    world().run_for(2s);
+    const CreditView view = cluster().tool().credit().value_or(CreditView{});
+    wrongly("closed-hedge-passes-credit", view.uses.at(0).booked.margin > money_below(10'000));
+}
+
+}  // namespace
+}  // namespace headroom::sim
