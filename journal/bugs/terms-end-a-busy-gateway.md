@@ -12,3 +12,5 @@ them until then, as they already did while any gateway was unheard. A credit lim
 **Test.** `Busy.NewTermsCountOpenOrdersInBoundedTurnsAndAreConfirmedAfterTheLast` and `SoDoesANewCreditLimitAndAnOlderOneCountsThemThroughout`, which count the orders in each report.
 
 **Cost.** Accounts under the new terms or limit wait one tick for every 4,096 open orders. An order under a credit limit takes 8 more bytes.
+
+[Other passes](revision-ends-a-busy-gateway.md) still take one turn.

@@ -4,6 +4,7 @@
 #include "protocol/reminder.h"
 #include "protocol/terms_book.h"
 #include "simulation/credit.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -89,6 +90,32 @@ TEST_F(Busy, SoDoesANewCreditLimitAndAnOlderOneCountsThemThroughout) {
     carry_out(credit_command({firm, own}));
     ASSERT_EQ(counted.size(), 2U);
     for (const auto& [limit, lots] : counted) EXPECT_EQ(lots, 4 * turn - 2);
+}
+
+TEST_F(Busy, KnownIssueANewScanRangeMarksOpenOrdersInBoundedTurns) {
+    start();
+    place(4 * turn);
+    const Money lot = tokens.front().unit_charge;
+    Quantity used = 4 * turn;
+    Quantity most_at_once = 0;
+    world().on_send = [&](NodeId from, NodeId /*to*/, Frame frame) {
+        if (from != node || frame.type != BudgetReport::type) return true;
+        const auto report = wire::decode<BudgetReport>(frame.body).value();
+        for (const Usage& usage : report.usage) {
+            if (usage.account != roomy) continue;
+            const Quantity lots = usage.used.micros / lot.micros;
+            most_at_once = std::max(most_at_once, lots - std::exchange(used, lots));
+        }
+        return true;
+    };
+    Contract contract = blueprint.firm.contract({});
+    contract.scan_range *= 2;
+    carry_out(
+        {.kind = CommandKind::revise,
+         .revision = {{.extent = blueprint.firm.extent(), .contracts = {{{}, 0, contract}}}}});
+    ASSERT_GT(used, 7 * turn);
+    support::known_issue("revision-ends-a-busy-gateway", most_at_once <= 2 * turn,
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(Busy, AFillOfAForgottenOrderIsChargedAndEndsNothing) {
