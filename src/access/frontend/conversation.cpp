@@ -34,6 +34,7 @@ void Conversation::attach(Session& session, std::uint64_t reports_seen) {
     for (std::size_t at = first - oldest; at < reports_.size(); ++at) {
         send(client::Reported{reports_[at]});
     }
+    session.replayed = session.output.size();
     if (serial_approved_ != 0 && serial_saved_ != 0) send(client::Acknowledged{serial_saved_});
     if (void_) send_heartbeat();
 }

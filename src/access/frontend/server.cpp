@@ -141,7 +141,9 @@ void Server::send(Instant now, Peer& peer) {
     session.unconfirmed += offered - session.output.size();
     if (!session.output.empty()) peer.send_at = now + send_again_after;
     if (!open) peer.is_gone = true;
-    if (session.output.size() > output_bytes_max) session.refuse("it reads too slowly");
+    session.replayed -= std::min(session.replayed, offered - session.output.size());
+    if (session.output.size() > output_bytes_max + session.replayed)
+        session.refuse("it reads too slowly");
 }
 
 // It asks the kernel for those that have come.

@@ -33,6 +33,8 @@ public:
     // Of the bytes that were taken from `output`, so many of the last may not have arrived. The
     // server lowers it only if the session wants receipts.
     std::size_t unconfirmed = 0;
+    // The first bytes of `output` that repeat what the client missed. They are no sign of slowness.
+    std::size_t replayed = 0;
     bool wants_receipts = false;
     // The connection ends once the client's machine has been out of reach for so long.
     static constexpr Duration usual_cut_max = 10s;
