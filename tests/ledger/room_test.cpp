@@ -113,6 +113,18 @@ public:
             valuer_.set(id, price_near(falls ? figure - step : figure + step));
         }
     }
+    // One figure that it holds makes a sudden step of any size.
+    void misprint_one() {
+        const auto& held = book().holdings;
+        InstrumentId id =
+            held[static_cast<std::size_t>(dice.between(0, 1e6)) % held.size()].instrument;
+        if (dice.chance(0.7)) id = dice.reference.contract(id).underlying;
+        const Contract& contract = dice.reference.contract(id);
+        const float figure = model::figure_of(contract, valuer_.prices()[raw(id)]);
+        const double step = dice.between(0.3, 3) * model::Scale::of(contract).range_at(figure);
+        const bool falls = step < 0.9 * figure && dice.chance(0.5);
+        valuer_.set(id, price_near(falls ? figure - step : figure + step));
+    }
     void look() { room.look(valuer_.marks); }
 
     // What a new run would leave, with every adopted order filled wherever it loses.
@@ -361,6 +373,23 @@ INSTANTIATE_TEST_SUITE_P(, Rooms, testing::Values(&model::stand_in, &model::by_s
                          [](const auto& each) {
                              return each.index == 0 ? "StandIn" : "BySquares";
                          });
+
+TEST_P(Rooms, LendNoDepthOfAFalseDeficit) {
+    for (std::uint64_t seed = 0; seed < 9000; ++seed) {
+        Story story(seed, *GetParam());
+        story.fill();
+        story.believe_every_price();
+        const Losses truth = story.true_room();
+        story.misprint_one();
+        if (seed % 2 == 0) story.run();
+        story.value();
+        const Losses& room = story.room.by_scenario();
+        const double depth = std::clamp(-model::least(room), 0.0, story.room.depth_max());
+        ASSERT_LE(excess(room, truth) + depth,
+                  std::max(-model::least(truth), 0.0) + prices_doubt(story))
+            << seed;
+    }
+}
 
 TEST(Room, GivesUpNoMoreThanThePricesDoubt) {
     int checked = 0;

@@ -236,7 +236,8 @@ struct Valuer {
         if (!marks.doubts.has_any(Grade::sudden)) return all;
         // In deficit, a market with more room may leave less depth.
         const bool has_depth = out.prospect < 0 || out.by_run.least < 0;
-        for (const OtherMarket& market : markets_left(basis, marks)) {
+        const bool has_wider = doubted.grade() != Grade::none;
+        for (const OtherMarket& market : markets_left(basis, marks, has_wider)) {
             // Equity above the cap bears a loss on fills only through a run.
             const double unborne = std::max(market.on_fills - std::max(gain_on_fills, 0.0), 0.0);
             const double borne =
@@ -246,7 +247,7 @@ struct Valuer {
                 [&](std::size_t s) { there[s] = costs[s] + market.lost[s] - borne; });
             const double taken =
                 model::most_of([&](std::size_t s) { return there[s] - std::max(costs[s], 0.0); });
-            if (has_depth || taken > 0) all.push_back(there);
+            if (has_depth || has_wider || taken > 0) all.push_back(there);
         }
         return all;
     }
@@ -306,7 +307,7 @@ struct Valuer {
         for (const model::Losses& room : rooms.subspan(1))
             model::for_scenarios([&](std::size_t s) { least[s] = std::min(least[s], room[s]); });
         fit_doubts(held, least, adopted);
-        if (out.depth_max > 0) {
+        if (out.is_cut) {
             model::for_scenarios([&](std::size_t s) { least[s] -= held.fear[s]; });
             fit_depth(rooms, std::ranges::min_element(least) - least.begin(), held, adopted);
         }
@@ -400,9 +401,9 @@ struct Valuer {
         out.prospect = -model::most_of([&](std::size_t s) { return costs[s] - out.room[s]; });
         out.let_pass =
             counts ? 0 : std::max(0.0, model::most_of([&](std::size_t s) { return costs[s]; }));
+        if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
         const auto left = in_markets_left(costs, over_cap - moved.equity, gain);
         if (!left.empty()) out.let_pass = 0;
-        if (marks.doubts.has_any(Grade::wide)) doubted.add_holdings(basis, marks, marks.ticks());
         std::vector<model::Losses> rooms;
         if (doubted.grade() != Grade::none) rooms = rooms_after(costs, left, use);
         if (!left.empty() || (counts && out.largest_move > 0))
