@@ -1,5 +1,8 @@
 // Games in which the drop copy loses nothing.
+#include <gtest/gtest-spi.h>
+
 #include "broker/model_game.h"
+#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -30,6 +33,21 @@ TEST(ModelVenue, TheSameHoldsThroughTakeoversOfAnAdapterThatSendsAhead) {
 // A fill that lagged had the total of a later amend, by itself or with the lots of a later bust.
 TEST(ModelVenue, NoAmendIsAcceptedByATotalThatIsOutOfDate) {
     for (const std::uint64_t seed : {10'746, 24'603, 55'273}) EXPECT_FALSE(needs_an_operator(seed));
+}
+
+TEST(ModelVenue, ANamelessFillOfAnOrderThatWentAheadOfTheBooksCountsOnce) {
+    EXPECT_FALSE(needs_an_operator(305'147, /*sends_ahead=*/true));
+}
+
+TEST(ModelVenue, KnownIssueNoAmendIsToldThatTheVenueNeverTook) {
+    testing::TestPartResultArray failures;
+    {
+        const testing::ScopedFakeTestPartResultReporter catcher(&failures);
+        needs_an_operator(318'845);
+    }
+    for (int index = 0; index < failures.size(); ++index)
+        EXPECT_THAT(failures.GetTestPartResult(index).message(), HasSubstr("told.amends"));
+    support::known_issue("amend-that-was-never-taken", failures.size(), {.right = 0, .wrong = 1});
 }
 
 }  // namespace

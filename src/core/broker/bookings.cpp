@@ -771,10 +771,13 @@ Result<> Bookings::read_terms(const Event& event, Trade& trade) {
 
 Trade Bookings::record_of(const Arrival& arrival, const Ticket* ticket) const {
     const Event& event = arrival.event;
+    // An order that went ahead of the books gets its ticket only when its gateway repeats it.
+    const std::uint64_t last_ticket =
+        orders_.handover().has_doubts() ? UINT64_MAX : orders_.last_ticket();
     return {.keys = {Trades::key_of(event.trade), ticket != nullptr
                                                       ? key_within(ticket, event, event.trade)
                                                       : key_of_outside(event)},
-            .ticket = ticket != nullptr ? ticket->number : orders_.last_ticket(),
+            .ticket = ticket != nullptr ? ticket->number : last_ticket,
             .first_terms = terms_in(event),
             .time_s = static_cast<std::uint32_t>(event.time_s),
             .day = event.day,
