@@ -662,6 +662,29 @@ TEST_F(DailyLoss, IsNotMadeByAFallOfBothLegsOfAHedge) {
     EXPECT_FALSE(is_close_only());
 }
 
+TEST_F(DailyLoss, IsHiddenByNoFalseGainBesideAShortThatHasNotMoved) {
+    begin();
+    pass(0, filling(sale(client, 200, delta)));
+    move(acme, 1.1);
+    move(alfa, 0.98);
+    EXPECT_TRUE(is_close_only());
+}
+
+TEST_F(Client, AnAdoptedBidBelowZeroPaysForNoOther) {
+    start();
+    set({{margin, term::cash}});
+    for (const double price : {20, -20}) {
+        Order bid = order(client, 600, InstrumentId{2});
+        bid.price = price_near(price);
+        pass(0, bid);
+    }
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(3s);
+    EXPECT_NE(answer(1, buy(500)), Reason::none);
+    pass(1, buy(390));
+}
+
 TEST_F(Client, AFallOfTheWholeMarketTakesNoBuyingPowerFromAHedge) {
     blueprint.settings.gain_wait = 10s;
     start();

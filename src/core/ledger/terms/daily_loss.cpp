@@ -21,38 +21,35 @@ double true_worth(const Lots& lots, double present) {
 }
 
 // What the lots seem to have gained by their doubts. A move of the market may be a sudden step for
-// only one leg of a hedge, so such a gain is believed as far as undoubted lots face the other way.
+// only one leg of a hedge, so such a gain is believed as far as the other leg has lost by it.
 double doubted_gain(const HeldThrough& held, const Reference& reference, const Marks& marks) {
     struct Way {
-        double undoubted = 0;  // These two are the worth of the underlyings.
-        double sudden = 0;
-        double gain = 0;
+        double sudden_gain = 0;
+        double undoubted_loss = 0;
     };
     std::array<Way, 2> ways{};
     double gain = 0;
-    for (const auto& [id, lots] : held) {
+    for (const auto& [id, each] : held) {
+        const auto lots = static_cast<double>(each.lots);
         Quote left = Quote::of(id, reference.contract(id), marks.ticks());
         const auto doubt = QuoteDoubt::of(id, left, marks.doubts, Grade::sudden);
+        const auto [least, most] = lot_worth(id, reference, marks);
         Way& way = ways[(lots > 0) == (left.contract.kind == InstrumentKind::put) ? 1 : 0];
-        const double worth =
-            std::abs(static_cast<double>(lots) * left.contract.multiplier * to_double(left.price));
         if (doubt.grade() == Grade::none) {
-            way.undoubted += worth;
+            left.price = price_near(marks.doubts.lasted(left.contract.underlying));
+            way.undoubted_loss +=
+                std::max(lots * (each.calm_worth - most), lots * (left.lot_value() - most));
             continue;
         }
         if (doubt.price.grade != Grade::none) left.price = price_near(doubt.price.left_from);
         if (doubt.volatility.grade != Grade::none)
             left.contract.volatility = doubt.volatility.left_from;
-        const auto [least, most] = lot_worth(id, reference, marks);
-        const bool is_sudden = doubt.grade() == Grade::sudden;
-        way.sudden += is_sudden ? worth : 0;
-        (is_sudden ? way.gain : gain) +=
-            static_cast<double>(lots) * ((lots > 0 ? most : least) - left.lot_value());
+        const double own = lots * ((lots > 0 ? most : least) - left.lot_value());
+        gain += own;
+        if (doubt.grade() == Grade::sudden) way.sudden_gain += own;
     }
-    for (std::size_t each = 0; each < ways.size(); ++each) {
-        if (ways[each].sudden > ways[1 - each].undoubted)
-            gain += ways[each].gain * (1 - ways[1 - each].undoubted / ways[each].sudden);
-    }
+    for (std::size_t each = 0; each < ways.size(); ++each)
+        gain -= std::max(0.0, std::min(ways[each].sudden_gain, ways[1 - each].undoubted_loss));
     return gain;
 }
 
@@ -94,16 +91,27 @@ bool price_start(records::StartingEquity& start, const Books& books, const Marks
 
 HeldThrough held_through(const HeldThrough* before, const Books& books, const Marks& marks,
                          AccountId id) {
+    const auto& holdings = books.account(id).holdings;
+    const auto is_doubted = [&](const Holding& each) {
+        return grade_of(each.instrument, books.reference(), marks) != Grade::none;
+    };
+    const bool has_doubts = before != nullptr && marks.doubts.has_any(Grade::sudden) &&
+                            std::ranges::any_of(holdings, is_doubted);
     HeldThrough held;
-    const bool may_be_fewer = before != nullptr && marks.doubts.has_any(Grade::sudden);
-    for (const Holding& each : books.account(id).holdings) {
-        Quantity lots = each.quantity;
-        if (may_be_fewer && grade_of(each.instrument, books.reference(), marks) != Grade::none) {
+    for (const Holding& each : holdings) {
+        const Contract contract = books.reference().contract(each.instrument);
+        HeldLots now{each.quantity,
+                     Quote::of(each.instrument, contract, marks.ticks()).lot_value()};
+        if (has_doubts) {
             const auto found = before->find(each.instrument);
-            const Quantity had = found != before->end() ? found->second : 0;
-            lots = std::clamp(lots, std::min<Quantity>(had, 0), std::max<Quantity>(had, 0));
+            const HeldLots had =
+                found != before->end() ? found->second : HeldLots{0, now.calm_worth};
+            now.calm_worth = had.calm_worth;
+            if (is_doubted(each))
+                now.lots = std::clamp(now.lots, std::min<Quantity>(had.lots, 0),
+                                      std::max<Quantity>(had.lots, 0));
         }
-        if (lots != 0) held.emplace_hint(held.end(), each.instrument, lots);
+        if (now.lots != 0) held.emplace_hint(held.end(), each.instrument, now);
     }
     return held;
 }

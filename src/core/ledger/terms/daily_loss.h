@@ -17,8 +17,11 @@ records::StartingEquity start_of_day(const AccountBook& book);
 // Prices the lots that it can, which needs fresh marks. True if it has changed anything.
 bool price_start(records::StartingEquity& start, const Books& books, const Marks& marks);
 
-// The lots of each instrument that an account has had for all of its present doubt, if any.
-using HeldThrough = boost::container::flat_map<InstrumentId, Quantity>;
+struct HeldLots {
+    Quantity lots = 0;      // It has had these for all of their present doubt, if any.
+    double calm_worth = 0;  // Of one, when none of its holdings was last in doubt.
+};
+using HeldThrough = boost::container::flat_map<InstrumentId, HeldLots>;
 // `before` is what the last look gave, or null if there was none.
 HeldThrough held_through(const HeldThrough* before, const Books& books, const Marks& marks,
                          AccountId id);

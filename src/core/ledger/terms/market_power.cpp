@@ -7,6 +7,13 @@ namespace {
 
 constexpr double rounding = 1e-4;
 
+// A bid below zero pays for no other. At worst, all are at the two ends of their prices.
+double most_paid_for(const Lot& lot) {
+    if (lot.bid_min >= 0 || lot.bid_max <= 0) return lot.bids;
+    return lot.bid_max * (lot.bids - static_cast<double>(lot.quantity) * lot.bid_min) /
+           (lot.bid_max - lot.bid_min);
+}
+
 LotWorth worth_within(const Quote& quote, const QuoteDoubt& doubt) {
     const double present = quote.lot_value();
     LotWorth worth{present, present};
@@ -48,7 +55,8 @@ MarketPower::MarketPower(const Books& books, const Marks& marks, AccountId accou
     for (const Lot& lot : book.resting) {
         if (lot.seat != adopted_seat || !with_adopted) continue;
         add(lot.instrument, lot.side, lot.quantity,
-            lot.is_protective != 0 ? std::nullopt : std::optional(lot.bids));
+            lot.is_protective != 0 ? std::nullopt
+                                   : std::optional(cost_of(lot.bids, most_paid_for(lot))));
     }
     for (auto& [id, line] : lines_) line.adopted = line;
 }
