@@ -11,4 +11,4 @@ A step of under one scan range is believed as far as undoubted lots that face th
 
 **Test.** `DailyLoss`, in the simulator.
 
-**Cost.** Two new records of a shard, and a list of lots in the leader's memory for each account with such a limit.
+**Cost.** Two new records of a shard, and a list of lots in the leader's memory for each account with such a limit. A new leader lacks that list, and goes by the last run. If that saw the print, its gain can hide a new loss.

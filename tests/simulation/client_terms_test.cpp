@@ -670,6 +670,15 @@ TEST_F(DailyLoss, IsHiddenByNoFalseGainBesideAShortThatHasNotMoved) {
     EXPECT_TRUE(is_close_only());
 }
 
+TEST_F(DailyLoss, IsNotMadeByANewLeaderOfLotsThatWereBoughtAfterAStep) {
+    begin();
+    move(acme, 1.06);
+    pass(0, filling(buy(1000, 106)));
+    lose_leader();
+    world().run_for(3s);
+    EXPECT_FALSE(is_close_only());
+}
+
 TEST_F(Client, AnAdoptedBidBelowZeroPaysForNoOther) {
     start();
     set({{margin, term::cash}});

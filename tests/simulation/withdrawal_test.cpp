@@ -153,7 +153,7 @@ TEST_F(DoubtedWithdrawal, CountsTheOrdersAtASilentExchange) {
     cluster().apply(Fault::pause, exchange);
     world().run_for(1s);
     EXPECT_FALSE(withdraws(8100));
-    EXPECT_TRUE(withdraws(2000));
+    EXPECT_TRUE(withdraws(7000));
     cluster().apply(Fault::resume, exchange);
 }
 

@@ -72,6 +72,22 @@ bool is_any_exchange_silent(const Office& office) {
     return std::cmp_less(std::countr_one(known), office.routes.size());
 }
 
+// By gateways, without what they have in stock.
+double held_for_orders(const Office& office, const Budgets& budgets, AccountId id) {
+    const Allocation& allocation = budgets.state(id).allocation;
+    const double held = allocation.used_of(to_double(office.books.account(id).claimed));
+    const Pool* pool = budgets.escrow().pool(id);
+    if (pool == nullptr) return held;
+    model::Losses open = pool->held();
+    for (const auto& [seat, stake] : office.books.account(id).stakes) {
+        const Pool::Holder* holder = pool->holder(seat);
+        if (holder == nullptr || !holder->has_stock) continue;
+        for (std::size_t s = 0; s < scenarios_max; ++s)
+            open[s] -= std::max<double>(holder->held[s] - holder->open[s], 0);
+    }
+    return held + std::ranges::max(open);
+}
+
 // The least in any scenario, with each doubted figure at its own worst. Neither a cap nor the
 // firm's backing is money. Open orders count only while an exchange is silent.
 double room_of_positions(const Office& office, AccountId id, Marks& marks) {
@@ -165,10 +181,7 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     double free = (unheard->empty() ? room_of_positions(office, id, marks)
                                     : room_at_noted(office, id, marks, *unheard)) -
                   to_double(books.account(id).in_transit);
-    if (is_any_exchange_silent(office)) {
-        free -= budgets.state(id).allocation.used_of(to_double(books.account(id).claimed));
-        if (const Pool* pool = budgets.escrow().pool(id)) free -= std::ranges::max(pool->held());
-    }
+    if (is_any_exchange_silent(office)) free -= held_for_orders(office, budgets, id);
     if (has_buying_power) {
         const std::optional<double> excess = budgets.closings().excess_of(id);
         if (!excess) return unknown_until("the ledger has heard of all its orders and fills");

@@ -20,6 +20,16 @@ double true_worth(const Lots& lots, double present) {
     return is_undone ? other : lots.shown;
 }
 
+Quantity within(Quantity lots, Quantity had) {
+    return std::clamp(lots, std::min<Quantity>(had, 0), std::max<Quantity>(had, 0));
+}
+
+// Only a run from before the step tells a new leader that any were held then.
+Quantity lots_before_step(const Holding& holding, const Contract& contract, const Marks& marks) {
+    const auto price = static_cast<float>(to_double(holding.run_price));
+    return marks.doubts.is_step_to(contract.underlying, price) ? 0 : holding.in_run;
+}
+
 // What the lots seem to have gained by their doubts. A move of the market may be a sudden step for
 // only one leg of a hedge, so such a gain is believed as far as the other leg has lost by it.
 double doubted_gain(const HeldThrough& held, const Reference& reference, const Marks& marks) {
@@ -95,21 +105,22 @@ HeldThrough held_through(const HeldThrough* before, const Books& books, const Ma
     const auto is_doubted = [&](const Holding& each) {
         return grade_of(each.instrument, books.reference(), marks) != Grade::none;
     };
-    const bool has_doubts = before != nullptr && marks.doubts.has_any(Grade::sudden) &&
-                            std::ranges::any_of(holdings, is_doubted);
+    const bool has_doubts =
+        marks.doubts.has_any(Grade::sudden) && std::ranges::any_of(holdings, is_doubted);
     HeldThrough held;
     for (const Holding& each : holdings) {
         const Contract contract = books.reference().contract(each.instrument);
         HeldLots now{each.quantity,
                      Quote::of(each.instrument, contract, marks.ticks()).lot_value()};
-        if (has_doubts) {
+        if (has_doubts && before == nullptr) {
+            if (is_doubted(each) && books.watches().of(id, records::Watch::doubted_loss) == 0)
+                now.lots = within(now.lots, lots_before_step(each, contract, marks));
+        } else if (has_doubts) {
             const auto found = before->find(each.instrument);
             const HeldLots had =
                 found != before->end() ? found->second : HeldLots{0, now.calm_worth};
             now.calm_worth = had.calm_worth;
-            if (is_doubted(each))
-                now.lots = std::clamp(now.lots, std::min<Quantity>(had.lots, 0),
-                                      std::max<Quantity>(had.lots, 0));
+            if (is_doubted(each)) now.lots = within(now.lots, had.lots);
         }
         if (now.lots != 0) held.emplace_hint(held.end(), each.instrument, now);
     }
