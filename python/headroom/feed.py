@@ -9,7 +9,7 @@ from . import _library
 class Feed:
     """Listens as feed:0 or feed:1 of a cluster that has `feeds = 0`.
 
-    No call waits for the network. A value that is not taken raises ValueError, and changes nothing.
+    No call waits for the network. A value that is not taken raises ValueError, and moves no figure.
     """
 
     def __init__(self, cluster_file: str | os.PathLike[str], index: int = 0) -> None:
@@ -45,5 +45,5 @@ class Feed:
         self._feed.heartbeat()
 
     def volatilities_waiting(self) -> int:
-        """How many have neither taken effect nor been found too near the ones in force."""
+        """How many have yet to go out, which they do with the next `tick`."""
         return self._feed.volatilities_waiting()

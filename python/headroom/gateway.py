@@ -42,7 +42,7 @@ class Gateway:
         return self._gateway.wait_until_ready(timeout_s)
 
     def check(self, order: Order) -> Answer:
-        """Answers at once, from the budget that this gateway holds."""
+        """Answers from this gateway's budget, or within `loan_wait`."""
         return self._gateway.check(order)
 
     def submit(self, order: Order, patience_s: float) -> Answer | None:

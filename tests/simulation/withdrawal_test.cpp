@@ -154,6 +154,10 @@ TEST_F(DoubtedWithdrawal, CountsTheOrdersAtASilentExchange) {
     world().run_for(1s);
     EXPECT_FALSE(withdraws(8100));
     EXPECT_TRUE(withdraws(7000));
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    EXPECT_FALSE(withdraws(1100));
+    cluster().apply(Fault::start, leader);
     cluster().apply(Fault::resume, exchange);
 }
 

@@ -68,12 +68,17 @@ Result<> check_part(const KeptTerms::Upload& upload, const TermsChange& change) 
 
 // Orders there can't be cancelled, and may have filled.
 bool is_any_exchange_silent(const Office& office) {
-    const std::uint32_t known = office.exchanges_heard | office.books.standing().retired_exchanges;
-    return std::cmp_less(std::countr_one(known), office.routes.size());
+    for (std::uint32_t exchange = 0; exchange < office.routes.size(); ++exchange) {
+        const bool is_heard = (office.exchanges_heard >> exchange & 1) != 0 &&
+                              office.routes[exchange].clock != ExchangeRoute{}.clock;
+        if (!is_heard && !office.books.is_retired(exchange)) return true;
+    }
+    return false;
 }
 
 // By gateways, without what they have in stock.
 double held_for_orders(const Office& office, const Budgets& budgets, AccountId id) {
+    if (budgets.holders().is_unheld(id)) return 0;
     const Allocation& allocation = budgets.state(id).allocation;
     const double held = allocation.used_of(to_double(office.books.account(id).claimed));
     const Pool* pool = budgets.escrow().pool(id);
