@@ -7,7 +7,9 @@
 **Cause.** A load settled at its own prices, even where it had just found that one lacks a dividend.
 
 **Fix.** Such a stock's options expire at the feed's close, and files that are sent again use the price of the first. The books keep the stated price as the close.
+The first try left the delivered shares without their dividend, which gave a writer false money, as an outside test showed. The load now pays or charges it.
 
 **Test.** `Night.OptionsExpireBeforeThatNightsDividend`.
 
 **Cost.** If nobody holds the stock, nothing in the files tells a dividend from an official close that differs from the feed's. `OptionsExpireBeforeADividendThatNobodyIsPaid` is expected to fail.
+So is `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`: with no mark, the files' equity is taken to have the option at the lower price.

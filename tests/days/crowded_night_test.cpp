@@ -1,5 +1,6 @@
 // Nights on which an expiry, a split and a dividend meet.
 #include "days/night.h"
+#include "operate/morning.h"
 #include "support/known_issue.h"
 
 namespace headroom::operate {
@@ -38,7 +39,11 @@ TEST_F(Night, OptionsExpireBeforeThatNightsDividend) {
     const std::string held = "A,C,-10\nA,P,-3\nB,ACME,5000\n";
     found({listed(100, 99), accounts, held});
     for (int times = 0; times < 2; ++times) {
-        EXPECT_THAT(load({listed(98, 99), accounts, held}).objections, IsEmpty());
+        std::string marked = listed(98, 99);
+        marked.insert(marked.find("call,100,") + 9, "1");
+        marked.insert(marked.find("put,100,") + 8, "0");
+        EXPECT_THAT(load({marked, accounts, held}).objections, IsEmpty());
+        EXPECT_NEAR(cash() - 98'000, 250'000, 0.01);
         EXPECT_EQ(lots("ACME"), -1000);
         EXPECT_EQ(books_->close_of({}), price_near(98));
     }
@@ -49,6 +54,33 @@ TEST_F(Night, OptionsExpireBeforeADividendThatNobodyIsPaid) {
     load({.instruments = listed(98, 99), .positions = "A,C,-10\n"});
     support::known_issue("unseen_dividend_settles_expiry", lots("ACME"),
                          {.right = -1000, .wrong = 0});
+}
+
+TEST_F(Night, AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney) {
+    const std::string accounts = "A,d,client,250000\nB,d,client,250000\n";
+    found({listed(100, 99), accounts, "A,P,-3\nB,ACME,5000\n"});
+    load({listed(98, 99), accounts, "A,P,-3\nB,ACME,5000\n"});
+    support::known_issue("unmarked_expiry_before_dividend", std::round(cash()),
+                         {.right = 250'000, .wrong = 250'300});
+}
+
+TEST_F(Night, WhatAMorningSettlementCostsIsADailyLoss) {
+    const Files files{.instruments = acme + "C,ACME,,call,100,,,100,2027-03-19,0.2,cash,,,open\n",
+                      .positions = "A,C,-10\n",
+                      .last_column = "settlement_time"};
+    found(files);
+    load(files);
+    books_->apply(Command{.kind = CommandKind::open_day});
+    records::DaysStarted started;
+    started.equities.emplace_back();
+    books_->apply(started);
+    Plan plan;
+    must(plan_settlement(plan, {ours(), details(), Market(ours(), feed_)}, {}, price_near(106)));
+    books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
+    // The loss is counted from this start.
+    support::known_issue("morning_settlement_is_no_daily_loss",
+                         to_double(books_->terms().day_starts.at({}).priced),
+                         {.right = 0, .wrong = -6000});
 }
 
 TEST_F(Night, AFirstTradeNearTheCloseBeforeADividendCounts) {

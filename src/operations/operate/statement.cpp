@@ -178,6 +178,7 @@ public:
                 plan_.closes_with_dividends[id] = close;
         }
         for (const auto& [id, close] : plan_.closes_with_dividends) closes[index_of(id)] = close;
+        pay_dividends_on_deliveries(*after, books);
         settle(*after, books, closes);
         check_settlement_times(plan_, {ours_, books, firm_.market}, *after);
         return check_settlements(plan_, ours_, unstated);
@@ -643,6 +644,38 @@ private:
             plan_.objections.push_back(
                 fmt::format("{}: it would leave the controls of desk {} for the new desk {}",
                             account.name, known.desk, account.desk));
+        }
+    }
+
+    [[nodiscard]] Money dividends_on_deliveries(const Reference& after,
+                                                std::span<const Position> positions) const {
+        const auto of_lot = [&](InstrumentId id) {
+            const Contract option = in_delivered_units(after.contract(id));
+            const Contract& stock = after.contract(option.underlying);
+            const auto close = plan_.closes_with_dividends.find(option.underlying);
+            if (!option.is_option() || option.retired == 0 || awaits_settlement(option) ||
+                option.pays_cash || stock.pays_cash || close == plan_.closes_with_dividends.end())
+                return 0.0;
+            const int way = option.kind == InstrumentKind::call ? 1 : -1;
+            if (way * (to_double(close->second) - option.strike) < 0.01 - 1e-9) return 0.0;
+            return way * option.multiplier *
+                   (to_double(close->second) - to_double(stock.opening_price));
+        };
+        return {std::llround(worth_of({}, positions, of_lot).equity * 1e6)};
+    }
+
+    // Files that still hold an option can't have the dividend of the shares that it delivers.
+    void pay_dividends_on_deliveries(const Reference& after, std::span<const AccountDetail> books) {
+        if (plan_.closes_with_dividends.empty()) return;
+        for (Account& account : plan_.revision.accounts)
+            account.equity += dividends_on_deliveries(after, account.positions);
+        for (const AccountDetail& book : books) {
+            const Money paid = dividends_on_deliveries(after, book.positions);
+            if (paid == Money{}) continue;
+            plan_.revision.adjustments.push_back({book.row.account, paid});
+            plan_.differences.push_back(
+                fmt::format("{}: cash {} for the dividend of the shares that its options deliver",
+                            after.account_name(book.row.account), client::decimal_of(paid.micros)));
         }
     }
 
