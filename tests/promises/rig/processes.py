@@ -98,7 +98,9 @@ class Processes:
     def copy_disk(self, node):
         disk = self._layout.data / _folder_name(node)
         if disk.exists():
-            shutil.copytree(disk, self._copy_of(node))
+            # A running node renames these while they are being listed.
+            unfinished = shutil.ignore_patterns("*.unfinished")
+            shutil.copytree(disk, self._copy_of(node), ignore=unfinished)
 
     def rollback(self, node):
         self.wipe(node)
