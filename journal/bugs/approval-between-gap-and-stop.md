@@ -12,4 +12,4 @@ The test still failed then. A gateway relies on an answer for half a lease term,
 
 **Test.** `BackInStep.*`.
 
-**Cost.** If catching up stops any account, that exchange's instruments are refused for a second more. An adapter takes up to half a lease term longer to stop.
+**Cost.** If catching up stops any account, that exchange's instruments are refused for a second more. A shard that is down is waited for only for two lease terms: an outside test showed that it shut the exchange for good. An adapter takes up to half a lease term longer to stop.

@@ -56,6 +56,7 @@ TEST_F(Unread, AnOutsideOrderKeepsItsCountThroughANewOrderIdAndABust) {
     says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9");
     says("11=|37=X|150=5|39=1|14=3|151=9");
     says("11=|37=X|150=4|39=4|14=3");
+    says("11=c|41=b|37=CANCEL|150=4|39=4|14=3");
     says("11=|37=Y|150=F|39=1|32=3|31=100|14=3|151=9|17=a");
     says("11=|37=Y|150=F|39=1|32=4|31=100|14=7|151=5");
     says("11=|37=Y|150=H|39=1|14=4|151=5|19=a");
@@ -197,10 +198,16 @@ protected:
 TEST_F(BackInStep, OrdersWaitUntilEachGatewayKnowsOfAStopThatTheGapHasBrought) {
     tell(self, Reported{{.news = News::unreadable, .trade = "lost", .account = "A"}});
     tell(self, StateChanged{State::up});
-    EXPECT_FALSE(takes_orders_after(5s));
+    EXPECT_FALSE(takes_orders_after(settings_.lease_term + 1ms));
     tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()});
     EXPECT_FALSE(takes_orders_after(settings_.lease_term - 1ms));
     EXPECT_TRUE(takes_orders_after(1ms));
+}
+
+TEST_F(BackInStep, AShardThatIsDownHoldsUpTheOthersForTwoLeaseTerms) {
+    tell(self, Reported{{.news = News::unreadable, .trade = "lost", .account = "A"}});
+    tell(self, StateChanged{State::up});
+    EXPECT_TRUE(takes_orders_after(2 * settings_.lease_term + 10ms));
 }
 
 TEST_F(BackInStep, AnOlderStopHoldsUpNothing) {

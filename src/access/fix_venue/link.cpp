@@ -192,7 +192,10 @@ private:
     bool place_after_founding(const fix::Incoming& message, adapter::Event& trade) {
         const Founding::Verdict verdict = founding_.judge(trade, message);
         if (!is_trade(trade.news)) {
-            if (verdict != Founding::Verdict::later) trade.filled = 0;
+            // A day order may have filled before a snapshot of its day.
+            const bool may_span_it =
+                trade.may_be_repeat && wall_us() * 1us < founding_.as_of_s * 1s + GapInquiry::day;
+            if (verdict != Founding::Verdict::later || may_span_it) trade.filled = 0;
             return true;
         }
         if (verdict == Founding::Verdict::unclear) {

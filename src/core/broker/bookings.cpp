@@ -490,7 +490,8 @@ bool Bookings::is_from_outside(const Event& state) {
            tickets.venue_ids().find(state.venue_id) == 0 && !attribution_.sibling_of(state);
 }
 
-// A day's first trades may be forgotten, or booked by a release that kept no counts.
+// Its trades may be forgotten, in the founding positions, booked by a release that kept no counts,
+// or under the OrderID from before its cancel.
 bool Bookings::may_have_uncounted_trades(const Event& state) {
     constexpr std::uint32_t day_s = 86'400;
     const Trades& trades = trades_;
@@ -499,11 +500,20 @@ bool Bookings::may_have_uncounted_trades(const Event& state) {
     if (oldest != nullptr && oldest->time_s + day_s > trades[trades.next() - 1].time_s) return true;
     const auto account = reference_.find_account(state.account);
     const auto instrument = securities_.find(state.security);
+    const auto has_them = [&](const Position& each) {
+        return each.instrument == instrument &&
+               signed_quantity(state.side, each.quantity) >= state.filled;
+    };
+    if (account && reference_.edition() == 0 &&
+        std::ranges::any_of(reference_.account(*account).positions, has_them))
+        return true;
+    Quantity lots = 0;
     for (Trades::Number number = trades.next(); number-- > trades.first();) {
         const Trade& trade = trades[number];
         if (trade.business_date != reference_.date()) break;
-        if (trade.keys[1] == 0 && trade.account == account && trade.instrument == instrument)
-            return true;
+        if (trade.account != account || trade.instrument != instrument) continue;
+        if (trade.origin == Origin::outside && trade.side == state.side) lots += trade.quantity;
+        if (trade.keys[1] == 0 || (!state.replaces.empty() && lots >= state.filled)) return true;
     }
     return false;
 }

@@ -27,7 +27,12 @@ bool Stops::erase_confirmed(Ends& ends) const {
 void Stops::on_tick(Instant now) {
     if (erase_confirmed(unconfirmed_)) bind_at_ = now + lease_term_;
     if (erase_confirmed(awaited_)) reached_at_ = now + lease_term_;
-    if (std::exchange(is_in_step_anew_, false)) awaited_ = unconfirmed_, reached_at_ = bind_at_;
+    if (std::exchange(is_in_step_anew_, false)) {
+        awaited_ = unconfirmed_;
+        awaited_until_ = now + 2 * lease_term_;
+        reached_at_ = bind_at_;
+    }
+    if (now >= awaited_until_) awaited_.clear();
     if (told_.empty()) awaited_.clear(), reached_at_ = {};
 }
 

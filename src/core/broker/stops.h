@@ -52,6 +52,7 @@ private:
     // The same two, for the stops up to the moment at which it last got in step.
     Ends awaited_;
     Instant reached_at_;
+    Instant awaited_until_;  // A shard that is down must not hold up the others.
     bool is_in_step_anew_ = false;
 };
 
