@@ -6,8 +6,8 @@
 
 **Cause.** Such an amend's token names the lesser of two charges, and the order's share of the limit followed it.
 
-**Fix.** An amend to no more lots at no bolder price keeps the margin that its order held. At the gateway, a fill counts for no less than that.
+**Fix.** An amend to no more lots at no bolder price keeps the margin that its order held, less its own retreat if nothing is in doubt. A first fix kept that too, and so blocked a bid that went down and back up. At the gateway, a fill counts for no less than that.
 
-**Test.** `DoubtedCredit.AFreeAmendAtAPrintFreesNothing`.
+**Test.** `DoubtedCredit.AFreeAmendAtAPrintFreesNothing`, `DoubtedCredit.ABidThatRetreatsAtStillPricesMayComeBack`.
 
 **Cost.** None: the manual said so already.

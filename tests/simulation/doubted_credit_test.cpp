@@ -81,5 +81,21 @@ TEST_F(DoubtedCredit, AFreeAmendAtAPrintFreesNothing) {
     rest(1, order(roomy_too, 400, delta));
 }
 
+TEST_F(DoubtedCredit, ABidThatRetreatsAtStillPricesMayComeBack) {
+    start();
+    set({money_below(150'000), unlimited});
+    Order bid = order(roomy, 5000);
+    bid.price = price_near(110);
+    const Ticket* last = &ask(0, bid, 200ms);
+    ASSERT_TRUE(last->approved());
+    for (const double price : {95, 110}) {
+        world().run_for(300ms);
+        bid.price = price_near(price);
+        last = &cluster().gateway(0).amend(*last, bid, 200ms);
+        world().run_for(300ms);
+        ASSERT_EQ(last->last_report, ReportKind::amended) << price;
+    }
+}
+
 }  // namespace
 }  // namespace headroom::sim

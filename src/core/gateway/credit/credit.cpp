@@ -1,9 +1,20 @@
 #include "gateway/credit/credit.h"
 
 #include "gateway/board.h"
+#include "gateway/jump_charge.h"
 #include "gateway/ring.h"
 
 namespace headroom::gateway {
+namespace {
+
+bool is_in_doubt(const Board& board, const OpenOrder& order) {
+    const InstrumentLine& line = board.instruments[index_of(order.instrument)];
+    return span_of(board, board.topology.shard_of(order.account), order.instrument,
+                   line.specification(), board.mark_of(line), model::sudden_ranges)
+        .is_jump();
+}
+
+}  // namespace
 
 Credit::Credit(Board& board)
     : board_(board),
@@ -112,7 +123,7 @@ ByKind Credit::amount_of(Place place, const OpenOrder& order) const {
 
 // The check goes by the token and the present market. The order may hold less, if it was
 // reduce-only or is a sale that the market has risen from. With no more lots, that keeps its value.
-// At no bolder price either, it keeps its margin: the new token may be that of a bad print.
+// At no bolder price either, only its own retreat frees margin, and not while a figure is in doubt.
 bool Credit::amend(Place place, const OpenOrder& order, const Leg& leg) {
     if (place >= holds_.size() || holds_[place].path.empty()) return true;
     const Hold& hold = holds_[place];
@@ -122,10 +133,14 @@ bool Credit::amend(Place place, const OpenOrder& order, const Leg& leg) {
         const double multiplier = board_.instruments[index_of(order.instrument)].multiplier();
         lot.daily_value = std::min(lot.daily_value,
                                    std::max(hold.lot.daily_value, lot_value(limit_, multiplier)));
-        const bool is_bolder =
-            order.side == Side::buy ? leg.price > order.price : leg.price < order.price;
-        if (!is_bolder && !leg.closes)
-            lot.margin = std::max({lot.margin, hold.lot.margin, order.unit_charge});
+        const double retreat =
+            sign_of(order.side) * (to_double(order.price) - to_double(leg.price));
+        if (retreat >= 0 && !leg.closes) {
+            const Money held = std::max(hold.lot.margin, order.unit_charge);
+            const double spared = is_in_doubt(board_, order) ? 0 : retreat * multiplier;
+            lot.margin =
+                std::max(lot.margin, held - money_below(std::min(spared, to_double(held))));
+        }
     }
     if (starts_to_open) lot.margin = std::max(lot.margin, leg.unit_charge);
     amends_[place] = {lot, leg.quantity};
