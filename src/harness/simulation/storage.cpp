@@ -64,7 +64,7 @@ Result<> StorageDrill::await_all_whole() {
 
 Result<> StorageDrill::replace_in_turn(Role role) {
     std::vector<NodeId> nodes = steward_.nodes(role);
-    std::ranges::rotate(nodes, nodes.begin() + random_.below(nodes.size()));
+    std::rotate(nodes.begin(), nodes.begin() + random_.below(nodes.size()), nodes.end());
     for (const NodeId node : nodes) {
         steward_.stop(Fault::wipe, node);
         trade_for(random_.spread(10ms, 300ms));
