@@ -1,6 +1,7 @@
 #include "operate/credit_change.h"
 
 #include "operate/credit.h"
+#include "operate/journals.h"
 
 namespace headroom::operate {
 namespace {
@@ -18,6 +19,36 @@ std::string record_of(const Session& session, const Command& command,
         text += "; " + lines[named++];
     return named == lines.size() ? text
                                  : fmt::format("{}; and {} more", text, lines.size() - named);
+}
+
+// Such a release kept no sum of the day's trades in its checkpoints.
+bool has_day_of_earlier_release(Session& session, Duration timeout) {
+    const auto view =
+        cluster::ask_shard(session.client(), session.file(), {.with_commands = 1}, timeout);
+    if (!view) return false;
+    journal::Index opening = 1;
+    bool is_closed = view->message.span.shared_from != 0;
+    for (const Command& head : view->message.commands) {
+        if (head.kind == CommandKind::close_day) is_closed = true;
+        if (head.kind == CommandKind::open_day && std::exchange(is_closed, false))
+            opening = std::max<journal::Index>(head.saved_from, 1);
+    }
+    if (is_closed) return false;
+    std::optional<std::uint8_t> format;
+    const auto note = [&](const journal::Entry& entry) -> Result<> {
+        format = format.value_or(entry.bytes.front());
+        return {};
+    };
+    // A limit must not need an archiver.
+    std::ignore = read_from(session, journal::journal_of_shard(0), opening, note,
+                            [&] { return format.has_value(); });
+    return format && *format <= records::shard_format_3;
+}
+
+bool limits_daily_value(const std::vector<CreditRow>& rows) {
+    return std::ranges::any_of(rows, [](const CreditRow& row) {
+        return row.limits[CreditKind::daily_value] != no_limits[CreditKind::daily_value];
+    });
 }
 
 }  // namespace
@@ -42,6 +73,12 @@ Result<ChangeReport> change_credit(Session& session, const Request& request, Dur
 
     ChangeReport report{
         Stage::sent, command.desk, credit_differences(before->rows, *rows), {.id = command.id}};
+    if (limits_daily_value(*rows) && !limits_daily_value(before->rows) &&
+        has_day_of_earlier_release(session, timeout)) {
+        report.lines.emplace_back(
+            "CHECK today's trades from before the upgrade may count against no daily_value; "
+            "lower those limits by them until the next open-day");
+    }
     if (request.lines_seen && *request.lines_seen != report.lines && before->rows != *rows)
         return failure("the limits have changed since this was proposed; propose it again");
     if (!applies) {
