@@ -7,7 +7,7 @@ And a trade was still missed if it was older than the list, or in `quiet_hours`.
 
 **Cause.** One list served two ends: proving the gap's own time, which orders must wait for, and finding trades that were reported long after their time.
 
-**Fix.** The gap's own time is asked for first. The time since the last load is then searched while orders go on, and that search is in the bookmark. A gap in `quiet_hours` is searched too, but needs no answer.
+**Fix.** The gap's own time is asked for first. The time since the last load is then searched, and that search is in the bookmark. Only that venue's orders wait for its last 24 hours. Letting them go on was tried, and an outside test had 90,000 approved on 5,000. A gap in `quiet_hours` is searched too, but needs no answer.
 The link remembers the gaps that it left to an operator, and passes over listed trades from within them.
 
 **Still open.** A trade that is reported in a gap is passed over if its time is before the last load, within a gap that an operator has settled, or before the last 500,000 trades. In the first two, a list can't tell it from one that

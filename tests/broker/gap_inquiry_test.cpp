@@ -126,7 +126,7 @@ TEST_F(Inquiry, AVenueThatHangsUpOnThatIsSoonLeftAlone) {
     EXPECT_FALSE(inquiry_->is_waiting());
 }
 
-TEST_F(Inquiry, OrdersGoOnWhileTheTimeSinceTheLoadIsSearched) {
+TEST_F(Inquiry, OrdersWaitForTheDaysListAndNotForEarlierDays) {
     inquiry_->search_since(ms_at("20270112-21:00:00") / 1000);
     find_gap();
     list_nothing();
@@ -134,11 +134,12 @@ TEST_F(Inquiry, OrdersGoOnWhileTheTimeSinceTheLoadIsSearched) {
     EXPECT_TRUE(inquiry_->is_waiting());
     for (int count = 0; count < 100; ++count) {
         pass(1s);
-        EXPECT_FALSE(inquiry_->is_waiting());
+        EXPECT_TRUE(inquiry_->is_waiting());
         says("35=AE|748=100|17=" + std::to_string(count));
     }
     pass(0s);
     EXPECT_EQ(asked(), "20270112-20:58:00.000 20270114-12:02:00.000");
+    EXPECT_FALSE(inquiry_->is_waiting());
     says("35=j|372=AD");
     pass(1h);
     EXPECT_THAT(news_, IsEmpty());

@@ -78,6 +78,12 @@ bool GapInquiry::is_quiet(const Gap& gap) const {
     return hours_.is_quiet(gap.from_ms / 1000, gap.to_ms / 1000);
 }
 
+bool GapInquiry::is_waiting() const {
+    return !notes_.unheld.empty() || std::ranges::any_of(notes_.unsearched, [&](const Gap& gap) {
+        return is_patient_ || (!has_listed_day_ && !is_quiet(gap));
+    });
+}
+
 void GapInquiry::on_gap(Instant now, Gap gap) {
     if (question_) on_break("it has a gap of its own");
     if (notes_.unheld.empty()) hold_at_ = now + patience;

@@ -5,7 +5,7 @@
 // can't match and book none. So all that is left to prove here is that the list was whole.
 //
 // A venue lists by the time of a trade, which may be long before its report. So the gap's own time
-// is asked for first, and orders wait only for that. Earlier times are searched while they go on.
+// is asked for first, and then its day. Orders wait for both, but not for earlier days.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -67,9 +67,7 @@ public:
     [[nodiscard]] bool screen(adapter::Event& listed) const;
 
     // No order may go, as the venue may be about to list a trade that the books lack.
-    [[nodiscard]] bool is_waiting() const {
-        return !notes_.unheld.empty() || (is_patient_ && !notes_.unsearched.empty());
-    }
+    [[nodiscard]] bool is_waiting() const;
     [[nodiscard]] const InquiryNotes& notes() const { return notes_; }
 
 private:
