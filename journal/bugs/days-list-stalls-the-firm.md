@@ -15,4 +15,4 @@ was booked by other means. For the third, a fingerprint of each forgotten trade 
 
 **Test.** `Inquiry.*`, and `ModelVenue.ThroughGapsTheLedgerHasTheVenuesPositionOrStopsTheAccountAndSaysWhy`, which found that an unanswered question about one gap kept an earlier gap's search from ever ending.
 
-**Cost.** A trade that is both lost and over five minutes late stops its account only when the search reaches it, if that takes over a second. A venue gets up to three questions for a gap.
+**Cost.** That venue's orders are still refused for as long as the day's list takes. A lost trade that is over a day late stops its account only when the search reaches it. A venue gets up to three questions for a gap.
