@@ -1,13 +1,13 @@
-# An order that `send_through` never released stayed charged
+# An order that `send_through` never releases stays charged (open)
 
 **Found by** a review.
 
-**How it showed.** The header promises a rejection after half a lease term. The order stayed open and charged until its caller released it, which might be never.
+**How it shows.** The order is open and charged until its caller releases it, and only then rejected.
 
-**Cause.** Only an exchange judges an order's age, and a held order never got there.
+**Cause.** Only an exchange rejects an order, and this one has reached none.
 
-**Fix.** An order or amend that has waited for that long leaves by itself, marked as withdrawn. Its exchange rejects it, so the records are those of a late release.
+**Tried, and undone.** The gateway sent it on as withdrawn after half a lease term. FIX orders wait in the same place for their save. With the keepers down, the exchange then rejected orders that no session had saved, and after a crash their clients were told that they had never left. `promises` failed on that in two of five runs on busy cores.
 
-**Test.** `Holdbacks.WhatIsNeverLetGoIsRejectedOnceAndFreesItsCharge`.
+**Left to try.** End it in the gateway, as a cancel does.
 
-**Cost.** A look at each holding connection's oldest order in each turn.
+**Test.** `Holdbacks.KnownIssueWhatIsNeverLetGoFreesItsCharge`, which is expected to fail.

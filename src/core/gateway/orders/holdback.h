@@ -3,7 +3,6 @@
 // Only connections that have asked for it wait, and none waits for another. Each one's orders
 // leave in the order of their approvals. No cancel waits: one
 // for an order that is still here ends it here. An amend stays, and its exchange then rejects it.
-// Whatever has waited until no exchange would take it leaves as withdrawn, to be rejected.
 #pragma once
 
 #include <map>
@@ -44,24 +43,6 @@ public:
         }
         if (sequence == UINT64_MAX) lines_.erase(connection);
         return free;
-    }
-
-    // Call it in every turn. It gives those that have been here for `age_max`.
-    std::vector<Parcel> take_stale(Instant now, Duration age_max) {
-        std::vector<Parcel> stale;
-        for (auto& [connection, line] : lines_) {
-            auto& parcels = line.parcels;
-            for (auto next = parcels.rbegin(); next != parcels.rend() && !next->second.since;
-                 ++next)
-                next->second.since = now;
-            while (!parcels.empty()) {
-                std::optional<Instant>& since = parcels.begin()->second.since;
-                if (!since) since = now;
-                if (now - *since < age_max) break;
-                stale.push_back(std::move(parcels.extract(parcels.begin()).mapped()));
-            }
-        }
-        return stale;
     }
 
     std::optional<Parcel> take_order(std::uint64_t serial) {

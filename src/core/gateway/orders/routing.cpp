@@ -73,10 +73,6 @@ void Routing::send(Instant now) {
 
 void Routing::on_tick(Instant now) {
     watch_.ping(now);
-    for (Router::Parcel& stale : holdback_.take_stale(now, order_age_max(around_.settings))) {
-        stale.request.expires = withdrawn;
-        router_.route(std::move(stale));
-    }
     send(now);
     publish_routes(now);
 }
