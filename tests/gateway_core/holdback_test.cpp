@@ -3,7 +3,6 @@
 
 #include "gateway/orders/mass_cancels.h"
 #include "guest.h"
-#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -112,14 +111,30 @@ TEST_F(Holdbacks, AnOrderThatHasWaitedTooLongNeverTrades) {
     EXPECT_THAT(kinds, ElementsAre(ReportKind::rejected));
 }
 
-TEST_F(Holdbacks, KnownIssueWhatIsNeverLetGoFreesItsCharge) {
+TEST_F(Holdbacks, WhatIsNeverLetGoIsRejectedHereAndFreesItsCharge) {
     begin();
-    const Order held = order(roomy, 10);
-    approve(held);
+    const Order first = order(roomy, 10);
+    const Token resting = approve(first);
+    ASSERT_EQ(resting_after(first.id), 1U);
+    std::size_t sent = 0;
+    world().on_send = [&](NodeId from, NodeId /*to*/, Frame frame) {
+        if (from == node && frame.type == OrderBatch::type)
+            sent += wire::decode<OrderBatch>(frame.body).value().requests.size();
+        return true;
+    };
+    approve(order(roomy, 20, {resting, 10}));
+    const Token held = approve(order(roomy, 100));
+    approve(order(roomy, 90, {held, 100}));
     run_for(2 * order_age_max(blueprint.settings));
-    const std::uint64_t open = view().open_orders;
-    EXPECT_EQ(resting_after(held.id), 0U);
-    support::known_issue("unreleased-order-stays-charged", open, {.right = 0, .wrong = 1});
+    EXPECT_EQ(view().open_orders, 1U);
+    EXPECT_EQ(resting_after(first.id), 1U);
+    EXPECT_THAT(kinds, ElementsAre(ReportKind::amend_rejected, ReportKind::rejected,
+                                   ReportKind::amend_rejected));
+    EXPECT_EQ(sent, 0U);
+    world().on_send = nullptr;
+    const Order again = order(roomy, 100);
+    approve(again);
+    EXPECT_EQ(resting_after(again.id), 2U);
 }
 
 using AtOnce = Guest;

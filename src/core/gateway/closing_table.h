@@ -49,7 +49,7 @@ public:
     };
 
     [[nodiscard]] static std::size_t place_of(const ClosingKey& key) {
-        return (word_of(key) * 0x9e3779b97f4a7c15) >> (64 - place_bits);
+        return hash_of(key, place_bits);
     }
 
     // For an order that is_refused().
@@ -80,6 +80,22 @@ public:
         return (need.added() > slot.free_max.load() ? need.lots : need.added()) > order_max &&
                bid.covers(slot.refused.load()) && slot.state.load().generation == generation;
     }
+    // For an amend that goes towards the market, and takes `dropped` lots off. See excess.h.
+    [[nodiscard]] Reason may_chase(const ClosingKey& key, Quantity dropped) const {
+        if (!may_have_excess(key)) return Reason::none;
+        const Slot& slot = slots_[place_of(key)];
+        const std::uint32_t generation = slot.state.load().generation;
+        const Quantity excess = slot.key.load() == word_of(key) ? slot.excess.load() : any_quantity;
+        const Reason reason = slot.reason.load();
+        if (excess == any_quantity || slot.state.load().generation != generation)
+            return Reason::budget_elsewhere;
+        return dropped >= excess ? Reason::none : reason;
+    }
+    // Keys share their counts, so it may say so of one that has none.
+    [[nodiscard]] bool may_have_excess(const ClosingKey& key) const {
+        return is_recounting() || doubts_[hash_of(key, doubt_bits)].load() != 0;
+    }
+    [[nodiscard]] bool is_recounting() const { return is_recounting_.load(); }
     // An amend may need no more lots, but only its price.
     [[nodiscard]] bool take_cover(const ClosingKey& key, Quantity quantity, Bid bid,
                                   auto still_hold) {
@@ -104,6 +120,7 @@ public:
         const State next{slot.state.load().generation + 1, 0};
         const Quantity held = slot.state.exchange(next).held;
         slot.order_max.store(any_quantity);
+        slot.excess.store(any_quantity);
         return held;
     }
     void put(const ClosingKey& key, Quantity held, Quantity order_max = any_quantity,
@@ -124,6 +141,19 @@ public:
         slot.refused.store(grant.bid);
         slot.free_max.store(grant.free_max);
     }
+    // After put().
+    void set_excess(const ClosingKey& key, Quantity lots, Reason reason) {
+        Slot& slot = slots_[place_of(key)];
+        if (lots != 0) slot.reason.store(reason);
+        slot.excess.store(lots);
+    }
+    void count_doubt(const ClosingKey& key, int change) {
+        doubts_[hash_of(key, doubt_bits)].fetch_add(change);
+    }
+    // While open orders are counted for new terms, any key may have a doubt that is yet to show.
+    void set_recounting(bool is_under_way) {
+        if (is_recounting() != is_under_way) is_recounting_.store(is_under_way);
+    }
     [[nodiscard]] bool take_dropped(Dropped& cover) { return dropped_.pop(cover); }
     [[nodiscard]] Quantity held(const ClosingKey& key) const {
         const Slot& slot = slots_[place_of(key)];
@@ -140,6 +170,7 @@ public:
 
 private:
     static constexpr int place_bits = 12;
+    static constexpr int doubt_bits = 16;
 
     struct alignas(8) State {
         std::uint32_t generation = 0;
@@ -173,6 +204,7 @@ private:
         std::atomic<Quantity> order_max{any_quantity};
         std::atomic<Quantity> free_max{any_quantity};  // These two are as in a ClosingGrant.
         std::atomic<Quantity> for_cost{0};
+        std::atomic<Quantity> excess{any_quantity};  // Or not known.
         std::atomic<Instant> put_at{};
         SharedBid bid;
         SharedBid refused;
@@ -185,6 +217,12 @@ private:
                std::uint64_t{raw(key.instrument)} << 4 | raw(key.side) << 3 | raw(key.right);
     }
 
+    static std::size_t hash_of(const ClosingKey& key, int bits) {
+        return (word_of(key) * 0x9e3779b97f4a7c15) >> (64 - bits);
+    }
+
+    std::vector<std::atomic<int>> doubts_ = std::vector<std::atomic<int>>(1 << doubt_bits);
+    std::atomic<bool> is_recounting_{false};
     std::vector<Slot> slots_ = std::vector<Slot>(std::size_t{1} << place_bits);
     boost::lockfree::spsc_queue<Dropped, boost::lockfree::capacity<64>> dropped_;
 };

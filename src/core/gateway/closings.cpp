@@ -13,11 +13,15 @@ constexpr Duration stock_kept_for = 60s;
 constexpr Duration rest_per_posted = 1us;
 // The position may grow at any time, so a bound stands only until the retry is due.
 constexpr Duration bound_kept_for = 20ms;
+// The ledger is silent about an excess until every gateway has counted its orders.
+constexpr Duration ask_again_after = 10ms;
+constexpr std::size_t asks_max = 1024;
 
 }  // namespace
 
 Closings::~Closings() {
     for (const auto& [place, each] : posted_) board_.closings.empty(place);
+    for (const auto& [key, lots] : excesses_) board_.closings.count_doubt(key, -1);
 }
 
 Closings::Counted Closings::look_up(const ClosingKey& key) const {
@@ -67,6 +71,70 @@ void Closings::hold(const ClosingKey& key, Quantity quantity, WideMicros cost) {
     due_.try_emplace(key);
     give_back(key, -quantity);
     if (Posted* each = posted(key); each != nullptr && quantity < 0) lift_bound(*each);
+    if (!excesses_.empty() && totals_[key].resting == 0) set_excess(key, 0);
+}
+
+void Closings::set_excess(const ClosingKey& key, Quantity lots) {
+    if (lots == 0 || totals_[key].resting == 0) {
+        if (excesses_.erase(key) != 0) board_.closings.count_doubt(key, -1);
+    } else if (excesses_.insert_or_assign(key, lots).second) {
+        board_.closings.count_doubt(key, 1);
+    }
+}
+
+void Closings::doubt(const ClosingKey& key) {
+    const auto known = excesses_.find(key);
+    if (known != excesses_.end() && known->second == any_quantity) return;
+    set_excess(key, any_quantity);
+    if (unanswered_.empty()) ask_at_ = {};
+    unanswered_.push_back(key);
+}
+
+Quantity Closings::excess_of(const ClosingKey& key) const {
+    if (board_.closings.is_recounting()) return any_quantity;
+    const auto found = excesses_.find(key);
+    return found != excesses_.end() ? found->second : 0;
+}
+
+void Closings::want_excess(const ClosingKey& key) {
+    if (!board_.closings.may_have_excess(key)) return;
+    due_[key].asks_for_excess = true;
+    awaited_.insert(key);
+}
+
+void Closings::ask_about_doubts(Instant now) {
+    if (unanswered_.empty() || now < ask_at_) return;
+    ask_at_ = now + ask_again_after;
+    for (std::size_t left = std::min(unanswered_.size(), asks_max); left > 0; --left) {
+        const ClosingKey key = unanswered_.front();
+        unanswered_.pop_front();
+        const auto known = excesses_.find(key);
+        if (known == excesses_.end() || known->second != any_quantity) continue;
+        due_[key].asks_for_excess = true;
+        unanswered_.push_back(key);
+    }
+}
+
+// It would push another key's stock out, so it goes on the Board only for an amend that has asked.
+void Closings::on_excess(Instant now, const Excess& excess) {
+    set_excess(excess.key, excess.lots);
+    if (awaited_.erase(excess.key) == 0) return;
+    const auto [slot, held] = take_slot(excess.key);
+    board_.closings.put(excess.key, held, any_quantity, now);
+    board_.closings.set_excess(excess.key, excess.lots, excess.reason);
+    slot.bound_until = end_of_bound(now);
+}
+
+std::pair<Closings::Posted&, Quantity> Closings::take_slot(const ClosingKey& key) {
+    const std::size_t place = ClosingTable::place_of(key);
+    Posted& slot = posted_.try_emplace(place, Posted{.key = key}).first->second;
+    Quantity held = board_.closings.empty(place);
+    if (slot.key != key) give_back(std::exchange(slot, {.key = key}).key, std::exchange(held, 0));
+    return {slot, held};
+}
+
+Instant Closings::end_of_bound(Instant now) const {
+    return now + bound_kept_for + board_.retry_after_us.load() * 1us;
 }
 
 void Closings::give_up_if(const auto& is_due) {
@@ -84,9 +152,13 @@ void Closings::give_up(std::span<const AccountId> accounts) {
 }
 
 void Closings::give_up_locates(std::uint32_t shard) {
-    give_up_if([&](const ClosingKey& key) {
+    const auto is_its_short_sale = [&](const ClosingKey& key) {
         return key.right == Right::sell_short && board_.topology.shard_of(key.account) == shard;
-    });
+    };
+    give_up_if(is_its_short_sale);
+    for (const auto& [key, totals] : totals_) {
+        if (totals.resting != 0 && is_its_short_sale(key)) doubt(key);
+    }
 }
 
 void Closings::give_back(const ClosingKey& key, Quantity quantity) {
@@ -104,6 +176,7 @@ void Closings::lift_bound(Posted& posted) {
 void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     const ClosingKey& key = grant.key;
     if (key.right == Right::bid) return;
+    if (grant.errand == Excess::errand) return on_excess(now, Excess::in(grant));
     Quantity added = grant.granted - std::exchange(totals_[key].granted, grant.granted);
     const bool is_news = added != 0;
     // A new session leaves out what has ended, unless its leader has missed that.
@@ -123,11 +196,8 @@ void Closings::on_grant(Instant now, const ClosingGrant& grant) {
             give_back(key, std::exchange(added, 0));
     }
     if (!is_news && !is_bounded && !has_bid && board_.closings.held(key) <= grant.keep) return;
-    const std::size_t place = ClosingTable::place_of(key);
-    Posted& slot = posted_.try_emplace(place, Posted{.key = key}).first->second;
-    Quantity held = board_.closings.empty(place);
-    if (slot.key != key) give_back(std::exchange(slot, {.key = key}).key, std::exchange(held, 0));
-    Quantity for_cost = std::min(held, board_.closings.for_cost_in(place));
+    auto [slot, held] = take_slot(key);
+    Quantity for_cost = std::min(held, board_.closings.for_cost_in(ClosingTable::place_of(key)));
     // They may have been free because all bids only closed, and so must not raise one that opens.
     if (added > grant.for_cost) {
         held -= for_cost;
@@ -146,11 +216,11 @@ void Closings::on_grant(Instant now, const ClosingGrant& grant) {
     } else if (added != 0 || has_bid) {
         slot.held_until = now + kept_for;
     }
-    const Duration retry_after = board_.retry_after_us.load() * 1us;
-    slot.bound_until = is_bounded ? now + bound_kept_for + retry_after : Instant::max();
+    slot.bound_until = is_bounded ? end_of_bound(now) : Instant::max();
 }
 
 void Closings::expire(Instant now) {
+    ask_about_doubts(now);
     if (now < expire_at_) return;
     for (ClosingTable::Dropped each; board_.closings.take_dropped(each);) {
         if (each.incarnation != board_.incarnation.load()) continue;
@@ -187,17 +257,18 @@ void Closings::take_usage(std::uint32_t shard, std::vector<ClosingUsage>& usage)
             wanted - std::clamp<Quantity>(wish.sum.added() - held.added(), 0, wanted);
         Totals& totals = totals_[key];
         if (for_cost != 0) totals.has_asked_for_cost = true;
-        usage.push_back({.key = key,
-                         .returned = totals.returned,
-                         .resting = totals.resting,
-                         .wanted = wanted,
-                         .wanted_min = wish.smallest - held.lots,
-                         .spends = wish.spends,
-                         .bid = wish.bid,
-                         .cost = to_double(totals.cost),
-                         .for_cost = for_cost,
-                         .for_cost_min = std::max<Quantity>(
-                             0, wish.smallest - wish.added_min - held.for_cost)});
+        usage.push_back(
+            {.key = key,
+             .returned = totals.returned,
+             .resting = totals.resting,
+             .wanted = wanted,
+             .wanted_min = wish.smallest - held.lots,
+             .spends = (wish.spends ? 1U : 0U) | (wish.asks_for_excess ? asks_for_excess : 0),
+             .bid = wish.bid,
+             .cost = to_double(totals.cost),
+             .for_cost = for_cost,
+             .for_cost_min =
+                 std::max<Quantity>(0, wish.smallest - wish.added_min - held.for_cost)});
         return true;
     });
 }

@@ -3,10 +3,13 @@
 // stock of the right to trade stays, until it is recalled.
 #pragma once
 
+#include <deque>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "gateway/board.h"
+#include "protocol/excess.h"
 
 namespace headroom::gateway {
 
@@ -28,6 +31,12 @@ public:
     void give_up(std::span<const AccountId> accounts);
     // And all that is unspent for the shard's short sales.
     void give_up_locates(std::uint32_t shard);
+    // Its open orders may have an excess, until the ledger says that they have none.
+    void doubt(const ClosingKey& key);
+    // An amend that adds no lots was refused, or is waiting.
+    void want_excess(const ClosingKey& key);
+    // `any_quantity` if it is not known.
+    [[nodiscard]] Quantity excess_of(const ClosingKey& key) const;
     // Whether such an order needs the right to trade, and whether that has a price.
     enum class Counted : std::uint8_t { no, lots, cost };
     [[nodiscard]] Counted counted(const ClosingKey& key) const {
@@ -58,6 +67,7 @@ private:
         Quantity smallest = any_quantity;
         Quantity added_min = any_quantity;
         bool spends = false;
+        bool asks_for_excess = false;
         Bid bid;
     };
     struct Posted {
@@ -72,12 +82,22 @@ private:
     Posted* posted(const ClosingKey& key);
     void give_back(const ClosingKey& key, Quantity quantity);
     void lift_bound(Posted& posted);
+    // Empties the key's slot, and gives what the key held there.
+    std::pair<Posted&, Quantity> take_slot(const ClosingKey& key);
+    [[nodiscard]] Instant end_of_bound(Instant now) const;
+    void set_excess(const ClosingKey& key, Quantity lots);
+    void on_excess(Instant now, const Excess& excess);
+    void ask_about_doubts(Instant now);
 
     Board& board_;
     std::map<ClosingKey, Totals> totals_;
     std::map<ClosingKey, Wish> due_;
     std::map<std::size_t, Posted> posted_;  // By place in the Board's table.
     Instant expire_at_;
+    std::map<ClosingKey, Quantity> excesses_;  // As excess_of() gives them. None is zero.
+    std::deque<ClosingKey> unanswered_;        // It may have more than those.
+    std::set<ClosingKey> awaited_;             // An amend needs their excesses on the Board.
+    Instant ask_at_;
 };
 
 }  // namespace headroom::gateway

@@ -514,15 +514,29 @@ Need Judge::need_of(const Order& order, Price worst_price) const {
     return Need::of_amend(order.quantity - old.quantity, paying);
 }
 
+// For an amend that adds no lots. A new stop may be one that the market has reached. The agent
+// knows the old price if the caller doesn't tell it, but can hold back only what it sends itself.
+Reason Judge::check_chase(const Order& amend, Price worst_price) const {
+    const bool chases = chases_the_market(amend, replaced_, worst_price) ||
+                        amend.handling.is_stop() ||
+                        (replaced_.worst_price == market_price && !board_.routes_orders());
+    if (!chases || amend.closes) return Reason::none;
+    return board_.closings.may_chase(right_of(amend), amend.replaces.quantity - amend.quantity);
+}
+
 // Lots that have the right to close need none to trade.
 // `reason` is how the money went.
 Reason Judge::spend_right(AccountLine& line, const Order& order, const Answer& answer,
                           Reason reason) {
     const Need need = need_of(order, answer.worst_price);
-    if (need.lots == 0) return reason;
     const auto named = [&](Reason why) {
         return why == Reason::position_limit ? blocked(why, position_limit_) : why;
     };
+    if (need.added() == 0 && reason == Reason::none) {
+        reason = named(check_chase(order, answer.worst_price));
+        if (reason != Reason::none) line.free_micros.fetch_add(answer.charge.micros);
+    }
+    if (need.lots == 0) return reason;
     const Bid bid = counts_cost_ ? Bid{answer.worst_price.micros} : Bid{};
     const ClosingKey key = right_of(order);
     if (reason != Reason::none) {

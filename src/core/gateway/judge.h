@@ -125,6 +125,7 @@ private:
     Reason spend_with_credit(const Order& order, Answer& answer);
     [[gnu::noinline]] void allow_for(MarkSpan span, const Order& order, Price worst_price,
                                      CreditCheck::Pricing& pricing) const;
+    [[nodiscard]] Reason check_chase(const Order& amend, Price worst_price) const;
     Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
     [[nodiscard]] bool still_hold(CoverGrounds grounds, const Order& order) const;

@@ -51,6 +51,7 @@ void OrderFlow::flush(Instant now) {
     Router& router = routing_.router();
     for (const OrderRequest& cancel : foreign_cancels_.take_due(now)) router.route_to_all(cancel);
     mass_cancels_.on_tick(now);
+    reject_overdue(now);
     routing_.on_tick(now);
     recorder_.flush(now, next_position_);
     if (router.is_idle()) publish(around_.routed_serial, next_position_);
@@ -170,7 +171,7 @@ void OrderFlow::on_approval(std::uint64_t serial, const RingRecord& record) {
     if (record.related == 0) {
         orders_.add(serial, claim);
     } else if (stops_.worsens_live_stop(serial, record) || amends_for_stopped_trader(record) ||
-               !orders_.amend(serial, claim)) {
+               chases_with_an_excess(record) || !orders_.amend(serial, claim)) {
         if (!around_.own_exchange_connection) return reject_amend(serial, record);
         orders_.add_unfitting_amend(serial, claim);
     }
@@ -184,6 +185,19 @@ bool OrderFlow::amends_for_stopped_trader(const RingRecord& amend) const {
     return traders_.knows_any() &&
            traders_.is_stopped(orders_.find(amend.related),
                                around_.settings.topology.shard_of(amend.account));
+}
+
+// The check lets an amend to fewer lots pass if it is not told the old price.
+bool OrderFlow::chases_with_an_excess(const RingRecord& amend) const {
+    if (amend.closes || !around_.board.client_terms.counts_lots()) return false;
+    const OpenOrder* old = orders_.find(amend.related);
+    if (old == nullptr || amend.quantity >= old->quantity ||
+        closings_.counted(right_of(amend)) == Closings::Counted::no) {
+        return false;
+    }
+    const bool chases =
+        amend.side == Side::buy ? amend.price > old->price : amend.price < old->price;
+    return chases && old->quantity - amend.quantity < closings_.excess_of(right_of(amend));
 }
 
 void OrderFlow::note_trader(std::uint64_t serial, const RingRecord& approval) {
@@ -229,6 +243,7 @@ void OrderFlow::want_right(const RingRecord& record) {
     if (!record.closes && counted == Closings::Counted::no) return;
     const OpenOrder* old = record.related == 0 ? nullptr : orders_.find(record.related);
     const Quantity lots = record.quantity - (old != nullptr ? old->quantity : 0);
+    if (!record.closes && old != nullptr && lots <= 0) closings_.want_excess(right_of(record));
     if (!record.closes && counted == Closings::Counted::cost) {
         // A check that is not told the old price needs the lots of the whole order.
         const Bid bid{record.price.micros};
@@ -267,6 +282,17 @@ void OrderFlow::end_unsent(const OrderRequest& order, CancelCause cause) {
                .kind = ReportKind::cancelled,
                .cause_number = raw(cause),
                .asker = static_cast<std::uint16_t>(gateway_of(incarnation_))});
+}
+
+// No exchange would take them any more. None must see them, as their callers have saved nothing.
+void OrderFlow::reject_overdue(Instant now) {
+    for (const OrderRequest& request : routing_.take_overdue(now)) {
+        const bool is_order = request.kind == RequestKind::order;
+        on_report({.token = {incarnation_, request.serial, request.unit_charge},
+                   .price = request.price,
+                   .quantity = request.quantity,
+                   .kind = is_order ? ReportKind::rejected : ReportKind::amend_rejected});
+    }
 }
 
 void OrderFlow::on_held_settled(const RingRecord& record) {

@@ -47,6 +47,7 @@ private:
     void on_foreign_record(std::uint64_t serial, const RingRecord& record);
     void on_approval(std::uint64_t serial, const RingRecord& record);
     [[nodiscard]] bool amends_for_stopped_trader(const RingRecord& amend) const;
+    [[nodiscard]] bool chases_with_an_excess(const RingRecord& amend) const;
     void note_trader(std::uint64_t serial, const RingRecord& approval);
     void reject_amend(std::uint64_t serial, const RingRecord& record);
     void on_shortage(std::uint64_t serial, const RingRecord& record);
@@ -56,6 +57,7 @@ private:
     void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
     void want_right(const RingRecord& record);
     void end_unsent(const OrderRequest& order, CancelCause cause);
+    void reject_overdue(Instant now);
     void on_held_settled(const RingRecord& record);
     void on_report(const Report& report);
     void deliver(const Report& report);

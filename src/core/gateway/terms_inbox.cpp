@@ -8,6 +8,7 @@ namespace headroom::gateway {
 
 TermsInbox::TermsInbox(Board& board) : board_(board), shards_(board.shards.size()) {
     for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) show(shard, {});
+    board_.closings.set_recounting(false);
 }
 
 void TermsInbox::show(std::uint32_t shard, TermsBook book) {
@@ -58,6 +59,8 @@ void TermsInbox::recount(std::uint32_t shard, OpenOrders& orders) {
         recounted_.clear();
     }
     if (shards_[shard].pass.is_done()) shards_[shard].counted = version(shard);
+    board_.closings.set_recounting(
+        std::ranges::any_of(shards_, [](const Shard& each) { return !each.pass.is_done(); }));
 }
 
 void TermsInbox::recount_more(std::uint32_t shard, OpenOrders& orders) {

@@ -3,8 +3,10 @@
 // Only connections that have asked for it wait, and none waits for another. Each one's orders
 // leave in the order of their approvals. No cancel waits: one
 // for an order that is still here ends it here. An amend stays, and its exchange then rejects it.
+// What is not let go in time ends here too.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -34,15 +36,34 @@ public:
     }
     // Gives those that may now leave.
     std::vector<Parcel> send_through(std::uint32_t connection, std::uint64_t sequence) {
-        auto& [sent_through, parcels] = lines_[connection];
-        sent_through = std::max(sent_through, sequence);
+        Line& line = lines_[connection];
+        line.sent_through = std::max(line.sent_through, sequence);
         std::vector<Parcel> free;
-        while (!parcels.empty() &&
-               parcels.begin()->second.request.client_sequence <= sent_through) {
-            free.push_back(std::move(parcels.extract(parcels.begin()).mapped()));
-        }
+        line.move_free(free);
         if (sequence == UINT64_MAX) lines_.erase(connection);
         return free;
+    }
+    // Those that have waited only behind one that has ended here.
+    std::vector<Parcel> take_free() {
+        std::vector<Parcel> free;
+        for (auto& [connection, line] : lines_) line.move_free(free);
+        return free;
+    }
+    // Call it at each tick. It takes those that an earlier call saw by `came_by`.
+    std::vector<OrderRequest> take_older(Instant came_by, Instant now) {
+        std::vector<OrderRequest> taken;
+        for (auto& [connection, line] : lines_) {
+            auto& [sent_through, parcels, seen] = line;
+            const std::uint64_t first = parcels.empty() ? UINT64_MAX : parcels.begin()->first;
+            for (; !seen.empty() && (seen.front().at <= came_by || seen.front().last < first);
+                 seen.pop_front()) {
+                while (!parcels.empty() && parcels.begin()->first <= seen.front().last)
+                    taken.push_back(parcels.extract(parcels.begin()).mapped().request);
+            }
+            if (!parcels.empty() && (seen.empty() || seen.back().last < parcels.rbegin()->first))
+                seen.push_back({now, parcels.rbegin()->first});
+        }
+        return taken;
     }
 
     std::optional<Parcel> take_order(std::uint64_t serial) {
@@ -77,9 +98,21 @@ public:
     }
 
 private:
+    struct Seen {
+        Instant at;
+        std::uint64_t last = 0;  // A serial.
+    };
     struct Line {
         std::uint64_t sent_through = 0;
         std::map<std::uint64_t, Parcel> parcels;  // By serial.
+        std::deque<Seen> seen;
+
+        void move_free(std::vector<Parcel>& free) {
+            while (!parcels.empty() &&
+                   parcels.begin()->second.request.client_sequence <= sent_through) {
+                free.push_back(std::move(parcels.extract(parcels.begin()).mapped()));
+            }
+        }
     };
 
     std::map<std::uint32_t, Line> lines_;  // By connection.

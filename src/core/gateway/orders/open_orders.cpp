@@ -158,6 +158,7 @@ void OpenOrders::recount_some(Recount& pass) {
             closings_.counted(places_[place].key_to_trade()) != Closings::Counted::no;
         if (counts) traded_.try_emplace(place);
         set_traded(place, /*has_ended=*/!counts);
+        if (counts) closings_.doubt(places_[place].key_to_trade());
     });
 }
 

@@ -126,6 +126,14 @@ void Routing::route(Router::Parcel parcel) {
     waits ? holdback_.add(std::move(parcel)) : router_.route(std::move(parcel));
 }
 
+std::vector<OrderRequest> Routing::take_overdue(Instant now) {
+    const Settings& settings = around_.settings;
+    const Instant came_by = now - order_age_max(settings) - settings.answer_deadline;
+    std::vector<OrderRequest> overdue = holdback_.take_older(came_by, now);
+    for (Router::Parcel& parcel : holdback_.take_free()) router_.route(std::move(parcel));
+    return overdue;
+}
+
 void Routing::send_through(const RingRecord& release) {
     for (Router::Parcel& parcel : holdback_.send_through(release.connection, release.sequence)) {
         router_.route(std::move(parcel));

@@ -23,6 +23,8 @@ public:
     // False unless a stricter answer setting was holding that approval.
     bool settle_held(std::uint64_t serial, bool may_leave);
     void send_through(const RingRecord& release);
+    // Those that have waited for that until they are too old to trade.
+    std::vector<OrderRequest> take_overdue(Instant now);
 
     void send(Instant now);
     void on_tick(Instant now);

@@ -298,6 +298,20 @@ bool Closings::take_back_stocks(const ClosingKey& key, ClosingGrant word) {
     return found;
 }
 
+std::optional<Excess> Closings::excess_in(const ClosingKey& key) const {
+    const auto [left, reason] = left_of(key, std::mem_fn(&ClosingStake::held));
+    if (left >= 0) return Excess{key};
+    if (left != left_of(key, std::bind_front(&Closings::resting_of, this)).lots)
+        return std::nullopt;
+    return Excess{key, -left, reason};
+}
+
+// The gateway asks again if it hears nothing.
+void Closings::tell_excess(Session& session, const ClosingKey& key) {
+    const std::optional<Excess> excess = excess_in(key);
+    excess ? grant(session, 0, excess->as_grant()) : void(take_back_stocks(key, {.keep = 0}));
+}
+
 // An amend may turn one right into the other, so all is booked before anything is granted.
 void Closings::on_report(Instant now, Seat seat, std::span<const ClosingUsage> report) {
     Session& session = sessions_.all()[seat];
@@ -341,6 +355,7 @@ void Closings::serve(Instant now, Session& session, const ClosingUsage& usage, P
     if (terms.holds_to_marks(key.side) &&
         !office_.books.cursor(exchange_of(key)).fills_ahead.empty())
         return;
+    if ((usage.spends & asks_for_excess) != 0) tell_excess(session, key);
     // A reduce-only order may take the lots that another was to close, which then opens.
     if (terms.has_buying_power()) {
         const bool has_time =
@@ -352,7 +367,8 @@ void Closings::serve(Instant now, Session& session, const ClosingUsage& usage, P
         if (usage.wanted_min > order_max(key).lots) return;
         short_until_[key.account] = now + tuning::no_stocks_for;
         take_back_stocks(key, {.errand = Errand::recall});
-    } else if (is_to_trade(key.right) && (usage.wanted > 0 || usage.spends != 0) &&
+    } else if (is_to_trade(key.right) &&
+               (usage.wanted > 0 || (usage.spends & ~asks_for_excess) != 0) &&
                now >= short_until_[key.account]) {
         stock(session, usage, usage.wanted);
     }
@@ -385,16 +401,23 @@ bool Closings::add_excesses(AccountId id, TrimReduceOnly& trim) {
     return !held.empty();
 }
 
-// Fills that no gateway approved may have taken what the stocks rest on. Open orders stay.
+// Fills that no gateway approved may have taken what the stocks rest on. Open orders stay, but
+// their gateways hear of any excess.
 bool Closings::stop_beyond_limit(AccountId id) {
     if (!office_.books.terms().book.has_any(term::of_lots)) return false;
     bool found = false;
+    std::optional<Excess> excess;
     std::optional<ClosingKey> last;
     for (const ClosingStake& stake : office_.books.account(id).closings) {
-        if (!is_to_trade(stake.key.right) || stake.held() <= 0 ||
-            std::exchange(last, stake.key) == stake.key)
-            continue;
-        if (left_to_grant(stake.key) < 0 && take_back_stocks(stake.key, {.keep = 0})) found = true;
+        if (!is_to_trade(stake.key.right) || stake.held() <= 0) continue;
+        if (std::exchange(last, stake.key) != stake.key) {
+            excess = excess_in(stake.key);
+            if (!excess) take_back_stocks(stake.key, {.keep = 0});
+            found = found || !excess;
+        }
+        const std::optional<Seat> seat = office_.books.seat_of(stake.incarnation);
+        if (excess && excess->lots != 0 && seat && sessions_.all()[*seat].open)
+            grant(sessions_.all()[*seat], 0, excess->as_grant());
     }
     return found;
 }

@@ -19,6 +19,7 @@
 #include "ledger/allocation/position_teller.h"
 #include "ledger/leases/sessions.h"
 #include "ledger/terms/buying_power.h"
+#include "protocol/excess.h"
 #include "protocol/exchange.h"
 
 namespace headroom::ledger {
@@ -71,6 +72,9 @@ private:
     void answer_by_power(Instant now, Session& session, const ClosingUsage& usage, Powers& powers);
     void stock(Session& session, const ClosingUsage& usage, Quantity asked);
     bool take_back_stocks(const ClosingKey& key, ClosingGrant word);
+    // Empty while rights are out that no open order is known to hold.
+    [[nodiscard]] std::optional<Excess> excess_in(const ClosingKey& key) const;
+    void tell_excess(Session& session, const ClosingKey& key);
     bool add_excesses(AccountId id, TrimReduceOnly& trim);
     bool stop_beyond_limit(AccountId id);
 
