@@ -33,7 +33,6 @@ public:
         OrderRequest request;
         Handling handling;
         std::string labels;
-        std::optional<Instant> since;  // For a Holdback.
     };
 
     static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval,
