@@ -102,7 +102,9 @@ struct Event {
     std::string account;
     Security security;  // Its symbol, or else a derivative's terms.
     Side side = Side::buy;
-    Quantity open = 0;  // For `accepted`, a bust or a correction: what is now left of the order.
+    // For `accepted`, a bust or a correction: what is now left of the order. For an answer that it
+    // has `ended`: what was left of it then.
+    Quantity open = 0;
 
     // The link passes on the venue's words unchecked, and always gives `side`. The order is then
     // also looked for by `replaces` and `venue_id`, `trade` need only be unique within its day, and
@@ -126,6 +128,7 @@ struct Event {
     bool is_listed = false;
     // Of a trade: the most by which the clock of `time_s` may be ahead of this machine's.
     std::int32_t clock_lead_s = 0;
+    bool is_lasting = false;  // For an end: its order may have filled on any earlier day.
 };
 
 enum class State : std::uint8_t {

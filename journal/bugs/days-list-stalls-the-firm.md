@@ -8,10 +8,10 @@ And a trade was still missed if it was older than the list, or in `quiet_hours`.
 **Cause.** One list served two ends: proving the gap's own time, which orders must wait for, and finding trades that were reported long after their time.
 
 **Fix.** The gap's own time is asked for first. The time since the last load is then searched, and that search is in the bookmark. Only that venue's orders wait for its last 24 hours. Letting them go on was tried, and an outside test had 90,000 approved on 5,000. A gap in `quiet_hours` is searched too, but needs no answer.
-The link remembers the gaps that it left to an operator, and passes over listed trades from within them.
+The link remembers the gaps that it left to an operator. It first passed over listed trades from within them, which [lost a late one](late-trade-in-a-settled-gap.md).
 
-**Still open.** A trade that is reported in a gap is passed over if its time is before the last load, within a gap that an operator has settled, or before the last 500,000 trades. In the first two, a list can't tell it from one that
-was booked by other means. For the third, a fingerprint of each forgotten trade would do, but that is a stored row for every trade of the day. Holding all that can't be matched would stop a busy firm at each reconnection.
+**Still open.** A trade that is reported in a gap is passed over if its time is before the last load or before the last 500,000 trades. In the first case, a list can't tell it from one that
+the statement has, and each gap would have to list the day before the load too, ahead of the drop copy's new trades. The next statement mends it. For the second, a fingerprint of each forgotten trade would do, but that is a stored row for every trade of the day. Holding all that can't be matched would stop a busy firm at each reconnection.
 
 **Test.** `Inquiry.*`, and `ModelVenue.ThroughGapsTheLedgerHasTheVenuesPositionOrStopsTheAccountAndSaysWhy`, which found that an unanswered question about one gap kept an earlier gap's search from ever ending.
 

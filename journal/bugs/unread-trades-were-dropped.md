@@ -10,4 +10,6 @@
 
 **Test.** `Unread.*`, `VenueSession.ReadsALongReportWhole`.
 
-**Cost.** More holds: at a venue that sends allocations or private messages. At first every end of an outside order was compared, which held sound ones whose fills were from before the founding or had another OrderID. So an end with no LastQty is compared only if the order is immediate.
+**Cost.** More holds: at a venue that sends allocations or private messages. At first every end of an outside order was compared, which held sound ones whose fills were from before the founding or had another OrderID. So an end with no LastQty is compared only if nothing else can explain its count. For an order that outlives the day, that is any founding position in its instrument, a forgotten trade, a dismissed gap, or an account that came later. One that filled before the founding and left no position is held once.
+
+**Still open** where something else can explain it (`AnOutsideOrderWhoseMissingTradeAnotherCouldExplainIsHeld`). A record of each outside order's start would tell, but a firm with many would push its real trades out of the 500,000.

@@ -84,9 +84,10 @@ protected:
         return dates.at(2).value + " " + dates.at(4).value;
     }
     void list_nothing() { pass(0s), says("35=AQ|748=0"), pass(0s); }
-    bool reaches_the_books(const char* time) {
+    bool may_be_booked_by_hand(const char* time) {
         adapter::Event listed{.time_s = ms_at(time) / 1000};
-        return inquiry_->screen(listed);
+        inquiry_->annotate(listed);
+        return listed.cause.find("`correct`") != std::string::npos;
     }
 
     Instant now_;
@@ -156,15 +157,15 @@ TEST_F(Inquiry, TheSearchOutlivesACrashAndTheGapIsHeldIfItsDayIsNotListed) {
     EXPECT_THAT(news_, ElementsAre(News::missed));
 }
 
-TEST_F(Inquiry, TheTradesOfAGapThatWasLeftToAnOperatorAreNotHeldAgain) {
+TEST_F(Inquiry, TheTradesOfAGapThatWasLeftToAnOperatorAreMarkedAsSuch) {
     find_gap("20270115-11:58:00", "20270115-11:59:00");
     pass(GapInquiry::patience);
-    EXPECT_TRUE(reaches_the_books("20270115-11:58:30"));
+    EXPECT_FALSE(may_be_booked_by_hand("20270115-11:58:30"));
     restart();
     find_gap();
-    EXPECT_FALSE(reaches_the_books("20270115-11:58:30"));
-    EXPECT_TRUE(reaches_the_books("20270115-11:57:30"));
-    EXPECT_TRUE(reaches_the_books("20270115-11:59:30"));
+    EXPECT_TRUE(may_be_booked_by_hand("20270115-11:58:30"));
+    EXPECT_FALSE(may_be_booked_by_hand("20270115-11:57:30"));
+    EXPECT_FALSE(may_be_booked_by_hand("20270115-11:59:30"));
 }
 
 TEST_F(Inquiry, AWholeListProvesAGapBeforeItIsHeld) {

@@ -12,10 +12,11 @@ namespace {
 using KnownIssueAtAVenue = Matrices;
 using support::known_issue;
 
-TEST_F(KnownIssueAtAVenue, ALastingOutsideOrderThatEndsWithAMissingTradeIsHeld) {
+TEST_F(KnownIssueAtAVenue, AnOutsideOrderWhoseMissingTradeAnotherCouldExplainIsHeld) {
     is_copy_ = true;
-    says("11=|37=W|150=4|39=4|59=1|14=5");
-    known_issue("lasting-order-lacks-a-trade", is_stopped(), {.right = true, .wrong = false});
+    outside("32=5|14=5");
+    says("11=c|41=b|37=X|150=4|39=4|14=5");
+    known_issue("outside-order-lacks-a-trade", is_stopped(), {.right = true, .wrong = false});
 }
 
 TEST_F(KnownIssueAtAVenue, ALostTradeThatTheStatementLacksThoughItIsOlderIsHeld) {

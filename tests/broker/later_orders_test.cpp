@@ -3,7 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "support/known_issue.h"
+#include "fix_venue/restore_mark.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -51,9 +52,32 @@ TEST_F(AfterAReset, NorDoesAnOrdinaryStartWithNoList) {
 }
 
 // The venue has begun its own numbers again since the backup, so it refuses no Logon.
-TEST_F(AfterAReset, KnownIssueARestoreThatNoNumberShowsStopsEveryAccount) {
+TEST_F(AfterAReset, ARestoreThatNoNumberShowsStopsEveryAccount) {
+    later_.on_start(/*last_logon_s=*/100, /*restored_s=*/200);
     stay_in_step();
-    support::known_issue("unseen-restore", news_, {.right = {News::missed}, .wrong = {}});
+    EXPECT_THAT(news_, ElementsAre(News::missed));
+}
+
+TEST_F(AfterAReset, ButNoLaterStartDoes) {
+    later_.on_start(/*last_logon_s=*/200, /*restored_s=*/200);
+    stay_in_step();
+    EXPECT_THAT(news_, IsEmpty());
+}
+
+TEST(RestoreMark, ShowsWhenAFolderWasLastFoundToBeACopy) {
+    namespace fs = std::filesystem;
+    const support::TemporaryFolder root;
+    const fs::path data = root.path() / "data", backup = root.path() / "backup";
+    EXPECT_EQ(when_restored(data, 1), 0);
+    EXPECT_EQ(when_restored(data, 2), 0);
+    fs::copy(data, backup);
+    EXPECT_EQ(when_restored(data, 3), 0);
+    fs::copy(backup, data, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+    EXPECT_EQ(when_restored(data, 4), 4);
+    EXPECT_EQ(when_restored(data, 5), 4);
+    fs::remove_all(data);
+    fs::rename(backup, data);
+    EXPECT_EQ(when_restored(data, 6), 6);
 }
 
 TEST(RefusedLogon, ShowsABackupOnlyIfItsNumberWasTooLow) {

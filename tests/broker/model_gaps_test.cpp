@@ -170,7 +170,8 @@ private:
         if (is_copy && inquiry_->on_message(message)) poll();
     }
     void pass_on(Event event) override {
-        if (!event.is_listed || inquiry_->screen(event)) Game::pass_on(std::move(event));
+        if (event.is_listed) inquiry_->annotate(event);
+        Game::pass_on(std::move(event));
     }
     void report(const Event& event) override {
         has_held_gap_ = true;

@@ -1,8 +1,5 @@
 // Games in which the drop copy loses nothing.
-#include <gtest/gtest-spi.h>
-
 #include "broker/model_game.h"
-#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -39,16 +36,8 @@ TEST(ModelVenue, ANamelessFillOfAnOrderThatWentAheadOfTheBooksCountsOnce) {
     EXPECT_FALSE(needs_an_operator(305'147, /*sends_ahead=*/true));
 }
 
-TEST(ModelVenue, KnownIssueNoAmendIsToldThatTheVenueNeverTook) {
-    testing::TestPartResultArray failures;
-    {
-        const testing::ScopedFakeTestPartResultReporter catcher(&failures);
-        needs_an_operator(318'845);
-    }
-    for (int index = 0; index < failures.size(); ++index)
-        EXPECT_THAT(failures.GetTestPartResult(index).message(), HasSubstr("told.amends"));
-    support::known_issue("amend-that-was-never-taken", failures.size(), {.right = 0, .wrong = 1});
-}
+// A status gave the order's CumQty after a bust, which was the amend's total.
+TEST(ModelVenue, NoAmendIsToldThatTheVenueNeverTook) { needs_an_operator(318'845); }
 
 }  // namespace
 }  // namespace headroom::broker

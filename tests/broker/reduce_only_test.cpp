@@ -219,12 +219,18 @@ TEST_F(ReduceOnlyAtAVenue, TheLastPositionStandsWhileItsShardIsSilent) {
     EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
 }
 
-TEST_F(ReduceOnlyAtAVenue, SoItDoesAtASimulatedExchange) {
+TEST_F(ReduceOnlyAtAVenue, SoItDoesAtASimulatedExchangeThatRestarts) {
     start();
     hold(100);
     sent_for(close(1, 102));
     run_for(2 * positions_believed_for);
     EXPECT_EQ(new_reports(), Lines{});
+    for (int restart = 0; restart < 2; ++restart) {
+        const Buffer books = exchange_->save(now_);
+        exchange_ = venue::make_exchange(*this, settings_, reference_);
+        ASSERT_TRUE(exchange_->restore(now_, books));
+        request({});
+    }
     tell({Role::tool, 1}, venue::OutsideTrade{.id = 1, .quantity = 30, .side = Side::sell});
     run_for(5ms);
     EXPECT_EQ(new_reports(), Lines{"cancelled 1 x100"});

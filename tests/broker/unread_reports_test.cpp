@@ -29,7 +29,7 @@ TEST_F(Unread, AnOutsideOrderThatEndsWithMoreFilledThanHasComeIsHeld) {
     says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9");
     says("11=|37=W|150=4|39=4|32=3|31=100|14=3");
     EXPECT_FALSE(is_stopped());
-    says("11=|37=OLD|150=4|39=4|59=1|14=5");
+    says("11=|37=OLD|150=4|39=4|59=1|14=5|425=0");
     says("11=|37=RENAMED|150=5|39=1|32=3|14=3|151=9");
     EXPECT_FALSE(is_stopped());
     says("11=|37=X|150=4|39=4|59=3|14=5");
@@ -41,14 +41,55 @@ TEST_F(Unread, AnOutsideOrderThatEndsWithMoreFilledThanHasComeIsHeld) {
     EXPECT_EQ(position(), 8);
 }
 
-TEST_F(Unread, SoIsOneOfTodayThatHasNoLastQuantity) {
+TEST_F(Unread, SoIsOneThatHasNoLastQuantity) {
     is_copy_ = true;
-    for (const std::string end : {"37=W|150=4|39=4", "37=X|150=C|39=C|59=0", "37=Y|150=3|39=3",
-                                  "37=Z|150=4|39=4|59=1|425=2"}) {
+    for (const std::string end :
+         {"37=W|150=4|39=4", "37=X|150=C|39=C|59=0", "37=Y|150=3|39=3",
+          "37=Z|150=4|39=4|59=1|425=2", "37=GTC|150=4|39=4|59=1", "37=GTD|150=C|39=C|59=6"}) {
         SCOPED_TRACE(end);
         says(end + "|11=|14=5");
         expect_held("filled more than");
     }
+}
+
+TEST_F(Unread, ALastingOneMayHaveFilledOnAnEarlierDayOrBeforeItsAccountCame) {
+    ASSERT_TRUE(
+        reference_.add(Account{.name = "B", .desk = "desk", .positions = {{.quantity = 700}}}));
+    listed_ = reference_;
+    exchange_ = make_broker(*this, settings_, self, reference_, *this);
+    rows_owner_ = nullptr;
+    drops_[0].clear();
+    link(StateChanged{State::up});
+    const Extent before = listed_.extent();
+    ASSERT_TRUE(listed_.add(Account{"C", "desk"}));
+    link(Learned{listed_.since(before)});
+    is_copy_ = true;
+    says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9|59=1");
+    open_day("2027-01-22");
+    says("11=|37=W|150=3|39=3|59=1|14=3");
+    says("11=c|41=b|37=CANCEL|150=4|39=4|59=1|14=3");
+    says("11=|37=X|1=B|54=2|150=4|39=4|59=1|14=300");
+    says("11=|37=Y|1=C|150=4|39=4|59=1|14=300");
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(Unread, OnlyWhatUndoesAHeldBustsTradeCountsAsItsReversal) {
+    outside("32=5|17=a");
+    says("11=|37=W|150=H|19=a|32=2|31=100");
+    const std::vector<HeldReversal> held = command(VenueAction::list).reversals;
+    ASSERT_EQ(held.size(), 1);
+    EXPECT_TRUE(held[0].fits({}, {}, -2));
+    EXPECT_FALSE(held[0].fits({}, {}, 2));
+    EXPECT_FALSE(held[0].fits({}, InstrumentId{1}, -2));
+    EXPECT_FALSE(held[0].fits(AccountId{1}, {}, -2));
+}
+
+TEST_F(Unread, AnOrderThatWasCancelledWithAnAmendsTotalFilledHasNotTakenIt) {
+    ask(amend(2, 1, 8));
+    says("150=F|39=1|32=8|31=100|14=8|151=2|38=10");
+    says("150=I|39=4|14=8|151=0|38=10");
+    EXPECT_THAT(new_reports(), testing::Not(Contains(testing::StartsWith("amended"))));
+    EXPECT_TRUE(is_at_rest());
 }
 
 TEST_F(Unread, AnOutsideOrderKeepsItsCountThroughANewOrderIdAndABust) {

@@ -117,13 +117,16 @@ std::int64_t GapInquiry::unproved_from_ms() const {
     return from_ms;
 }
 
-bool GapInquiry::screen(adapter::Event& listed) const {
+// An operator could book only what the venue had reported by then, so none is passed over.
+void GapInquiry::annotate(adapter::Event& listed) const {
     const std::int64_t time_s = listed.time_s;
-    if (time_s == 0 || time_s >= unproved_from_ms() / 1000) return true;
+    if (time_s == 0 || time_s >= unproved_from_ms() / 1000) return;
     if (time_s * 1000 < unproved_from_ms() - margin / 1ms) listed.may_be_repeat = true;
-    return std::ranges::none_of(notes_.unlisted, [&](const Gap& gap) {
+    const auto has_it = [&](const Gap& gap) {
         return time_s >= gap.from_ms / 1000 && time_s <= gap.to_ms / 1000;
-    });
+    };
+    if (std::ranges::any_of(notes_.unlisted, has_it))
+        listed.cause += " from the time of an earlier gap, so `correct` may have booked it already";
 }
 
 void GapInquiry::ask_about_gaps(std::int64_t wall_ms) {

@@ -29,7 +29,7 @@ struct InquiryNotes {
     std::vector<Gap> unheld;
     Witness last_witness;
     std::vector<Gap> unsearched;  // Their own time is listed, or quiet.
-    std::vector<Gap> unlisted;  // The latest that were held. An operator answers for their trades.
+    std::vector<Gap> unlisted;    // The latest that were held. An operator may have booked theirs.
 };
 
 class GapInquiry {
@@ -62,9 +62,8 @@ public:
 
     // The books have all earlier trades from a statement, so those need no search.
     void search_since(std::int64_t time_s) { stated_ms_ = std::max(stated_ms_, time_s * 1000); }
-    // For a listed trade. False if the books are not to have it, as an operator has settled its
-    // time.
-    [[nodiscard]] bool screen(adapter::Event& listed) const;
+    // Says of a listed trade how the books may have it without its report.
+    void annotate(adapter::Event& listed) const;
 
     // No order may go, as the venue may be about to list a trade that the books lack.
     [[nodiscard]] bool is_waiting() const;

@@ -8,12 +8,13 @@ namespace headroom::fix_venue {
 namespace {
 
 adapter::Event event_of(adapter::News news) {
-    return {.news = news,
-            .trade = "later orders",
-            .cause =
-                "and orders may be live with no charge: these books are a backup's, and the venue "
-                "has given no list of open orders, so first have it cancel those from after the "
-                "backup"};
+    return {
+        .news = news,
+        .trade = "later orders",
+        .cause =
+            "and orders may be live with no charge: these books may be a backup's, and the venue "
+            "has given no list of open orders, so first have it cancel those from after the "
+            "backup"};
 }
 
 }  // namespace

@@ -2,7 +2,8 @@
 // or after a reset its list of open orders. With neither, they would stay live and uncharged.
 //
 // No number is sent before it is saved as used. So a venue that refuses a Logon for too low a
-// number has heard from later books than these, which tells a restore from an ordinary start.
+// number has heard from later books than these, which tells a restore from an ordinary start. So
+// does the node's folder, if it is a copy: see restore_mark.h.
 #pragma once
 
 #include "base/units.h"
@@ -28,6 +29,10 @@ public:
     LaterOrders(Owner& owner, bool has_logged_on, bool may_lack_orders)
         : owner_(owner), is_watching_(has_logged_on), may_lack_orders_(may_lack_orders) {}
 
+    // Books that have logged on since their restore have been through all this.
+    void on_start(std::int64_t last_logon_s, std::int64_t restored_s) {
+        if (last_logon_s < restored_s) on_number_too_low();
+    }
     void on_number_too_low() { may_lack_orders_ = may_lack_orders_ || is_watching_; }
     // These two are for the order session.
     void on_message(const fix::Incoming& message);

@@ -53,6 +53,7 @@ public:
           inquiry_(*this, file.drop_copy.hours, file.asks_for_trades, std::move(places.inquiry),
                    runtime::now()),
           later_orders_(*this, places.orders.logon_s != 0, places.may_lack_orders) {
+        later_orders_.on_start(places.orders.logon_s, file.restored_s);
         // These books may be a backup's. The venue's list shows the orders that they lack.
         if (file.asks_for_open_orders) orders_.begin_with(mass_status_request(runtime::wall_ns()));
         // A business day may begin on the evening before.
@@ -170,7 +171,7 @@ private:
                                                   : events_in_copy(message)) {
             read_units(message, currency_, event);
             check_listed_ids(message, listings_, event);
-            if (event.is_listed && !inquiry_.screen(event)) continue;
+            if (event.is_listed) inquiry_.annotate(event);
             event.clock_lead_s = from.clock_lead_s();
             if ((is_trade(event.news) || event.filled != 0) &&
                 !place_after_founding(message, event))

@@ -292,15 +292,15 @@ std::optional<Event> listed_in(const fix::Incoming& message) {
 }
 
 // For a state that is no trade. `filled` is given if the drop copy must have brought a trade with
-// that count. An order from an earlier day may have traded before the founding.
+// that count, unless that was before the founding.
 void read_count(const fix::Incoming& message, char type, Event& state) {
     const char life = letter_in(message, tag::time_in_force);
     const bool has_just_traded =
         is_among(type, "4C") && (quantity_in(message, tag::last_qty) != 0 || is_among(life, "34"));
-    const bool is_todays = message.field(tag::day_cum_qty).empty()
-                               ? !is_among(life, "156")
-                               : quantity_in(message, tag::day_cum_qty) != 0;
-    if (!has_just_traded && !(is_among(type, "34C") && is_todays)) return;
+    const bool has_days_count = !message.field(tag::day_cum_qty).empty();
+    const bool is_idle = has_days_count && quantity_in(message, tag::day_cum_qty) == 0;
+    if (!has_just_traded && (!is_among(type, "34C") || is_idle)) return;
+    state.is_lasting = !has_days_count && is_among(life, "156");
     state.filled = state.quantity;
     state.may_be_repeat = !has_just_traded;
 }
@@ -341,6 +341,7 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
         events.push_back(state);
         events.back().news = News::completed;
         events.back().quantity = total;
+        if (type == 'I') state.open = std::max<Quantity>(0, total - state.quantity);
     }
     if (type == '5' && news != News::accepted) {
         events.push_back(state);

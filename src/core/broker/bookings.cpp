@@ -490,27 +490,34 @@ bool Bookings::is_from_outside(const Event& state) {
            tickets.venue_ids().find(state.venue_id) == 0 && !attribution_.sibling_of(state);
 }
 
-// Its trades may be forgotten, in the founding positions, booked by a release that kept no counts,
-// or under the OrderID from before its cancel.
+// Its trades may be forgotten, in its account's first positions, booked by hand or by a release
+// that kept no counts, or under the OrderID from before its cancel.
 bool Bookings::may_have_uncounted_trades(const Event& state) {
     constexpr std::uint32_t day_s = 86'400;
     const Trades& trades = trades_;
     if (!trades.named(0, key_of_legs({.venue_id = state.venue_id}), 1).empty()) return true;
     const Trade* oldest = trades.horizon();
-    if (oldest != nullptr && oldest->time_s + day_s > trades[trades.next() - 1].time_s) return true;
+    if (oldest != nullptr &&
+        (state.is_lasting || oldest->time_s + day_s > trades[trades.next() - 1].time_s))
+        return true;
+    if (state.is_lasting && !trades.named(0, key_of_gap(), 1).empty()) return true;
     const auto account = reference_.find_account(state.account);
+    // It is not told the first positions of a later account.
+    if (state.is_lasting && account &&
+        (raw(*account) >= founding_accounts_ || reference_.generation_at(*account) != 0))
+        return true;
     const auto instrument = securities_.find(state.security);
     const auto has_them = [&](const Position& each) {
         return each.instrument == instrument &&
-               signed_quantity(state.side, each.quantity) >= state.filled;
+               (state.is_lasting || signed_quantity(state.side, each.quantity) >= state.filled);
     };
-    if (account && reference_.edition() == 0 &&
+    if (account && (reference_.edition() == 0 || state.is_lasting) &&
         std::ranges::any_of(reference_.account(*account).positions, has_them))
         return true;
     Quantity lots = 0;
     for (Trades::Number number = trades.next(); number-- > trades.first();) {
         const Trade& trade = trades[number];
-        if (trade.business_date != reference_.date()) break;
+        if (trade.business_date != reference_.date() && !state.is_lasting) break;
         if (trade.account != account || trade.instrument != instrument) continue;
         if (trade.origin == Origin::outside && trade.side == state.side) lots += trade.quantity;
         if (trade.keys[1] == 0 || (!state.replaces.empty() && lots >= state.filled)) return true;
@@ -952,6 +959,18 @@ void Bookings::dismiss(Instant now, const Arrival& arrival, bool may_be_repeat) 
     }
     record.is_dismissed = 1;
     trades_.add(record);
+}
+
+HeldReversal Bookings::reversal_in(const Event& undoing, AccountId account) {
+    HeldReversal reversal{account, securities_.find(undoing.security).value_or(any_instrument)};
+    const auto found = find_undone(undoing, attribution_.find(undoing).ticket);
+    if (!found) return reversal;
+    const Trade& fill = std::as_const(trades_)[*found];
+    // A dismissed one may have been stored with no terms.
+    if (fill.is_dismissed != 0) return reversal;
+    if (fill.instrument != reversal.instrument) reversal.instrument = any_instrument;
+    if (undoing.news == News::bust) reversal.way = fill.side == Side::buy ? -1 : 1;
+    return reversal;
 }
 
 std::vector<AccountId> Bookings::accounts_of(const Event& event) {

@@ -2,6 +2,7 @@
 // two readings, it books nothing and says why.
 #pragma once
 
+#include "broker/control.h"
 #include "broker/left_trades.h"
 #include "broker/placed_orders.h"
 #include "broker/trades.h"
@@ -55,6 +56,7 @@ public:
     void dismiss(Instant now, const Arrival& arrival, bool may_be_repeat);
     // Those whose positions it may bear on.
     std::vector<AccountId> accounts_of(const adapter::Event& event);
+    HeldReversal reversal_in(const adapter::Event& undoing, AccountId account);
     // An event that can't be booked may become so once one that shares a key with it has been.
     static std::array<std::uint64_t, 3> keys_of(const adapter::Event& event);
 
@@ -118,6 +120,7 @@ private:
     Attribution& attribution_;
     venue::Clearing& clearing_;
     const Circumstances& circumstances_;
+    const std::uint32_t founding_accounts_ = reference_.extent().accounts;
     Trades trades_;
     LeftTrades left_{trades_, attribution_, reference_};
     UndoingOrder undoing_order_;

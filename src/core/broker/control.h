@@ -24,6 +24,18 @@ struct VenueCommand {
     std::string why;
 };
 
+// What an operator may book for a held bust or correction.
+struct HeldReversal {
+    AccountId account{};
+    InstrumentId instrument = any_instrument;
+    std::int32_t way = 0;  // The sign of its lots, or zero for either.
+
+    [[nodiscard]] bool fits(AccountId whose, InstrumentId id, Quantity lots) const {
+        return whose == account && (id == instrument || instrument == any_instrument) &&
+               way * lots >= 0;
+    }
+};
+
 struct VenueAnswer {
     static constexpr MessageType type = 478;
     static constexpr std::size_t lines_max = 1000;  // Of each list.
@@ -32,7 +44,7 @@ struct VenueAnswer {
     std::uint64_t count = 0;  // For a list, of all held reports. Otherwise of what was changed.
     std::vector<std::string> held;
     std::vector<std::string> orders;
-    std::vector<AccountId> with_reversals;  // Accounts that a held bust or correction stops.
+    std::vector<HeldReversal> reversals;
 };
 
 }  // namespace headroom::broker

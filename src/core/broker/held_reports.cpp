@@ -290,8 +290,9 @@ std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
 void HeldReports::list(VenueAnswer& answer) const {
     answer.count = held_.size();
     for (const auto& [number, held] : held_) {
-        if (!held.arrival.event.undoes.empty())
-            std::ranges::copy(held.stopped, std::back_inserter(answer.with_reversals));
+        if (held.arrival.event.undoes.empty()) continue;
+        for (const AccountId account : held.stopped)
+            answer.reversals.push_back(bookings_.reversal_in(held.arrival.event, account));
     }
     for (const bool stops : {true, false}) {
         for (const auto& [number, held] : held_) {

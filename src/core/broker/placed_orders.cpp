@@ -465,7 +465,7 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         Proofs::on_count(ticket, event.quantity);
     // The amend's own answer was lost, and the order has filled since.
     if (!follows_v5_ && event.news == News::ended && event.is_latest && has_one_count &&
-        has_amends_terms(ticket, event.quantity, event.price, stop_price)) {
+        event.open == 0 && has_amends_terms(ticket, event.quantity, event.price, stop_price)) {
         settle_amend(now, ticket, true);
     }
     const std::uint64_t shown = version_shown(now, ticket, version, event, stop_price);

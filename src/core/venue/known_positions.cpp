@@ -80,13 +80,16 @@ std::vector<KnownPositions::Saved> KnownPositions::save(Instant now) const {
     return all;
 }
 
-void KnownPositions::restore(Instant now, std::span<const Saved> saved) {
+void KnownPositions::restore(Instant now, std::span<const Saved> saved, const Topology* topology) {
     for (const Saved& each : saved) {
         if (each.read_at > now) continue;  // It is from before this machine's last boot.
         const Key key{each.account, each.instrument};
         known_[key] = {
             each.less_net_fills, each.read_at, {}, static_cast<std::uint32_t>(each.edition)};
         due_.insert(key);
+        if (topology == nullptr) continue;
+        Instant& heard_at = heard_at_[known_[key].shard = topology->shard_of(each.account)];
+        heard_at = std::max(heard_at, each.read_at);
     }
 }
 

@@ -51,7 +51,8 @@ public:
 
     // A running exchange goes on from each of its checkpoints, and can't wait to be told again.
     [[nodiscard]] std::vector<Saved> save(Instant now) const;
-    void restore(Instant now, std::span<const Saved> saved);
+    // With a topology, each shard counts as silent since its last word.
+    void restore(Instant now, std::span<const Saved> saved, const Topology* topology);
 
 private:
     struct Known {

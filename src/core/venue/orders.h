@@ -105,8 +105,9 @@ public:
     [[nodiscard]] std::vector<KnownPositions::Saved> save_positions(Instant now) const {
         return positions_.save(now);
     }
-    void restore_positions(Instant now, std::span<const KnownPositions::Saved> saved) {
-        positions_.restore(now, saved);
+    void restore_positions(Instant now, std::span<const KnownPositions::Saved> saved,
+                           bool outlast_silence) {
+        positions_.restore(now, saved, outlast_silence ? &topology_ : nullptr);
     }
 
     // If not, the login takes no more orders, and its ledger will ask again.

@@ -10,6 +10,7 @@
 #include "config/founding.h"
 #include "fix_venue/as_of.h"
 #include "fix_venue/link.h"
+#include "fix_venue/restore_mark.h"
 #include "frontend/listings.h"
 #include "runtime/clock.h"
 #include "runtime/heap.h"
@@ -57,6 +58,8 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
                                   .drop_copy = venue->sharing,
                                   .shadow = venue->is_shadow,
                                   .has_only_trades = venue->has_only_trades});
+        venue->restored_s =
+            fix_venue::when_restored(file.disk_folder(self), runtime::wall_ns() * 1ns / 1s);
         try {
             fix_venue::run_link(adapter, *venue);
             return {};

@@ -36,12 +36,14 @@ Result<> check_price(const std::string& symbol, const Contract& contract, Price 
 }
 
 // If an adapter is silent, the correction counts as a trade, which can only refuse orders.
-bool has_held_reversal(Session& session, AccountId id) {
+bool has_held_reversal(Session& session, AccountId id, InstrumentId instrument, Quantity lots) {
     const broker::VenueCommand list{.id = session.client().loop().random()};
     const auto answers = session.client().ask_each<broker::VenueAnswer>(
         find_adapters(session.file(), "").value_or(std::vector<NodeId>{}), list, adapter_patience);
     return std::ranges::any_of(answers, [&](const auto& each) {
-        return std::ranges::count(each.second.with_reversals, id) != 0;
+        return std::ranges::any_of(each.second.reversals, [&](const auto& held) {
+            return held.fits(id, instrument, lots);
+        });
     });
 }
 
@@ -512,8 +514,8 @@ Result<Plan> Planner::trade(const std::string& account, const std::optional<std:
             if (is_settled(contract) && !final_price && !takes_away(found, *instrument, way * lots))
                 return failure("'{}' can no longer be settled; book what it came to", symbol);
             const AccountId id = found.row.account;
-            plan->books_reversal =
-                !seller && found.adapters_stops != 0 && has_held_reversal(session_, id);
+            plan->books_reversal = !seller && found.adapters_stops != 0 &&
+                                   has_held_reversal(session_, id, *instrument, lots);
             const Money cash{-way * std::llround(micros)};
             check_holder(*plan, found, *prices,
                          static_cast<double>(way * lots) * fair + to_double(cash));
