@@ -8,6 +8,7 @@
 #include "records/shard_records.h"
 #include "simulation/scenario.h"
 #include "simulation/steward.h"
+#include "simulation/stream_watch.h"
 
 namespace headroom::sim {
 namespace {
@@ -700,6 +701,19 @@ TEST_P(AcceptedLoss, TheFirmGoesOnWithEveryFill) {
 }
 
 INSTANTIATE_TEST_SUITE_P(InAnyMix, AcceptedLoss, testing::Range(0, 8));
+
+TEST_F(AcceptedLoss, AStreamThatRunsThroughItSkipsNoFillSilently) {
+    start();
+    StreamWatch stream(cluster(), 1h);
+    trade(1s);
+    lose([&] { trade(1s); });
+    trade(3s);
+    world().run_for(1s);
+    const auto given = stream.check(false);
+    ASSERT_FALSE(given);
+    EXPECT_NE(given.error().find("records that this cluster lacks"), std::string::npos)
+        << given.error();
+}
 
 TEST_F(AcceptedLoss, TheOrdersOfAForgottenGatewayAreChargedAgain) {
     start();

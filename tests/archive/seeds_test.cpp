@@ -21,6 +21,12 @@ TEST(StorageSeeds, AnEmptiedLedgerTakesNoLostHistoryFromTheArchive) {
 
 TEST(StorageSeeds, AGatewayThatReturnsAfterConsentStopsNoKeeper) { EXPECT_EQ(problem_of(600), ""); }
 
+TEST(StorageSeeds, AnArchiversWordForALostEntryDropsNoSealInItsPlace) {
+    EXPECT_EQ(problem_of(2748), "");
+}
+
+TEST(StorageSeeds, AHoleOnTheKeepersIsSoughtInBothArchives) { EXPECT_EQ(problem_of(3890), ""); }
+
 TEST(StorageSeeds, ArchivesFollowTheNewHistory) {
     for (const std::uint64_t seed : {85, 149, 358, 745, 1422})
         EXPECT_EQ(problem_of(seed), "") << seed;

@@ -1,4 +1,5 @@
 // More disks are lost than three copies allow.
+#include "journal/attestation.h"
 #include "journal/holes.h"
 #include "journal/keeper_view.h"
 #include "journal/messages.h"
@@ -124,6 +125,37 @@ TEST_F(LostDisks, TheFirstToReturnDoesNotHideItsLossByCatchingUp) {
     EXPECT_FALSE(finds_a_leader());
 }
 
+TEST_F(LostDisks, AReaderOfWhatIsLostGivesNothingOfTheNewHistory) {
+    const auto follow = [&]() -> Reader& {
+        return site.run_tool([&](Host& host) { return make_reader(host, site.settings, shard); });
+    };
+    const auto read = [&](Reader& reader, Duration time) {
+        std::size_t count = 0;
+        for (const Duration end = world.now() + time; world.now() < end; world.run_for(10ms)) {
+            while (reader.next()) ++count;
+        }
+        return count;
+    };
+    site.crash(keeper(1));
+    Reader& early = follow();
+    ASSERT_GT(read(early, 1s), 0);
+    for (const NodeId node : nodes) {
+        site.crash(node);
+        if (node != keeper(1)) site.disk(node).wipe();
+    }
+    read(early, 100ms);
+    start_all();
+    world.run_for(1s);
+    EXPECT_FALSE(early.has_forked());
+    accept_loss();
+    site.load.running = true;
+    Reader& late = follow();
+    EXPECT_EQ(read(early, 5s), 0);
+    EXPECT_TRUE(early.has_forked());
+    EXPECT_GT(read(late, 1s), 0);
+    EXPECT_FALSE(late.has_forked());
+}
+
 TEST_F(LostDisks, ConsentThatIsGivenBeforehandIsVoid) {
     lose_all_but_a_stale_keeper(Harm::emptied, Harm::emptied);
     world.start(keeper(0));
@@ -240,6 +272,39 @@ TEST(LostDisksOfAGateway, AreNoticedByItsWriter) {
     EXPECT_TRUE(site.advances(site.incarnations.back(), 2s));
 }
 
+// Keeper 2 runs on, and knows nothing of the journal that the second loss takes.
+TEST(LostDisksOfAGateway, NeedANewConsentEachTime) {
+    Site site{1, {.gateways = 1, .ledgers = 1, .shards = 0}};
+    const auto empty = [&](std::initializer_list<std::uint32_t> keepers) {
+        for (const std::uint32_t index : keepers) site.crash(keeper(index));
+        site.world.run_for(10ms);
+        for (const std::uint32_t index : keepers) {
+            site.disk(keeper(index)).wipe();
+            site.world.start(keeper(index));
+        }
+    };
+    const auto ask = [&](KeeperQuery query) {
+        site.world.run_for(1s);
+        const auto& asking =
+            site.run_tool([&](Host& host) { return std::make_unique<Operator>(host, query); });
+        site.world.run_for(50ms);
+        return asking.views.at(keeper(2)).loss;
+    };
+    site.world.run_for(1s);
+    empty({0, 1, 2});
+    ASSERT_EQ(ask({.accepts_loss = 1}), "");
+    site.crash(gateway(0));
+    const auto attest_unknown = [&](std::uint64_t random) {
+        attest(site.world.host({Role::tool, 999}), site.settings.topology,
+               journal_of(make_incarnation(0, 3, random << 20)), {first_epoch, 1});
+        return ask({});
+    };
+    EXPECT_EQ(attest_unknown(1), "") << "its gateway was down at the consent";
+    empty({0, 1});
+    site.world.run_for(1s);
+    EXPECT_NE(attest_unknown(2), "");
+}
+
 void lose_two_keepers_beside_a_writer(std::uint64_t seed) {
     Site site{seed, {.gateways = 1, .shards = 1}};
     const std::uint32_t left = seed % 3;
@@ -308,6 +373,13 @@ TEST_F(HoleInTheLastKeeper, IsPassedOverAsALossOnceItIsGivenUp) {
 TEST_F(HoleInTheLastKeeper, AShardWithNoCheckpointBeyondAHoleOpens) {
     support::known_issue("hole after accept-loss", finds_a_leader(),
                          {.right = true, .wrong = false});
+}
+
+TEST(Holes, OfAShardBarConsentUnlessACheckpointIsBeyondThem) {
+    const std::array lost{Entries{journal_of(make_incarnation(0, 3, 0)), 5, 90},
+                          Entries{journal_of_shard(1), 10, 20}};
+    EXPECT_TRUE(check_bridged(lost, std::array<Index, 2>{0, 20}));
+    EXPECT_FALSE(check_bridged(lost, std::array<Index, 2>{99, 19}));
 }
 
 TEST_F(LostDisks, FullOnesSaySo) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "journal/holes.h"
 #include "journal/keeper_view.h"
 #include "journal/site.h"
 #include "support/known_issue.h"
@@ -48,6 +49,22 @@ protected:
             host.send(keeper(index), Drop{1, session, 2});
         }
         world.run_for(5ms);
+    }
+
+    // The third keeper is started too, if it is down.
+    void lose_two_keepers() {
+        for (const NodeId lost : {keeper(0), keeper(1)}) {
+            site.crash(lost);
+            site.disk(lost).wipe();
+        }
+        for (const std::uint32_t index : {0, 1, 2}) world.start(keeper(index));
+        world.run_for(1s);
+    }
+    template <class Message>
+    void tell_keepers(const Message& message) {
+        for (const std::uint32_t index : {0, 1, 2})
+            world.host({Role::tool, 999}).send(keeper(index), message);
+        world.run_for(100ms);
     }
 
     NodeId intruder;
@@ -98,6 +115,76 @@ TEST_F(Tenures, TheLastKeeperStopsTooAndTheNextHolderLearnsOfAnAcceptedLoss) {
     ASSERT_TRUE(saves(second, 2));
     world.kill(second.node);
     EXPECT_FALSE(take(0).tenure.follows_accepted_loss());
+}
+
+TEST_F(Tenures, ASessionThatBeganInWhatIsLostLearnsOfTheLossToo) {
+    Tenure& other = site.run_tool([&](Host& host) {
+        return std::make_unique<Tenure>(host, site.settings, journal_of_session(0, 1ULL << 41), 0,
+                                        true);
+    });
+    world.run_for(1s);
+    ASSERT_EQ(other.state(), State::held);
+    world.kill(site.last_tool());
+    site.crash(keeper(2));
+    const Holder first = take(0, true);
+    ASSERT_TRUE(saves(first, 1));
+    world.kill(first.node);
+    lose_two_keepers();
+    tell_keepers(KeeperQuery{.accepts_loss = 1});
+    for (const std::uint32_t index : {0, 1, 2}) site.restart(keeper(index));
+    EXPECT_EQ(take(1).tenure.state(), State::absent);
+    const Holder second = take(0, true);
+    ASSERT_EQ(second.tenure.state(), State::held);
+    EXPECT_TRUE(second.tenure.follows_accepted_loss());
+    ASSERT_TRUE(saves(second, 2));
+    world.kill(second.node);
+    EXPECT_FALSE(take(0).tenure.follows_accepted_loss());
+}
+
+TEST_F(Tenures, ASessionGoesOnFromBeyondAHoleThatIsGivenUp) {
+    const Holder first = take(0, true);
+    ASSERT_TRUE(saves(first, 1));
+    site.crash(keeper(2));
+    ASSERT_TRUE(saves(first, 2));
+    world.on_send = [](NodeId from, NodeId, Frame frame) {
+        return from != keeper(2) || frame.type != Fetch::type;
+    };
+    world.start(keeper(2));
+    world.run_for(1s);
+    ASSERT_TRUE(saves(first, 3));
+    world.run_for(1s);
+    world.kill(first.node);
+    lose_two_keepers();
+    world.on_send = nullptr;
+    tell_keepers(HolesQuery{.among = {{session, 1, index_max}}, .gives_up = 1});
+    tell_keepers(KeeperQuery{.accepts_loss = 1});
+    const Holder second = take(0);
+    EXPECT_THAT(second.tenure.take_earlier(), ElementsAre(Buffer{3}));
+    EXPECT_TRUE(second.tenure.follows_accepted_loss());
+}
+
+TEST_F(Tenures, AStandbyMixesNothingThatIsLostWithTheNextHoldersEntries) {
+    const Holder first = take(0, true);
+    ASSERT_TRUE(saves(first, 1));
+    Tenure& standby = site.run_tool([&](Host& host) {
+        auto tenure = std::make_unique<Tenure>(host, site.settings, session, 1, false);
+        tenure->stand_by(1s);
+        tenure->allow_bid(false);
+        return tenure;
+    });
+    world.run_for(1s);
+    site.crash(keeper(2));
+    ASSERT_TRUE(saves(first, 2) && saves(first, 3));
+    world.run_for(1s);
+    ASSERT_THAT(standby.take_earlier(), ElementsAre(Buffer{1}, Buffer{2}, Buffer{3}));
+    world.kill(first.node);
+    lose_two_keepers();
+    tell_keepers(KeeperQuery{.accepts_loss = 1});
+    const Holder second = take(0);
+    ASSERT_TRUE(saves(second, 4) && saves(second, 5));
+    world.run_for(1s);
+    EXPECT_TRUE(standby.take_loss());
+    EXPECT_THAT(standby.take_earlier(), ElementsAre(Buffer{1}, Buffer{4}, Buffer{5}));
 }
 
 TEST_F(Tenures, AnotherGatewayLeavesAHolderThatIsWellAlone) {

@@ -159,6 +159,7 @@ private:
                                      shelves_.unreadable().empty() && !scrubber_.is_sprinting(now)};
         for (const auto& [journal, source] : sources_) {
             view.safe.emplace_back(journal, trimmer_.safe(journal));
+            view.epochs.push_back(shelves_.catalog(journal).epoch_at(trimmer_.safe(journal)));
             view.entries_behind += source.entries_behind();
             if (source.has_passed_gap || source.lacks_dropped() || source.lacks(source.owed) ||
                 !secure_base(source))
@@ -354,6 +355,11 @@ private:
                 bytes += item->bytes.size();
                 take(now, source, *item);
             }
+            if (!source.stopped && source.cursor->has_forked()) {
+                // Its last entry is then compared with the keepers'.
+                shelves_.add(at->first, source.draft);
+                resume(source, before_gap(at->first, source.taken));
+            }
             if (!source.stopped && source.entries_behind() > 0) source.cursor->on_tick(now);
             if (!source.stopped) pass_lasting_gap(now, source);
             served_last_ = at->first;
@@ -447,7 +453,7 @@ private:
         for (auto at = sources_.begin(); at != sources_.end();) {
             const journal::ListedJournal& listed = at->second.listed;
             secure_base(at->second);
-            trimmer_.trim(now, listed, now < hurry_until_);
+            trimmer_.trim(now, listed, shelves_.catalog(at->first), now < hurry_until_);
             const bool is_over = !at->second.has_passed_gap && listed.is_spent() &&
                                  trimmer_.safe(at->first) >= listed.saved;
             if (is_over) trimmer_.forget(at->first);

@@ -35,6 +35,7 @@ struct ArchiveView {
     // All that the keepers have dropped, and that any archiver has, is on this one's disk. So is
     // a checkpoint of each shard that has lost its first entries.
     std::uint64_t is_whole = 0;
+    std::vector<journal::Epoch> epochs;  // Of the entries in `safe`.
 };
 
 // From `accept-loss`: the shards' journals are to go on from these copies.

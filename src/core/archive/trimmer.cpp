@@ -21,7 +21,9 @@ Trimmer::Trimmer(Host& host, const Settings& settings, std::uint32_t index)
 bool Trimmer::on_message(Instant now, NodeId from, Frame frame) {
     const auto on_view = [&](const ArchiveView& view) {
         if (from.role != Role::archiver || from.index >= peers_.size()) return;
-        peers_[from.index] = {now, {view.safe.begin(), view.safe.end()}};
+        Peer& peer = peers_[from.index] = {now};
+        for (std::size_t at = 0; at < std::min(view.safe.size(), view.epochs.size()); ++at)
+            peer.safe[view.safe[at].first] = {view.epochs[at], view.safe[at].second};
     };
     const auto on_checkpoint = [&](const journal::CheckpointPart& part) {
         const std::uint64_t shard = part.client - client_;
@@ -67,26 +69,30 @@ Index Trimmer::checkpointed(Instant now, std::uint32_t shard) const {
     return indexes.empty() ? 0 : indexes[std::min<std::size_t>(1, indexes.size() - 1)];
 }
 
-Index Trimmer::safe_at_peers(Instant now, JournalId journal) const {
+// A peer's word may be for entries that `accept-loss` has given up, and that a seal has replaced.
+Index Trimmer::safe_at_peers(Instant now, JournalId journal, const Catalog& own) const {
     Index least = journal::index_max;
     for (std::uint32_t index = 0; index < peers_.size(); ++index) {
         if (index == index_) continue;
         const Peer& peer = peers_[index];
         const auto found = peer.safe.find(journal);
         if (found == peer.safe.end() || now - peer.heard_at > believed_for) return 0;
-        least = std::min(least, found->second);
+        const auto [epoch, last] = found->second;
+        if (epoch != 0 && epoch < own.epoch_at(std::min(last, safe(journal)))) return 0;
+        least = std::min(least, last);
     }
     return least;
 }
 
-void Trimmer::trim(Instant now, const journal::ListedJournal& listed, bool hurry) {
+void Trimmer::trim(Instant now, const journal::ListedJournal& listed, const Catalog& own,
+                   bool hurry) {
     const JournalId journal = listed.journal;
     Progress& progress = progress_[journal];
     for (auto& ripening = progress.ripening; !ripening.empty(); ripening.pop_front()) {
         if (ripening.front().first > now) break;
         progress.ripe = ripening.front().second;
     }
-    Index last = std::min(hurry ? progress.safe : progress.ripe, safe_at_peers(now, journal));
+    Index last = std::min(hurry ? progress.safe : progress.ripe, safe_at_peers(now, journal, own));
     if (journal::is_shard(journal)) last = std::min(last, checkpointed(now, raw(journal)));
     if (last <= listed.dropped) return;
     // An ended journal's last entry would hold on to a whole segment for ever. Shards ask for it

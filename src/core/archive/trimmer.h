@@ -6,6 +6,7 @@
 #include <map>
 
 #include "archive/archiver.h"
+#include "archive/catalog.h"
 #include "journal/messages.h"
 
 namespace headroom::archive {
@@ -20,7 +21,7 @@ public:
 
     void note_safe(Instant now, journal::JournalId journal, journal::Index last);
     [[nodiscard]] journal::Index safe(journal::JournalId journal) const;
-    void trim(Instant now, const journal::ListedJournal& listed, bool hurry);
+    void trim(Instant now, const journal::ListedJournal& listed, const Catalog& own, bool hurry);
     void forget(journal::JournalId journal) { progress_.erase(journal); }
 
 private:
@@ -35,11 +36,12 @@ private:
     };
     struct Peer {
         Instant heard_at;
-        std::map<journal::JournalId, journal::Index> safe;
+        std::map<journal::JournalId, journal::Stamp> safe;
     };
 
     [[nodiscard]] journal::Index checkpointed(Instant now, std::uint32_t shard) const;
-    [[nodiscard]] journal::Index safe_at_peers(Instant now, journal::JournalId journal) const;
+    [[nodiscard]] journal::Index safe_at_peers(Instant now, journal::JournalId journal,
+                                               const Catalog& own) const;
 
     Host& host_;
     const Settings& settings_;

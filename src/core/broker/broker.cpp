@@ -1,11 +1,11 @@
 #include "broker/broker.h"
 
 #include "broker/adoption.h"
+#include "broker/known_names.h"
 #include "broker/scribe.h"
 #include "broker/ticket_words.h"
 #include "broker/v1.h"
 #include "broker/v5.h"
-#include "protocol/arrears.h"
 
 namespace headroom::broker {
 namespace {
@@ -94,8 +94,8 @@ public:
             if (command.id != last_answer_.id) last_answer_ = carry_out(now, command);
             host_.send(from, last_answer_);
         });
-        host_.dispatch<KnownNamesQuery>(frame, [&](KnownNamesQuery) {
-            host_.send(from, KnownNames{reference_.extent(), reference_.edition()});
+        host_.dispatch<KnownNamesQuery>(frame, [&](KnownNamesQuery query) {
+            host_.send(from, KnownNames::in(reference_, query));
         });
         host_.dispatch<RequestsEnd>(frame,
                                     [&](const auto& end) { orders_.handover().on_answer(end); });

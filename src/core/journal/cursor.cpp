@@ -78,8 +78,11 @@ void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
     note_dropped(reply.state.dropped);
     known_saved_ = std::max(known_saved_, reply.state.saved);
     if (reply.first != wanted_) return;
-    const Lineage& lineage = reply.state.lineage;
-    const Index usable = std::max(reply.state.saved, common_prefix(accepted_, lineage));
+    Lineage& lineage = reply.state.lineage;
+    const Index common = common_prefix(passed_, lineage);
+    forked_[copy] = common < std::min(passed_.last, reply.state.saved);
+    const Index usable =
+        forked_[copy] ? 0 : std::max(reply.state.saved, common_prefix(accepted_, lineage));
     for (Buffer& entry : reply.entries) {
         if (wanted_ > usable) break;
         if (!std::ranges::equal(entry, lost_entry)) {
@@ -91,6 +94,10 @@ void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
         ++wanted_;
         lost_ = true;
     }
+    if (const Index passed = std::min(usable, wanted_ - 1); passed > passed_.last) {
+        passed_ = std::move(lineage);
+        passed_.truncate(passed);
+    }
     // A late reply is as good as any if it brings entries.
     const bool progressed = wanted_ > reply.first;
     if (!progressed && copy != copy_) return;
@@ -98,7 +105,7 @@ void Cursor::on_fetched(Instant now, std::size_t copy, Fetched& reply) {
     waiting_ = false;
     ask_at_ = progressed && wanted_ <= usable ? now : now + poll_interval;
     if (!progressed) turn_to_next_copy(now);
-    holes_ = !progressed && wanted_ <= reply.state.saved ? holes_ + 1 : 0;
+    holes_ = !progressed && wanted_ <= std::min(usable, reply.state.saved) ? holes_ + 1 : 0;
     if (holes_ > 0 && holes_ % (2 * placement_.copies()) == 0) recaller_.note_hole(now);
     on_tick(now);
 }

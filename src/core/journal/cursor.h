@@ -1,6 +1,7 @@
 // Pulls a journal's entries in order, from whichever keeper or archiver has them.
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "journal/recaller.h"
@@ -46,6 +47,11 @@ public:
     }
     // One archiver lacks the entry that it waits for, though another may have it.
     [[nodiscard]] bool is_denied() const { return ready_.empty() && recaller_.is_denied(wanted_); }
+    // Most keepers have saved other entries in place of some that it has passed, as after
+    // `accept-loss`. It gives none of theirs.
+    [[nodiscard]] bool has_forked() const {
+        return forked_.count() >= majority_of(placement_.copies());
+    }
 
     // Besides the entries that a keeper knows to be saved, takes those of this lineage.
     void accept(Lineage lineage);
@@ -70,6 +76,8 @@ private:
     bool sifted_ = false;
     std::size_t holes_ = 0;  // Replies in a row that lacked a saved entry.
     Lineage accepted_;
+    Lineage passed_;  // The saved entries before `wanted_`, as far as keepers have told of them.
+    std::bitset<copies_max> forked_;
     Index wanted_;
     Index known_saved_ = 0;  // As keepers have said.
     Index given_up_ = 0;     // The last entry for which it has met a stand-in. See holes.h.

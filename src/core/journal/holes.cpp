@@ -18,11 +18,11 @@ void add_holes(const Copy& copy, const Entries& among, std::vector<Entries>& hol
 
 }  // namespace
 
-// A session's reader would take a stand-in for something needless that its writer has dropped.
+// An adapter's books are of no use in part. One that is running writes them again.
 Holes holes_in(Store& store, const HolesQuery& query) {
     Holes holes{query.id};
     for (const auto& [journal, copy] : store.copies()) {
-        if (query.among.empty() && !is_session(journal))
+        if (query.among.empty() && !is_adapters(journal))
             add_holes(copy, {journal, 1, index_max}, holes.lacking);
     }
     for (Entries each : query.among) {
@@ -35,6 +35,18 @@ Holes holes_in(Store& store, const HolesQuery& query) {
     return holes;
 }
 
+Result<> check_bridged(std::span<const Entries> lost, std::span<const Index> checkpoints) {
+    for (const auto& [journal, first, last] : lost) {
+        if (raw(journal) >= checkpoints.size() || last <= checkpoints[raw(journal)]) continue;
+        return failure(
+            "the books of shard {} can't be rebuilt from what is left, as no keeper or archiver "
+            "has its entries {} to {}, and no ledger a checkpoint from after them; put a keeper's "
+            "folder back, or restore a backup",
+            raw(journal), first, last);
+    }
+    return {};
+}
+
 void give_up(Store& store, std::span<const Entries> lost) {
     std::vector<Entries> holes;
     for (const Entries& each : lost) {
@@ -42,6 +54,11 @@ void give_up(Store& store, std::span<const Entries> lost) {
     }
     std::size_t left = stand_ins_per_call;
     for (const auto& [journal, first, last] : holes) {
+        // A session is read from its last gap on, and its next holder knows to be cautious.
+        if (is_session(journal)) {
+            store.drop(store.copy(journal), last);
+            continue;
+        }
         for (Index index = first; index <= last; ++index) {
             if (left-- == 0 || store.backlogged(bulk_log)) return;
             store.fill(store.copy(journal), index, lost_entry);

@@ -4,6 +4,7 @@
 // of records passes over those as a loss, and a replica needs a checkpoint from beyond them.
 #pragma once
 
+#include "base/result.h"
 #include "journal/lineage.h"
 #include "journal/placement.h"
 
@@ -34,6 +35,8 @@ struct Holes {
 };
 
 Holes holes_in(Store& store, const HolesQuery& query);
+// Fails if a shard's books can't do without one of these. `checkpoints` has each shard's newest.
+Result<> check_bridged(std::span<const Entries> lost, std::span<const Index> checkpoints);
 // As many as the disk has time for.
 void give_up(Store& store, std::span<const Entries> lost);
 

@@ -174,9 +174,10 @@ private:
     bool is_held_against(Instant now, const Copy& copy, Epoch epoch) {
         if (!is_clients_session(copy.journal)) return false;
         // Until its peers have reported, it can't tell who the holder is.
-        if (!peers_.may_acknowledge(copy.journal)) return true;
+        if (is_loss_mark(copy.journal) || !peers_.may_acknowledge(copy.journal)) return true;
         const Epoch promised = copy.state.promised;
-        if (promised == 0 || holder_in(promised) == holder_in(epoch)) return false;
+        if (promised % epochs_per_loss == 0 || holder_in(promised) == holder_in(epoch))
+            return false;
         const Users& users = users_[copy.journal];
         const bool is_only_bid_for = !users.writer && users.heard_at != Instant{};
         return !is_only_bid_for && silence_in(now, copy.journal) < holder_silence_max_;
@@ -310,7 +311,8 @@ private:
             const ListedJournal row{
                 journal, copy.state.dropped, copy.state.lineage.last, copy.bytes,
                 sealed,  copy.state.saved};
-            if (list.with_spent != 0 || !row.is_spent()) listing.journals.push_back(row);
+            if ((list.with_spent != 0 || !row.is_spent()) && !is_loss_mark(journal))
+                listing.journals.push_back(row);
         }
         host_.send(from, listing);
     }
@@ -329,6 +331,11 @@ private:
     void vote(Instant now, Client client, const Copy& copy) {
         Vote vote{client.id, standing(copy), copy.state, silence_in(now, copy.journal)};
         if (!peers_.may_vote(copy.journal)) vote.standing.boots = {};
+        if (is_clients_session(copy.journal) && copy.state.promised == 0) {
+            const NodeId first = Placement(topology_, copy.journal).keeper(0);
+            if (const Copy* mark = store_.find(loss_mark_of(first.index)))
+                vote.state.promised = mark->state.promised;
+        }
         host_.send(client.node, vote);
     }
 

@@ -127,6 +127,16 @@ std::optional<std::string> Losses::doubt_of_own_disk() const {
                        testimony.stamp.index, journal_name(key.second), node_name(key.first));
 }
 
+// A later loss would take most of the journal's keepers again, and so would have restarted them.
+bool Losses::is_within_consent(JournalId journal) const {
+    if (!was_accepted_ || !has_one_writer(journal)) return false;
+    const Placement placement(topology_, journal);
+    std::size_t restarted = 0;
+    for (std::size_t copy = 0; copy < placement.copies(); ++copy)
+        restarted += placement.keeper(copy) != self_ && !peers_.is_forgiven(placement.keeper(copy));
+    return restarted < majority_of(placement.copies());
+}
+
 void Losses::review() {
     const auto found = find_shortfall();
     if (!found || !shortfall_ || found->journal != shortfall_->journal) shortfall_ = found;
@@ -141,7 +151,7 @@ void Losses::review() {
     for (auto at = suspicions_.begin(); at != suspicions_.end();) {
         const auto each = at++;
         if (!has_news_since(each->first.second, each->second.since)) continue;
-        if (was_accepted_ && has_one_writer(each->first.second)) {
+        if (is_within_consent(each->first.second)) {
             // Its gateway was down when the operator gave consent.
             given_up_.insert(each->first.second);
             suspicions_.erase(each);
@@ -177,6 +187,10 @@ bool Losses::is_opposed(Instant now) const {
 
 // A promise would leave an incarnation's last entries undecided, if no shard knows to seal it.
 void Losses::fence_gateways() {
+    for (std::uint32_t first = 0; first < topology_.ledger_keepers; ++first) {
+        const JournalId mark = loss_mark_of(first);
+        if (Placement(topology_, mark).copy_on(self_)) store_.copy(mark);
+    }
     for (auto& [journal, copy] : store_.copies()) {
         if (is_clients_session(journal))
             store_.promise(copy, copy.state.promised + epochs_per_loss);

@@ -77,6 +77,7 @@ private:
 
     [[nodiscard]] bool must_be_emptied(NodeId witness, JournalId journal) const;
     void fence_gateways();
+    [[nodiscard]] bool is_within_consent(JournalId journal) const;
     [[nodiscard]] std::optional<std::uint32_t> find_lone_gateway() const;
     [[nodiscard]] bool is_short_of(JournalId journal) const;
     [[nodiscard]] std::optional<Shortfall> find_shortfall() const;

@@ -119,6 +119,7 @@ public:
         return losses_ + (at_end() && cursor_.next_follows_loss() ? 1 : 0);
     }
     [[nodiscard]] bool has_sifted() const override { return cursor_.has_sifted(); }
+    [[nodiscard]] bool has_forked() const override { return cursor_.has_forked(); }
     [[nodiscard]] Duration stalled_for() const override { return stalled_for_; }
 
 private:

@@ -58,6 +58,8 @@ public:
     [[nodiscard]] virtual std::size_t losses() const = 0;
     // Whether it has passed over any because of its sieve.
     [[nodiscard]] virtual bool has_sifted() const = 0;
+    // What it has given is of a history that the keepers no longer follow, so it gives no more.
+    [[nodiscard]] virtual bool has_forked() const { return false; }
     // For how long it has had nothing to give, and no word from the keepers that there is no more.
     [[nodiscard]] virtual Duration stalled_for() const = 0;
 };

@@ -61,13 +61,14 @@ bool Recaller::on_reply(Instant now, NodeId from, Index wanted, const Recalled& 
         if (preferred_from_ != Instant::max()) preferred_from_ = now;
         return true;
     }
+    // Only the other may have what is missing on the keepers.
+    archiver_ = (from.index + 1) % archivers_;
     if (reply.dropped < wanted) {
         preferred_from_ = Instant::max();
         return false;
     }
     denials_.set(from.index);
     resumes_ = std::min({resumes_, reply.resumes, reply.dropped + 1});
-    archiver_ = (from.index + 1) % archivers_;
     if (denials_.count() == archivers_) ask_at_ = now + reply_timeout;
     return false;
 }

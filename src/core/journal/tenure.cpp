@@ -69,9 +69,10 @@ void Tenure::look(Instant now) {
     if (!ballot_->best_of_quorum([](const Vote&) { return true; })) return heard_since_.reset();
     const Epoch promised = ballot_->highest_promise();
     if (!may_bid_) return;
-    if (promised == 0 && !may_begin_) {
+    const bool is_new = promised % epochs_per_loss == 0;
+    if (is_new && !may_begin_) {
         state_ = State::absent;
-    } else if (promised == 0 || holder_in(promised) == gateway_ || ballot_->silent_for(patience_)) {
+    } else if (is_new || holder_in(promised) == gateway_ || ballot_->silent_for(patience_)) {
         const auto random = static_cast<std::uint32_t>(host_.random() >> (64 - random_bits));
         takeover_.emplace(host_, settings_, journal_, promised, now,
                           gateway_ << random_bits | random);
@@ -102,10 +103,20 @@ void Tenure::read(Instant now) {
         epoch_read_ = item->stamp.epoch;
         earlier_.push_back(std::move(item->bytes));
     }
-    if (!takeover_ || !takeover_->won() || cursor_->next_index() <= inherited_)
-        return cursor_->on_tick(now);
-    cursor_.reset();
-    state_ = State::held;
+    const bool has_won = takeover_ && takeover_->won();
+    if (has_won && cursor_->next_index() > inherited_) {
+        cursor_.reset();
+        state_ = State::held;
+    } else if (cursor_->has_forked()) {
+        // Another holder has gone on from an accepted loss, without what this one had read.
+        cursor_.reset();
+        earlier_.clear();
+        has_loss_ = true;
+        begin_reading();
+        if (has_won) cursor_->accept(takeover_->appender().lineage());
+    } else {
+        cursor_->on_tick(now);
+    }
 }
 
 void Tenure::append(Instant now, Bytes entry) {

@@ -19,10 +19,18 @@ constexpr bool is_clients_session(JournalId journal) {
     return is_session(journal) && !is_adapters(journal);
 }
 
-// A part of a node, like the classes in journal.h. Tick it at least every 10 ms.
 // `accept-loss` moves the epochs of a session on by this much, which tells its next holder.
 inline constexpr Epoch epochs_per_loss = Epoch{1} << 52;
+// A session may have begun and ended in what was lost. So one with no entries, which nobody may
+// write, is moved on too, and those that are new to its keepers begin at its promise.
+constexpr JournalId loss_mark_of(std::uint32_t first_keeper) {
+    return JournalId{raw(journal_of_adapter(first_keeper)) | 2};
+}
+constexpr bool is_loss_mark(JournalId journal) {
+    return journal == loss_mark_of(gateway_of(incarnation_of(journal)));
+}
 
+// A part of a node, like the classes in journal.h. Tick it at least every 10 ms.
 class Tenure {
 public:
     // The last three are final.

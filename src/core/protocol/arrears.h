@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "protocol/exchange.h"
-#include "protocol/reference.h"
 
 namespace headroom {
 
@@ -18,22 +17,6 @@ struct Arrears {
     std::uint32_t shard = 0;
     std::uint8_t is_level = 0;        // See DropCopy::is_level().
     std::vector<Incarnation> logins;  // Open or with orders, and not closed by this shard.
-};
-
-// An adapter's books have names for ids, which it learns only once.
-struct KnownNamesQuery {
-    static constexpr MessageType type = 456;
-    std::uint32_t unused = 0;
-};
-struct KnownNames {
-    static constexpr MessageType type = 459;
-    Extent extent;
-    std::uint32_t edition = 0;
-
-    [[nodiscard]] bool go_beyond(const KnownNames& other) const {
-        return extent.instruments > other.extent.instruments || extent.turns > other.extent.turns ||
-               extent.accounts > other.extent.accounts || edition > other.edition;
-    }
 };
 
 }  // namespace headroom

@@ -180,6 +180,10 @@ Result<> Merger::check_witness(std::uint32_t shard, const std::optional<journal:
     unproven_.erase(shard);
     const bool is_found = entry && entry->index == place.witness;
     if (is_found ? is_witness(place, *entry) : reader.losses() != 0) return {};
+    return refuse_cursor();
+}
+
+tl::unexpected<std::string> Merger::refuse_cursor() {
     is_of_another_history_ = true;
     return failure(
         "the cursor has passed records that this cluster lacks, as after a restore from a backup; "
@@ -187,11 +191,12 @@ Result<> Merger::check_witness(std::uint32_t shard, const std::optional<journal:
 }
 
 Result<std::size_t> Merger::take_from_shard(Sink& sink, std::uint32_t shard) {
+    const JournalId journal = journal::journal_of_shard(shard);
+    if (readings_.at(journal).reader->has_forked()) return refuse_cursor();
     if (unwitnessed_.contains(shard)) find_witness(shard);
     if (!has_place()) return 0;
     const bool is_unproven = unproven_.contains(shard);
     if (!is_unproven && (!unproven_.empty() || has_backlog_of_journals())) return 0;
-    const JournalId journal = journal::journal_of_shard(shard);
     const auto entry = readings_.at(journal).reader->next();
     if (auto same = is_unproven ? check_witness(shard, entry) : Result<>{}; !same)
         return tl::unexpected(same.error());

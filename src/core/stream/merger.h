@@ -54,7 +54,7 @@ public:
     [[nodiscard]] bool awaits_listing() const { return lister_ != nullptr; }
     // The longest that any one journal has been out of reach.
     [[nodiscard]] Duration stalled_for() const;
-    // It has failed because the cursor is from before a restore.
+    // It has failed because the cursor is from before a restore or `accept-loss`.
     [[nodiscard]] bool is_of_another_history() const { return is_of_another_history_; }
 
 private:
@@ -75,6 +75,7 @@ private:
     Result<std::size_t> take_from_shard(Sink& sink, std::uint32_t shard);
     void find_witness(std::uint32_t shard);
     Result<> check_witness(std::uint32_t shard, const std::optional<journal::Entry>& entry);
+    tl::unexpected<std::string> refuse_cursor();
     Result<> read_lives(Sink& sink, std::uint32_t shard, Bytes entry);
     Result<> read_fills(Sink& sink, std::uint32_t shard, const journal::Entry& entry);
     Result<std::size_t> take_from_gateway(Sink& sink, Incarnation incarnation);

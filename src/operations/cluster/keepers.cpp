@@ -75,58 +75,93 @@ Result<> rewind_archivers(runtime::Client& client, const config::ClusterFile& fi
     return {};
 }
 
-// An emptied ledger may have taken one of the lost history from an archiver.
-Result<> check_checkpoints(runtime::Client& client, const config::ClusterFile& file,
-                           const std::vector<journal::CopyState>& copies) {
+struct Checkpoints {
+    std::vector<journal::Index> fitting;  // Each shard's newest that is within the keepers' copy.
+    std::set<std::string> ledgers_beyond;
+};
+
+Result<Checkpoints> find_checkpoints(runtime::Client& client, const config::ClusterFile& file,
+                                     const std::vector<journal::CopyState>& copies) {
     const Topology& topology = file.settings.topology;
-    std::set<std::string> holders;
+    Checkpoints found{std::vector<journal::Index>(topology.shards)};
     for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
-        for (std::uint32_t rank = 0; rank < topology.replicas(); ++rank) {
-            const NodeId ledger{Role::ledger, topology.ledger_of(shard, rank)};
+        std::vector<NodeId> nodes = file.replicas(shard);
+        std::ranges::copy(file.nodes(Role::archiver), std::back_inserter(nodes));
+        for (const NodeId node : nodes) {
             const auto part = client.ask<journal::CheckpointPart>(
-                {ledger}, journal::CheckpointQuery{shard, shard}, consent_patience,
+                {node}, journal::CheckpointQuery{shard, shard}, consent_patience,
                 [&](const auto& each) { return each.client == shard; });
-            if (!part) return failure("{} no longer answers", node_name(ledger));
-            if (part->message.index > copies[shard].lineage.last) holders.insert(node_name(ledger));
+            if (!part)
+                return failure("{} does not answer; start every {} first", node_name(node),
+                               node.role == Role::ledger ? "ledger" : "archiver");
+            if (part->message.index <= copies[shard].lineage.last) {
+                found.fitting[shard] = std::max(found.fitting[shard], part->message.index);
+            } else if (node.role == Role::ledger) {
+                found.ledgers_beyond.insert(node_name(node));
+            }
         }
     }
-    if (holders.empty()) return {};
+    return found;
+}
+
+// An emptied ledger may have taken one of the lost history from an archiver.
+Result<> check_ledgers(const Checkpoints& checkpoints) {
+    if (checkpoints.ledgers_beyond.empty()) return {};
     return failure(
         "stop {} and move aside the data, which is newer than the keepers', then start "
         "them and run this again",
-        fmt::join(holders, ", "));
+        fmt::join(checkpoints.ledgers_beyond, ", "));
+}
+
+// Leaves in the query those of its entries that the node lacks.
+Result<> narrow(runtime::Client& client, NodeId node, journal::HolesQuery& query) {
+    query.id = client.loop().random();
+    const auto holes = client.ask<journal::Holes>(
+        {node}, query, consent_patience, [&](const auto& each) { return each.id == query.id; });
+    if (!holes) return failure("{} no longer answers", node_name(node));
+    query.among = holes->message.lacking;
+    return {};
 }
 
 // The keeper that has outlived the others may itself have been copying from them.
-Result<> give_up_holes(runtime::Client& client, const config::ClusterFile& file) {
+Result<journal::HolesQuery> find_holes(runtime::Client& client, const config::ClusterFile& file,
+                                       NodeId keeper) {
     journal::HolesQuery query;
-    const auto narrow = [&](NodeId node) -> Result<> {
-        ++query.id;
-        const auto holes = client.ask<journal::Holes>(
-            {node}, query, consent_patience, [&](const auto& each) { return each.id == query.id; });
-        if (!holes) return failure("{} no longer answers", node_name(node));
-        query.among = holes->message.lacking;
-        return {};
-    };
-    std::vector<NodeId> holders = file.nodes(Role::keeper);
-    std::ranges::copy(file.nodes(Role::archiver), std::back_inserter(holders));
+    Result<> asked = narrow(client, keeper, query);
+    for (const Role role : {Role::keeper, Role::archiver}) {
+        for (const NodeId holder : file.nodes(role)) {
+            if (asked && !query.among.empty()) asked = narrow(client, holder, query);
+        }
+    }
+    return asked.map([&] { return query; });
+}
+
+Result<> check_holes(runtime::Client& client, const config::ClusterFile& file,
+                     std::span<const journal::Index> checkpoints) {
     for (const NodeId keeper : file.nodes(Role::keeper)) {
-        query.gives_up = 0;
-        Result<> asked = narrow(keeper);
-        for (const NodeId holder : holders) {
-            if (asked && !query.among.empty()) asked = narrow(holder);
-        }
-        query.gives_up = 1;
-        for (const Instant deadline = runtime::now() + 60s; asked && !query.among.empty();) {
-            if (runtime::now() >= deadline)
-                return failure("{} has yet to mark what is lost; try again", node_name(keeper));
-            asked = narrow(keeper);
-        }
-        if (!asked) return asked;
+        auto bridged = find_holes(client, file, keeper).and_then([&](const auto& holes) {
+            return journal::check_bridged(holes.among, checkpoints);
+        });
+        if (!bridged) return bridged;
     }
     return {};
 }
 
+Result<> give_up_holes(runtime::Client& client, const config::ClusterFile& file) {
+    for (const NodeId keeper : file.nodes(Role::keeper)) {
+        auto query = find_holes(client, file, keeper);
+        if (!query) return tl::unexpected(query.error());
+        query->gives_up = 1;
+        for (const Instant deadline = runtime::now() + 60s; !query->among.empty();) {
+            if (runtime::now() >= deadline)
+                return failure("{} has yet to mark what is lost; try again", node_name(keeper));
+            if (auto asked = narrow(client, keeper, *query); !asked) return asked;
+        }
+    }
+    return {};
+}
+
+// Nothing is changed unless the books can be rebuilt.
 Result<> prepare_witnesses(runtime::Client& client, const config::ClusterFile& file) {
     return check_answering(client, file.nodes(Role::ledger))
         .map_error([](const std::string& cause) {
@@ -134,9 +169,12 @@ Result<> prepare_witnesses(runtime::Client& client, const config::ClusterFile& f
         })
         .and_then([&] { return best_copies(client, file.settings.topology); })
         .and_then([&](const auto& copies) {
-            return rewind_archivers(client, file, copies).and_then([&] {
-                return check_checkpoints(client, file, copies);
-            });
+            return find_checkpoints(client, file, copies)
+                .and_then(
+                    [&](const auto& newest) { return check_holes(client, file, newest.fitting); })
+                .and_then([&] { return rewind_archivers(client, file, copies); })
+                .and_then([&] { return find_checkpoints(client, file, copies); })
+                .and_then([&](const auto& newest) { return check_ledgers(newest); });
         })
         .and_then([&] { return give_up_holes(client, file); });
 }

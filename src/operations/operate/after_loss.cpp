@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "operate/adapters.h"
+#include "operate/lost_names.h"
 #include "operate/request.h"
 #include "protocol/arrears.h"
 #include "runtime/clock.h"
@@ -33,20 +33,6 @@ Result<> check_exchange(Session& session, NodeId exchange, const runtime::Reply<
     }
     if (!outcome) session.client().loop().send(leader.from, reply->message);
     return outcome;
-}
-
-// It would go on giving those ids their old meaning, and so trade for the wrong account.
-std::optional<NodeId> adapter_with_lost_names(Session& session) {
-    const std::vector<NodeId> adapters =
-        find_adapters(session.file(), "").value_or(std::vector<NodeId>{});
-    const auto view = session.look({}, answer_patience);
-    if (!view) return std::nullopt;
-    const KnownNames kept{view->message.extent, view->message.edition.number};
-    for (const auto& [adapter, names] :
-         session.client().ask_each<KnownNames>(adapters, KnownNamesQuery{}, 3 * answer_patience)) {
-        if (names.go_beyond(kept)) return adapter;
-    }
-    return std::nullopt;
 }
 
 // True if the firm is killed on some shard.
@@ -81,9 +67,8 @@ Result<std::string> stop_unless_level(const config::ClusterFile& file) {
     Result<bool> is_killed = check_shards(*session, forgotten);
     for (; !is_killed && runtime::now() < deadline; is_killed = check_shards(*session, forgotten))
         std::this_thread::sleep_for(100ms);
-    const auto misled = adapter_with_lost_names(*session);
-    if (misled)
-        is_killed = failure("{} has imports, renames or loads that are lost", node_name(*misled));
+    const Result<> has_names = check_no_lost_names(*session);
+    if (!has_names) is_killed = tl::unexpected(has_names.error());
     if (is_killed)
         return *is_killed ? fmt::format("the firm is killed, and `actions` says why: {}", remedy)
                           : "";
@@ -97,7 +82,7 @@ Result<std::string> stop_unless_level(const config::ClusterFile& file) {
         return failure("the keepers go on, but {}; run `kill firm` before any gateway starts, {}",
                        doubt, remedy);
     }
-    if (misled) {
+    if (!has_names) {
         return failure(
             "the keepers go on, but the firm is killed, as {}. Restore a backup, or repeat exactly "
             "those, in their first order, before `revive firm`",

@@ -48,6 +48,8 @@ Result<std::size_t> read_counting(Session& session, journal::JournalId journal,
         journal::make_reader(loop, session.file().settings, journal, first, std::move(sieve)));
     Instant deadline = runtime::now() + silence_max;
     for (bool busy = true; !reader.part->at_end();) {
+        if (reader.part->has_forked())
+            return failure("the keepers have given up records that were just read; begin again");
         if (runtime::now() > deadline)
             return failure("too few keepers or archivers answer to read journal {:016x}",
                            raw(journal));

@@ -6,6 +6,7 @@
 #include "config/founding.h"
 #include "config/node_keys.h"
 #include "operate/journals.h"
+#include "operate/lost_names.h"
 #include "protocol/editions.h"
 #include "protocol/past.h"
 #include "runtime/clock.h"
@@ -581,6 +582,10 @@ Receipt Session::see_through(CommandRequest request, Duration timeout, bool may_
                 .state = CommandState::rejected,
                 .error = fmt::format("the id {:016x} belongs to another command", command.id)};
     }
+    const bool is_repeat = lists_[request.shard].ids.contains(command.id);
+    if (const auto agrees = is_repeat ? Result<>{} : check_against_adapters(*this, request);
+        !agrees)
+        return {.id = command.id, .state = CommandState::rejected, .error = agrees.error()};
     request.unused_until = *unused;
     request.attempt = client_.loop().random() | 1;
     if (command.kind == CommandKind::revive && !for_one) name_stopgaps(request.command);
