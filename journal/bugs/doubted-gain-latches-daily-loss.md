@@ -9,6 +9,10 @@
 **Fix.** Only the best case latches. A loss that needs a gain to be false holds the account until that doubt ends, through a change of leader too. The watch itself notes which lots were held through a step.
 A step of under one scan range is believed as far as undoubted lots that face the other way have lost. Going by their size was tried first, and a second outside test hid a loss of 80,000 behind a worthless put.
 
-**Test.** `DailyLoss`, in the simulator.
+**A new leader lacked that list,** and went by the last run. If that had seen the print, its gain hid a new loss. Now the leader notes the held lots beside the day's start, but only once a run would tell otherwise.
 
-**Cost.** Two new records of a shard, and a list of lots in the leader's memory for each account with such a limit. A new leader lacks that list, and goes by the last run. If that saw the print, its gain can hide a new loss.
+**Not changed.** A real fall makes no loss while it is in doubt, as nothing tells it from a bad print. Counting it would make an account close-only, with an alert, for every stray print.
+
+**Test.** `DailyLoss`, in the simulator, with `IsHiddenFromANewLeaderByNoFalseGainThatARunHasSeen`.
+
+**Cost.** Two new records of a shard, and a list of lots in the leader's memory for each account with such a limit. A note has at most 1,024 holdings, and comes up to a look after the run.

@@ -679,6 +679,53 @@ TEST_F(DailyLoss, IsNotMadeByANewLeaderOfLotsThatWereBoughtAfterAStep) {
     EXPECT_FALSE(is_close_only());
 }
 
+TEST_F(DailyLoss, IsHiddenFromANewLeaderByNoFalseGainThatARunHasSeen) {
+    begin();
+    move(acme, 1.3);
+    world().run_for(3s);
+    pass(0, filling(buy(10, 130)));
+    world().run_for(3s);
+    lose_leader();
+    world().run_for(3s);
+    EXPECT_FALSE(is_close_only());
+    move(alfa, 0.98);
+    EXPECT_TRUE(is_close_only());
+    EXPECT_NEAR(loss(), 2000, 1);
+}
+
+TEST_F(DailyLoss, IsHiddenByNoFalseGainOfLotsThatFillAtTheTruePrice) {
+    begin();
+    for (const bool buys : {true, false}) {
+        const double print = buys ? 1.08 : 0.93;
+        move(delta, print);
+        pass(0, filling(buys ? order(client, 1000, delta) : sale(client, 1000, delta)));
+        world().run_for(200ms);
+        EXPECT_NEAR(loss(), 0, 1);
+        move(alfa, 0.98);
+        EXPECT_TRUE(is_close_only()) << print;
+        EXPECT_NEAR(loss(), 2000, 1);
+        move(alfa, 1 / 0.98);
+        move(delta, 1 / print);
+        pass(0, filling(buys ? sale(client, 1000, delta) : order(client, 1000, delta)));
+        give(CommandKind::close_day);
+        give(CommandKind::open_day);
+    }
+}
+
+TEST_F(DailyLossWithACorrection, OfADoubtedNameLetsNoFalseGainCount) {
+    begin();
+    move(acme, 1.3);
+    move(alfa, 0.98);
+    const Adjustment correction{client, money_below(-100), {{acme, 0, 1}}};
+    command({.kind = CommandKind::revise,
+             .revision = {{.extent = blueprint.firm.extent(), .adjustments = {correction}}}});
+    for (int look = 0; look < 20; ++look) {
+        world().run_for(100ms);
+        ASSERT_TRUE(is_close_only());
+    }
+    EXPECT_NEAR(loss(), 2000, 1);
+}
+
 TEST_F(Client, AnAdoptedBidBelowZeroPaysForNoOther) {
     start();
     set({{margin, term::cash}});

@@ -1,6 +1,7 @@
 #include "ledger/drop_copies.h"
 
 #include <set>
+#include "ledger/terms/terms_watch.h"
 
 #include "ledger/failover/detour.h"
 #include "ledger/traders.h"
@@ -28,9 +29,11 @@ bool answers_close(DropKind kind) {
 
 // These positions are saved already. If the first word waited for the new leader's own records, a
 // slow journal would make every exchange seem silent, and the leader hand over.
-DropCopies::DropCopies(Office& office, Budgets& budgets, std::uint32_t node, Instant now)
+DropCopies::DropCopies(Office& office, Budgets& budgets, TermsWatch& terms, std::uint32_t node,
+                       Instant now)
     : office_(office),
       budgets_(budgets),
+      terms_(terms),
       node_(node),
       streams_(office.settings.topology.exchanges, {.heard_at = now, .via = node}) {
     for (std::uint32_t exchange = 0; exchange < streams_.size(); ++exchange) {
@@ -153,6 +156,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
                           [&](const DropEvent& event) {
                               if (books.can_book(event)) budgets_.on_booked(now, event);
                           });
+    terms_.on_booked(news);
     for (const AccountId id : relisted) {
         if (books.account(id).resting.empty()) budgets_.revalue(now, id);
     }

@@ -5,9 +5,12 @@
 
 namespace headroom::ledger {
 
+class TermsWatch;
+
 class DropCopies {
 public:
-    DropCopies(Office& office, Budgets& budgets, std::uint32_t node, Instant now);
+    DropCopies(Office& office, Budgets& budgets, TermsWatch& terms, std::uint32_t node,
+               Instant now);
 
     void on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch);
     void on_detour_taken(Instant now) { standby_heard_at_ = now; }
@@ -51,6 +54,7 @@ private:
 
     Office& office_;
     Budgets& budgets_;
+    TermsWatch& terms_;
     std::uint32_t node_;
     Instant standby_heard_at_;
     std::optional<std::pair<Extent, std::uint32_t>> held_tried_at_;  // With the edition.

@@ -71,9 +71,9 @@ private:
     Absences absences_{office_, sessions_, budgets_};
     Intake intake_;
     Runs runs_;
+    TermsWatch terms_{office_, sessions_, budgets_};
     DropCopies drop_copies_;
     LeftOutSearch left_out_;
-    TermsWatch terms_{office_, sessions_, budgets_};
     CountTeller counts_{office_};
     Commands commands_;
     Revisions revisions_;

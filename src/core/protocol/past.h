@@ -25,5 +25,7 @@ struct PastView {
 
 // The `flag` of a correction that books a trade of this day, which then counts as a fill does.
 inline constexpr std::uint8_t books_a_trade = 1;
+// That of an exercise or a settlement. What it costs an account is a loss of this day.
+inline constexpr std::uint8_t books_an_outcome = 2;
 
 }  // namespace headroom

@@ -23,7 +23,7 @@ struct Change {
     std::function<Result<Plan>(Planner&)> plan;
     std::string splits;         // The symbol, if it is a split.
     Result<std::string> files;  // What stands for the contents of those that it reads.
-    bool is_trade = false;
+    std::uint8_t flag = 0;      // Its command's.
 };
 
 struct Given {
@@ -111,8 +111,9 @@ Change delist(Given& given) {
 Change settle(Given& given) {
     const std::string symbol = given.fields.text("symbol");
     const auto price = given.price();
-    return {fmt::format("expire what waits on {} at {}", symbol, price.second),
-            [=](Planner& planner) { return planner.settle(symbol, price.first); }};
+    return {.words = fmt::format("expire what waits on {} at {}", symbol, price.second),
+            .plan = [=](Planner& planner) { return planner.settle(symbol, price.first); },
+            .flag = books_an_outcome};
 }
 
 Change correct(Given& given) {
@@ -126,7 +127,7 @@ Change correct(Given& given) {
                              is_trade ? "" : ", uncounted"),
         .plan =
             [=](Planner& planner) { return planner.trade(account, {}, symbol, lots, price.first); },
-        .is_trade = is_trade};
+        .flag = is_trade ? books_a_trade : std::uint8_t{}};
 }
 
 Change move_position(Given& given) {
@@ -143,8 +144,9 @@ Change exercise(Given& given) {
     const std::string account = given.fields.text("account");
     const std::string symbol = given.fields.text("symbol");
     const Quantity lots = given.lots();
-    return {fmt::format("exercise {} {} for {}", lots, symbol, account),
-            [=](Planner& planner) { return planner.exercise(account, symbol, lots); }};
+    return {.words = fmt::format("exercise {} {} for {}", lots, symbol, account),
+            .plan = [=](Planner& planner) { return planner.exercise(account, symbol, lots); },
+            .flag = books_an_outcome};
 }
 
 template <bool Closed>
@@ -216,7 +218,7 @@ public:
         const Change change = revisions.at(request_.action)(given_);
         command_.kind = CommandKind::revise;
         report_.what = command_.desk = change.words;
-        if (change.is_trade) command_.flag = books_a_trade;
+        command_.flag = change.flag;
         const bool has_id = request_.fields.contains("id");
         auto is_repeat = given_.finish().and_then(
             [&] { return has_id ? session_.has_taken(command_.id, timeout_) : false; });
@@ -352,7 +354,7 @@ private:
         if (!plan->objections.empty()) command_.why += " (confirmed against a check)";
         if (command_.why.ends_with(more_follows)) command_.why += '.';
         command_.target = plan->stated_positions;
-        if (!change.is_trade || plan->books_reversal) command_.flag = plan->night_days;
+        if (change.flag == 0 || plan->books_reversal) command_.flag = plan->night_days;
         command_.revision = {std::move(plan->revision)};
         auto later = take_instalments(command_.revision.front(), *session_.reference());
         if (!later) return tl::unexpected(later.error());

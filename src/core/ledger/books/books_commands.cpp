@@ -56,7 +56,12 @@ void Books::apply(const Command& command) {
         const auto holders = symbols_taken_over(revision, reference_);
         note_doubtful_renames(revision);
         if (revision.is_correction() && command.flag == books_a_trade) count_correction(revision);
+        // Any other change of the books moves the day's start with it.
+        const bool is_outcome = command.flag == books_an_outcome && revision.starts_day == 0;
+        decltype(terms_.day_starts) kept_starts;
+        if (is_outcome) kept_starts.swap(terms_.day_starts);
         revision.is_correction() ? apply_correction(revision) : apply_revision(revision);
+        if (is_outcome) kept_starts.swap(terms_.day_starts);
         const bool is_load = command.kind == CommandKind::revise && revision.starts_day != 0;
         is_dated = is_dated || revision.days != 0;
         standing_.cutoffs.on_revision(revision, reference_, is_load, is_dated, command.wall_ns);

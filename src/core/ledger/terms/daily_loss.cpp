@@ -12,6 +12,45 @@ using Lots = records::StartingEquity::Lots;
 // meanwhile, so it is not all of the way.
 constexpr double undone_part = 0.75;
 
+// Such an entry is no part of the start. It tells a successor how many lots were held through their
+// present doubt.
+constexpr std::uint32_t held_note = 2;
+constexpr std::size_t held_notes_max = 1024;
+
+bool is_note(const Lots& lots) { return lots.is_doubted == held_note; }
+
+std::map<InstrumentId, Quantity> notes_in(const records::StartingEquity& start) {
+    std::map<InstrumentId, Quantity> notes;
+    for (const Lots& each : start.unpriced) {
+        if (is_note(each)) notes[each.instrument] = each.quantity;
+    }
+    return notes;
+}
+
+// By instrument, ascending: its lots beyond those that have no price in the start.
+std::vector<Holding> priced_holdings(const AccountBook& book,
+                                     const records::StartingEquity& start) {
+    std::vector<Holding> all = book.holdings;
+    std::map<InstrumentId, Quantity> unpriced;
+    for (const Lots& each : start.unpriced) {
+        if (!is_note(each)) unpriced[each.instrument] += each.quantity;
+    }
+    for (Holding& each : all) {
+        if (const auto own = unpriced.extract(each.instrument)) each.quantity -= own.mapped();
+    }
+    for (const auto& [id, lots] : unpriced) all.push_back({.instrument = id, .quantity = -lots});
+    if (!unpriced.empty()) std::ranges::sort(all, {}, &Holding::instrument);
+    return all;
+}
+
+// As it was before its doubt began.
+Quote before_doubt(Quote quote, const QuoteDoubt& doubt) {
+    if (doubt.price.grade != Grade::none) quote.price = price_near(doubt.price.left_from);
+    if (doubt.volatility.grade != Grade::none)
+        quote.contract.volatility = doubt.volatility.left_from;
+    return quote;
+}
+
 double true_worth(const Lots& lots, double present) {
     if (lots.is_doubted == 0) return present;
     const double other = present < lots.shown ? lots.least : lots.most;
@@ -24,8 +63,11 @@ Quantity within(Quantity lots, Quantity had) {
     return std::clamp(lots, std::min<Quantity>(had, 0), std::max<Quantity>(had, 0));
 }
 
-// Only a run from before the step tells a new leader that any were held then.
-Quantity lots_before_step(const Holding& holding, const Contract& contract, const Marks& marks) {
+// What a new leader takes to have been held at the step. Without a note, only an earlier run tells.
+Quantity lots_before_step(const Holding& holding, const Contract& contract, const Marks& marks,
+                          const std::map<InstrumentId, Quantity>& notes) {
+    if (const auto noted = notes.find(holding.instrument); noted != notes.end())
+        return noted->second;
     const auto price = static_cast<float>(to_double(holding.run_price));
     return marks.doubts.is_step_to(contract.underlying, price) ? 0 : holding.in_run;
 }
@@ -51,10 +93,8 @@ double doubted_gain(const HeldThrough& held, const Reference& reference, const M
                 std::max(lots * (each.calm_worth - most), lots * (left.lot_value() - most));
             continue;
         }
-        if (doubt.price.grade != Grade::none) left.price = price_near(doubt.price.left_from);
-        if (doubt.volatility.grade != Grade::none)
-            left.contract.volatility = doubt.volatility.left_from;
-        const double own = lots * ((lots > 0 ? most : least) - left.lot_value());
+        const double own =
+            lots * ((lots > 0 ? most : least) - before_doubt(left, doubt).lot_value());
         gain += own;
         if (doubt.grade() == Grade::sudden) way.sudden_gain += own;
     }
@@ -80,8 +120,7 @@ bool price_start(records::StartingEquity& start, const Books& books, const Marks
     for (Lots lots : std::exchange(start.unpriced, {})) {
         const InstrumentId id = lots.instrument;
         const Contract contract = books.reference().contract(id);
-        const bool has_price =
-            !awaits_settlement(contract) && !books.is_awaited(contract.underlying);
+        const bool has_price = !is_note(lots) && !books.is_awaited(contract.underlying);
         const auto [least, most] = has_price ? lot_worth(id, books.reference(), marks) : LotWorth{};
         if (has_price && least == most) {
             priced += static_cast<double>(lots.quantity) * true_worth(lots, most);
@@ -99,14 +138,15 @@ bool price_start(records::StartingEquity& start, const Books& books, const Marks
     return has_changed;
 }
 
-HeldThrough held_through(const HeldThrough* before, const Books& books, const Marks& marks,
-                         AccountId id) {
-    const auto& holdings = books.account(id).holdings;
+HeldThrough held_through(const HeldThrough* before, const records::StartingEquity& start,
+                         const Books& books, const Marks& marks, AccountId id) {
+    const std::vector<Holding> holdings = priced_holdings(books.account(id), start);
     const auto is_doubted = [&](const Holding& each) {
         return grade_of(each.instrument, books.reference(), marks) != Grade::none;
     };
     const bool has_doubts =
         marks.doubts.has_any(Grade::sudden) && std::ranges::any_of(holdings, is_doubted);
+    const std::map<InstrumentId, Quantity> notes = notes_in(start);
     HeldThrough held;
     for (const Holding& each : holdings) {
         const Contract contract = books.reference().contract(each.instrument);
@@ -114,7 +154,7 @@ HeldThrough held_through(const HeldThrough* before, const Books& books, const Ma
                      Quote::of(each.instrument, contract, marks.ticks()).lot_value()};
         if (has_doubts && before == nullptr) {
             if (is_doubted(each) && books.watches().of(id, records::Watch::doubted_loss) == 0)
-                now.lots = within(now.lots, lots_before_step(each, contract, marks));
+                now.lots = within(now.lots, lots_before_step(each, contract, marks, notes));
         } else if (has_doubts) {
             const auto found = before->find(each.instrument);
             const HeldLots had =
@@ -127,27 +167,59 @@ HeldThrough held_through(const HeldThrough* before, const Books& books, const Ma
     return held;
 }
 
+void add_fill(HeldThrough& held, const DropEvent& fill, const Reference& reference,
+              const Marks& marks) {
+    const InstrumentId id = fill.instrument;
+    const Quote now = Quote::of(id, reference.contract(id), marks.ticks());
+    const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::sudden);
+    if (doubt.grade() == Grade::none) return;
+    const auto [least, most] = lot_worth(id, reference, marks);
+    const double best = fill.side == Side::buy ? most : least;
+    const double whole_gain = best - before_doubt(now, doubt).lot_value();
+    if (whole_gain * sign_of(fill.side) <= 1e-6 * std::abs(best)) return;
+    const double part = (best - to_double(fill.price) * now.contract.multiplier) / whole_gain;
+    const auto lots = static_cast<double>(signed_quantity(fill.side, fill.quantity));
+    held.try_emplace(id, HeldLots{0, now.lot_value()}).first->second.lots +=
+        std::llround(lots * std::clamp(part, 0.0, 1.0));
+}
+
+bool note_held(records::StartingEquity& start, const HeldThrough& held, const Books& books,
+               const Marks& marks, AccountId id) {
+    if (!marks.doubts.has_any(Grade::sudden)) return std::erase_if(start.unpriced, is_note) != 0;
+    const std::map<InstrumentId, Quantity> notes = notes_in(start);
+    std::vector<Lots> due;
+    bool is_needed = false;
+    for (const Holding& each : priced_holdings(books.account(id), start)) {
+        if (due.size() == held_notes_max) break;
+        const LotWorth worth = lot_worth(each.instrument, books.reference(), marks);
+        if (worth.least == worth.most) continue;
+        const Contract contract = books.reference().contract(each.instrument);
+        const double shown = Quote::of(each.instrument, contract, marks.ticks()).lot_value();
+        if (shown == (each.quantity > 0 ? worth.least : worth.most)) continue;  // It is no gain.
+        const auto found = held.find(each.instrument);
+        const Quantity lots = found != held.end() ? found->second.lots : 0;
+        due.push_back({each.instrument, held_note, lots});
+        is_needed |= lots != within(each.quantity, lots_before_step(each, contract, marks, notes));
+    }
+    if (!is_needed && (notes.empty() || !due.empty())) return false;
+    std::erase_if(start.unpriced, is_note);
+    start.unpriced.insert(start.unpriced.end(), due.begin(), due.end());
+    return true;
+}
+
 DailyLoss loss_since(const records::StartingEquity& start, const HeldThrough& held,
                      const Books& books, const Marks& marks, AccountId id) {
     const AccountBook& book = books.account(id);
     double equity = to_double(book.cash);
-    const auto add = [&](InstrumentId instrument, Quantity lots) {
-        if (lots == 0) return;
-        const LotWorth worth = lot_worth(instrument, books.reference(), marks);
-        equity += static_cast<double>(lots) * (lots > 0 ? worth.most : worth.least);
-    };
-    std::map<InstrumentId, Quantity> unpriced;
-    for (const Lots& each : start.unpriced) unpriced[each.instrument] += each.quantity;
-    for (const Holding& each : book.holdings) {
-        const auto own = unpriced.extract(each.instrument);
-        add(each.instrument, each.quantity - (own ? own.mapped() : 0));
+    for (const Holding& each : priced_holdings(book, start)) {
+        if (each.quantity == 0) continue;
+        const LotWorth worth = lot_worth(each.instrument, books.reference(), marks);
+        equity +=
+            static_cast<double>(each.quantity) * (each.quantity > 0 ? worth.most : worth.least);
     }
-    for (const auto& [instrument, lots] : unpriced) add(instrument, -lots);
-    const bool has_doubts = marks.doubts.has_any(Grade::sudden) && !books.is_outdated(id);
-    HeldThrough priced = has_doubts ? held : HeldThrough{};
-    for (const Lots& each : start.unpriced) priced.erase(each.instrument);
-    return {start.priced - money_below(equity),
-            start.priced - money_below(equity - doubted_gain(priced, books.reference(), marks))};
+    const double gain =
+        marks.doubts.has_any(Grade::sudden) ? doubted_gain(held, books.reference(), marks) : 0;
+    return {start.priced - money_below(equity), start.priced - money_below(equity - gain)};
 }
 
 }  // namespace headroom::ledger

@@ -18,13 +18,19 @@ records::StartingEquity start_of_day(const AccountBook& book);
 bool price_start(records::StartingEquity& start, const Books& books, const Marks& marks);
 
 struct HeldLots {
-    Quantity lots = 0;      // It has had these for all of their present doubt, if any.
+    Quantity lots = 0;      // Their present doubt, if any, counts for these in full.
     double calm_worth = 0;  // Of one, when none of its holdings was last in doubt.
 };
 using HeldThrough = boost::container::flat_map<InstrumentId, HeldLots>;
-// `before` is what the last look gave, or null if there was none.
-HeldThrough held_through(const HeldThrough* before, const Books& books, const Marks& marks,
-                         AccountId id);
+// `before` is what the last look gave, or null if there was none. It leaves out unpriced lots.
+HeldThrough held_through(const HeldThrough* before, const records::StartingEquity& start,
+                         const Books& books, const Marks& marks, AccountId id);
+// Lots that trade during a doubt gain by it as far as their price is not the one that shows.
+void add_fill(HeldThrough& held, const DropEvent& fill, const Reference& reference,
+              const Marks& marks);
+// Keeps in `start` what a successor could not tell of that. True if it has changed anything.
+bool note_held(records::StartingEquity& start, const HeldThrough& held, const Books& books,
+               const Marks& marks, AccountId id);
 
 // A price in doubt makes no loss in either, and nor do unpriced lots.
 struct DailyLoss {

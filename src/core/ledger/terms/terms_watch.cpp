@@ -56,6 +56,15 @@ void TermsWatch::on_changed(Instant now) {
     }
 }
 
+void TermsWatch::on_booked(std::span<const DropEvent> events) {
+    if (held_.empty() || !budgets_.marks().doubts.has_any(Grade::sudden)) return;
+    for (const DropEvent& event : events) {
+        const auto held = held_.find(event.account);
+        if (event.kind == DropKind::fill && held != held_.end() && office_.books.can_book(event))
+            add_fill(held->second, event, office_.books.reference(), budgets_.marks());
+    }
+}
+
 bool TermsWatch::are_in_force(std::optional<AccountId> id) const {
     const TermsBook& book = office_.books.terms().book;
     if (id) return in_force_ >= book.version_of(*id);
@@ -91,17 +100,18 @@ std::size_t TermsWatch::watch_loss(AccountId id, records::DaysStarted& starts,
     const bool is_new = known == books.terms().day_starts.end();
     records::StartingEquity start = is_new ? start_of_day(book) : known->second;
     const std::size_t work = book.holdings.size() + start.unpriced.size();
-    if (price_start(start, books, budgets_.marks()) || is_new)
+    const bool has_priced = price_start(start, books, budgets_.marks());
+    const HeldThrough& held = held_[id] = held_by(id, start);
+    if (note_held(start, held, books, budgets_.marks(), id) || has_priced || is_new)
         starts.equities.emplace_back(id, start);
-    const HeldThrough& held = held_[id] = held_by(id);
     if (!books.awaits_price(id))
         judge_loss(id, loss_since(start, held, books, budgets_.marks(), id), limit, reached);
     return work;
 }
 
-HeldThrough TermsWatch::held_by(AccountId id) const {
+HeldThrough TermsWatch::held_by(AccountId id, const records::StartingEquity& start) const {
     const auto before = held_.find(id);
-    return held_through(before != held_.end() ? &before->second : nullptr, office_.books,
+    return held_through(before != held_.end() ? &before->second : nullptr, start, office_.books,
                         budgets_.marks(), id);
 }
 
@@ -155,7 +165,8 @@ Buffer TermsWatch::view_of(AccountId id) const {
     if (start != books.terms().day_starts.end() &&
         view.general[Term::daily_loss_max] != term::unlimited)
         view.loss_today =
-            loss_since(start->second, held_by(id), books, budgets_.marks(), id).believed;
+            loss_since(start->second, held_by(id, start->second), books, budgets_.marks(), id)
+                .believed;
     if (view.general.has_buying_power()) {
         if (const auto excess = budgets_.closings().excess_of(id))
             view.excess = money_below(*excess);

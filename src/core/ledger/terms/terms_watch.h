@@ -14,6 +14,7 @@ public:
     void on_tick(Instant now);
     // Call it at once after anything that may have changed the terms.
     void on_changed(Instant now);
+    void on_booked(std::span<const DropEvent> events);
     // Every gateway goes by the present terms, of all accounts or of this one.
     [[nodiscard]] bool are_in_force(std::optional<AccountId> id) const;
     // An AccountTermsView, or nothing if no terms bind it.
@@ -26,7 +27,7 @@ private:
     std::size_t watch_loss(AccountId id, records::DaysStarted& starts,
                            records::LossesReached& reached);
     void judge_loss(AccountId id, DailyLoss loss, Money limit, records::LossesReached& reached);
-    [[nodiscard]] HeldThrough held_by(AccountId id) const;
+    [[nodiscard]] HeldThrough held_by(AccountId id, const records::StartingEquity& start) const;
 
     Office& office_;
     const Sessions& sessions_;
