@@ -9,7 +9,10 @@
 **Fix.** Such a stock's options expire at the feed's close, and files that are sent again use the price of the first. The books keep the stated price as the close.
 The first try left the delivered shares without their dividend, which gave a writer false money, as an outside test showed. The load now pays or charges it.
 
-**Test.** `Night.OptionsExpireBeforeThatNightsDividend`.
+**With no shareholder, nothing showed the dividend.** The options do: files that have the stock at 98 and a 99 call at 1.00, by its mark or in its holder's equity, were valued at the close.
+An option with no mark was also taken to be in the equity at the lower price, which made cash. It now counts at the close.
+Choosing for each account whichever price fits better was dropped, as a load that is given again could choose otherwise.
 
-**Cost.** If nobody holds the stock, nothing in the files tells a dividend from an official close that differs from the feed's. `OptionsExpireBeforeADividendThatNobodyIsPaid` is expected to fail.
-So is `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`: with no mark, the files' equity is taken to have the option at the lower price.
+**Test.** `Night.OptionsExpireBeforeThatNightsDividend`, `OptionsExpireBeforeADividendThatNobodyIsPaid`, `OptionsExpireAtALowerCloseThatTheEquitiesShow` and `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`.
+
+**Cost.** Options alone show only a fall of up to 4%, so that files with stale equities don't turn a market's fall into a dividend. A load looks for no dividend under the simulated feed.

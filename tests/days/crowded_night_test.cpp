@@ -1,6 +1,7 @@
 // Nights on which an expiry, a split and a dividend meet.
 #include "days/night.h"
 #include "operate/morning.h"
+#include "protocol/past.h"
 #include "support/known_issue.h"
 
 namespace headroom::operate {
@@ -50,37 +51,61 @@ TEST_F(Night, OptionsExpireBeforeThatNightsDividend) {
 }
 
 TEST_F(Night, OptionsExpireBeforeADividendThatNobodyIsPaid) {
+    for (const std::string mark : {"", "1"}) {
+        found({.instruments = listed(100, 99), .positions = "A,C,-10\n"});
+        std::string next = listed(98, 99);
+        next.insert(next.find("call,100,") + 9, mark);
+        for (int times = 0; times < 2; ++times) {
+            EXPECT_THAT(load({.instruments = next, .positions = "A,C,-10\n"}).objections,
+                        IsEmpty());
+            EXPECT_EQ(lots("ACME"), -1000);
+            EXPECT_NEAR(cash() - 98'000, 100'000, 0.01);
+            EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100));
+        }
+    }
+}
+
+TEST_F(Night, OptionsExpireAtALowerCloseThatTheEquitiesShow) {
     found({.instruments = listed(100, 99), .positions = "A,C,-10\n"});
-    load({.instruments = listed(98, 99), .positions = "A,C,-10\n"});
-    support::known_issue("unseen_dividend_settles_expiry", lots("ACME"),
-                         {.right = -1000, .wrong = 0});
+    EXPECT_THAT(load({listed(98, 99), "A,d,client,101000\n", "A,C,-10\n"}).objections, IsEmpty());
+    EXPECT_EQ(lots("ACME"), 0);
+    EXPECT_NEAR(cash(), 101'000, 0.01);
+    EXPECT_EQ(ours().contract({}).superseded_price(), Price{});
 }
 
 TEST_F(Night, AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney) {
     const std::string accounts = "A,d,client,250000\nB,d,client,250000\n";
-    found({listed(100, 99), accounts, "A,P,-3\nB,ACME,5000\n"});
-    load({listed(98, 99), accounts, "A,P,-3\nB,ACME,5000\n"});
-    support::known_issue("unmarked_expiry_before_dividend", std::round(cash()),
-                         {.right = 250'000, .wrong = 250'300});
+    for (const std::string held : {"P,-3", "P,3", "C,-3", "C,3", "C,-30\nA,ACME,2000"}) {
+        const std::string positions = "A," + held + "\nB,ACME,5000\n";
+        found({listed(100, 99), accounts, positions});
+        for (int times = 0; times < 2; ++times) {
+            EXPECT_THAT(load({listed(98, 99), accounts, positions}).objections, IsEmpty()) << held;
+            EXPECT_NEAR(cash() + 98.0 * static_cast<double>(lots("ACME")), 250'000, 0.01) << held;
+        }
+    }
 }
 
 TEST_F(Night, WhatAMorningSettlementCostsIsADailyLoss) {
     const Files files{.instruments = acme + "C,ACME,,call,100,,,100,2027-03-19,0.2,cash,,,open\n",
                       .positions = "A,C,-10\n",
                       .last_column = "settlement_time"};
-    found(files);
-    load(files);
-    books_->apply(Command{.kind = CommandKind::open_day});
-    records::DaysStarted started;
-    started.equities.emplace_back();
-    books_->apply(started);
-    Plan plan;
-    must(plan_settlement(plan, {ours(), details(), Market(ours(), feed_)}, {}, price_near(106)));
-    books_->apply(Command{.kind = CommandKind::revise, .revision = {plan.revision}});
-    // The loss is counted from this start.
-    support::known_issue("morning_settlement_is_no_daily_loss",
-                         to_double(books_->terms().day_starts.at({}).priced),
-                         {.right = 0, .wrong = -6000});
+    // Earlier releases gave it no flag.
+    for (const auto& [flag, start] :
+         {std::pair<std::uint8_t, int>{books_an_outcome, 0}, {0, -6000}}) {
+        found(files);
+        load(files);
+        books_->apply(Command{.kind = CommandKind::open_day});
+        records::DaysStarted started;
+        started.equities.emplace_back();
+        books_->apply(started);
+        Plan plan;
+        must(
+            plan_settlement(plan, {ours(), details(), Market(ours(), feed_)}, {}, price_near(106)));
+        books_->apply(
+            Command{.kind = CommandKind::revise, .flag = flag, .revision = {plan.revision}});
+        // The loss is counted from this start.
+        EXPECT_EQ(to_double(books_->terms().day_starts.at({}).priced), start);
+    }
 }
 
 TEST_F(Night, AFirstTradeNearTheCloseBeforeADividendCounts) {
@@ -96,12 +121,19 @@ TEST_F(Night, AFirstTradeNearTheCloseBeforeADividendCounts) {
 }
 
 TEST_F(Night, APositionsFileInNoOrderThatLacksItsLastRowNeedsConfirming) {
-    Files files{acme + "BOLT,,tech,stock,1,50,0.12\n", "A,d,client,1e5\nB,d,client,1e5\n",
-                "B,BOLT,9\nA,ACME,9\nB,ACME,9\n"};
-    found(files);
-    files.positions = "B,BOLT,9\nA,ACME,9\n";
-    support::known_issue("positions_cut_short", load(files).objections.size(),
-                         {.right = 1, .wrong = 0});
+    Files files{acme + "BOLT,,tech,stock,1,50,0.12\n",
+                "A,d,client,1e5\nB,d,client,1e5\nC,d,client,1e5\n"};
+    const auto objections = [&](const std::string& whole, const std::string& lost) {
+        files.positions = whole;
+        found(files);
+        files.positions.erase(whole.find(lost), lost.size());
+        return plan_of(files).objections.size();
+    };
+    EXPECT_EQ(objections("B,BOLT,9\nA,ACME,9\nB,ACME,9\n", "B,ACME,9\n"), 1);
+    EXPECT_EQ(objections("B,BOLT,9\nA,ACME,9\nC,BOLT,9\nB,ACME,9\nA,BOLT,9\n", "A,BOLT,9\n"), 1);
+    const std::string by_account = "B,BOLT,9\nB,ACME,9\nA,BOLT,9\nA,ACME,9\nC,BOLT,9\n";
+    EXPECT_EQ(objections(by_account, "C,BOLT,9\n"), 1);
+    EXPECT_EQ(objections(by_account + "C,ACME,9\n", "B,ACME,9\n"), 0);
 }
 
 TEST_F(Night, ADividendWithASplitDisplacesTheAdjustedClose) {

@@ -10,6 +10,9 @@ constexpr double misfit_max = 0.2;
 // The price that an operator gives for a split is the close, or near it.
 constexpr double after_split_move_max = 0.04;
 
+// Without a shareholder's cash, no larger fall is taken for a dividend.
+constexpr double unpaid_dividend_max = 0.04;
+
 // Stands for a price of zero, from which no step can be measured.
 constexpr std::int64_t written_down_by = 100;
 
@@ -101,6 +104,8 @@ public:
             unexplained[account] =
                 after(account, loaded_.prices) - before(account, for_old_books_, true).equity;
         }
+        for (const auto& [id, close] : plan_.closes_with_dividends)
+            explain_expiries(id, close, /*are_settled=*/true, unexplained);
         const std::vector<double> with_dividends = unexplained;
         std::ranges::sort(fallen, {}, [&](InstrumentId id) { return stated(id) / believed(id); });
         if (firm_.has_own_feed) find_dividends(fallen, unexplained);
@@ -432,7 +437,8 @@ private:
             const auto is_paid = [&](const Holder& each) {
                 return unexplained[each.account] / each.lots > fall_of(id) / 2;
             };
-            if (2 * std::ranges::count_if(all, is_paid) > std::ssize(all)) {
+            if (2 * std::ranges::count_if(all, is_paid) > std::ssize(all) ||
+                do_options_show_dividend(id, unexplained)) {
                 take_dividend(id, unexplained);
             } else {
                 rest.push_back(id);
@@ -440,6 +446,40 @@ private:
         }
         for (const InstrumentId id : hidden_dividends(std::move(rest), unexplained))
             take_dividend(id, unexplained);
+    }
+
+    // The files have the stock at its lower price, and options that expired at the close.
+    bool do_options_show_dividend(InstrumentId id, const std::vector<double>& unexplained) {
+        const auto options = loaded_.expiring.find(id);
+        if (options == loaded_.expiring.end() || firm_.day_is_dated ||
+            closes_before_splits_.contains(id) ||
+            stated(id) < closed_at(id) * (1 - unpaid_dividend_max))
+            return false;
+        std::map<AccountId, Witness> witnesses;
+        for (const Expiring& each : options->second) {
+            const std::uint32_t account = raw(each.account);
+            if (each.is_stated && account < unexplained.size() &&
+                firm_.books[account].row.is_dvp == 0)
+                witnesses[each.account] = {unexplained[account]};
+        }
+        for (const Holder& each : after_exercises_[id])
+            witnesses[AccountId{each.account}] = {unexplained[each.account],
+                                                  each.lots * fall_of(id)};
+        return are_valued_at(price_near(closed_at(id)), options->second, std::move(witnesses));
+    }
+
+    // Books in which they are settled have the dividend of the delivered shares too.
+    void explain_expiries(InstrumentId id, Price close, bool are_settled,
+                          std::vector<double>& unexplained) const {
+        const auto options = loaded_.expiring.find(id);
+        if (options == loaded_.expiring.end()) return;
+        for (const Expiring& each : options->second) {
+            if (raw(each.account) >= unexplained.size()) continue;
+            unexplained[raw(each.account)] -=
+                each.mistaken_for_cash(close) -
+                (are_settled ? each.dividend_on_delivery(loaded_.reference.contract(id), close)
+                             : 0);
+        }
     }
 
     // A short's dividend can hide a long's, and a fee a small holder's. So the other falls are all
@@ -478,8 +518,10 @@ private:
         contract.strike = split != closes_before_splits_.end()
                               ? split->second * stated(id) / believed(id)
                               : std::max(contract.strike, believed(id));
-        plan_.closes_with_dividends[id] =
+        const Price close =
             price_near(split != closes_before_splits_.end() ? contract.strike : closed_at(id));
+        if (plan_.closes_with_dividends.try_emplace(id, close).second)
+            explain_expiries(id, close, /*are_settled=*/false, unexplained);
         plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
         plan_.differences.push_back(
             fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",

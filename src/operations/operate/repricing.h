@@ -5,7 +5,7 @@
 // marked in the files, so both are told from what has happened to the stock's holders.
 #pragma once
 
-#include "operate/plan.h"
+#include "operate/ex_dividend.h"
 
 namespace headroom::operate {
 
@@ -16,6 +16,7 @@ struct Loaded {
     std::span<const Price> prices;         // By index: the statement's, or else the market's.
     const Reference& stated;
     std::span<const InstrumentId> left_out_options;
+    const ExpiringByStock& expiring;
 };
 
 // Makes the stocks that split wait for the feed, and has the feed's price superseded for those that

@@ -168,17 +168,16 @@ public:
             if (auto known = check_unseen_closes(book.positions, ours_, *after, unstated); !known)
                 return known;
         }
-        if (auto done = reprice(plan_, firm_, {*after, books, prices, stated_, left_out_options_});
-            !done) {
-            return done;
-        }
-        keep_superseded_prices(plan_.revision, ours_, firm_.market.outlived);
         for (const auto& [id, close] : firm_.closes_with_dividends) {
             if (after->contract(id).superseded_price() != Price{})
                 plan_.closes_with_dividends[id] = close;
         }
+        const ExpiringByStock expiring = list_expiring(*after, books);
+        const Loaded loaded{*after, books, prices, stated_, left_out_options_, expiring};
+        if (auto done = reprice(plan_, firm_, loaded); !done) return done;
+        keep_superseded_prices(plan_.revision, ours_, firm_.market.outlived);
         for (const auto& [id, close] : plan_.closes_with_dividends) closes[index_of(id)] = close;
-        pay_dividends_on_deliveries(*after, books);
+        pay_for_expiries(*after, expiring);
         settle(*after, books, closes);
         check_settlement_times(plan_, {ours_, books, firm_.market}, *after);
         return check_settlements(plan_, ours_, unstated);
@@ -647,35 +646,53 @@ private:
         }
     }
 
-    [[nodiscard]] Money dividends_on_deliveries(const Reference& after,
-                                                std::span<const Position> positions) const {
-        const auto of_lot = [&](InstrumentId id) {
-            const Contract option = in_delivered_units(after.contract(id));
-            const Contract& stock = after.contract(option.underlying);
-            const auto close = plan_.closes_with_dividends.find(option.underlying);
-            if (!option.is_option() || option.retired == 0 || awaits_settlement(option) ||
-                option.pays_cash || stock.pays_cash || close == plan_.closes_with_dividends.end())
-                return 0.0;
-            const int way = option.kind == InstrumentKind::call ? 1 : -1;
-            if (way * (to_double(close->second) - option.strike) < 0.01 - 1e-9) return 0.0;
-            return way * option.multiplier *
-                   (to_double(close->second) - to_double(stock.opening_price));
+    [[nodiscard]] ExpiringByStock list_expiring(const Reference& after,
+                                                std::span<const AccountDetail> books) const {
+        std::map<InstrumentId, Price> marks;
+        for (const InstrumentId id : held_) {
+            const auto own = ids_[index_of(id)];
+            if (!own || after.contract(*own).retired == 0) continue;
+            if (const auto mark = mark_of(id)) marks[*own] = *mark;
+        }
+        ExpiringByStock all;
+        const auto add = [&](AccountId account, std::span<const Position> positions) {
+            for (const auto& [id, padding, lots] : positions) {
+                Contract option = after.contract(id);
+                if (!option.is_option() || option.retired == 0 || awaits_settlement(option))
+                    continue;
+                option.opening_price = after.contract(option.underlying).opening_price;
+                Expiring& added = all[option.underlying].emplace_back(account, option, lots);
+                added.is_stated = raw(account) >= books.size() ||
+                                  stated_.find_account(ours_.account_name(account)).has_value();
+                if (added.is_stated && marks.contains(id)) added.mark = marks.at(id);
+            }
         };
-        return {std::llround(worth_of({}, positions, of_lot).equity * 1e6)};
+        std::uint32_t next = 0;
+        for (const AccountDetail& book : books) add(AccountId{next++}, book.positions);
+        for (const Account& each : plan_.revision.accounts) add(AccountId{next++}, each.positions);
+        return all;
     }
 
-    // Files that still hold an option can't have the dividend of the shares that it delivers.
-    void pay_dividends_on_deliveries(const Reference& after, std::span<const AccountDetail> books) {
-        if (plan_.closes_with_dividends.empty()) return;
-        for (Account& account : plan_.revision.accounts)
-            account.equity += dividends_on_deliveries(after, account.positions);
-        for (const AccountDetail& book : books) {
-            const Money paid = dividends_on_deliveries(after, book.positions);
+    void pay_for_expiries(const Reference& after, const ExpiringByStock& expiring) {
+        std::map<AccountId, double> amounts;
+        for (const auto& [stock, close] : plan_.closes_with_dividends) {
+            if (!expiring.contains(stock)) continue;
+            for (const Expiring& each : expiring.at(stock)) {
+                amounts[each.account] += each.dividend_on_delivery(after.contract(stock), close) -
+                                         each.mistaken_for_cash(close);
+            }
+        }
+        for (const auto& [account, amount] : amounts) {
+            const Money paid{std::llround(amount * 1e6)};
             if (paid == Money{}) continue;
-            plan_.revision.adjustments.push_back({book.row.account, paid});
+            if (raw(account) >= firm_.books.size()) {
+                plan_.revision.accounts[raw(account) - firm_.books.size()].equity += paid;
+                continue;
+            }
+            plan_.revision.adjustments.push_back({account, paid});
             plan_.differences.push_back(
-                fmt::format("{}: cash {} for the dividend of the shares that its options deliver",
-                            after.account_name(book.row.account), client::decimal_of(paid.micros)));
+                fmt::format("{}: cash {} for its options that expire before a dividend",
+                            after.account_name(account), client::decimal_of(paid.micros)));
         }
     }
 
