@@ -27,6 +27,7 @@ A process's tools were the trap: look-ups and FIX sessions connect as tools, whi
 
 A revocation is signed by the authority whose key it ends, so anyone may pass it on, and the set only grows. That needs no agreement, and works while the keepers or etcd are down. A shard's journal would
 not have reached keepers, relays or exchanges. A node on an empty disk accepts a revoked key until its first honest peer has spoken. A keeper does not count before that, and a ledger does not lead.
+A key's file has the revocations that were known at its issue, so that gap is left only to a machine that gets an old copy of its key. Closing it would make every node wait for a peer before it took any call.
 
 A change of secret usually takes three rounds of restarts: trust the new, use the new, drop the old. Here the old authority endorses the new one, which saves the first, and then revokes all its own keys, which saves the last.
 

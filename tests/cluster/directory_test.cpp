@@ -6,6 +6,8 @@
 #include "config/ports.h"
 #include "config/secrets.h"
 #include "directory/member.h"
+#include "rights/rights.h"
+#include "runtime/keyring.h"
 
 namespace headroom::cluster {
 namespace {
@@ -34,6 +36,25 @@ TEST_F(ClusterTest, AGatewaysKeyFileLacksTheLoginOfEtcdsMembers) {
     directory::add_tls(file, secret, gateways);
     const std::string members = must(config::read_file(must(directory::prepare_tls(file)).key));
     EXPECT_NE(gateways.etcd.key, members);
+}
+
+TEST_F(ClusterTest, AKeyComesWithTheRevocationsAndNoneOfThemStopsEtcd) {
+    create({});
+    const config::ClusterFile& file = cluster_->file();
+    const runtime::Secret secret = must(config::read_secret(file.secret_path()));
+    config::ClusterFile edge = file;
+    edge.data_folder = folder_ / "edge";
+    must(issue_keys(file, {rights::viewer}, config::keys_folder(edge)));
+    const runtime::Revocation revocation = runtime::revoke_key(secret, rights::viewer, 0);
+    must(runtime::save_revocation(config::revoked_folder(file), revocation));
+    constexpr NodeId gateway{Role::gateway, 0};
+    must(issue_keys(file, {gateway}, config::keys_folder(edge)));
+
+    must(config::key_for(edge, gateway));
+    EXPECT_EQ(must(runtime::read_revocations(config::revoked_folder(edge))),
+              std::vector{revocation});
+    EXPECT_TRUE(must(directory::prepare_tls(edge)).is_gateways);
+    EXPECT_FALSE(must(directory::prepare_members_tls(edge)).is_gateways);
 }
 
 struct Etcd : ClusterTest {

@@ -57,8 +57,11 @@ Result<std::vector<runtime::Revocation>> known_revocations(const config::Cluster
     if (!known || !client) return known;
     Setups setups = ask_setups(*client, file.nodes(Role::keeper));
     if (setups.empty()) setups = ask_setups(*client, all_nodes(file));
-    for (const auto& [node, setup] : setups)
-        known->insert(known->end(), setup.revoked.begin(), setup.revoked.end());
+    for (const auto& [node, setup] : setups) {
+        for (const runtime::Revocation& each : setup.revoked) {
+            if (std::ranges::count(*known, each) == 0) known->push_back(each);
+        }
+    }
     return known;
 }
 
@@ -155,6 +158,7 @@ Result<> issue_keys(const config::ClusterFile& file, const std::vector<NodeId>& 
         const std::uint64_t generation = present_generation(secrets->secret, holder, *revocations);
         config::KeyFile contents{
             *cluster, runtime::issue_key(secrets->secret, holder, generation, secrets->former)};
+        contents.revoked = *revocations;
         directory::add_tls(file, secrets->secret, contents);
         if (holder.role == Role::gateway || holder.role == Role::console)
             contents.server = config::issue_for(secrets->secret, file.address(holder));

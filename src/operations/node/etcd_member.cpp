@@ -200,7 +200,7 @@ Result<> run_etcd_member(const config::ClusterFile& file, std::uint32_t index) {
     clear_etcd_environment();
     // With a thread for every core, etcd's idle runtime would disturb them all.
     setenv("GOMAXPROCS", "2", 0);
-    return directory::prepare_tls(file).and_then(
+    return directory::prepare_members_tls(file).and_then(
         [&](const directory::TlsFiles& tls) { return Supervisor(file, index, tls).run(); });
 }
 

@@ -51,6 +51,16 @@ Result<std::optional<KeyFile>> best_file(const ClusterFile& file) {
     return best;
 }
 
+// A machine that can't save them hears of them from its peers, and a kill must work there too.
+void save_revocations(const ClusterFile& file, const KeyFile& keys) {
+    if (keys.revoked.empty()) return;
+    const auto known = runtime::read_revocations(revoked_folder(file));
+    for (const runtime::Revocation& each : keys.revoked) {
+        if (known && std::ranges::count(*known, each) == 0)
+            std::ignore = runtime::save_revocation(revoked_folder(file), each);
+    }
+}
+
 }  // namespace
 
 std::string holder_name(NodeId holder) {
@@ -112,6 +122,11 @@ Result<KeyFile> read_key_file(const Path& folder, NodeId holder) {
     }
     KeyFile contents{cluster, *key};
     visit_texts(contents, [&](const char* name, std::string& value) { value = text(name); });
+    if (const std::string revoked = text("revoked"); !revoked.empty()) {
+        auto all = wire::decode<std::vector<runtime::Revocation>>(bytes_of_hex(revoked));
+        if (!all) return failure("{} is damaged; issue it again", path.string());
+        contents.revoked = std::move(*all);
+    }
     return contents;
 }
 
@@ -123,6 +138,7 @@ Result<> write_key_file(const Path& folder, const KeyFile& contents) {
     visit_texts(contents, [&](const char* name, const std::string& value) {
         if (!value.empty()) table.insert(name, value);
     });
+    if (!contents.revoked.empty()) table.insert("revoked", hex_of(wire::encode(contents.revoked)));
     std::ostringstream text;
     text << "# The key of " << holder_name(holder) << ". Keep it private.\n" << table << "\n";
     return replace_file(key_path(folder, holder), text.str(), Readers::owner);
@@ -139,7 +155,10 @@ Result<runtime::NodeKey> key_for(const ClusterFile& file, NodeId self) {
     const NodeId holder = is_own ? file.acts_as.value_or(runtime::an_operator) : self;
     const auto kept = is_own ? own_key_file(file) : file_of(file, self);
     if (!kept) return tl::unexpected(kept.error());
-    if (*kept) return (*kept)->key;
+    if (*kept) {
+        save_revocations(file, **kept);
+        return (*kept)->key;
+    }
     if (holder != runtime::an_operator && is_present(file.secret_path()) == false) {
         return failure(
             "{} is missing: run `headroom key issue {}` where the secret is, and copy it",

@@ -18,6 +18,8 @@ struct KeyFile {
     std::string etcd_authority;
     runtime::TlsCertificate etcd;
     runtime::TlsCertificate server;  // For a gateway or the console, beyond loopback.
+    // Those at its issue, so that a machine with nothing but this file refuses them from the start.
+    std::vector<runtime::Revocation> revoked;
 };
 
 // A node's name, "operator:N" or "viewer".
@@ -34,7 +36,7 @@ Result<> write_key_file(const Path& folder, const KeyFile& contents);
 
 // Empty if the process uses the secret.
 Result<std::optional<KeyFile>> own_key_file(const ClusterFile& file);
-// For a loop of this process that goes by that name.
+// For a loop of this process that goes by that name. It saves the revocations that its file has.
 Result<runtime::NodeKey> key_for(const ClusterFile& file, NodeId self);
 // It only makes the error prompt and plain: the ledgers would refuse the command too.
 Result<> check_may_command(const ClusterFile& file);

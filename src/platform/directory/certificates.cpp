@@ -90,6 +90,17 @@ Result<TlsFiles> prepare_tls(const config::ClusterFile& file) {
     return files;
 }
 
+Result<TlsFiles> prepare_members_tls(config::ClusterFile file) {
+    const auto best = config::own_key_file(file).value_or(std::nullopt);
+    if (!best || best->key.certificate.holder.role != Role::gateway) return prepare_tls(file);
+    for (const NodeId holder : config::holders_here(file).value_or(std::vector<NodeId>{})) {
+        const auto other = config::read_key_file(config::keys_folder(file), holder);
+        if (holder.role != Role::gateway && other && other->etcd_authority == best->etcd_authority)
+            file.acts_as = holder;
+    }
+    return prepare_tls(file);
+}
+
 Result<config::Path> prepare_gateways_authority(const TlsFiles& members) {
     config::Path path = members.authority.parent_path() / "etcd-gateways-ca.crt";
     return config::read_file(members.key)

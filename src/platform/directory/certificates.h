@@ -18,6 +18,8 @@ struct TlsFiles {
 void add_tls(const config::ClusterFile& file, const runtime::Secret& secret, config::KeyFile& keys);
 // Writes those that are missing or out of date into the secrets folder.
 Result<TlsFiles> prepare_tls(const config::ClusterFile& file);
+// Likewise for a member. Its login outlasts the revocation of the key that it came with.
+Result<TlsFiles> prepare_members_tls(config::ClusterFile file);
 // Likewise the authority of the gateways' logins.
 Result<config::Path> prepare_gateways_authority(const TlsFiles& members);
 
