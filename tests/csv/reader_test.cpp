@@ -40,6 +40,17 @@ TEST_F(Table, ReadsTheSameHoweverItWasSaved) {
     }
 }
 
+TEST_F(Table, AThousandThatRunsIntoASkippedColumnIsRefused) {
+    for (const std::string title : {"market_value", "ISIN", "order_id"}) {
+        const std::string header = "name,unit_price," + title + "\n";
+        for (const char* rows : {"A,1,600\n", "A,1,600\nB,-20,000\n", "B,5\nA,1,600\n"})
+            EXPECT_THAT(read(header + rows), HasSubstr("1,600 may be one number")) << title << rows;
+        EXPECT_EQ(read(header + "A,1,600\nB,2,\n"), "A=1000000 B=2000000 ");
+        EXPECT_EQ(read(header + "A,1.0,600\n"), "A=1000000 ");
+    }
+    EXPECT_THAT(read("name,unit_price,#own\nB,5\nA,1,600\n"), HasSubstr("may be one number"));
+}
+
 TEST_F(Table, DecimalsAreExact) {
     EXPECT_EQ(read("name,unit_price\nA,9007199254.740993\nB,-.0000050\nC,1e-06\n"),
               "A=9007199254740993 B=-5 C=1 ");
@@ -152,7 +163,7 @@ TEST_F(Table, ANumberThatRunsIntoTheNextColumnIsRefused) {
         EXPECT_THAT(read(bytes), HasSubstr("quote")) << bytes;
     }
     for (const char* bytes :
-         {"name,unit_price,order_id\nA,1,500\n", "name,unit_price,#memo\nA,1,500\n",
+         {"name,unit_price,order_id\nA,1,5000\n", "name,unit_price,#memo\nA,1,500\n",
           "name;unit_price;memo\nA;1;500\n", "name,unit_price,memo\nA,1,fine,\n"}) {
         EXPECT_EQ(read(bytes), "A=1000000 ") << bytes;
     }

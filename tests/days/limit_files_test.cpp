@@ -1,4 +1,6 @@
 // Files of credit limits, terms and locates, in which a row that is lost or misread lifts a limit.
+#include <random>
+
 #include "days/night.h"
 #include "operate/credit.h"
 #include "operate/locates.h"
@@ -65,6 +67,39 @@ TEST_F(LimitFiles, ARowThatIsCutShortShiftedOrNarrowedElsewhereIsRefused) {
                     HasSubstr("say what a row is for"));
     }
     EXPECT_TRUE(terms("level,name,trading,Account Name,#isin\naccount,A,no,Ann,X1"));
+}
+
+TEST_F(LimitFiles, WhateverTermsAFileCanGiveItsExportGivesAgain) {
+    const std::vector<std::vector<std::string>> values{{"", "none", "5", "500", "1000000"},
+                                                       {"", "none", "0.5", "500.0", "150.125"},
+                                                       {"", "0.125", "10%", "1", "150%", "112.5%"},
+                                                       {"", "none", "3", "100"},
+                                                       {"", "none", "7", "500"},
+                                                       {"", "none", "1", "250"},
+                                                       {"yes", "long-only", "close-only", "no"},
+                                                       {"", "cash", "12.5%", "50%", "dvp"},
+                                                       {"", "yes", "no"},
+                                                       {"", "none", "0.001", "999", "1e9"}};
+    const std::string header =
+        fmt::format("level,name,{}\n", fmt::join(std::span(term_names).first(values.size()), ","));
+    std::mt19937 random(1);
+    for (int round = 0; round < 200; ++round) {
+        std::string text = header + "account,1001.01";
+        for (const auto& each : values) text += "," + each[random() % each.size()];
+        const TermsList given = must(read_terms(put("terms.csv", text), ours()));
+        must(write_terms(folder_ / "export.csv", ours(), given));
+        const auto again = read_terms(folder_ / "export.csv", ours());
+        ASSERT_TRUE(again) << again.error();
+        ASSERT_EQ(wire::encode(*again), wire::encode(given)) << text;
+    }
+}
+
+TEST_F(LimitFiles, ADeskThatHasLostItsAccountsKeepsItsTerms) {
+    const auto file = put("terms.csv", "level,name,trading\ndesk,d,no\n");
+    const TermsList present = must(read_terms(file, ours()));
+    load({.accounts = "A,e,client,1\n1001.01,e,client,1\n"});
+    EXPECT_THAT(error_of(read_terms(file, ours())), HasSubstr("no desk"));
+    EXPECT_TRUE(read_terms(file, ours(), present));
 }
 
 TEST_F(LimitFiles, AnAccountsNameIsNoNumber) {

@@ -152,9 +152,7 @@ Result<> write_fills(Session& session, Holders& holders, const std::vector<Fill>
 }  // namespace
 
 // The cluster starts only with the very files that it was founded with.
-Result<std::uint64_t> write_export(const Session& session, const config::Path& file,
-                                   const Header& header,
-                                   const std::function<Result<>(Table&)>& fill) {
+Result<> check_export_path(const Session& session, const config::Path& file) {
     const config::ClusterFile& cluster = session.file();
     std::vector<config::Path> needed{cluster.path, cluster.secret_path(), cluster.clients_path()};
     for (const char* table : {"instruments", "accounts", "positions"}) {
@@ -168,7 +166,15 @@ Result<std::uint64_t> write_export(const Session& session, const config::Path& f
     const config::Path target = resolved(file);
     if (!target.empty() && std::ranges::count(needed, target, resolved) != 0)
         return failure("{}: the cluster starts from that file; name another", file.string());
-    return write_table(file, header, fill);
+    return {};
+}
+
+Result<std::uint64_t> write_export(const Session& session, const config::Path& file,
+                                   const Header& header,
+                                   const std::function<Result<>(Table&)>& fill) {
+    return check_export_path(session, file).and_then([&] {
+        return write_table(file, header, fill);
+    });
 }
 
 Result<std::uint64_t> export_approvals(Session& session, const config::Path& file) {

@@ -8,6 +8,8 @@
 
 namespace headroom::operate {
 
+// Fails for a file that the cluster needs.
+Result<> check_export_path(const Session& session, const config::Path& file);
 // As write_table(), but it refuses to replace a file that the cluster starts from.
 Result<std::uint64_t> write_export(const Session& session, const config::Path& file,
                                    const Header& header,

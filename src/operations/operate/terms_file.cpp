@@ -1,5 +1,6 @@
 #include "operate/terms_file.h"
 
+#include "client/names.h"
 #include "csv/reader.h"
 #include "operate/export.h"
 #include "operate/terms_words.h"
@@ -44,8 +45,11 @@ bool is_of_file(const TermsRow& row) {
 
 class TermsReader {
 public:
-    TermsReader(const config::Path& file, const Reference& reference)
+    TermsReader(const config::Path& file, const Reference& reference, const TermsList& present)
         : reader_(file, columns()), reference_(reference) {
+        for (const TermsRow& row : present.rows) {
+            if (row.key.scope == Scope::desk) ruled_desks_.insert(present.desks.at(row.key.owner));
+        }
         reader_.need_whole_rows();
         reader_.refuse_remarks(misleading,
                                "only level, name, product, kind and symbol say what a row is for");
@@ -97,7 +101,7 @@ private:
         const auto [desk, is_new] = desks_.try_emplace(std::string(text), desks_.size());
         key.owner = desk->second;
         if (is_new) list_.desks.emplace_back(text);
-        if (is_new && !reference_.has_desk(text))
+        if (is_new && !reference_.has_desk(text) && !ruled_desks_.contains(desk->first))
             reader_.fail(name, fmt::format("there is no desk '{}'", text));
     }
 
@@ -162,7 +166,15 @@ private:
     const Reference& reference_;
     TermsList list_;
     std::map<std::string, std::uint32_t> desks_;
+    std::set<std::string> ruled_desks_;
 };
+
+std::string field_of(Term named, std::int64_t value) {
+    if (value < 0) return {};
+    if (named == Term::price_collar && value > term::one && value != term::unlimited)
+        return client::decimal_of(100 * value) + "%";
+    return value_text(named, value);
+}
 
 void write_row(const TermsRow& row, const std::vector<std::string>& desks,
                const Reference& reference, csv::Writer& out) {
@@ -178,7 +190,7 @@ void write_row(const TermsRow& row, const std::vector<std::string>& desks,
         .text(has_kind ? kind_names.at(raw(key.kind)) : "");
     out.text(key.reach == Reach::symbol ? listed : "");
     for (std::uint8_t each = 0; each < filed_terms; ++each)
-        out.text(row.values.all[each] < 0 ? "" : value_text(Term{each}, row.values.all[each]));
+        out.text(field_of(Term{each}, row.values.all[each]));
 }
 
 Result<TermsView> ask(Session& session, const TermsQuery& query, Duration timeout) {
@@ -241,8 +253,21 @@ std::vector<Buffer> parts_of(TermsList list, const Reference& reference, std::ui
 
 }  // namespace
 
-Result<TermsList> read_terms(const config::Path& file, const Reference& reference) {
-    return TermsReader(file, reference).read();
+Result<TermsList> read_terms(const config::Path& file, const Reference& reference,
+                             const TermsList& present) {
+    return TermsReader(file, reference, present).read();
+}
+
+Result<std::uint64_t> write_terms(const config::Path& file, const Reference& reference,
+                                  const TermsList& all) {
+    return write_table(file, column_names(), [&](Table& table) -> Result<> {
+        for (const TermsRow& row : all.rows) {
+            if (!is_of_file(row)) continue;
+            write_row(row, all.desks, reference, table.out);
+            table.end_row();
+        }
+        return {};
+    });
 }
 
 Result<TermsList> fetch_terms(Session& session, Duration timeout) {
@@ -280,24 +305,17 @@ Result<std::vector<TermsRow>> fetch_rows(Session& session, TermsKey key, const s
 Result<std::uint64_t> export_terms(Session& session, const config::Path& file) {
     const auto all = fetch_terms(session, ledger_patience);
     return all.and_then([&](const auto&) { return session.refresh(ledger_patience); })
-        .and_then([&] {
-            return write_export(session, file, column_names(), [&](Table& table) -> Result<> {
-                for (const TermsRow& row : all->rows) {
-                    if (!is_of_file(row)) continue;
-                    write_row(row, all->desks, *session.reference(), table.out);
-                    table.end_row();
-                }
-                return {};
-            });
-        });
+        .and_then([&] { return check_export_path(session, file); })
+        .and_then([&] { return write_terms(file, *session.reference(), *all); });
 }
 
 Result<TermsLoad> plan_terms(Session& session, const config::Path& file, Duration timeout) {
     session.repair();
-    auto next =
-        session.refresh(timeout).and_then([&] { return read_terms(file, *session.reference()); });
-    const auto present = next.and_then([&](const auto&) { return fetch_terms(session, timeout); });
-    if (!present) return tl::unexpected(present.error());
+    const auto present =
+        session.refresh(timeout).and_then([&] { return fetch_terms(session, timeout); });
+    auto next = present.and_then(
+        [&](const TermsList& list) { return read_terms(file, *session.reference(), list); });
+    if (!next) return tl::unexpected(next.error());
     TermsLoad load;
     compare(*present, *next, *session.reference(), load);
     load.parts =

@@ -6,8 +6,13 @@
 
 namespace headroom::operate {
 
-// An error names the line. Accounts are by their places.
-Result<TermsList> read_terms(const config::Path& file, const Reference& reference);
+// An error names the line. Accounts are by their places. A desk with no accounts may keep the rows
+// that it has at `present`.
+Result<TermsList> read_terms(const config::Path& file, const Reference& reference,
+                             const TermsList& present = {});
+// Writes the rows that are the file's, and gives their number.
+Result<std::uint64_t> write_terms(const config::Path& file, const Reference& reference,
+                                  const TermsList& all);
 // All rows of all shards and layers.
 Result<TermsList> fetch_terms(Session& session, Duration timeout);
 // Those that differ from this one only in their ends. `desk` is its owner, if that is one.

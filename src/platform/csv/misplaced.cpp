@@ -60,7 +60,7 @@ bool may_be_one_number(std::string_view first, std::string_view second) {
 }
 
 bool may_be_thousands(std::string_view first, std::string_view second) {
-    return std::min(second.find('.'), second.size()) == 3 &&
+    return std::min(second.find('.'), second.size()) == 3 && !second.ends_with('%') &&
            first.size() <= (first.starts_with('-') ? 4U : 3U) && may_be_one_number(first, second);
 }
 

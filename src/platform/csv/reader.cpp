@@ -70,6 +70,7 @@ struct Reader::State {
     void check_padding();
     void check_notes();
     void check_thousands();
+    void list_spills();
     void list_others();
     void list_neighbours();
     std::size_t choice(std::size_t column, std::span<const std::string_view> words);
@@ -97,6 +98,7 @@ struct Reader::State {
     std::vector<Other> others;
     std::vector<std::size_t> notes;  // Fields of free text that follow one which may be a number.
     std::vector<std::size_t> before_numbers;  // Columns of numbers whose next field has one too.
+    std::vector<std::size_t> before_spills;   // Or whose next is skipped, and may be left out.
     std::size_t width_min = 0;
     std::unique_ptr<Splitter> splitter;
     DecimalMark mark = DecimalMark::unknown;
@@ -123,6 +125,7 @@ void Reader::State::open() {
     check_padding();
     list_others();
     list_neighbours();
+    list_spills();
     if (const DecimalMark shown = mark_of_first_rows(false); shown != mark) {
         const bool agree = shown == DecimalMark::likely_point && mark == DecimalMark::point;
         mark = agree || !founds ? shown : DecimalMark::unknown;
@@ -179,15 +182,36 @@ void Reader::State::check_notes() {
 
 // The row's width is right if its last field was empty, and has been left out.
 void Reader::State::check_thousands() {
-    for (const std::size_t column : before_numbers) {
+    const auto check = [&](std::size_t column, bool is_likely) {
         const std::string_view after = splitter->field(row, header.field_of[column] + 1);
-        if (!may_be_thousands(field(column), after) ||
-            (columns[column].holds != Holds::money && !after.starts_with('0'))) {
-            continue;
-        }
+        if (!may_be_thousands(field(column), after) || !(is_likely || after.starts_with('0')))
+            return;
         fail_field(column, fmt::format("{0},{1} may be one number that has run into the next "
                                        "column; write {0}{1}, or {0}.0 if they are two",
                                        field(column), after));
+    };
+    for (const std::size_t each : before_numbers) check(each, columns[each].holds == Holds::money);
+    for (const std::size_t each : before_spills) check(each, true);
+}
+
+// A shifted row shows by its width, unless rows leave out their last fields, or all are shifted.
+void Reader::State::list_spills() {
+    const auto& rows = splitter->rows();
+    const auto is_short = [&](const Splitter::Row& each) {
+        return each.width < header.names.size();
+    };
+    const bool has_short_rows = std::ranges::any_of(rows, is_short);
+    for (std::size_t column = 0; column < columns.size() && header.separator == ','; ++column) {
+        const std::size_t own = header.field_of[column];
+        if (!columns[column].has_numbers() || own == absent || own + 1 == header.names.size() ||
+            std::ranges::count(header.field_of, own + 1) != 0)
+            continue;
+        const auto may_spill = [&](const Splitter::Row& each) {
+            return may_be_thousands(splitter->field(each, own), splitter->field(each, own + 1));
+        };
+        const bool is_vouched_for = header.names[own + 1].starts_with('#');
+        if (has_short_rows || (!is_vouched_for && std::ranges::all_of(rows, may_spill)))
+            before_spills.push_back(column);
     }
 }
 
@@ -279,8 +303,8 @@ void Reader::State::check_row() {
         fail_field(column, "this is not UTF-8 text; save the file as \"CSV UTF-8\"");
     }
     check_notes();
-    check_thousands();
     for (Other& other : others) check_other(other);
+    check_thousands();
 }
 
 void Reader::State::check_other(Other& other) {
