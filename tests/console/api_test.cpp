@@ -381,6 +381,12 @@ TEST_F(Console, ThePageRepeatsAKillUntilItIsInForce) {
     EXPECT_EQ(actions[0]["what"], "kill the firm");
 }
 
+TEST_F(Console, ThePageWarnsThatAKillsOrdersMayStillBeLive) {
+    start(25);
+    must(cluster_->kill("exchange:0"));
+    ASSERT_EQ(browse("kill_beside_a_dead_exchange"), 0);
+}
+
 TEST_F(Console, ThePageRepeatsNoWithdrawalAndKeepsNoFalseFigure) {
     config::ClusterFile file{.etcd_members = 0};
     file.settings.gain_wait = 10min;
@@ -549,6 +555,10 @@ TEST_F(Console, ShowsRiskAndTakesCommandsInABrowserUntilItsLedgersDie) {
     ASSERT_EQ(browse("watch_and_act"), 0);
     for (const char* ledger : {"ledger:0", "ledger:1", "ledger:2"}) must(cluster_->kill(ledger));
     ASSERT_EQ(browse("see_no_ledger"), 0);
+    must(cluster_->kill("console:0"));
+    must(cluster_->start("console:0"));
+    ASSERT_TRUE(eventually([&] { return get("/api/v1/overview").status == 200; }));
+    ASSERT_EQ(browse("start_with_no_ledger"), 0);
 }
 
 TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {

@@ -585,6 +585,23 @@ def see_no_ledger(page):
     page.browser.get_log("browser")
 
 
+def start_with_no_ledger(page: Page) -> None:
+    page.open("")
+    page.shows("#risks", "Which kill switches are on is not known")
+    page.shows("#risks", "The use of the credit limits is not known")
+    page.browser.get("about:blank")
+    page.browser.get_log("browser")
+
+
+def kill_beside_a_dead_exchange(page: Page) -> None:
+    page.open("--login ann")
+    page.click("#kill")
+    page.click("[name=cancel]")
+    page.enter("#command-form", why="a drill\n")
+    page.shows("#command-result .warn", "orders may still be live")
+    assert page.text("#command-result .good") == ""
+
+
 def watch_a_bench(page):
     size = "--gateways 3 --accounts 200 --rate 1000 --tick-rate 1000 --waiting sleep --seconds 200"
     words = [page.program, "bench", "peak", "--live", *size.split()]
@@ -613,7 +630,7 @@ def main(story, program, cluster):
             approve_with_a_double_click, see_an_ended_gateways_order,
             point_through_a_crash, set_controls_and_revive, get_around, load_a_statement,
             set_credit_limits, see_only_what_is_so, get_round_no_second_operator, see_no_ledger,
-            watch_a_bench]
+            start_with_no_ledger, kill_beside_a_dead_exchange, watch_a_bench]
     stories = {each.__name__: each for each in told}
     with open_browser() as browser:
         stories[story](Page(browser, program, cluster))

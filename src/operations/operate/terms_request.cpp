@@ -92,6 +92,8 @@ void read_close_only(Fields& fields, Session& session, Command& command, Duratio
     command.body = wire::encode(both);
 }
 
+}  // namespace
+
 // Rows are in force from the last one back, so it replaces those up to one that outlasts it.
 bool may_loosen(const TermsRow& change, const std::vector<TermsRow>& rows) {
     for (std::size_t each = 0; each < term_count; ++each) {
@@ -104,8 +106,6 @@ bool may_loosen(const TermsRow& change, const std::vector<TermsRow>& rows) {
     }
     return false;
 }
-
-}  // namespace
 
 bool is_about_terms(const Request& request) {
     const auto has = [&](const char* field) { return request.fields.contains(field); };
