@@ -697,8 +697,9 @@ TEST_F(DailyLoss, IsHiddenByNoFalseGainOfLotsThatFillAtTheTruePrice) {
     begin();
     for (const bool buys : {true, false}) {
         const double print = buys ? 1.08 : 0.93;
+        const Order at_true_price = buys ? order(client, 1000, delta) : sale(client, 1000, delta);
         move(delta, print);
-        pass(0, filling(buys ? order(client, 1000, delta) : sale(client, 1000, delta)));
+        pass(0, filling(at_true_price));
         world().run_for(200ms);
         EXPECT_NEAR(loss(), 0, 1);
         move(alfa, 0.98);

@@ -661,7 +661,8 @@ private:
                 if (!option.is_option() || option.retired == 0 || awaits_settlement(option))
                     continue;
                 option.opening_price = after.contract(option.underlying).opening_price;
-                Expiring& added = all[option.underlying].emplace_back(account, option, lots);
+                Expiring& added =
+                    all[option.underlying].emplace_back(Expiring{account, option, lots});
                 added.is_stated = raw(account) >= books.size() ||
                                   stated_.find_account(ours_.account_name(account)).has_value();
                 if (added.is_stated && marks.contains(id)) added.mark = marks.at(id);
