@@ -696,7 +696,7 @@ TEST_F(DailyLoss, IsHiddenFromANewLeaderByNoFalseGainThatARunHasSeen) {
 TEST_F(DailyLoss, IsHiddenByNoFalseGainOfLotsThatFillAtTheTruePrice) {
     begin();
     for (const bool buys : {true, false}) {
-        const double print = buys ? 1.08 : 0.93;
+        const double print = buys ? 1.08 : 0.85;
         const Order at_true_price = buys ? order(client, 1000, delta) : sale(client, 1000, delta);
         move(delta, print);
         pass(0, filling(at_true_price));
