@@ -19,7 +19,7 @@ and it handed over. It now reads up to 32 slices before it reviews.
 
 Both standbys also valued every account on the leaders' cores after 50 ms of silence, which left a slow leader half a core. Now one does, after 100 ms, and an election no longer waits for its valuations. Those two changes were not timed apart.
 
-Seed 1 still lost one healthy leader, to a turn of 530 ms with 261 of CPU. And a shard that fails over in the fall refuses for about 0.8 s more, mostly for `unseen_orders`. Neither is explained.
+Seed 1 still lost one healthy leader, to a turn of 530 ms with 261 of CPU. And a shard that fails over in the fall refuses for about 0.8 s more, mostly for `unseen_orders`. The first is not explained. The second is mostly [the time until the first grant](bugs/failover-timed-too-short.md), which these figures leave out.
 
 ## The large firm
 

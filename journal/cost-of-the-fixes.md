@@ -69,3 +69,27 @@ Each median of missed and denied orders is within the release's range. The one a
 
 `peak --credit-used 0.8`, with `11d31b1` in place of `3551da1`, missed 29,814, 33,508 and 33,483 per million, against the release's 40,879, 39,085 and 55,476. Of those it denied 10,722, 14,330 and 15,746,
 against 19,526, 17,270 and 35,989. The host kept the release's runs waiting longer for cores, so this shows no cost, but proves no gain. The check's p99 was 2,399 to 2,495 ns, against 2,319 to 2,607.
+
+The next step has the fixes for gains on fills, estimates in a doubt, and hedges in a fall. `717be67` and `602d57c` in turn, on seeds 7301, 7303 and 7305, with no violation. Denied per million:
+
+| | `717be67` | `602d57c` |
+| --- | --- | --- |
+| `peak` | 259; 278; 267 | 310; 433; 283 |
+| `day` | 122,981; 340,770; 252,333 | 162,222; 296,341; 167,732 |
+
+`peak` was worse on every seed, and `day` on one.
+
+## What is denied that 0.3.0 approved
+
+`bcb2ba6` and `602d57c` in turn, for 10 s on seeds 62303, 62305 and 62307. Valid orders denied per million, by reason:
+
+| | `price_move` | `budget_elsewhere` | `lease_expired` | `prices_stale` | Asked for a loan |
+| --- | --- | --- | --- | --- | --- |
+| `day`, `bcb2ba6` | 48,422; 87,667; 88,453 | 8,889; 14,101; 26,149 | | 1,431; 1,065; 1,112 | 9,017; 11,757; 13,264 |
+| `day`, `602d57c` | 56,994; 88,341; 166,168 | 14,043; 28,008; 37,267 | | 728; 1,976; 1,912 | 24,037; 34,262; 38,164 |
+| `chaos`, `bcb2ba6` | 82,055; 79,348; 119,495 | 11,409; 6,938; 35,520 | 5,718; 5,889; 5,302 | 2,761; 5,330; 9,714 | 9,338; 7,897; 27,565 |
+| `chaos`, `602d57c` | 113,971; 72,808; 114,371 | 10,286; 7,118; 5,724 | 34,586; 25,221; 26,694 | 3,798; 8,682; 4,924 | 31,133; 18,887; 19,147 |
+
+- `lease_expired` is a [failover that outlasts the lease](bugs/failover-timed-too-short.md), for want of CPU. 1fbdca7 has it too: 13,878, 24,868 and 6,344, in turn with 17,542, 26,506 and 45,042.
+  The older bench has four shards and the newer three, so a successor now has a third more accounts. With 12 gateways and 20,000 orders a second, the three commits differ by about a tenth.
+- On `day`, `budget_elsewhere` is 1.4 to 2 times as common, and three times as many orders ask for a loan. Whether a rule or only CPU is behind that has not been traced.

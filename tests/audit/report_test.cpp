@@ -369,11 +369,19 @@ TEST_F(Report, TimesReclaimsFailoversAndSaving) {
     scene.leader(3250, {TraceKind::leading, 0, {2}});
     const auto json = report();
     EXPECT_EQ(json["reclaim_ms_max"], 1200);
-    EXPECT_EQ(json["failover_ms_max"], 250);
+    EXPECT_NEAR(json["failover_ms_max"].get<double>(), 300, 1) << "leases go out every 100 ms";
     EXPECT_EQ(json["fill_lag_ms"]["max"], 30);
     EXPECT_NEAR(json["saved_us"]["p50"].get<double>(), 1000, 10);
     EXPECT_EQ(json["denied_valid_by_reason"]["budget_elsewhere"], 1)
         << "an approval that died with its gateway takes no room";
+}
+
+TEST_F(Report, AFailoverLastsUntilTheSuccessorGrants) {
+    scene.renewed_until_ms = {2900, 2900};
+    scene.fault(3000, FaultAction::kill, FaultTarget::ledger, 0);
+    scene.leader(3250, {TraceKind::leading, 0, {2}});
+    scene.renew(4100, 1);
+    EXPECT_NEAR(report()["failover_ms_max"].get<double>(), 1100, 1);
 }
 
 TEST_F(Report, ALeaderThatNeverRenewsAgainDiedAtItsCut) {

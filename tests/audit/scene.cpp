@@ -238,12 +238,15 @@ std::vector<Trace> Scene::start_capped_run(double ms, Money cap) {
     return start_run(ms, std::min(equity(), cap) - equity());
 }
 
+void Scene::renew(double ms, std::uint32_t gateway) {
+    leader(ms + hop_ms,
+           {TraceKind::lease_renewed, 0, {number_of(gateway), ns(ms, first_gateway + gateway)}});
+}
+
 void Scene::renew_leases() {
     for (int ms = -500; ms <= std::ranges::max(renewed_until_ms); ms += 100) {
         for (std::uint32_t i = 0; i < gateways; ++i) {
-            if (ms > renewed_until_ms[i]) continue;
-            leader(ms + hop_ms,
-                   {TraceKind::lease_renewed, 0, {number_of(i), ns(ms, first_gateway + i)}});
+            if (ms <= renewed_until_ms[i]) renew(ms, i);
         }
     }
 }

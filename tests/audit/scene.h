@@ -70,6 +70,7 @@ public:
     // Every replica traces it, in an entry of its own.
     void saved(double ms, const std::vector<Trace>& events);
     void leader(double ms, const Trace& event);
+    void renew(double ms, std::uint32_t gateway);
     void reclaim(double ms, std::uint32_t gateway);
     // Its incarnation ends, having saved up to that serial, and its clients are told.
     void restart(std::uint32_t gateway, std::uint64_t saved = 0);

@@ -145,6 +145,18 @@ bool Lives::renewed_between(std::uint32_t shard, std::int64_t from_ns, std::int6
            });
 }
 
+// A new leader reads its gateways' first reports and reviews its accounts before it grants.
+std::int64_t Lives::first_grant_ns(std::uint32_t shard, std::int64_t leading_ns) const {
+    std::int64_t first = never;
+    for (const Life& life : lives_) {
+        const std::vector<Lease::Renewal>& renewals = life.leases[shard].renewals;
+        const auto next =
+            std::ranges::lower_bound(renewals, leading_ns, {}, &Lease::Renewal::granted_ns);
+        if (next != renewals.end()) first = std::min(first, next->granted_ns);
+    }
+    return first == never ? leading_ns : first;
+}
+
 std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outages) const {
     std::optional<std::int64_t> longest;
     for (const Outage& outage : outages) {
@@ -157,7 +169,7 @@ std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outag
             // A leader that rode out a pause or a cut never died.
             if (!outage.ends_process() && renewed_between(shard, outage.to_ns, next->first))
                 continue;
-            raise(longest, next->first - outage.from_ns);
+            raise(longest, first_grant_ns(shard, next->first) - outage.from_ns);
         }
     }
     return longest;

@@ -61,6 +61,7 @@ private:
     void read(const Trace& trace, std::int64_t time_ns);
     [[nodiscard]] bool renewed_between(std::uint32_t shard, std::int64_t from_ns,
                                        std::int64_t to_ns) const;
+    [[nodiscard]] std::int64_t first_grant_ns(std::uint32_t shard, std::int64_t leading_ns) const;
 
     std::uint32_t shards_;
     std::vector<Life> lives_;

@@ -8,16 +8,20 @@ namespace {
 
 constexpr Duration patience = 10s;
 constexpr Duration failover_max = 500ms;
+constexpr Duration announcement_time_max = 50ms;
 
 // Just after a handback, the leader has yet to hear from the other shards.
 std::optional<CreditView> view_of_credit(Cluster& cluster) {
     const Duration asked_at = cluster.world().now();
     std::optional<CreditView> view = cluster.tool().credit();
+    if (view && view->is_whole != 0) return view;
+    // A leader answers from when it takes office, but is traced only once it has heard a gateway.
+    cluster.world().run_for(announcement_time_max);
     const bool is_leader_new = std::ranges::any_of(cluster.traces(), [&](const Traced& each) {
         return each.trace.kind == TraceKind::leading && each.time > asked_at - failover_max;
     });
-    if (!is_leader_new || (view && view->is_whole != 0)) return view;
-    cluster.world().run_for(failover_max);
+    if (!is_leader_new) return view;
+    cluster.world().run_for(failover_max - announcement_time_max);
     return cluster.tool().credit();
 }
 

@@ -85,12 +85,15 @@ Order order_for(const Traders& traders, AccountId account, InstrumentId id, Quan
     return traders.plain_order(account, id, lots > 0 ? Side::buy : Side::sell, std::abs(lots));
 }
 
-// An order must fit the run's room too, which may be the smaller.
+// An order must fit the run's room too, which may be the smaller. What fills have gained since is
+// not in that.
 std::optional<Order> large_order(Cluster& cluster, const Traders& traders,
                                  const AccountDetail& detail, Random& random) {
     const Paper paper(cluster, detail);
+    const auto view = cluster.tool().room({.account = detail.row.account});
+    const double withheld = view ? view->withheld : 0;
     const double room = std::min(paper.limit() - paper.doubt(),
-                                 to_double(detail.row.limit - detail.row.unabsorbed));
+                                 to_double(detail.row.limit - detail.row.unabsorbed) - withheld);
     const double per_lot = to_double(cluster.market().price(usual_stock)) *
                            cluster.firm().contract(usual_stock).scan_range;
     const auto lots = static_cast<Quantity>(usable_part * room / per_lot);

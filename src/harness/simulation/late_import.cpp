@@ -4,6 +4,23 @@
 #include "simulation/firm.h"
 
 namespace headroom::sim {
+namespace {
+
+// The real tools give such commands to every shard in one order. The simulator's sends them at
+// once.
+void import_in_turn(Cluster& cluster, Duration delay, const Command& import) {
+    cluster.world().after(delay, [&cluster, import] {
+        const auto is_ahead = [&](const Operator::Given& each) {
+            return each.command.kind == CommandKind::set_credit &&
+                   !cluster.tool().finished(each.command.id);
+        };
+        if (std::ranges::any_of(cluster.tool().given(), is_ahead))
+            return import_in_turn(cluster, 5ms, import);
+        cluster.tool().command(import);
+    });
+}
+
+}  // namespace
 
 void add_late_entries(Blueprint& blueprint) {
     blueprint.founding = blueprint.firm;
@@ -45,8 +62,7 @@ void schedule_late_import(Cluster& cluster, Random& random, Duration length) {
         });
     }
     for (const Command& import : {late_stock_import(firm), late_account_import(firm)}) {
-        cluster.world().after(start + random.between(0s, wait_max),
-                              [&cluster, import] { cluster.tool().command(import); });
+        import_in_turn(cluster, start + random.between(0s, wait_max), import);
     }
 }
 
