@@ -11,6 +11,6 @@ looks for a checkpoint beyond them.
 
 Dropping the journal up to the hole would delete sound records. Cutting it at the hole would void all later ones, even while ledgers still have the books. And a replaced keeper's hole begins near the start.
 
-**Test.** `HoleInTheLastKeeper.*`.
+**Test.** `HoleInTheLastKeeper.*`, `Holes.*`.
 
-**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so that shard can't open and needs a restore. A hole in a FIX session stays, as does one in the books of an adapter that has ended.
+**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so the command refuses before it changes anything, and names the restore. A hole in the books of an adapter that has ended stays.

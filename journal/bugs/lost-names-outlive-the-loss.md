@@ -10,6 +10,10 @@
 
 Making the adapter forget too would not do. Its orders, and the fills that it sends again, have the lost ids, and would go to whoever is imported next.
 
-**Test.** `History.AShardWithFewerCommandsOrOthersHasGoneBack`. The command's refusal has been tried only by hand.
+So the ledger must come back to the adapter's names. While the firm is killed for a loss, the tools ask each adapter. They refuse an import that would give one of
+its ids to another name, and a revive until a digest of all names and contracts is the same.
 
-**Cost.** An operator who revives the firm without repeating the imports in order still gets the wrong names.
+**Test.** `History.AShardWithFewerCommandsOrOthersHasGoneBack`, `LostNames.*`. The commands' refusals have been tried only by hand.
+
+**Cost.** Such a revive needs every adapter running. The tools look for that kill among the last 1,024 commands. A simulated exchange has no names, so a fill that it
+sends again for a lost account goes to the next that is imported.

@@ -73,6 +73,34 @@ TEST(ArchiveFolders, HaveOneWriterWhoClearsUpAndKnowsWhatIsLacking) {
                 ElementsAre(Stretch{11, 20}, Stretch{31, journal::index_max}));
 }
 
+TEST(ArchiveFolders, RememberAJournalWhoseFilesAreAllMovedAway) {
+    const support::TemporaryFolder root;
+    const auto lacking_after = [&](const std::function<void(const ArchiveFolder&)>& change) {
+        change(must(ArchiveFolder::open(root / "books")));
+        const ArchiveFolder folder = must(ArchiveFolder::open(root / "books"));
+        return folder.lacking(some_journal).front().first;
+    };
+    const auto write = [](const ArchiveFolder& folder) {
+        for (const Stretch entries : {Stretch{1, 10}, Stretch{11, 20}}) {
+            must(config::replace_file(folder.draft(some_journal), "", {}));
+            must(folder.keep_draft(some_journal, entries, true));
+        }
+        must(folder.keep_list({"event", "token"}));
+    };
+    const auto remove_last = [](const ArchiveFolder& folder) {
+        fs::remove(folder.files_of(some_journal).back());
+    };
+    EXPECT_EQ(lacking_after(write), 21);
+    EXPECT_EQ(lacking_after(remove_last), 11) << "the newest is written again";
+    EXPECT_EQ(lacking_after(remove_last), 21);
+    EXPECT_EQ(lacking_after([](const auto& folder) { must(folder.keep_list({"event"})); }), 21);
+    for (const auto& file : fs::directory_iterator(root / "books")) {
+        csv::Reader reader(file, {{"event"}}, csv::Scrutiny::waived);
+        EXPECT_FALSE(reader.next());
+        must(reader.status());
+    }
+}
+
 // The account of each approval in these files.
 std::vector<std::string> approved_in(const config::Path& folder) {
     std::vector<std::string> accounts;

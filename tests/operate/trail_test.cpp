@@ -200,6 +200,33 @@ TEST_F(Trail, ARetiredExchangesOrdersEndInTheArchiveFolder) {
                                                       "cancelled|8|"));
 }
 
+class TrailWithoutArchiver : public Trail {
+protected:
+    TrailWithoutArchiver()
+        : Trail([](config::ClusterFile& file) { file.settings.archivers = 0; }) {}
+};
+
+TEST_F(TrailWithoutArchiver, ALifeWhoseFirstRecordsAreDeletedHasEachFillAndEndOnce) {
+    const auto rows = [&] { return archived({{"event"}, {"quantity"}}); };
+    rest({.quantity = 3, .venue_data = venue::fill_after(0, 3)});
+    rest({.quantity = 7,
+          .handling = {.time_in_force = TimeInForce::good_till_cancelled,
+                       .cancel_on_disconnect = true}});
+    ASSERT_TRUE(eventually([&] { return std::ranges::count(rows(), "fill|3|") == 1; }));
+    act("close-day");
+    ASSERT_EQ(run("archive old --delete").exit_code, 0);
+    act("open-day");
+    rest({.quantity = 4, .venue_data = venue::fill_after(300'000, 4)});
+    ASSERT_TRUE(eventually([&] { return exchanges().orders == 3; }));
+    entrances_[0] = {};
+    EXPECT_TRUE(eventually([&] {
+        const auto all = rows();
+        return std::ranges::count(all, "cancelled|7|") + std::ranges::count(all, "fill|4|") >= 2;
+    }));
+    EXPECT_THAT(rows(), testing::UnorderedElementsAre("approve|3|", "fill|3|", "approve|7|",
+                                                      "cancelled|7|", "approve|4|", "fill|4|"));
+}
+
 class UnsavedTrail : public Trail {
 protected:
     UnsavedTrail()
@@ -216,6 +243,26 @@ TEST_F(UnsavedTrail, TheArchiveFolderHasAnApprovalThatOnlyTheExchangeKnew) {
     entrances_[0] = {};
     EXPECT_TRUE(eventually([&] { return rows().size() >= 2; }));
     EXPECT_THAT(rows(), testing::UnorderedElementsAre("approve|A001|7|", "approve|A001|8|"));
+}
+
+TEST_F(UnsavedTrail, AnApprovalThatOnlyTheRingKnewHasAnEnd) {
+    rest({.quantity = 7});
+    ASSERT_TRUE(open_orders_become(1));
+    const NodeId keepers{Role::keeper, runtime::Faults::every_index};
+    const NodeId venues{Role::exchange, runtime::Faults::every_index};
+    must(cluster_->inject("gateway:0", {.cut_out = true, .peer_count = 1, .peers = {keepers}}));
+    ASSERT_EQ(send({.quantity = 8}).verdict, Verdict::approve);
+    ASSERT_TRUE(open_orders_become(2));
+    must(cluster_->inject("gateway:0",
+                          {.cut_out = true, .peer_count = 2, .peers = {keepers, venues}}));
+    ASSERT_EQ(send({.quantity = 9}).verdict, Verdict::approve);
+    entrances_[0] = {};
+    must(cluster_->inject("gateway:0", {}));
+    entrances_[0].gateway = std::make_unique<Gateway>(GatewayOptions{cluster_->file().path, 0});
+    const auto rows = [&] { return archived({{"event"}, {"quantity"}}); };
+    EXPECT_TRUE(eventually([&] { return rows().size() >= 4; }));
+    EXPECT_THAT(rows(), testing::UnorderedElementsAre("approve|7|", "approve|8|", "approve|9|",
+                                                      "cancelled|9|"));
 }
 
 TEST_F(Trail, AChangeOfLeaderIsNoGapInTheArchiveFolder) {

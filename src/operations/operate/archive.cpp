@@ -61,6 +61,14 @@ void write_subject(csv::Writer& out, const Reference& reference, const Record& r
     out.text(approval != nullptr ? side_name(approval->side) : "");
 }
 
+// From the order's approval, or from its row if the cluster has deleted that.
+void write_particulars(csv::Writer& out, const Record* approval, const FiledApprovals::Row* row,
+                       ShortSale otherwise) {
+    if (row != nullptr) return void(row->write(out, joined({{"short_sale"}, handling_columns()})));
+    out.text(short_sale_name(approval != nullptr ? approval->short_sale : otherwise));
+    write_handling(out, approval);
+}
+
 void write_event(csv::Writer& out, const Reference& reference, const Record& record,
                  const Record* approval, const FiledApprovals& filed,
                  const Cancellers& cancellers) {
@@ -75,12 +83,7 @@ void write_event(csv::Writer& out, const Reference& reference, const Record& rec
         write_subject(out, reference, record, approval);
     }
     out.integer(record.quantity).price(record.price).blank().blank();
-    if (row != nullptr) {
-        row->write(out, joined({{"short_sale"}, handling_columns()}));
-    } else {
-        out.text(short_sale_name(approval != nullptr ? approval->short_sale : ShortSale::none));
-        write_handling(out, approval);
-    }
+    write_particulars(out, approval, row, ShortSale::none);
     const Labels labels = unpack_labels(record.labels);
     Cancellers::Canceller canceller{Cancellers::sender_in(labels), labels.text};
     const auto owner =
@@ -98,6 +101,14 @@ void write_event(csv::Writer& out, const Reference& reference, const Record& rec
 Result<> write_records(Session& session, const ArchiveFolder& folder, Incarnation writer,
                        std::vector<Record> all, Table& table) {
     if (auto named = learn_new_names(session); !named) return named;
+    std::vector<Record> strays;
+    std::ranges::copy_if(all, std::back_inserter(strays), [&](const Record& record) {
+        return record.kind == Kind::approval && record.token.incarnation != writer;
+    });
+    auto once = drop_repeats(session, folder, archive_columns(), writer, all).and_then([&] {
+        return writer == Incarnation{} ? Result<>{} : end_unsent_strays(session, writer, all);
+    });
+    if (!once) return once;
     Approvals approvals;
     Cancellers cancellers(session);
     for (const Record& record : all) {
@@ -105,6 +116,7 @@ Result<> write_records(Session& session, const ArchiveFolder& folder, Incarnatio
         cancellers.offer(record, writer);
     }
     for (const Record& record : all) approvals.offer(record);
+    for (const Record& record : strays) approvals.offer(record);
     if (auto found = approvals.search(session); !found) return found;
     FiledApprovals filed;
     for (const Record& record : all) {
@@ -113,8 +125,6 @@ Result<> write_records(Session& session, const ArchiveFolder& folder, Incarnatio
             filed.want(record.token);
     }
     if (auto found = filed.search(folder, archive_columns()); !found) return found;
-    if (auto once = drop_repeats(session, folder, archive_columns(), writer, all); !once)
-        return once;
     csv::Writer& out = table.out;
     for (const Record& record : all) {
         if (record.is_answer()) {
@@ -137,34 +147,44 @@ Result<> write_records(Session& session, const ArchiveFolder& folder, Incarnatio
 
 // A trade from outside has no other row.
 void write_named(csv::Writer& out, const Reference& reference, const NamedEvent& named,
-                 std::int64_t wall_ns, const Record* approval) {
+                 std::int64_t wall_ns, const Record* approval, const FiledApprovals::Row* row) {
     const DropEvent& event = named.event;
     const bool has_token = event.token.incarnation != Incarnation{};
     const char* trade = event.role() == FillRole::transfer ? "venue_attribution" : "venue_trade";
     out.text(event.kind == DropKind::fill ? trade : "venue_order").blank();
     out.text(has_token ? client::text_of(event.token) : "");
-    out.text(approval != nullptr ? client::text_of(lookup::order_id_of(*approval)) : "");
+    row != nullptr
+        ? row->write(out, {"order"})
+        : out.text(approval != nullptr ? client::text_of(lookup::order_id_of(*approval)) : "");
     out.text(time_text(wall_ns));
     has_token ? out.integer(gateway_of(event.token.incarnation)) : out.blank();
     out.text(recorded_name(reference, event.account)).text(symbol_of(reference, event.instrument));
     out.text(side_name(event.side)).integer(event.quantity).price(event.price).blank().blank();
-    out.text(short_sale_name(approval != nullptr ? approval->short_sale : event.short_sale));
-    write_handling(out, approval);
-    out.blank().blank().text(fix_fields_of(approval));
+    write_particulars(out, approval, row, event.short_sale);
+    out.blank().blank().text(row != nullptr ? row->fields.at("fix_fields")
+                                            : fix_fields_of(approval));
     write_venue_ids(out, named.ids);
 }
 
-Result<> write_names(Session& session, const std::vector<records::VenueNamed>& all, Table& table) {
+Result<> write_names(Session& session, const ArchiveFolder& folder,
+                     const std::vector<records::VenueNamed>& all, Table& table) {
     Approvals approvals;
     for (const records::VenueNamed& record : all) {
         for (const NamedEvent& named : record.names) approvals.want(named.event.token);
     }
     if (auto found = approvals.search(session); !found) return found;
+    FiledApprovals filed;
+    for (const records::VenueNamed& record : all) {
+        for (const NamedEvent& named : record.names) {
+            if (approvals.find(named.event.token) == nullptr) filed.want(named.event.token);
+        }
+    }
+    if (auto found = filed.search(folder, archive_columns()); !found) return found;
     for (const records::VenueNamed& record : all) {
         for (const NamedEvent& named : record.names) {
             if (named.event.role() == FillRole::transfer && named.event.token == Token{}) continue;
             write_named(table.out, *session.reference(), named, record.wall_ns,
-                        approvals.find(named.event.token));
+                        approvals.find(named.event.token), filed.find(named.event.token));
             table.end_row();
         }
     }
@@ -238,7 +258,7 @@ Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
         // Where the entries resumed, if some have been lost since the last file.
         std::optional<journal::Index> resumed;
         while (wanted.first <= wanted.last) {
-            const auto late = find_late_reports(session, shard, wanted);
+            const auto late = find_late_reports(session, folder, shard, wanted);
             if (!late) return tl::unexpected(late.error());
             Stretch read = late->entries;
             if (read.last == 0) break;
@@ -250,7 +270,7 @@ Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
                 continue;
             auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
                 return write_records(session, folder, Incarnation{}, late->reports, table)
-                    .and_then([&] { return write_names(session, late->names, table); });
+                    .and_then([&] { return write_names(session, folder, late->names, table); });
             });
             if (!rows) return rows;
             read.first = resumed.value_or(read.first);
@@ -335,6 +355,8 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
     const auto opened = ArchiveFolder::open(folder);
     if (!opened) return tl::unexpected(opened.error());
     if (auto ours = check_history(session, *opened); !ours) return tl::unexpected(ours.error());
+    if (auto listed = opened->keep_list(archive_columns()); !listed)
+        return tl::unexpected(listed.error());
     if (removes && has_archivers) {
         if (auto trimmed = trim(session); !trimmed) return tl::unexpected(trimmed.error());
     }
@@ -363,7 +385,7 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
         const auto dropped = drop_entries(session, journal::incarnation_of(info.journal), last);
         if (!dropped) return tl::unexpected(dropped.error());
     }
-    return records;
+    return opened->keep_list(archive_columns()).map([&] { return records; });
 }
 
 }  // namespace headroom::operate

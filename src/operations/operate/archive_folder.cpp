@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include <charconv>
+#include <sstream>
 
 #include "base/system_failure.h"
 #include "config/files.h"
@@ -16,6 +17,8 @@ namespace {
 constexpr std::string_view draft_ending = "-new.csv.zst";
 constexpr std::string_view first_mark = "-from-";
 constexpr std::string_view digest_mark = "-of-";
+constexpr std::string_view list_name = ".written.csv.zst";
+constexpr std::string_view skipped_frame = "P*M\x18";  // Its size follows, in four bytes.
 
 // Each new folder's name is synced too, since the originals may be deleted next.
 Result<> create_durably(const config::Path& folder) {
@@ -66,7 +69,46 @@ Result<ArchiveFolder> ArchiveFolder::open(const config::Path& folder) {
         is_draft(name) ? void(unlink(at->path().c_str())) : opened.note(name);
     }
     if (error) return failure("{}: {}", folder.string(), error.message());
-    return config::sync_path(folder).map([&] { return std::move(opened); });
+    return opened.read_list().and_then([&] { return config::sync_path(folder); }).map([&] {
+        return std::move(opened);
+    });
+}
+
+// A journal that has files left goes on from the last of those, so a damaged one can be deleted.
+Result<> ArchiveFolder::read_list() {
+    const auto text = config::is_present(path_ / list_name).and_then([&](bool present) {
+        return present ? config::read_file(path_ / list_name) : std::string();
+    });
+    if (!text) return tl::unexpected(text.error());
+    const std::size_t frame = text->rfind(skipped_frame);
+    if (frame == std::string::npos || frame + 8 > text->size()) return {};
+    const auto present = paths_;
+    std::istringstream lines(text->substr(frame + 8));
+    for (std::string name; std::getline(lines, name);) {
+        std::string_view rest = name;
+        if (present.contains(journal::JournalId{take_number(rest, 16)})) continue;
+        note(name);
+        listed_.insert(name);
+    }
+    paths_ = present;
+    return {};
+}
+
+Result<> ArchiveFolder::keep_list(const Header& header) const {
+    std::string names;
+    for (const std::string& name : listed_) names += name + "\n";
+    for (const auto& [journal, files] : paths_) {
+        for (const config::Path& file : files) names += file.filename().string() + "\n";
+    }
+    const config::Path table = draft({});
+    return write_table(table, header, [](Table&) { return Result<>{}; })
+        .and_then([&](std::uint64_t) { return config::read_file(table); })
+        .and_then([&](std::string text) {
+            unlink(table.c_str());
+            const Buffer size = wire::encode(static_cast<std::uint32_t>(names.size()));
+            text.append(skipped_frame).append(size.begin(), size.end()).append(names);
+            return config::replace_file(path_ / list_name, text, config::Readers::everyone);
+        });
 }
 
 void ArchiveFolder::note(const std::string& name) {

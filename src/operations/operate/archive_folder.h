@@ -5,6 +5,10 @@
 //
 // A shard's number stands in place of the incarnation for the files of late_reports.h. A restored
 // or a new cluster numbers its entries again, so their names end in -of-DIGEST, of entry LAST.
+//
+// Old files may be moved away, even all of a journal's. So a hidden file lists each name that the
+// folder has had. To whoever reads every file, it is a table with no rows: the list follows that
+// in a frame which zstd skips.
 #pragma once
 
 #include <map>
@@ -14,6 +18,7 @@
 #include "config/cluster_file.h"
 #include "journal/lineage.h"
 #include "journal/placement.h"
+#include "operate/table.h"
 
 namespace headroom::operate {
 
@@ -45,15 +50,19 @@ public:
     // Gives the draft its name for good. `follows` is whether nothing is lacking just before it.
     Result<> keep_draft(journal::JournalId journal, Stretch entries, bool follows,
                         std::optional<std::uint32_t> digest = {}) const;
+    // Brings the hidden list up to date.
+    Result<> keep_list(const Header& header) const;
 
 private:
     void note(const std::string& name);
+    Result<> read_list();
 
     config::Path path_;
     Descriptor lock_;
     // Each file's first entry, or zero if it follows on, by its last.
     std::map<journal::JournalId, std::map<journal::Index, journal::Index>> files_;
     std::map<journal::JournalId, Witness> witnesses_;
+    std::set<std::string> listed_;
     mutable std::map<journal::JournalId, std::set<config::Path>> paths_;  // Kept drafts too.
 };
 

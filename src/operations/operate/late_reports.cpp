@@ -6,6 +6,7 @@
 
 #include "archive/topics.h"
 #include "operate/approvals.h"
+#include "operate/filed_records.h"
 #include "operate/holders.h"
 #include "operate/journals.h"
 #include "operate/retirements.h"
@@ -31,37 +32,55 @@ struct Recorded {
         return {trade.token.serial, trade.quantity, trade.price.micros, trade.report};
     }
 
-    // Each counts once. One from before a gap in the journal may have been in the gap.
+    // Each counts once. One of an order from before a gap may have been in the gap, unless it was
+    // booked well after that.
     bool take(const Record& trade) {
         const auto found = counts.find(terms_of(trade));
-        if (found == counts.end() || found->second == 0) return trade.wall_us < whole_from_us;
+        if (found == counts.end() || found->second == 0)
+            return trade.token.serial < whole_from_serial && trade.wall_us < whole_from_us;
         --found->second;
         return true;
     }
 
     boost::unordered_flat_map<Terms, std::uint32_t> counts;
+    std::uint64_t whole_from_serial = 0;
     std::int64_t whole_from_us = 0;
 };
 
-Result<Recorded> read_recorded(Session& session, Incarnation incarnation, UnheardEnds& ends) {
+// What has been deleted from the journal's start is read from the folder, if that has it.
+Result<Recorded> read_recorded(Session& session, const ArchiveFolder& folder, Incarnation life,
+                               UnheardEnds& ends) {
+    const journal::JournalId journal = journal::journal_of(life);
     Recorded recorded;
     const auto count = [&](const Record& record) {
         ends.on_record(record);
         if (record.is_trade()) ++recorded.counts[Recorded::terms_of(record)];
     };
-    Index last = 0;
-    const auto visit = [&](const journal::Entry& entry) {
-        return records::read_header(entry.bytes).and_then([&](const records::EntryHeader& head) {
-            if (std::exchange(last, entry.index) + 1 != entry.index) {
-                recorded.whole_from_us = head.wall_us + booked_within_us;
-                ends.on_gap();
-            }
-            return records::visit_entry(entry.bytes, count);
-        });
+    const auto count_filed = [&](const Record& record) {
+        if (record.kind == records::Kind::approval)
+            recorded.whole_from_serial = std::min(recorded.whole_from_serial, record.token.serial);
+        count(record);
     };
-    return read_what_is_left(session, journal::journal_of(incarnation), visit).map([&] {
-        return std::move(recorded);
-    });
+    const Index filed = folder.files_of(journal).empty() ? 0 : folder.lacking(journal)[0].first - 1;
+    Index last = 0;
+    Index counted = 0;
+    const auto visit = [&](const journal::Entry& entry) -> Result<> {
+        const auto head = records::read_header(entry.bytes);
+        if (!head) return tl::unexpected(head.error());
+        if (const Index before = std::exchange(last, entry.index); before + 1 != entry.index) {
+            recorded.whole_from_serial = head->last_serial + 1;
+            recorded.whole_from_us = head->wall_us + booked_within_us;
+            ends.on_gap();
+            if (before == 0 && filed + 1 >= entry.index) {
+                counted = filed;
+                auto read = read_filed_records(folder, life, *session.reference(),
+                                               session.file().settings.shadow, count_filed);
+                if (!read) return read;
+            }
+        }
+        return entry.index <= counted ? Result<>{} : records::visit_entry(entry.bytes, count);
+    };
+    return read_what_is_left(session, journal, visit).map([&] { return std::move(recorded); });
 }
 
 std::optional<ReportKind> report_kind_of(DropKind kind) {
@@ -103,8 +122,10 @@ bool has_a_time(const journal::Entry& entry) {
 
 class Search {
 public:
-    Search(Session& session, std::uint32_t shard, std::span<const journal::JournalInfo> journals)
+    Search(Session& session, const ArchiveFolder& folder, std::uint32_t shard,
+           std::span<const journal::JournalInfo> journals)
         : session_(session),
+          folder_(folder),
           shard_(shard),
           journal_(journal::journal_of_shard(shard)),
           journals_(journals) {}
@@ -233,7 +254,8 @@ private:
         const bool closes_now = closing_now_.contains(incarnation);
         UnheardEnds ends(session_.file().settings.topology, shard_, incarnation);
         std::int64_t listed_at_us = 0;
-        auto recorded = closes_now ? read_recorded(session_, incarnation, ends) : Recorded{};
+        auto recorded =
+            closes_now ? read_recorded(session_, folder_, incarnation, ends) : Recorded{};
         if (!recorded) return tl::unexpected(recorded.error());
         boost::unordered_flat_set<std::pair<std::uint32_t, std::uint64_t>> fills_seen;
         std::set<std::uint32_t> closed;
@@ -261,6 +283,7 @@ private:
     }
 
     Session& session_;
+    const ArchiveFolder& folder_;
     std::uint32_t shard_;
     journal::JournalId journal_;
     std::span<const journal::JournalInfo> journals_;  // The gateways'.
@@ -275,9 +298,10 @@ private:
 
 }  // namespace
 
-Result<LateReports> find_late_reports(Session& session, std::uint32_t shard, Stretch wanted) {
+Result<LateReports> find_late_reports(Session& session, const ArchiveFolder& folder,
+                                      std::uint32_t shard, Stretch wanted) {
     return list_gateway_journals(session).and_then(
-        [&](const auto& journals) { return Search(session, shard, journals).run(wanted); });
+        [&](const auto& journals) { return Search(session, folder, shard, journals).run(wanted); });
 }
 
 }  // namespace headroom::operate

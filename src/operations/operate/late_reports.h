@@ -25,6 +25,7 @@ struct LateReports {
 };
 
 // Those that are known to be late by the first unbroken run of entries in `wanted`, and not before.
-Result<LateReports> find_late_reports(Session& session, std::uint32_t shard, Stretch wanted);
+Result<LateReports> find_late_reports(Session& session, const ArchiveFolder& folder,
+                                      std::uint32_t shard, Stretch wanted);
 
 }  // namespace headroom::operate

@@ -1,16 +1,89 @@
 #include "operate/strays.h"
 
+#include <thread>
+
 #include "archive/topics.h"
 #include "client/names.h"
 #include "csv/reader.h"
 #include "operate/filed_approvals.h"
 #include "operate/journals.h"
+#include "operate/unheard_ends.h"
 #include "operate/words.h"
+#include "runtime/clock.h"
 #include "stream/repeats.h"
 
 namespace headroom::operate {
 
 using records::Record;
+
+namespace {
+
+constexpr Duration list_patience = 10s;
+
+// What the exchanges have told one shard of an ended life.
+struct Lists {
+    std::set<std::uint32_t> exchanges;
+    std::set<std::uint64_t> unsaved;
+    std::int64_t wall_us = 0;
+};
+
+Result<Lists> read_lists(Session& session, Incarnation life, std::uint32_t shard) {
+    Lists lists;
+    const auto visit = [&](const journal::Entry& entry) {
+        return for_each<records::Dropped>(entry.bytes, [&](const records::Dropped& dropped) {
+            for (const DropEvent& event : dropped.events) {
+                if (event.token.incarnation != life) continue;
+                if (event.kind == DropKind::unsaved) lists.unsaved.insert(event.token.serial);
+                if (!closes_login(event.kind)) continue;
+                lists.exchanges.insert(dropped.exchange);
+                lists.wall_us = dropped.wall_ns / 1000;
+            }
+        });
+    };
+    return read_what_is_left(session, journal::journal_of_shard(shard), visit,
+                             {archive::about_life(life)})
+        .map([&] { return std::move(lists); });
+}
+
+// Empty if an exchange has not listed.
+Result<std::optional<Lists>> await_lists(Session& session, Incarnation life, std::uint32_t shard,
+                                         Instant deadline) {
+    for (;; std::this_thread::sleep_for(100ms)) {
+        auto lists = read_lists(session, life, shard);
+        if (!lists) return tl::unexpected(lists.error());
+        const auto has_listed = [&](NodeId each) { return lists->exchanges.contains(each.index); };
+        if (std::ranges::all_of(session.exchanges(), has_listed)) return std::move(*lists);
+        if (runtime::now() >= deadline) return std::nullopt;
+    }
+}
+
+}  // namespace
+
+Result<> end_unsent_strays(Session& session, Incarnation writer, std::vector<Record>& all) {
+    std::set<std::pair<Incarnation, std::uint64_t>> voided;
+    std::map<std::pair<Incarnation, std::uint32_t>, std::vector<Record>> strays;
+    for (const Record& record : all) {
+        const Incarnation owner = record.token.incarnation;
+        if (owner == writer) continue;
+        if (record.kind == records::Kind::voided) voided.emplace(owner, record.token.serial);
+        if (record.kind != records::Kind::approval || record.replaces != 0) continue;
+        const Topology& topology = session.file().settings.topology;
+        strays[{owner, topology.shard_of(without_generation(record.account))}].push_back(record);
+    }
+    const Instant deadline = runtime::now() + list_patience;
+    for (const auto& [key, orders] : strays) {
+        const auto lists = await_lists(session, key.first, key.second, deadline);
+        if (!lists) return tl::unexpected(lists.error());
+        for (const Record& order : orders) {
+            const std::uint64_t serial = order.token.serial;
+            if (*lists && !(*lists)->unsaved.contains(serial) &&
+                !voided.contains({key.first, serial}))
+                all.push_back(
+                    unheard_end(order.token, order.quantity, order.price, (*lists)->wall_us));
+        }
+    }
+    return {};
+}
 
 // Such rows come first in a shard's file, and before a life's own approvals.
 Result<> strike_filed_strays(const ArchiveFolder& folder, const Header& header,

@@ -20,4 +20,8 @@ Result<> strike_filed_strays(const ArchiveFolder& folder, const Header& header,
 Result<> drop_repeats(Session& session, const ArchiveFolder& folder, const Header& header,
                       Incarnation writer, std::vector<records::Record>& all);
 
+// Adds an end for each order that the writer found in its ring, and that no exchange ever got. It
+// waits a few seconds for the lists of a life that has only just ended.
+Result<> end_unsent_strays(Session& session, Incarnation writer, std::vector<records::Record>& all);
+
 }  // namespace headroom::operate

@@ -1,11 +1,23 @@
 #include "operate/unheard_ends.h"
 
 #include "lookup/aftermath.h"
+#include "protocol/labels.h"
 
 namespace headroom::operate {
 
 using records::Kind;
 using records::Record;
+
+Record unheard_end(const Token& token, Quantity open, Price price, std::int64_t wall_us) {
+    return {.kind = Kind::report,
+            .report = ReportKind::cancelled,
+            .token = token,
+            .quantity = open,
+            .price = price,
+            .wall_us = wall_us,
+            .labels = pack({.text = "cancelled, rejected or never sent, after its gateway's end"}),
+            .cause = CancelCause::unrecorded};
+}
 
 UnheardEnds::Open* UnheardEnds::find(std::uint64_t serial) {
     const auto version = versions_.find(serial);
@@ -14,7 +26,9 @@ UnheardEnds::Open* UnheardEnds::find(std::uint64_t serial) {
 
 void UnheardEnds::add(const Record& approval) {
     const std::uint64_t serial = approval.token.serial;
-    if (topology_.shard_of(without_generation(approval.account)) != shard_) return;
+    if (approval.account == any_account ||
+        topology_.shard_of(without_generation(approval.account)) != shard_)
+        return;
     if (approval.replaces == 0) {
         orders_[serial] = {.in_force = serial};
     } else if (find(approval.replaces) == nullptr) {
@@ -84,14 +98,7 @@ std::vector<Record> UnheardEnds::ends(std::int64_t wall_us) const {
     for (const auto& [first, order] : orders_) {
         const Version& last = versions_.at(order.in_force);
         const Quantity open = last.quantity - std::max(order.heard, order.booked);
-        if (open <= 0) continue;
-        reports.push_back({.kind = Kind::report,
-                           .report = ReportKind::cancelled,
-                           .token = last.token,
-                           .quantity = open,
-                           .price = last.price,
-                           .wall_us = wall_us,
-                           .cause = CancelCause::unrecorded});
+        if (open > 0) reports.push_back(unheard_end(last.token, open, last.price, wall_us));
     }
     return reports;
 }

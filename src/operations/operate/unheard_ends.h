@@ -13,6 +13,9 @@
 
 namespace headroom::operate {
 
+// It stands for whichever end the order had.
+records::Record unheard_end(const Token& token, Quantity open, Price price, std::int64_t wall_us);
+
 // For one incarnation's orders in one shard.
 class UnheardEnds {
 public:
