@@ -92,4 +92,13 @@ The next step has the fixes for gains on fills, estimates in a doubt, and hedges
 
 - `lease_expired` is a [failover that outlasts the lease](bugs/failover-timed-too-short.md), for want of CPU. 1fbdca7 has it too: 13,878, 24,868 and 6,344, in turn with 17,542, 26,506 and 45,042.
   The older bench has four shards and the newer three, so a successor now has a third more accounts. With 12 gateways and 20,000 orders a second, the three commits differ by about a tenth.
-- On `day`, `budget_elsewhere` is 1.4 to 2 times as common, and three times as many orders ask for a loan. Whether a rule or only CPU is behind that has not been traced.
+- On `day`, `budget_elsewhere` is 1.4 to 2 times as common, and three times as many orders ask for a loan. That is CPU, and no rule: on simulated time the newer code denies less.
+
+`experiment_storms --workload day --seconds 4 --gateways 12 --rate 100000 --accounts 1500 --tick-rate 100000`, on the same seeds:
+
+| | Missed per million | Cores that the ledgers' turns took |
+| --- | --- | --- |
+| `bcb2ba6` | 4,366; 10,488; 49,192 | 0.51; 0.62; 0.89 |
+| `602d57c` | 2,530; 8,300; 42,444 | 1.20; 1.67; 1.21 |
+
+So the ledgers do 1.4 to 2.7 times the work, which a shared machine at the firm's peak does not have to spare.
