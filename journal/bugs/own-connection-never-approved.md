@@ -4,16 +4,18 @@
 
 **How it showed.** With the FIX adapter, which the manual said does every duty of an exchange node, each order got `no_adapter`.
 
-**Cause.** No shipped node sets `sees_own_connections`.
+**Cause.** No shipped node set `sees_own_connections`.
 
-**Fix.** Only in part: the gateway refuses to start where every exchange node is the FIX adapter, and the manual says that the mode needs a node of the firm's own.
+**Fix.** The adapter follows such orders. The gateway passes each approval on, and answers only once the adapter has saved it. The order is then in the adapter's books like any other, but is not sent.
+The caller's reports go to the adapter too. A trade on the drop copy is its order's if it has the caller's ClOrdID, or else once the caller has reported a fill of as many lots.
 
-Setting the flag would overspend. When such a gateway ends, the ledger frees all budget that the node's list of resting orders does not account for. The FIX adapter
-knows no token of an order that it has not sent, so its list would be empty while the orders rest. Its fills would be outside trades, and be charged twice. And it
-cannot make the venue refuse what a paused program sends later, on another session. A sound version needs tokens in the program's ClOrdIDs, a drop copy with every order's state, and a venue that can
-close another session. FIX 4.4 has no message for the last.
+| Option | Verdict |
+| --- | --- |
+| Only set the flag. | It overspends. At the gateway's end the ledger frees all that the node does not list, as `ANodeThatListsNoneOfItsOrdersFreesTheirRoom` shows. |
+| Refuse to start. | This came first. It left a documented way in that nobody could use. |
+| Answer at once, and tell the adapter afterwards. | A lost machine leaves orders resting that nobody has charged. A drop copy need not show them, and FIX 4.4 can't close another session. |
+| Use a shadow cluster's mirror. | It ends an order that the drop copy has not shown within a second, which is safe only where nothing is at stake. |
 
-**Test.** `OwnConnection.IsRefusedAtOnceWhereNoOrderCouldBeApproved`. `ANodeThatListsNoneOfItsOrdersFreesTheirRoom` tries the flag alone: after a pause of the gateway, an account spends its room twice.
-`KnownIssueAShippedExchangeNodeServesIt` is expected to fail.
+**Test.** `OwnOrders.*` for the adapter's books, and `OwnConnectionLive.*` on the real programs, with amends against a kill and a credit limit.
 
-**Cost.** The mode's [kills and credit limits](own-connection-amends-unchecked.md) are tested only in the simulator.
+**Cost.** Each approval in this mode waits for a save on the keepers. An unnamed order can't be cancelled by a kill, and after its program's end only an operator frees its charge.

@@ -1,6 +1,8 @@
 """Runs in the folder of a live cluster of the sample firm, whose gateway 2 is free."""
 
 import dataclasses
+import random
+import re
 import subprocess
 import time
 import unittest
@@ -231,6 +233,50 @@ class RestartTest(WithGateway):
             (report.token, report.kind, report.quantity, report.cause),
             (answer.token, ReportKind.CANCELLED, 7, CancelCause.UNRECORDED),
         )
+
+
+class HeardTest(WithGateway):
+    def held(self) -> int:
+        shown = subprocess.check_output(["headroom", "account", "A009"], text=True)
+        row = re.search(r"^ *ACM[EX] +(-?[\d,]+)", shown, re.MULTILINE)
+        return int(row[1].replace(",", "")) if row else 0
+
+    def test_the_lots_heard_through_restarts_and_a_rename_are_those_booked(self) -> None:
+        draw = random.Random(1)
+        before = self.held()
+        placed: list[tuple[Order, Answer]] = []
+        heard: list[Report] = []
+        answers: list[Answer] = []
+
+        def poll() -> None:
+            events = self.gateway.poll()
+            heard.extend(each for each in events if isinstance(each, Report))
+            answers.extend(each.answer for each in events if isinstance(each, Answered))
+            time.sleep(0.001)
+
+        for life in range(3):
+            for _ in range(8):
+                in_parts = 2 << 62 | draw.randrange(1, 9) << 32 | draw.randrange(1_500_000)
+                order = Order("A009", "ACME", Side.BUY, 10, Decimal(99), venue_data=in_parts)
+                answers[:] = filter(None, [self.gateway.submit(order, 1)])
+                while not answers:
+                    poll()
+                placed += [(order, answers[0])] if answers[0].approved else []
+            while not any(each.token == placed[-1][1].token for each in heard):
+                poll()
+            self.gateway.close()
+            if life == 2:
+                command("rename ACME ACMX --why test")
+                self.addCleanup(command, "rename ACMX ACME --why test")
+            self.setUpClass()
+            for order, answer in placed:
+                own = [each for each in heard if each.token == answer.token]
+                self.gateway.follow(order, answer, own)
+
+        while sum(each.kind is not ReportKind.FILL for each in heard) < len(placed):
+            poll()
+        lots = sum(each.quantity for each in heard if each.kind is ReportKind.FILL)
+        self.assertEqual(self.held() - before, lots)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ target_compile_options(quickfix_initiator PRIVATE -Wno-deprecated)
 target_include_directories(quickfix_initiator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(quickfix_initiator PUBLIC quickfix Threads::Threads)
 
-foreach(name binary_live credit_live embedding fix_live terms_live examples)
+foreach(name binary_live credit_live embedding fix_live quickfix_heard terms_live examples)
     add_executable(test_${name} ${name}_test.cpp)
     target_link_libraries(test_${name} PRIVATE hr_cluster hr_fix hr_library hr_operate hr_venue quickfix_initiator
                           GTest::gmock GTest::gtest_main)

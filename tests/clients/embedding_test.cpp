@@ -111,17 +111,5 @@ TEST_F(Embedding, AFormerNameIsNotFoundByARunningGatewayNorByOneThatStarts) {
     EXPECT_EQ(gateway->find_instrument("RENAMED"), InstrumentId{0});
 }
 
-TEST(OwnConnection, IsRefusedAtOnceWhereNoOrderCouldBeApproved) {
-    const support::TemporaryFolder folder;
-    std::ofstream(folder / "cluster.toml")
-        << "version = 1\n[topology]\nexchanges = 1\n"
-           "[nodes.\"exchange:0\"]\nvenue_file = \"venue.toml\"\n";
-    const GatewayOptions options{.cluster_file = folder / "cluster.toml",
-                                 .own_exchange_connection = true};
-    EXPECT_THAT(
-        [&] { const Gateway gateway(options); },
-        testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("only FIX adapters")));
-}
-
 }  // namespace
 }  // namespace headroom::frontend

@@ -148,6 +148,60 @@ TEST_F(FixMissed, AFillAfterTheOrdersEndAndARestartIsToldOnce) {
     EXPECT_THAT(replies(), IsEmpty());
 }
 
+TEST_F(FixMissed, ALateFillOfARejectedOrderIsToldAfterARestart) {
+    const OrderId id = backend->checked.at(0).id;
+    backend->report(1, ReportKind::rejected, 10);
+    EXPECT_THAT(replies(), ElementsAre("8 a 8 8"));
+    start(102);
+    backend->records[id] = {Fate::approved, true};
+    log_on();
+    EXPECT_THAT(replies(), ElementsAre("A"));
+    backend->records[id].filled = 4;
+    EXPECT_THAT(replies({150, 39, 32, 58}), ElementsAre("8 F 4 4"));
+}
+
+TEST_F(FixMissed, ATradeThatASuccessorRepeatsKeepsItsFlagThroughAnotherCrash) {
+    for (int each = 0; each < 2000; ++each)
+        send('D', fmt::format("11=o{}|1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|", each));
+    backend->acknowledge();
+    replies();
+    keepers.holds_syncs = true;
+    backend->report(1, ReportKind::fill, 4);
+    run();
+    keepers.save();
+    ASSERT_THAT(replies({97, 150}), ElementsAre("8 F"));
+    const int heard = std::stoi(last[34]);
+    crash();
+    start(102);
+    // It gets no further with its rewrite than to number that Trade, and to save the number.
+    keepers.holds_syncs = true;
+    for (int turn = 0; turn < 3; ++turn) service->on_tick(now), service->on_turn(), keepers.save();
+    crash();
+    start(103);
+    log_on();
+    replies();
+    send('2', fmt::format("7={}|16=0|", heard + 1));
+    EXPECT_THAT(replies({97, 150}), testing::Contains("8 Y F"));
+}
+
+TEST_F(FixMissed, AFillAfterARestartDoesNotWaitForARoundOfAllOrders) {
+    for (int each = 0; each < 400; ++each)
+        send('D', fmt::format("11=o{}|1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|", each));
+    backend->acknowledge();
+    replies();
+    const std::vector<Order> orders = backend->checked;
+    questions_max = 4;
+    start(102);
+    for (const Order& each : orders) backend->records[each.id] = {Fate::approved, true, {}, 10};
+    log_on();
+    replies();
+    Outcome& outcome = backend->records[orders.at(299).id];
+    outcome.filled = 3, outcome.resting = 7;
+    backend->changed = {300, 9999};
+    EXPECT_THAT(replies({11, 150, 32}), ElementsAre("8 o298 F 3"));
+    for (int turn = 0; turn < 200; ++turn) EXPECT_THAT(replies(), IsEmpty());
+}
+
 TEST_F(FixMissed, EachFillBustAndCorrectionAfterARestartIsToldOnce) {
     const Token token = backend->token(1);
     const OrderId id = backend->checked.at(0).id;

@@ -336,6 +336,16 @@ TEST_F(FixTakeover, SoIsOneThatFillsTheGap) {
     EXPECT_THAT(replies({148}), ElementsAre("A", "2", "B void from 2"));
 }
 
+TEST_F(FixTakeover, AfterALossTheSkippedRequestsAreUnknownAndNotVoid) {
+    keepers.holds_syncs = true;
+    send('D', "11=a|" + terms);
+    keepers.follows_accepted_loss = true;
+    lose_the_machine();
+    log_on();
+    resend(2, '4', "123=Y|36=4|");
+    EXPECT_THAT(replies({148}), ElementsAre("A", "2", "B unknown from 2"));
+}
+
 TEST_F(FixTakeover, ARemovedClientsJournalIsDroppedOnceItsOrdersAreForgotten) {
     send('D', "11=a|" + terms);
     const OrderId id = backend->checked.at(0).id;

@@ -125,6 +125,10 @@ public:
         return events.size();
     }
     lookup::Reply look_up(const lookup::Question& question) override {
+        if (question.changes_from) {
+            const auto first = changed.begin() + std::ptrdiff_t(*question.changes_from);
+            return {.changed = {first, changed.end()}, .changes_end = changed.size()};
+        }
         lookup::Reply reply{records[question.id]};
         if (!question.sender.empty() && question.sender != sender &&
             reply.outcome.fate != Fate::absent)
@@ -200,7 +204,8 @@ public:
     std::map<OrderId, std::vector<Report>> trades;  // If none, its record's total is one fill.
     std::string sender;                             // Of every recorded order.
     CancelCause cause = CancelCause::unrecorded;
-    std::set<std::uint64_t> untraded;  // Serials.
+    std::set<std::uint64_t> untraded;    // Serials.
+    std::vector<std::uint64_t> changed;  // Serials too.
     std::optional<Quantity> filled_before;
     std::map<OrderId, lookup::LateAnswer> late_answers;
 

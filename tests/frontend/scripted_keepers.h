@@ -54,6 +54,7 @@ public:
         for (auto& [name, journal] : journals) journal.saved = journal.entries.size();
     }
 
+    bool follows_accepted_loss = false;
     bool holds_syncs = false;
     std::optional<State> refusal;
     std::optional<journal::JournalId> away;  // It is neither taken nor saved.
@@ -87,6 +88,9 @@ private:
         }
         [[nodiscard]] journal::Index saved() const override {
             return state() == State::held ? journal_->saved - inherited_ : 0;
+        }
+        [[nodiscard]] bool follows_accepted_loss() const override {
+            return keepers_.follows_accepted_loss;
         }
         void drop_before(journal::Index entry) override {
             journal_->dropped = inherited_ + entry - 1;

@@ -2,7 +2,6 @@
 #include "guest.h"
 #include "protocol/labels.h"
 #include "simulation/credit.h"
-#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -64,13 +63,6 @@ TEST_F(OwnConnection, NoAmendPassesACreditLimitNorOneThatDropsReduceOnly) {
     ASSERT_EQ(close.reason, Reason::none);
     EXPECT_EQ(sell(1000, false, {close.token, 1000}).reason, Reason::credit_limit);
     EXPECT_EQ(sell(300, false, {close.token, 1000}).reason, Reason::none);
-}
-
-TEST_F(OwnConnection, KnownIssueAShippedExchangeNodeServesIt) {
-    has_adapter = false;
-    start(/*own_exchange_connection=*/true);
-    support::known_issue("own-connection-never-approved", name_of(ask(order(roomy, 1)).reason),
-                         {.right = "none", .wrong = "no_adapter"});
 }
 
 // These nodes only say that they see the connection.

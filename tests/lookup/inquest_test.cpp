@@ -121,6 +121,20 @@ TEST_F(Inquests, ASavedAnswerIsGivenAtOnceButOnlyForItsAccount) {
     EXPECT_EQ(ask(1, false, AccountId{3}).fate, Fate::unknown);
 }
 
+TEST_F(Inquests, TheOrdersThatTradeOrEndAfterTheSealAreListedOnce) {
+    drop(DropKind::fill, 1, 1, 2);
+    reclaim();
+    drop(DropKind::resting, 2, 0, 10), drop(DropKind::resting, 3, 0, 10);
+    ask(1);
+    EXPECT_THAT(inquest.changes_from(0).changed, ElementsAre());
+    drop(DropKind::fill, 3, 2, 4), drop(DropKind::released, 2, 0, 10);
+    ask(1);
+    const Reply reply = inquest.changes_from(0);
+    EXPECT_THAT(reply.changed, ElementsAre(3, 2));
+    EXPECT_THAT(inquest.changes_from(reply.changes_end).changed, ElementsAre());
+    EXPECT_THAT(inquest.changes_from(99).changed, ElementsAre(3, 2));
+}
+
 TEST_F(Inquests, NothingIsAbsentUntilEveryExchangeHasClosedTheLogin) {
     EXPECT_EQ(ask(1).fate, Fate::unknown);
     to_shard(records::Sealed{dead});

@@ -47,5 +47,20 @@ TEST_F(MassCancelInTransit, SparesTheOrdersThatFollowIt) {
     EXPECT_EQ(open_orders(), 3U);
 }
 
+TEST_F(MassCancelInTransit, HeldUpByACutItSparesWhatHasComeSince) {
+    ASSERT_TRUE(ask(1, order(roomy, 1)).approved());
+    world().run_for(10ms);
+    world().cut(gateway_node(0), exchange);
+    cluster().gateway(0).cancel_all(roomy, any_instrument);
+    world().run_for(3s);
+    for (const std::uint32_t gateway : {1, 2})
+        ASSERT_TRUE(ask(gateway, order(roomy, 1)).approved());
+    world().run_for(10ms);
+    ASSERT_EQ(open_orders(), 3U);
+    world().heal_all();
+    world().run_for(2s);
+    EXPECT_EQ(open_orders(), 2U);
+}
+
 }  // namespace
 }  // namespace headroom::sim

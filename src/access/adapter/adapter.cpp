@@ -14,6 +14,7 @@
 #include "directory/member.h"
 #include "protocol/editions.h"
 #include "protocol/operator.h"
+#include "protocol/own_connection.h"
 #include "runtime/clock.h"
 #include "runtime/log.h"
 #include "runtime/own_core.h"
@@ -142,7 +143,7 @@ public:
     void on_message(Instant now, NodeId from, Frame frame) override {
         const auto on_ping = [&](ExchangePing ping) {
             if (is_stopping_ || !passes_orders(now)) return;
-            loop().send(from, ExchangePong{ping, now});
+            loop().send(from, ExchangePong{ping, now, mirror_ ? 0 : own::follows_orders});
             relied_on_until_ = now + order_age_max(file_.settings);
         };
         const auto on_sibling = [&](const runtime::AdapterView& view) {

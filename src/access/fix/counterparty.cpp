@@ -65,7 +65,8 @@ void Counterparty::on_logon(const Incoming& logon) {
 // Nothing but the client knows their ClOrdIDs, so unless it resends them they have only numbers.
 void Counterparty::on_skipped(Sequence first) {
     if (first >= std::exchange(lacks_before_, 0)) return;
-    const Outgoing notice = void_notice(first);
+    const Outgoing notice =
+        store_->may_have_forgotten_any() ? doubt_notice(first) : void_notice(first);
     store_->outbox().owe({type_of(notice.type), Body().add_fields(notice).text()});
 }
 

@@ -11,6 +11,7 @@ double value_of(Quantity quantity, Price price) {
 }
 
 void count_fill(Ticket& ticket, Quantity quantity, Price price) {
+    if (ticket.status == Status::rejected) ticket.status = Status::cancelled, ticket.text.clear();
     ticket.filled += quantity;
     ticket.value += value_of(quantity, price);
     const bool whole = ticket.filled >= ticket.in_force().quantity;
@@ -264,7 +265,7 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
         replace(ticket);
     }
     if (ticket.replacing && late != lookup::LateAnswer::awaited) refuse_lost_replace(ticket, legs);
-    if (ticket.status == Status::rejected) return;
+    if (was_denied(ticket)) return;
     if (!ticket.ended() && !was_approved(ticket.legs.front(), first)) {
         const Reason reason = denial_in(first);
         return reject(ticket, reason, text_of(reason));

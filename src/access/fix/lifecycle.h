@@ -16,6 +16,11 @@
 
 namespace headroom::fix {
 
+// A venue may yet fill one that was approved, though it has been called rejected.
+inline bool was_denied(const StoredTicket& ticket) {
+    return ticket.status == Status::rejected && ticket.legs.front().token == Token{};
+}
+
 class Lifecycle {
 public:
     using Send = std::function<void(const Letter&)>;

@@ -344,6 +344,15 @@ Outgoing void_notice(Sequence first) {
              {tag::headline, fmt::format("void from {}", first)}}};
 }
 
+Outgoing doubt_notice(Sequence first) {
+    return {'B',
+            {{tag::no_lines_of_text, "1"},
+             {tag::text, fmt::format("this gateway has lost records of the session; orders from "
+                                     "MsgSeqNum {} on may be live, and will get no report",
+                                     first)},
+             {tag::headline, fmt::format("unknown from {}", first)}}};
+}
+
 Outgoing unsupported_type(const Incoming& message) {
     Outgoing reject = business_reject(message, "Unsupported Message Type");
     reject.fields.push_back({tag::business_reject_reason, "3"});

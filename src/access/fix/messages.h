@@ -53,6 +53,8 @@ Outgoing business_reject(const Incoming& message, std::string text);
 Outgoing not_acted_on(char request_type, std::string_view name, std::string_view text);
 // Says that the requests from this number on, which an earlier holder may have answered, are void.
 Outgoing void_notice(Sequence first);
+// In its place, from a session that may have lost records: those requests may have acted.
+Outgoing doubt_notice(Sequence first);
 Outgoing unsupported_type(const Incoming& message);
 Outgoing session_reject(const Incoming& message, const Flaw& flaw);
 int ord_rej_reason(Reason reason);

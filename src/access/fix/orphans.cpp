@@ -7,6 +7,8 @@ namespace {
 constexpr int ticks_per_turn_max = 4;
 // A reply is given once, so a turn that has had one waits longer for the others.
 constexpr int ticks_after_reply_max = 300;
+constexpr int turns_for_a_change = 50;
+constexpr std::size_t lives_per_tick_max = 8;
 
 bool is_settled(const lookup::Reply& leg) {
     const Outcome& outcome = leg.outcome;
@@ -25,8 +27,9 @@ std::optional<Quantity> rested_under(const Ticket& ticket, const Leg& leg) {
 }  // namespace
 
 void Orphans::adopt_all() {
-    for (Round* round : {&open_, &unfilled_, &filled_})
+    for (Round* round : {&open_, &unfilled_, &filled_, &changed_})
         *round = {round->legs_max, round->orphans_max};
+    lives_.clear();
     const std::vector<Ticket*> tickets = store_.tickets_at_hand();
     for (auto next = tickets.rbegin(); next != tickets.rend(); ++next) adopt(**next);
     last_orphan_ = store_.last_number();
@@ -35,9 +38,42 @@ void Orphans::adopt_all() {
 
 void Orphans::adopt(const StoredTicket& ticket) {
     Round* round = round_for(ticket);
-    if (round == &open_) return open_.waiting.push_front({ticket.number});
-    if (round != nullptr && round->waiting.size() < round->orphans_max)
-        round->waiting.push_back({ticket.number});
+    if (round == nullptr || round->waiting.size() >= round->orphans_max) return;
+    round == &open_ ? open_.waiting.push_front({ticket.number})
+                    : round->waiting.push_back({ticket.number});
+    note_tokens(ticket);
+}
+
+void Orphans::note_tokens(const StoredTicket& ticket) {
+    for (const Leg& leg : ticket.legs) {
+        if (leg.token == Token{}) continue;
+        Life& life = lives_[leg.token.incarnation];
+        if (life.places.find(leg.token.serial) != SerialMap::none) continue;
+        if (life.tickets.empty() || life.tickets.back() != ticket.number)
+            life.tickets.push_back(ticket.number);
+        life.places.add(leg.token.serial, static_cast<SerialMap::Place>(life.tickets.size() - 1));
+    }
+}
+
+// Only a session that has lost records may have amends that it doesn't know of.
+void Orphans::ask_for_changes() {
+    for (std::size_t left = std::min(lives_.size(), lives_per_tick_max);
+         left > 0 && changed_.waiting.size() < changed_.orphans_max; --left) {
+        const auto next = lives_.upper_bound(asked_last_);
+        auto& [incarnation, life] = *(next != lives_.end() ? next : lives_.begin());
+        asked_last_ = incarnation;
+        const lookup::Reply reply = switchboard_.look_up(
+            permit_, {.id = {{incarnation}}, .changes_from = life.changes_from});
+        if (!reply.changed.empty()) life.changes_from = reply.changes_end;
+        for (const std::uint64_t serial : reply.changed) {
+            const SerialMap::Place place = life.places.find(serial);
+            if (place == SerialMap::none) continue;
+            changed_.waiting.push_back({.ticket = life.tickets[place],
+                                        .cancel_repeated = true,
+                                        .was_settled = !store_.may_have_forgotten_any(),
+                                        .turns_left = turns_for_a_change});
+        }
+    }
 }
 
 void Orphans::adopt_some_ended() {
@@ -52,7 +88,7 @@ void Orphans::adopt_some_ended() {
 // Null if nothing more can be expected of it.
 Orphans::Round* Orphans::round_for(const StoredTicket& ticket) {
     if (!ticket.closed()) return &open_;
-    if (ticket.status == Status::rejected) return nullptr;
+    if (was_denied(ticket)) return nullptr;
     if (ticket.filled != 0) return &filled_;
     return store_.age_of(ticket) <= late_fills_within ? &unfilled_ : nullptr;
 }
@@ -60,8 +96,7 @@ Orphans::Round* Orphans::round_for(const StoredTicket& ticket) {
 // None is dropped before the records have spoken of it.
 void Orphans::queue(const Orphan& orphan, const Ticket& ticket) {
     Round* round = round_for(ticket);
-    if (round == nullptr && !orphan.was_settled && ticket.status != Status::rejected)
-        round = &unfilled_;
+    if (round == nullptr && !orphan.was_settled && !was_denied(ticket)) round = &unfilled_;
     if (round == nullptr) return;
     round->waiting.push_back(orphan);
     if (round->waiting.size() > round->orphans_max && round->waiting.front().was_settled)
@@ -134,17 +169,21 @@ void Orphans::advance(Round& round) {
     for (Turn& turn : std::exchange(round.turns, {})) {
         Ticket* ticket = store_.find(turn.orphan.ticket);
         if (ticket == nullptr) continue;
-        if (follow(turn, *ticket) || ++turn.ticks == ticks_per_turn_max) {
-            queue(turn.orphan, *ticket);
-        } else {
+        const bool is_done = follow(turn, *ticket);
+        if (!is_done && ++turn.ticks != ticks_per_turn_max) {
             round.turns.push_back(std::move(turn));
+        } else if (&round != &changed_) {
+            queue(turn.orphan, *ticket);
+        } else if (!is_done && --turn.orphan.turns_left > 0) {
+            changed_.waiting.push_back(turn.orphan);
         }
     }
 }
 
 void Orphans::on_tick() {
     if (unread_before_ != 0 && store_.annals().is_ready()) adopt_some_ended();
-    for (Round* round : {&unfilled_, &filled_, &open_}) advance(*round);
+    ask_for_changes();
+    for (Round* round : {&changed_, &unfilled_, &filled_, &open_}) advance(*round);
 }
 
 }  // namespace headroom::fix

@@ -1,6 +1,9 @@
 // The orders of a FIX session's earlier incarnations. No report comes for them any more, so each is
 // followed in the cluster's records until it ends, and for a while after, in case of a late fill.
 // One that has traded is followed for as long as it is remembered, in case of a bust.
+//
+// A round of them all can take minutes, so those that the records have news of are asked about at
+// once as well.
 #pragma once
 
 #include "fix/lifecycle.h"
@@ -31,6 +34,7 @@ private:
         bool cancel_repeated = false;
         bool was_settled = false;
         std::size_t questions = 1;  // In its last turn.
+        int turns_left = 0;         // Among the changed ones.
     };
     // One orphan's turn, which lasts until the records have replied for each leg that may have
     // traded.
@@ -47,6 +51,15 @@ private:
         std::vector<Turn> turns;
     };
 
+    // The tickets of one incarnation.
+    struct Life {
+        SerialMap places{16};
+        std::vector<std::uint64_t> tickets;
+        std::uint64_t changes_from = 0;
+    };
+
+    void note_tokens(const StoredTicket& ticket);
+    void ask_for_changes();
     void adopt(const StoredTicket& ticket);
     void adopt_some_ended();
     Round* round_for(const StoredTicket& ticket);
@@ -62,6 +75,9 @@ private:
     Round open_;
     Round unfilled_{.legs_max = 32, .orphans_max = 100'000};
     Round filled_{.legs_max = 32, .orphans_max = 1 << 19};  // As many as a living gateway follows.
+    Round changed_{.legs_max = 256, .orphans_max = 1 << 16};  // They stay in their own rounds too.
+    std::map<Incarnation, Life> lives_;
+    Incarnation asked_last_{};
     // The annals are gone through a page a tick, newest first.
     std::uint64_t last_orphan_ = 0;
     std::uint64_t unread_before_ = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr Sequence reserved_ahead_min = 10'000;
 constexpr Duration reserved_for = 250ms;
 constexpr std::size_t tidied_per_turn = 32;
+constexpr std::string_view poss_resend = "97=Y\001";
 
 }  // namespace
 
@@ -79,7 +80,6 @@ void Outbox::resume(std::int64_t wall_ns) {
 }
 
 Text Outbox::flagged(const Text& fields) {
-    constexpr std::string_view poss_resend = "97=Y\001";
     if (fields.view.starts_with(poss_resend)) return fields;
     return texts_.add(std::string(poss_resend).append(fields.view));
 }
@@ -93,6 +93,8 @@ void Outbox::keep(Sequence sequence, const Letter& letter, std::int64_t sent_us,
     kept.head = {sequence, sent_us / 1000, letter.type.front(),
                  leaves ? Receipt::unconfirmed : Receipt::untold, letter.lasts};
     if (!owed_.empty() && owed_.front().fields.view.data() == letter.fields.data()) {
+        // The journal may have it only as an earlier holder owed it, without the flag.
+        if (letter.fields.starts_with(poss_resend)) append(Kind::owed, owed_.front());
         log_.append(Kind::posted, bytes_of(kept.head), bytes_of(owed_.front().head.sequence));
         kept.fields = std::move(owed_.front().fields);
         owed_.pop_front();

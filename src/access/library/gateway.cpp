@@ -47,14 +47,6 @@ bool wait_until(Duration timeout, Condition&& holds) {
     return holds();
 }
 
-// It knows no token of an order that it has not sent, and can't stop a closed login's.
-bool has_only_fix_adapters(const config::ClusterFile& file) {
-    return std::ranges::all_of(file.nodes(Role::exchange), [&](NodeId exchange) {
-        const auto own = file.placements.find(node_name(exchange));
-        return own != file.placements.end() && !own->second.venue_file.empty();
-    });
-}
-
 config::ClusterFile load_for(const GatewayOptions& options) {
     runtime::fill_standard_streams();
     config::ClusterFile file = or_throw(config::load(options.cluster_file));
@@ -67,12 +59,6 @@ config::ClusterFile load_for(const GatewayOptions& options) {
             "{} is of {}", options.cluster_file,
             options.shadow ? "a live cluster, which would trade the copies of a shadow gateway"
                            : "a shadow cluster, which sends no order on; open it with `shadow`"));
-    }
-    if (options.own_exchange_connection && has_only_fix_adapters(file)) {
-        throw std::runtime_error(
-            fmt::format("own_exchange_connection needs an exchange node that sees that connection, "
-                        "but {} has only FIX adapters, so no order could be approved",
-                        options.cluster_file));
     }
     file.acts_as = NodeId{Role::gateway, options.index};
     const auto fits =

@@ -25,6 +25,7 @@ Result<> Aftermath::apply(Bytes entry) {
 }
 
 Aftermath::Trading& Aftermath::trading_of(const DropEvent& event) {
+    if (sealed_ && event.kind != DropKind::resting) changed_.push_back(event.token.serial);
     const Trading fresh{without_generation(event.account), event.instrument};
     return trading_.try_emplace(event.token.serial, fresh).first->second;
 }

@@ -56,6 +56,8 @@ public:
     void add_trading(Outcome& outcome) const;
     void list_trades(const Question& question, Reply& reply) const;
     [[nodiscard]] bool is_released(std::uint64_t serial) const;
+    // The serials that have had a trade or an end since the seal, and since the last call.
+    std::vector<std::uint64_t> take_changed() { return std::exchange(changed_, {}); }
 
 private:
     struct Trading {
@@ -87,6 +89,7 @@ private:
     std::set<std::uint32_t> closed_;
     std::map<InstrumentId, std::uint32_t> exchanges_by_instrument_;
     std::vector<Incarnation> successors_;
+    std::vector<std::uint64_t> changed_;
     std::map<OrderId, DropEvent> unsaved_;
     std::multimap<std::uint64_t, OrderId> unsaved_amends_;  // By the serial that they replace.
     std::set<std::pair<std::uint32_t, std::uint64_t>> fills_seen_;  // By exchange and id.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration scan_every = 10ms;
 constexpr std::size_t serial_ranges_max = 256;
+constexpr std::size_t changes_kept = 1 << 16;
+constexpr std::size_t changes_per_reply = 1024;
 
 Answer answer_of(const records::Record& record) {
     return {.verdict = verdict_of(record.reason),
@@ -38,6 +40,18 @@ Reply trading_in(const Aftermath& aftermath, const Question& question) {
 Reply Inquest::ask(const Question& question) {
     if (question.account == any_account) return ask_any_shard(question);
     return ask(question, settings_.topology.shard_of(without_generation(question.account)));
+}
+
+// A place beyond the end is one of an earlier inquest's.
+Reply Inquest::changes_from(std::uint64_t first) const {
+    const std::size_t left =
+        std::min<std::uint64_t>(changed_.size(), changes_end_ - (first > changes_end_ ? 0 : first));
+    if (left == 0) return {};
+    const std::size_t count = std::min(left, changes_per_reply);
+    const auto begin = changed_.end() - static_cast<std::ptrdiff_t>(left);
+    return {.outcome = {.fate = Fate::approved},
+            .changed = {begin, begin + static_cast<std::ptrdiff_t>(count)},
+            .changes_end = changes_end_ - left + count};
 }
 
 // Without its record, every shard must speak, and the one that knows most of it is its own.
@@ -233,8 +247,13 @@ Result<std::size_t> Inquest::advance(Instant now, std::uint32_t number, std::siz
     auto read = shard.salvage.on_tick(now, shard.pass.aftermath, open_, entries_max).and_then([&] {
         return shard.pass.advance(now, entries_max);
     });
+    for (const std::uint64_t serial : shard.pass.aftermath.take_changed()) {
+        changed_.push_back(serial), ++changes_end_;
+        if (changed_.size() > changes_kept) changed_.pop_front();
+    }
     if (!read || !shard.wider) return read;
     const auto more = shard.wider->advance(now, entries_max);
+    shard.wider->aftermath.take_changed();
     const bool awaits_no_seal = shard.wider->caught_up &&
                                 (!shard.wider->aftermath.has_every_trade() || !shard.pass.sealed());
     if (more && (awaits_no_seal || (shard.wider->sealed() &&

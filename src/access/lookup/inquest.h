@@ -17,6 +17,7 @@
 #pragma once
 
 #include <bitset>
+#include <deque>
 #include <list>
 
 #include "lookup/salvage.h"
@@ -39,6 +40,8 @@ public:
 
     // What is known so far. The first call for an id starts the search for it.
     Reply ask(const Question& question);
+    // See Question::changes_from. It has only the shards that other questions have had read.
+    [[nodiscard]] Reply changes_from(std::uint64_t first) const;
     bool on_message(Instant now, NodeId from, Frame frame);
     // How many entries it read, of at most `entries_max` from each journal. After an error it must
     // be dropped.
@@ -125,6 +128,8 @@ private:
     // For each of those, and for each amend in here: its own amends, by serial.
     std::map<std::uint64_t, std::map<std::uint64_t, records::Record>> amends_;
     std::map<std::uint32_t, Shard> shards_;
+    std::deque<std::uint64_t> changed_;  // The latest serials.
+    std::uint64_t changes_end_ = 0;
 
     std::unique_ptr<journal::Reader> scan_;
     bool lost_ =

@@ -32,6 +32,9 @@ struct Question {
     // The serials that the order had before the token's, ascending. See Reply::traded_earlier.
     std::vector<std::uint64_t> earlier;
     std::string sender;  // If it names a login, no order of another is disclosed.
+    // It asks instead which of the incarnation's orders have news, from this place in their list
+    // on. That is only a hint, and must reach no client.
+    std::optional<std::uint64_t> changes_from;
 
     friend auto operator<=>(const Question&, const Question&) = default;
 };
@@ -64,6 +67,8 @@ struct Reply {
     CancelCause cause = CancelCause::unrecorded;  // Known if it was cancelled after the reclaim.
     // Those of Question::earlier that have any trade, if that is known.
     std::optional<std::vector<std::uint64_t>> traded_earlier;
+    std::vector<std::uint64_t> changed;  // Serials,
+    std::uint64_t changes_end = 0;       // and the place after theirs.
 };
 
 }  // namespace headroom::lookup

@@ -109,6 +109,7 @@ public:
         if (orders_.is_up()) circumstances_.is_logged_out = false, v5_night_ = {};
         orders_.handover().on_tick(now);
         unpark(now);
+        orders_.claim_own_fills(unclaimed_, [&](const Arrival& fill) { book(now, fill); });
         orders_.on_tick(now);
         book_early_fills(now);
         book_overtaking_fills(now);
@@ -291,7 +292,7 @@ private:
     void before_closing(Instant now, venue::Login& login) override {
         const auto adopted =
             orders_told_in(orders_.handover().parked(), login.place, reference_, securities_);
-        for (const OrderRequest& order : adopted) orders_.on_request(now, login, order, {});
+        for (const OrderRequest& order : adopted) orders_.on_request(now, login, order, {}, {});
         unpark(now);
         for (const OrderRequest& order : adopted) {
             if (Ticket* ticket = ticket_of({login.place, order.serial}))
@@ -430,6 +431,11 @@ private:
     }
 
     void on_report(Instant now, const adapter::Event& event, Price stop_price) override {
+        const std::optional<adapter::Event> own = orders_.with_own_name(event);
+        on_named(now, own ? *own : event, stop_price);
+    }
+
+    void on_named(Instant now, const adapter::Event& event, Price stop_price) {
         if (orders_.handover().has_doubts() &&
             orders_.attribution().find(event).ticket == nullptr &&
             orders_.handover().park(event, stop_price)) {
@@ -489,7 +495,8 @@ private:
         const Arrival arrival{
             event, reference_.date(),
             may_be_late(event) ? Arrival::before_the_night : reference_.edition()};
-        if (orders_.may_be_unanswered(event)) unclaimed_.add({arrival, orders_.last_ticket()});
+        if (orders_.may_be_unanswered(event) || orders_.may_be_own(event))
+            unclaimed_.add({arrival, orders_.last_ticket()});
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
         } else if (!waits_for_its_order(now, arrival) && !waits_for_a_cutoff(now, arrival) &&

@@ -1,6 +1,6 @@
 #include "broker/mirror.h"
 
-#include "broker/tickets.h"
+#include "broker/ticket_words.h"
 
 namespace headroom::broker {
 namespace {
@@ -13,12 +13,6 @@ using adapter::Request;
 std::string first_id_of(const Request& request) {
     const auto name = RequestName::parse(request.id);
     return name ? RequestName{name->books, name->number}.text() : request.id;
-}
-
-// Only FIX and C++ can give a ClOrdID.
-std::string firms_name_of(const Request& request) {
-    if (!request.labels.cl_ord_id.empty()) return request.labels.cl_ord_id;
-    return request.venue_data != 0 ? std::to_string(request.venue_data) : "";
 }
 
 // ClOrdIDs and OrderIDs are looked up in one table, and must not be taken for each other.

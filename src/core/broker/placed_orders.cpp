@@ -72,7 +72,8 @@ bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
 }
 
 bool PlacedOrders::may_have_started(const Login& login, const OrderRequest& request) const {
-    return (handover_.may_have_gone(login) || request.connection == unknown_connection) &&
+    return !takes_own_ &&
+           (handover_.may_have_gone(login) || request.connection == unknown_connection) &&
            request.quantity > 0 && is_known(request);
 }
 
@@ -97,6 +98,11 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
                                         host_.random(), follows_v1_);
     if (slot >= numbers_.size()) numbers_.resize(slot + 1);
     numbers_[slot] = ticket.number;
+    if (takes_own_) {
+        has_own_ = ticket_in(slot).is_own = true;
+        ticket_in(slot).stage = Stage::accepted;
+        return send(Ask::order, ticket, ticket.terms, 0);
+    }
     record_names(ticket, ticket.terms, {});
     if (may_have_gone) {
         const std::string id = Tickets::id_of(ticket, 0);
@@ -230,6 +236,7 @@ void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
 }
 
 void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version) {
+    if (ticket.is_own) return send_own(ask, ticket, terms, version);
     outlet_.send(request_for(reference_, ask, ticket, terms, version), terms.request.expires);
 }
 
@@ -247,7 +254,7 @@ DropEvent PlacedOrders::drop_event_of(const Ticket& ticket, const Terms& terms, 
 // A ledger that has heard of an order also refuses books that lack it.
 void PlacedOrders::record_names(const Ticket& ticket, const Terms& terms,
                                 const std::string& venue_id) {
-    if (follows_v5_) return;
+    if (follows_v5_ || ticket.is_own) return;
     clearing_.name_order(drop_event_of(ticket, terms, DropKind::named),
                          {Tickets::id_of(ticket, terms.version), venue_id});
 }
@@ -335,8 +342,9 @@ void PlacedOrders::on_tick(Instant now) {
                               ticket->is_open() ? " and it stays charged" : ""));
             ticket->is_overdue = true;
             review(now, *ticket);
-        } else if (!ticket->is_open() && ticket->stage != Stage::stray && !was_overtaken &&
-                   !ticket->is_amending()) {
+        } else if ((!ticket->is_open() && ticket->stage != Stage::stray && !was_overtaken &&
+                    !ticket->is_amending()) ||
+                   (ticket->is_own && !ticket->is_in_doubt())) {
             tickets_.settle(*ticket);
             continue;
         }
@@ -426,7 +434,8 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
             return;
         return orphans_.on_event(said, tickets_.is_an_adapters(said.id));
     }
-    if (said.news == News::listed) return;
+    // The venue may tell the adapter that it knows no such order, if a caller has sent it.
+    if (said.news == News::listed || (found->is_own && said.news != News::ended)) return;
     Ticket& ticket = *found;
     const std::optional<adapter::Event> netted = with_net_count(ticket, said);
     const adapter::Event& event = netted ? *netted : said;
@@ -1097,6 +1106,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
         if (ticket.stops) stops_.count(ticket.terms.request.account, 1);
         if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
+        has_own_ = has_own_ || ticket.is_own;
         proofs_.on_restored(ticket);
     }
     return open == open_orders();

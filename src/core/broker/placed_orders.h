@@ -14,6 +14,9 @@
 
 namespace headroom::broker {
 
+struct Arrival;
+class UnclaimedFills;
+
 // Differs once the instrument has been split, loaded or retired. It is never zero.
 std::uint32_t hash_contract(const Reference& reference, InstrumentId id);
 
@@ -55,6 +58,18 @@ public:
 
     PlacedOrders(const Settings& settings, venue::Logins& logins, venue::Clearing& clearing,
                  venue::ExchangeObserver& observer, const Surroundings& around);
+
+    // These are in placed_orders_own.cpp, with all else about the orders that callers send.
+    void on_request(Instant now, venue::Login& login, const OrderRequest& request,
+                    const Handling& handling, std::string_view labels) override;
+    [[nodiscard]] bool follows(RequestKind kind) const override;
+    // The event under these books' name, if it has a caller's name for an open order.
+    std::optional<adapter::Event> with_own_name(const adapter::Event& event);
+    // Whether a caller may yet report this fill of no known order.
+    bool may_be_own(const adapter::Event& fill);
+    // Has each such fill that a caller has reported booked again, as its order's.
+    void claim_own_fills(UnclaimedFills& unclaimed,
+                         const std::function<void(const Arrival&)>& book);
 
     void set_state(adapter::State state);
     [[nodiscard]] bool is_up() const { return state_ == adapter::State::up; }
@@ -164,6 +179,11 @@ private:
                             std::span<const Slot> slots) override;
     Pending pending_for(Slot slot) override;
 
+    void on_word(Instant now, const venue::Login& teller, const Report& word);
+    Ticket* own_ticket(const Token& token);
+    void send_own(adapter::Ask ask, const Ticket& ticket, const Terms& terms,
+                  std::uint64_t version);
+    std::vector<Slot> own_slots_like(const adapter::Event& event);
     // A count of the venue's, less any busted lots that it is seen to have still.
     [[nodiscard]] Quantity net_count(const Ticket& ticket, Quantity count, Quantity booked) const;
     // Empty if it stays as it is.
@@ -235,6 +255,8 @@ private:
     std::map<std::uint64_t, std::uint64_t> aliases_;
     std::set<std::uint64_t> abandoned_;  // An operator ended these while no cancel could be sent.
     std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
+    bool has_own_ = false;               // Some ticket is, or has been.
+    bool takes_own_ = false;             // During on_request().
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;

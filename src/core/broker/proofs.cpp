@@ -21,6 +21,7 @@ void Proofs::ask() {
         Ticket* ticket = tickets_.find(unasked_.extract(unasked_.begin()).value());
         if (ticket == nullptr || !ticket->is_open()) continue;
         ticket->proof = Proof::asked;
+        if (ticket->is_own) continue;
         const Terms& terms = ticket->terms;
         outlet_.send(request_for(reference_, adapter::Ask::status, *ticket, terms, terms.version),
                      never_expires);

@@ -49,6 +49,11 @@ adapter::Request request_for(const Reference& reference, adapter::Ask ask, const
             .labels = labels_for(ask, ticket)};
 }
 
+std::string firms_name_of(const adapter::Request& request) {
+    if (!request.labels.cl_ord_id.empty()) return request.labels.cl_ord_id;
+    return request.venue_data != 0 ? std::to_string(request.venue_data) : "";
+}
+
 std::string line_about(const Reference& reference, const Ticket& ticket) {
     const OrderRequest& terms = ticket.terms.request;
     return fmt::format("{} of {:?}, {} {} of {:?} with {} booked, {}", Tickets::id_of(ticket, 0),

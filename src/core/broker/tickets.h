@@ -80,6 +80,10 @@ struct Ticket {
     std::string amend_labels;   // All that the unanswered amend would put in force, if it has any.
     std::string cancel_labels;  // Only its own.
     std::uint32_t ended_s = 0;  // Since 1970, if it ended by the venue's own report.
+    // Its gateway's caller sends it. See protocol/own_connection.h.
+    bool is_own = false;
+    Quantity told = 0;                // The fills that this caller has reported,
+    std::vector<Quantity> unmatched;  // and each one that may still lack its trade.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
@@ -174,6 +178,15 @@ public:
     [[nodiscard]] std::size_t count_awaited(Test&& test) const {
         return std::ranges::count_if(waits_.all(),
                                      [&](std::uint64_t number) { return test(*find(number)); });
+    }
+
+    // Their numbers.
+    template <class Test>
+    [[nodiscard]] std::vector<std::uint64_t> awaited_if(Test&& test) const {
+        std::vector<std::uint64_t> numbers;
+        std::ranges::copy_if(waits_.all(), std::back_inserter(numbers),
+                             [&](std::uint64_t number) { return test(*find(number)); });
+        return numbers;
     }
 
     Touched& touched() { return touched_; }

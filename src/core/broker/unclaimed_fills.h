@@ -56,6 +56,15 @@ public:
         return taken;
     }
 
+    // The oldest that passes the test.
+    std::optional<Arrival> take_first(const auto& is_wanted) {
+        const auto found =
+            std::ranges::find_if(fills_, [&](const auto& each) { return is_wanted(each.second); });
+        if (found == fills_.end()) return std::nullopt;
+        touched_.note(found->first);
+        return std::move(fills_.extract(found).mapped().arrival);
+    }
+
     [[nodiscard]] std::vector<EarlyFill> save() const {
         std::vector<EarlyFill> saved;
         for (const auto& [key, fill] : fills_) saved.push_back(fill);

@@ -43,7 +43,9 @@ Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& 
       judge_(board, settings, clock_, borrower_),
       warmer_(board),
       answer_when_(settings.answer_when),
+      holds_approvals_(answer_when_ != AnswerWhen::recorded),
       answer_deadline_(settings.answer_deadline),
+      followed_deadline_(std::max(settings.answer_deadline, settings.lease_term / 10)),
       loan_wait_(settings.loan_wait),
       answers_remembered_(settings.answers_remembered),
       reserve_(ring.capacity() / 8),
@@ -200,8 +202,7 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
     } else if (!borrows && !conclude(order, reason, answer)) [[unlikely]] {
         keep_denial(order, generation, answer, reserve_);
     }
-    const bool waits =
-        patient || borrows || (reason == Reason::none && answer_when_ != AnswerWhen::recorded);
+    const bool waits = patient || borrows || (reason == Reason::none && holds_approvals_);
     memory->add(order.id.sequence, answer, waits);
     if (!waits) return true;
     const Instant now{Duration{answer.decided_ns}};
@@ -216,7 +217,7 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
 }
 
 Reason Checker::try_to_spend(const Order& order, Answer& answer) {
-    const bool can_hold = answer_when_ == AnswerWhen::recorded || !waiting_.full();
+    const bool can_hold = (!holds_approvals_ && following_ == nullptr) || !waiting_.full();
     if (!ring_.has_room(reserve_ + 1) || !can_hold) [[unlikely]] {
         answer.decided_ns = nanos(clock_());
         return Reason::journal_behind;
@@ -246,10 +247,12 @@ bool Checker::conclude(const Order& order, Reason reason, Answer& answer) {
     if (reason == Reason::price_move) [[unlikely]]
         count_price_move(board_, order.account, Instant{Duration{answer.decided_ns}});
     if (reason == Reason::none) judge_.count_approval(order);
+    if (following_ != nullptr && following_->is_on()) [[unlikely]]
+        holds_approvals_ = true, answer_deadline_ = followed_deadline_;
     judge_.end_loan(order, reason == Reason::none);
     if (const Blocker* blocker = judge_.blocker_for(reason)) [[unlikely]]
         record_blocker(order, *blocker);
-    const bool held = reason == Reason::none && answer_when_ != AnswerWhen::recorded;
+    const bool held = reason == Reason::none && holds_approvals_;
     return record(held ? Entry::held_approval : Entry::answer, order, answer);
 }
 
@@ -492,7 +495,23 @@ bool Checker::advance(Waiting& waiting, Instant now) {
         keep_denial(order, waiting.generation, answer, waiting_.size() + 1);
     }
     waiting.deadline = now + answer_deadline_;
-    return reason != Reason::none || answer_when_ == AnswerWhen::recorded;
+    return reason != Reason::none || !holds_approvals_;
+}
+
+// Empty while its adapter has yet to answer. A kill may have come meanwhile, and nothing can hold
+// the order back once its caller has the answer.
+std::optional<bool> Checker::is_cleared(const Waiting& waiting) const {
+    if (following_ == nullptr || !following_->is_on()) return true;
+    const AccountLine& line = board_.accounts[raw(waiting.order.account)];
+    const TraderKey trader = own_orders_->trader_of(waiting.answer.token);
+    const auto word =
+        trader != TraderKey{} ? board_.traders.word_on(trader, line.shard) : TraderTable::Word{};
+    if (line.terms.load().stop == Reason::kill_switch || board_.shards[line.shard].killed.load() ||
+        word.is_killed || word.is_latched ||
+        clock_() >= board_.shards[line.shard].lease_until.load()) {
+        return false;
+    }
+    return following_->is_cleared(waiting.answer.token.serial);
 }
 
 bool Checker::settle_held(Waiting& waiting, Instant now) {
@@ -501,9 +520,11 @@ bool Checker::settle_held(Waiting& waiting, Instant now) {
                                    ? ring_.tail()
                                    : board_.copied_serial.load(std::memory_order_acquire);
     // Past the deadline a safe record is not enough, as the client may have given the order up.
-    const bool passes =
-        now < waiting.deadline && board_.incarnation.load() == answer.token.incarnation;
-    if (passes && answer.token.serial > safe) return false;
+    const std::optional<bool> cleared = is_cleared(waiting);
+    const bool passes = now < waiting.deadline && cleared != false &&
+                        board_.incarnation.load() == answer.token.incarnation;
+    const bool is_safe = answer_when_ == AnswerWhen::recorded || answer.token.serial <= safe;
+    if (passes && (!is_safe || !cleared)) return false;
     INVARIANT(ring_.has_room(1));
     ring_.push({.incarnation = answer.token.incarnation,
                 .related = answer.token.serial,
@@ -557,7 +578,7 @@ std::size_t Checker::poll(Listener& listener) {
         record_omission(reserve_);
     borrower_.collect();
     std::size_t events = waiting_.empty() ? 0 : poll_waiting(listener);
-    if (saved > acknowledged_ && answer_when_ != AnswerWhen::recorded) {
+    if (saved > acknowledged_ && holds_approvals_) {
         for (const Waiting& waiting : waiting_) {
             const std::uint64_t serial = waiting.answer.token.serial;
             if (serial != 0) saved = std::min(saved, serial - 1);

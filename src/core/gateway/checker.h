@@ -8,6 +8,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 
 #include "gateway/answer_memory.h"
+#include "gateway/following.h"
 #include "gateway/judge.h"
 #include "gateway/omissions.h"
 #include "gateway/own_orders.h"
@@ -46,7 +47,10 @@ public:
     // `about` is of Entry::labels or cancel_labels.
     [[nodiscard]] bool label(const RingRecord& about, std::string_view packed);
     // Before the first order.
-    void expect_own_connection() { own_orders_ = std::make_unique<OwnOrders>(ring_.capacity()); }
+    void expect_own_connection(const Following& following) {
+        own_orders_ = std::make_unique<OwnOrders>(ring_.capacity());
+        following_ = &following;
+    }
     [[nodiscard]] bool is_killed(std::string_view login) const {
         return board_.traders.is_killed_on_any_shard(login_key(login));
     }
@@ -110,6 +114,7 @@ private:
     bool record_omission(std::uint64_t spared);
     void record_right(const Order& order, Quantity lots);
     bool advance(Waiting& waiting, Instant now);
+    [[nodiscard]] std::optional<bool> is_cleared(const Waiting& waiting) const;
     bool settle_held(Waiting& waiting, Instant now);
     void remember(const Waiting& waiting);
     std::size_t poll_waiting(Listener& listener);
@@ -122,7 +127,9 @@ private:
     Judge judge_;
     Warmer warmer_;
     const AnswerWhen answer_when_;
-    const Duration answer_deadline_;
+    bool holds_approvals_;
+    Duration answer_deadline_;
+    const Duration followed_deadline_;
     const Duration loan_wait_;
     Duration credit_patience_{};
     const std::uint32_t answers_remembered_;
@@ -134,6 +141,7 @@ private:
     TraderLabels traders_;
     TraderKey trader_{};  // Of the order that is being judged.
     std::unique_ptr<OwnOrders> own_orders_;
+    const Following* following_ = nullptr;
     std::uint32_t next_connection_ = 0;
     boost::circular_buffer<Waiting> waiting_;
     // While all that wait do so for the lender, they need no look before a reply or this time.

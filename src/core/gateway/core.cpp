@@ -27,7 +27,7 @@ Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring,
       checker_(board_, ring, reports_, settings, std::move(clock), options.courier) {
     if (!options.own_exchange_connection) return;
     board_.when_unreachable = Reason::no_adapter;
-    checker_.expect_own_connection();
+    checker_.expect_own_connection(around_.following);
 }
 
 std::unique_ptr<Life> Core::begin_life() {

@@ -17,12 +17,12 @@ void forget_before(std::deque<Entry>& entries, Instant time, Instant Entry::*sta
 
 }  // namespace
 
-ExchangeWatch::ExchangeWatch(Host& host, const Settings& settings, bool needs_adapter)
+ExchangeWatch::ExchangeWatch(Host& host, const Settings& settings, std::uint64_t* seen_as)
     : host_(host),
       lease_term_(settings.lease_term),
       age_max_(order_age_max(settings)),
       drift_max_(2 * seconds_in(settings.lease_margin) / seconds_in(settings.lease_term)),
-      needs_adapter_(needs_adapter),
+      seen_as_(seen_as),
       exchanges_(settings.topology.exchanges),
       leases_(settings.topology.shards) {}
 
@@ -47,7 +47,8 @@ void ExchangeWatch::on_pong(Instant now, NodeId from, const ExchangePong& pong) 
     if (from.role != Role::exchange || from.index >= exchanges_.size()) return;
     if (pong.ping.sent > now) return;  // It was for this machine's last boot.
     Exchange& exchange = exchanges_[from.index];
-    if (needs_adapter_ && pong.sees_own_connections == 0) {
+    if (seen_as_ != nullptr && *seen_as_ == 0) *seen_as_ = pong.sees_own_connections;
+    if (seen_as_ != nullptr && (*seen_as_ == 0 || pong.sees_own_connections != *seen_as_)) {
         exchange.answers_until = {};
         if (std::exchange(exchange.warned, true)) return;
         return host_.log(

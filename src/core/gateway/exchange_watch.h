@@ -17,8 +17,9 @@ namespace headroom::gateway {
 
 class ExchangeWatch {
 public:
-    // With `needs_adapter`, an exchange node counts only if it sees the caller's own connections.
-    ExchangeWatch(Host& host, const Settings& settings, bool needs_adapter);
+    // Given `seen_as`, an exchange node counts only if it sees the caller's own connections, and in
+    // the same way as the first that did. That is kept there.
+    ExchangeWatch(Host& host, const Settings& settings, std::uint64_t* seen_as);
 
     void on_pong(Instant now, NodeId from, const ExchangePong& pong);
     void on_behind(Instant now, NodeId from, FillsBehind behind);
@@ -66,7 +67,7 @@ private:
     const Duration lease_term_;
     const Duration age_max_;
     const double drift_max_;
-    const bool needs_adapter_;
+    std::uint64_t* const seen_as_;
     std::vector<Exchange> exchanges_;
     std::vector<std::deque<Lease>> leases_;  // By shard, oldest first.
     Instant ping_due_;

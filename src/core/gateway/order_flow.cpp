@@ -3,6 +3,7 @@
 #include "gateway/batches.h"
 #include "gateway/cover.h"
 #include "protocol/labels.h"
+#include "protocol/own_connection.h"
 
 namespace headroom::gateway {
 namespace {
@@ -16,6 +17,10 @@ OrderRequest foreign_cancel_of(const RingRecord& record) {
             .unit_charge = record.unit_charge,
             .account = record.account,
             .kind = RequestKind::foreign_cancel};
+}
+
+Report report_in(const RingRecord& record) {
+    return {{record.incarnation, record.related}, record.price, record.quantity, record.report};
 }
 
 }  // namespace
@@ -34,7 +39,9 @@ OrderFlow::OrderFlow(Surroundings& around, Incarnation incarnation, Purses& purs
                 around.counts),
       foreign_cancels_(around.settings),
       mass_cancels_(around.host, around.settings, routing.router(), incarnation),
-      next_position_(around.ring.tail()) {}
+      next_position_(around.ring.tail()) {
+    if (around.own_exchange_connection) recorder_.pass_all_labels();
+}
 
 void OrderFlow::on_message(Instant now, NodeId from, Frame frame) {
     if (recorder_.on_message(now, from, frame)) return;
@@ -119,6 +126,10 @@ void OrderFlow::on_foreign_record(std::uint64_t serial, const RingRecord& record
         route_foreign_cancel(foreign_cancel_of(record), record.entry == Entry::foreign_cancel);
     } else if (record.entry == Entry::mass_cancel) {
         on_mass_cancel(serial, record);
+    } else if (record.entry == Entry::report && around_.following.is_on()) {
+        on_callers_report(report_in(record));
+    } else if (record.entry == Entry::withdrawal && around_.following.is_on()) {
+        on_callers_report({{record.incarnation, record.related}, {}, 0, ReportKind::rejected});
     } else if (record.approves()) {
         // Its incarnation ended without seeing this debit, and so took too much off the Board.
         around_.board.accounts[raw(record.account)].free_micros.fetch_add(record.charge.micros);
@@ -153,9 +164,7 @@ void OrderFlow::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::cancel_labels:
             return;
         case Entry::report:
-            if (!around_.own_exchange_connection) return;
-            return on_report(
-                {{incarnation_, record.related}, record.price, record.quantity, record.report});
+            if (around_.own_exchange_connection) on_callers_report(report_in(record));
     }
 }
 
@@ -172,7 +181,8 @@ void OrderFlow::on_approval(std::uint64_t serial, const RingRecord& record) {
         orders_.add(serial, claim);
     } else if (stops_.worsens_live_stop(serial, record) || amends_for_stopped_trader(record) ||
                chases_with_an_excess(record) || !orders_.amend(serial, claim)) {
-        if (!around_.own_exchange_connection) return reject_amend(serial, record);
+        if (!around_.own_exchange_connection || around_.following.is_on())
+            return reject_amend(serial, record);
         orders_.add_unfitting_amend(serial, claim);
     }
     if (record.has_handling) stops_.note(serial, record);
@@ -211,6 +221,7 @@ void OrderFlow::reject_amend(std::uint64_t serial, const RingRecord& record) {
                         .kind = ReportKind::amend_rejected};
     recorder_.add(report);
     orders_.on_amend_dropped(serial, record.related);
+    if (around_.following.is_on()) return around_.following.set_cleared(serial, false);
     if (record.entry != Entry::held_approval) return deliver(report);
     held_rejections_.emplace(serial, report);
 }
@@ -301,6 +312,8 @@ void OrderFlow::on_held_settled(const RingRecord& record) {
         return;
     }
     const bool is_withdrawn = record.entry == Entry::withdrawal;
+    if (is_withdrawn && around_.following.is_on() && orders_.find(record.related) != nullptr)
+        return on_callers_report({{incarnation_, record.related}, {}, 0, ReportKind::rejected});
     if (routing_.settle_held(record.related, !is_withdrawn) && is_withdrawn) {
         orders_.on_report({.token = {incarnation_, record.related}, .kind = ReportKind::rejected});
     }
@@ -358,11 +371,32 @@ void OrderFlow::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
         for (const auto& parcel : unsent) end_unsent(parcel.request, CancelCause::mass_request);
         mass_cancels_.on_asked(request, static_cast<std::int32_t>(unsent.size()));
     }
-    routing_.router().route_to_all(request,
-                                   recorder_.take_venue_labels_of_cancel({record.incarnation}));
+    // And its request may have lain in a socket for as long as this process was paused.
+    routing_.router().route_to_all(
+        request, recorder_.take_venue_labels_of_cancel({record.incarnation}),
+        record.incarnation == incarnation_ ? Instant::max() : predecessor_lapsed_);
+}
+
+// An adapter that follows the order is told, and the books here then go by its reports.
+void OrderFlow::on_callers_report(const Report& report) {
+    if (!around_.following.is_on()) return on_report(report);
+    OrderRequest word = own::Word::as_request(report);
+    const bool is_current = report.token.incarnation == incarnation_;
+    const OpenOrder* order = is_current ? orders_.find(report.token.serial) : nullptr;
+    if (order == nullptr) return routing_.router().route_to_all(word);
+    word.instrument = order->instrument;
+    routing_.router().route({word});
 }
 
 void OrderFlow::on_report(const Report& report) {
+    if (around_.own_exchange_connection && around_.following.is_on()) [[unlikely]] {
+        const bool is_cleared = report.kind == own::cleared;
+        if (is_cleared || report.kind == ReportKind::rejected ||
+            report.kind == ReportKind::amend_rejected || report.kind == ReportKind::cancelled) {
+            around_.following.set_cleared(report.token.serial, is_cleared);
+        }
+        if (is_cleared) return;
+    }
     if (report.kind == ReportKind::mass_cancelled) [[unlikely]] {
         if (const auto total = mass_cancels_.on_answer(report)) deliver(*total);
         return;

@@ -59,6 +59,7 @@ private:
     void end_unsent(const OrderRequest& order, CancelCause cause);
     void reject_overdue(Instant now);
     void on_held_settled(const RingRecord& record);
+    void on_callers_report(const Report& report);
     void on_report(const Report& report);
     void deliver(const Report& report);
 
@@ -74,6 +75,7 @@ private:
     MassCancels mass_cancels_;
     Traders traders_{around_.board.traders};
     std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
+    const Instant predecessor_lapsed_ = around_.lease_asked_at + around_.settings.lease_term;
     std::uint64_t next_position_;
     std::vector<Report> reports_;
     bool lost_count_ = false;  // A fill came that it can't charge to any account.

@@ -28,6 +28,10 @@ public:
         const auto found = by_serial_.find(amend.replaces.token.serial);
         return found != by_serial_.end() ? found->second : Known{};
     }
+    [[nodiscard]] TraderKey trader_of(const Token& token) const {
+        const auto found = by_serial_.find(token.serial);
+        return found != by_serial_.end() ? found->second.trader : TraderKey{};
+    }
     void on_approval(const Order& order, const Token& token, TraderKey trader) {
         if (std::exchange(incarnation_, token.incarnation) != token.incarnation) by_serial_.clear();
         const Known old = replaced_by(order);

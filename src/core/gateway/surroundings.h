@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "gateway/denials.h"
+#include "gateway/following.h"
 #include "gateway/market.h"
 
 namespace headroom::gateway {
@@ -21,6 +22,9 @@ struct Surroundings {
     GatewayView counts;
     std::uint64_t first_unseen = 0;  // No incarnation has read the ring from here on.
     Denials denials{board, host.wall_ns()};
+    Instant lease_asked_at;                    // Of the latest lease that any incarnation has had.
+    std::uint64_t own_connection_seen_as = 0;  // See ExchangeWatch.
+    Following following{own_exchange_connection};
     // For any thread: the exchanges have confirmed all that the ring asked of them up to here.
     std::atomic<std::uint64_t> routed_serial{0};
 };

@@ -195,8 +195,8 @@ std::uint64_t Counter::drop_backlog() const {
 
 void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
                         std::span<const PlacedLabels> labels) {
-    const auto is_known = [](const OrderRequest& each) {
-        return each.kind <= RequestKind::mass_cancel;
+    const auto is_known = [this](const OrderRequest& each) {
+        return each.kind <= RequestKind::mass_cancel || orders().follows(each.kind);
     };
     if (batch.login == Incarnation{} ||
         !std::all_of(batch.requests.begin(), batch.requests.end(), is_known)) {

@@ -1,6 +1,7 @@
 #include "venue/orders.h"
 
 #include "protocol/labels.h"
+#include "protocol/late_mass_cancel.h"
 #include "venue/resting_sums.h"
 
 namespace headroom::venue {
@@ -135,6 +136,13 @@ void Orders::on_mass_cancel(Instant now, Login& asker, const OrderRequest& reque
     std::vector<Slot> slots = request.instrument == any_instrument
                                   ? slots_beyond(request.account, Instant::max(), {}, false)
                                   : book_.slots_in(request.account, request.instrument);
+    if (const Duration delay = delay_of(request); delay != Duration{}) {
+        // Restored orders may seem younger than they are. The asker's own have come ahead of it.
+        const Instant asked = std::max(now - delay, restored_at_);
+        std::erase_if(slots, [&](Slot slot) {
+            return book_.arrived(slot) > asked && book_[slot].login != asker.place;
+        });
+    }
     if ((request.flags & OrderRequest::sweep) != 0) {
         const Incarnation swept{request.replaces};
         std::erase_if(slots, [&](Slot slot) {
@@ -537,6 +545,7 @@ std::vector<Duration> Orders::save_ages(Instant now) const {
 
 bool Orders::restore(Instant now, const Saved& saved, std::span<const Handled> handlings,
                      std::span<const Duration> ages) {
+    restored_at_ = now;
     orders_received_ = saved.orders_received;
     for (OpenOrder order : saved.orders) {
         if (order.login >= logins_.size() || raw(order.account) >= book_.accounts()) return false;

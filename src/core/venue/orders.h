@@ -41,8 +41,10 @@ public:
     virtual ~Orders() = default;
 
     // The login must be open.
-    void on_request(Instant now, Login& login, const OrderRequest& request,
-                    const Handling& handling, std::string_view labels = {});
+    virtual void on_request(Instant now, Login& login, const OrderRequest& request,
+                            const Handling& handling, std::string_view labels);
+    // Whether it takes this kind of request from protocol/own_connection.h.
+    [[nodiscard]] virtual bool follows(RequestKind /*kind*/) const { return false; }
     // These four leave the orders that arrived after `decided`.
     void cancel_account(Instant now, Instant decided, const AccountCancel& request,
                         CancelCause cause, std::span<const Closable> spared = {});
@@ -233,6 +235,7 @@ private:
 
     Duration remember_for_;
     Duration lease_term_;
+    Instant restored_at_;
     ExchangeObserver& observer_;
     KnownPositions positions_{clearing_};
     FormerSerials former_;

@@ -184,7 +184,7 @@ private:
                            type == "F"
                                ? OrderRequest{.serial = replaced, .kind = RequestKind::cancel}
                                : read_terms(message, number, replaced),
-                           {});
+                           {}, {});
         cancel_ = 0;
     }
 

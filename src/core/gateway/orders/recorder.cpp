@@ -121,7 +121,7 @@ std::string Recorder::take_labels(const RingRecord& answer) {
         labels.trader = client.trader;
         packed = pack(labels);
     }
-    if (is_shadow_ || concerns_venue(packed)) venue_labels_ = packed;
+    if (passes_all_labels_ || concerns_venue(packed)) venue_labels_ = packed;
     if (is_shadow_ && answer.venue_data != 0) {
         // The trial's report matches orders by the firm's name for them.
         Labels labels = unpack_labels(packed);

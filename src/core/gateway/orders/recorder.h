@@ -21,6 +21,8 @@ public:
     bool on_message(Instant now, NodeId from, Frame frame);
     void set_clocks(Instant now, std::int64_t wall_ns) { wall_offset_ns_ = wall_ns - nanos(now); }
     // Before the Board's prices change: keeps those that the unread answers were given at.
+    // An exchange node that does not send the orders needs the names that they are sent under.
+    void pass_all_labels() { passes_all_labels_ = true; }
     void note_prices();
     void add(std::uint64_t serial, const RingRecord& record);
     [[nodiscard]] const Blocker& last_blocker() const { return answer_.blocker; }
@@ -84,6 +86,7 @@ private:
     std::set<std::uint64_t> held_;  // Approvals that are neither released nor withdrawn yet.
     const Duration gather_max_;
     const bool is_shadow_;
+    bool passes_all_labels_ = is_shadow_;
     std::uint64_t appended_serial_;
     std::int64_t wall_offset_ns_ = 0;
     std::uint64_t added_serial_;

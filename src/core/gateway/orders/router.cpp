@@ -1,5 +1,7 @@
 #include "gateway/orders/router.h"
 
+#include "protocol/late_mass_cancel.h"
+#include "protocol/own_connection.h"
 #include "protocol/positions.h"
 
 namespace headroom::gateway {
@@ -172,8 +174,20 @@ void Router::on_query(NodeId from, const RequestsQuery& query) {
     host_.send(from, RequestsEnd{query, requests.end()});
 }
 
-void Router::send_batch(std::uint32_t exchange) {
+void Router::send_batch(Instant now, std::uint32_t exchange) {
     Login& login = logins_[exchange];
+    if (!board_.routes_orders()) [[unlikely]] {
+        for (OrderRequest& each : batch_.requests) {
+            if (each.kind == RequestKind::order) each.kind = own::order;
+            if (each.kind == RequestKind::amend) each.kind = own::amend;
+        }
+    }
+    if (!login.mass_cancels.empty()) [[unlikely]] {
+        std::vector<PlacedMassCancel> sent;
+        copy_for(batch_, login.mass_cancels, login.requests.first(), sent);
+        for (const auto& [place, asked] : sent)
+            set_delay(batch_.requests[place - batch_.first], now - std::min(asked, now));
+    }
     std::vector<PlacedLabels> labels;
     copy_for(batch_, login.handlings, login.requests.first(), batch_.handlings);
     copy_for(batch_, login.labels, login.requests.first(), labels);
@@ -216,6 +230,7 @@ void Router::flush(Instant now, bool may_gather) {
         Login& login = logins_[exchange];
         if ((retired_ >> exchange & 1) != 0) continue;
         withdraw_stale(now, login);
+        for (PlacedMassCancel& each : login.mass_cancels) each.asked = std::min(each.asked, now);
         // A quiet login sends at once. A busy one gathers while its last batch is on the way.
         if (may_gather && login.requests.in_flight() && now - login.sent_at < gather_max_) continue;
         do {
@@ -230,7 +245,7 @@ void Router::flush(Instant now, bool may_gather) {
                 host_.send({Role::exchange, exchange},
                            CorrectionsInUse{edition_ + corrections_, corrected_});
             }
-            send_batch(exchange);
+            send_batch(now, exchange);
             login.sent_at = now;
             login.owes_confirmation = false;
         } while (!batch_.requests.empty());

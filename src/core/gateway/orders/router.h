@@ -46,13 +46,17 @@ public:
         prefetch_to_write(request + 4);
     }
     // For the cancels that name no exchange.
-    void route_to_all(OrderRequest request, const std::string& labels = {}) {
+    // A mass cancel is for the orders that are there by `asked`, or by the next flush.
+    void route_to_all(OrderRequest request, const std::string& labels = {},
+                      Instant asked = Instant::max()) {
         if (request.kind != RequestKind::mass_cancel) request.flags = OrderRequest::any_token;
         for (Login& login : logins_) {
             const bool is_repeat = request.kind == RequestKind::cancel && login.overdue() &&
                                    !login.cancels.insert(request.serial).second;
             if (is_repeat) continue;
             if (!labels.empty()) login.labels.push_back({login.requests.end(), labels});
+            if (request.kind == RequestKind::mass_cancel)
+                login.mass_cancels.push_back({login.requests.end(), asked});
             login.requests.push(request);
         }
     }
@@ -91,10 +95,15 @@ private:
     static constexpr std::size_t queued_max = 4 * StreamSender<OrderRequest>::window_items_max;
     static constexpr std::size_t flood = 16'384;
 
+    struct PlacedMassCancel {
+        std::uint64_t place = 0;
+        Instant asked;
+    };
     struct Login {
         StreamSender<OrderRequest> requests;
         std::deque<PlacedHandling> handlings;  // Those of the unconfirmed requests.
         std::deque<PlacedLabels> labels;
+        std::deque<PlacedMassCancel> mass_cancels;
         std::uint64_t reports_wanted = 0;
         bool owes_confirmation = false;
         Instant sent_at;
@@ -109,7 +118,7 @@ private:
     };
 
     void withdraw_stale(Instant now, Login& login) const;
-    void send_batch(std::uint32_t exchange);
+    void send_batch(Instant now, std::uint32_t exchange);
 
     Host& host_;
     const Board& board_;

@@ -1,5 +1,7 @@
 #include "gateway/orders/routing.h"
 
+#include "protocol/own_connection.h"
+
 namespace headroom::gateway {
 namespace {
 
@@ -11,7 +13,8 @@ constexpr Duration first_answer_wait = 1s;
 Routing::Routing(Surroundings& around, Incarnation incarnation)
     : around_(around),
       router_(around.host, around.settings, around.board, incarnation),
-      watch_(around.host, around.settings, around.own_exchange_connection) {
+      watch_(around.host, around.settings,
+             around.own_exchange_connection ? &around.own_connection_seen_as : nullptr) {
     around.board.unreachable.store(UINT32_MAX);
     around.board.exchanges_tried.store(false);
 }
@@ -24,6 +27,7 @@ std::span<const Report> Routing::on_message(Instant now, NodeId from, Frame fram
     host.dispatch<RequestsQuery>(frame, [&](const auto& query) { router_.on_query(from, query); });
     host.dispatch<ExchangePong>(frame, [&](const ExchangePong& pong) {
         watch_.on_pong(now, from, pong);
+        if (around_.own_connection_seen_as == own::follows_orders) around_.following.begin();
         publish_routes(now);
     });
     host.dispatch<FillsBehind>(frame,
@@ -34,6 +38,7 @@ std::span<const Report> Routing::on_message(Instant now, NodeId from, Frame fram
 void Routing::on_update(Instant now, const BudgetUpdate& update) {
     known_to_a_shard_ = true;
     if (update.lease_renewed == Instant{}) return;
+    around_.lease_asked_at = std::max(around_.lease_asked_at, update.lease_renewed);
     watch_.on_lease(now, update.shard, update.lease_renewed);
     publish_routes(now);
 }
@@ -44,7 +49,9 @@ void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
         return Router::Parcel{Router::request_for(serial, record, expiry_of(record)),
                               around_.ring.handling_at(serial - 1), labels};
     };
-    if (record.entry == Entry::held_approval) {
+    if (record.entry == Entry::held_approval && around_.following.is_on()) {
+        router_.route(parcel());
+    } else if (record.entry == Entry::held_approval) {
         held_.try_emplace(serial, parcel());
     } else if (around_.own_exchange_connection) {
         return;
@@ -66,7 +73,7 @@ bool Routing::settle_held(std::uint64_t serial, bool may_leave) {
 
 // Only a shard that knows this incarnation would close its logins after its death.
 void Routing::send(Instant now) {
-    if (known_to_a_shard_ && !around_.own_exchange_connection) {
+    if (known_to_a_shard_ && (!around_.own_exchange_connection || around_.following.is_on())) {
         router_.flush(now, /*may_gather=*/!around_.sends_at_once);
     }
 }

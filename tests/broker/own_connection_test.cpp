@@ -1,0 +1,158 @@
+// Orders that a gateway's caller sends itself, and of which the adapter has only the drop copy.
+#include "protocol/own_connection.h"
+
+#include "broker/broker_fixture.h"
+
+namespace headroom::broker {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct OwnOrders : BrokerTest {
+    void approve(OrderRequest request, std::uint64_t name = 0) {
+        request.kind = request.kind == RequestKind::order ? own::order : own::amend;
+        request.venue_data = name;
+        ask(request);
+    }
+    void say(ReportKind kind, std::uint64_t serial, std::int32_t quantity = 0) {
+        ask(own::Word::as_request({{venue::login, serial}, price_near(100), quantity, kind}));
+    }
+    static Event copy(News news, const std::string& name, Quantity quantity) {
+        return {.news = news,
+                .id = name,
+                .venue_id = "V" + name,
+                .quantity = quantity,
+                .price = price_near(100),
+                .account = "A",
+                .security = {.symbol = "S"},
+                .is_verbatim = true};
+    }
+    void trade(const std::string& name, Quantity quantity, Quantity filled) {
+        Event fill = copy(News::fill, name, quantity);
+        fill.trade = fmt::format("{}/{}", fill.venue_id, filled);
+        fill.filled = filled;
+        link(Reported{fill});
+    }
+    // The lots of the fills that have this serial, or of all.
+    Quantity booked(std::optional<std::uint64_t> serial = {}) const {
+        Quantity lots = 0;
+        for (const DropEvent& each : drops_[0]) {
+            if (each.kind == DropKind::fill &&
+                serial.value_or(each.token.serial) == each.token.serial)
+                lots += signed_quantity(each.side, each.quantity);
+        }
+        return lots;
+    }
+    Lines told() {
+        Lines lines;
+        for (; told_ < reports_.size(); ++told_) {
+            const Report& each = reports_[told_];
+            constexpr std::array kinds{"fill", "cancelled", "rejected", "amended",
+                                       "amend_rejected"};
+            lines.push_back(fmt::format(
+                "{} {}", each.kind == own::cleared ? "cleared" : kinds.at(raw(each.kind)),
+                each.token.serial));
+        }
+        return lines;
+    }
+    std::uint64_t open() { return control().open_orders; }
+
+    std::size_t told_ = 0;
+};
+
+TEST_F(OwnOrders, NothingIsSentOrAskedAboutAndEachStaysChargedBeyondItsGateway) {
+    approve(order(1, 10));
+    link(Restarted{});
+    step(20s);
+    EXPECT_THAT(told(), ElementsAre("cleared 1"));
+    EXPECT_THAT(new_requests(), IsEmpty());
+    close_login();
+    EXPECT_THAT(new_drops(), ElementsAre("resting 1 x10", "login_closed 0 x0"));
+
+    const Incarnation next = make_incarnation(venue::gateway.index, 4, 1ULL << 41);
+    const Incarnation other = make_incarnation(venue::gateway.index + 1, 4, 1ULL << 41);
+    for (const Incarnation teller : {other, next}) {
+        EXPECT_EQ(open(), 1U);
+        const Report end{.token = {venue::login, 1}, .kind = ReportKind::cancelled};
+        tell(venue::gateway, OrderBatch{teller, 0, 0, {own::Word::as_request(end)}});
+        step();
+    }
+    EXPECT_THAT(new_drops(), ElementsAre("released 1 x10"));
+}
+
+TEST_F(OwnOrders, OneThatTheAdapterWouldNotSendIsNotCleared) {
+    link(StateChanged{State::cancels_only});
+    approve(order(1, 10));
+    EXPECT_THAT(told(), ElementsAre("rejected 1"));
+}
+
+TEST_F(OwnOrders, EachFillCountsOnceWhicheverComesFirstAndWithOrWithoutAName) {
+    std::uint64_t serial = 0;
+    for (const bool has_name : {true, false}) {
+        for (const bool is_trade_first : {true, false}) {
+            ++serial;
+            approve(order(serial, 10), has_name ? serial : 0);
+            if (is_trade_first) trade(std::to_string(serial), 4, 4);
+            say(ReportKind::fill, serial, 4);
+            say(ReportKind::cancelled, serial, 6);
+            EXPECT_EQ(open(), is_trade_first ? 0U : 1U) << "it is charged until its trade comes";
+            trade(std::to_string(serial), 4, 4);
+            step();
+            EXPECT_EQ(open(), 0U);
+            EXPECT_EQ(booked(serial), 4);
+            EXPECT_EQ(booked(), 4 * serial);
+        }
+    }
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(OwnOrders, AnOutsideTradeFreesNoChargeAndTwoOrdersMaySwapEqualFills) {
+    approve(order(1, 10));
+    approve(order(2, 10));
+    trade("outside", 3, 3);
+    trade("b", 4, 4), trade("a", 4, 4), trade("b", 6, 10);
+    EXPECT_EQ(booked(1) + booked(2), 0);
+    say(ReportKind::fill, 1, 4), say(ReportKind::fill, 2, 4), say(ReportKind::fill, 2, 6);
+    EXPECT_EQ(booked(1), 4);
+    EXPECT_EQ(booked(2), 10);
+    EXPECT_EQ(booked(), 17);
+    EXPECT_EQ(open(), 1U);
+}
+
+TEST_F(OwnOrders, AReportedFillWhoseTradeNeverComesStopsTheAccount) {
+    approve(order(1, 10));
+    say(ReportKind::fill, 1, 10);
+    step(2s);
+    EXPECT_THAT(new_drops(), testing::Contains("doubted 0 x0"));
+}
+
+TEST_F(OwnOrders, AnAmendIsSettledByItsCallerAndAWithdrawnOneLeavesItsOrder) {
+    approve(order(1, 10));
+    approve(amend(2, 1, 20));
+    approve(amend(3, 1, 30));
+    say(ReportKind::rejected, 3);
+    say(ReportKind::rejected, 2);
+    approve(amend(4, 1, 40));
+    say(ReportKind::amended, 4);
+    EXPECT_THAT(told(), ElementsAre("cleared 1", "cleared 2", "amend_rejected 3",
+                                    "amend_rejected 2", "cleared 4", "amended 4"));
+    close_login();
+    EXPECT_THAT(new_drops(), ElementsAre("resting 4 x40", "login_closed 0 x0"));
+}
+
+TEST_F(OwnOrders, AKillAsksTheVenueByTheCallersNameAndOnlyAnEndFreesTheCharge) {
+    approve(order(1, 10), 7'000'001'234);
+    approve(order(2, 10));
+    tell(venue::ledger, MassCancel{{{.charge = money_max}}});
+    step();
+    EXPECT_THAT(new_requests(), ElementsAre("cancel 1-1 234"));
+    for (const News refusal : {News::unknown, News::unknown, News::rejected})
+        hear({.news = refusal, .id = "1-1"}), hear({.news = refusal, .id = "1"});
+    EXPECT_EQ(open(), 2U);
+    link(Reported{copy(News::rumour, "7000001234", 0)});
+    EXPECT_EQ(open(), 1U);
+}
+
+}  // namespace
+}  // namespace headroom::broker
