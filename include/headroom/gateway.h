@@ -114,6 +114,9 @@ public:
     [[nodiscard]] bool label_cancel_all(AccountId account, InstrumentId instrument,
                                         const Labels& labels);
 
+    // The exchange node that has a listed instrument's orders. Any thread may call it.
+    [[nodiscard]] std::optional<std::uint32_t> exchange_of(InstrumentId instrument) const;
+
     // Whether `headroom kill login` stands for this name. Close its connections while it does.
     [[nodiscard]] bool is_killed(std::string_view login) const;
     // False until a ledger has been heard. Take no login before that.

@@ -148,6 +148,25 @@ TEST_F(FixMissed, AFillAfterTheOrdersEndAndARestartIsToldOnce) {
     EXPECT_THAT(replies(), IsEmpty());
 }
 
+TEST_F(FixMissed, AFillAndACancelAreToldThoughTheFormerHolderIsNeverGivenUp) {
+    const OrderId id = backend->checked.at(0).id;
+    const Token token = backend->token(1);
+    start(102);
+    backend->records[id] = {Fate::approved};
+    log_on();
+    send('F', "11=c|41=a|55=XYZ|54=1|");
+    EXPECT_THAT(replies({150}), ElementsAre("A", "8 6"));
+    backend->report({token, {}, 6, ReportKind::cancelled});
+    for (int turn = 0; turn < 50; ++turn) pass(100ms);
+    EXPECT_THAT(replies(), IsEmpty()) << "four lots have filled, and are not booked yet";
+    backend->records[id].filled = 4;
+    for (int turn = 0; turn < 10; ++turn) pass(10ms);
+    EXPECT_THAT(replies({150, 14}), ElementsAre("8 F 4", "8 4 4"));
+    backend->records[id].reclaimed = true;
+    for (int turn = 0; turn < 10; ++turn) pass(10ms);
+    EXPECT_THAT(replies(), IsEmpty());
+}
+
 TEST_F(FixMissed, ALateFillOfARejectedOrderIsToldAfterARestart) {
     const OrderId id = backend->checked.at(0).id;
     backend->report(1, ReportKind::rejected, 10);

@@ -47,6 +47,8 @@ public:
     void recall_replacements(Ticket& ticket, const lookup::Reply& first_leg);
     // Brings a ticket of a reclaimed incarnation up to date, given the reply for each leg.
     void reconcile(Ticket& ticket, std::span<const lookup::Reply> legs);
+    // Only the trades among that, which may be all so far of an incarnation that lives.
+    bool apply_missed(Ticket& ticket, std::span<const lookup::Reply> legs);
 
 private:
     enum class News : std::uint8_t { answer, change };
@@ -60,7 +62,6 @@ private:
                   News news = News::change);
     void reject(Ticket& ticket, Reason reason, std::string text, News news = News::change);
     void accept_orphan(Ticket& ticket);
-    bool apply_missed(Ticket& ticket, std::span<const lookup::Reply> legs);
     void fill(Ticket& ticket, Quantity quantity, Price price);
     void undo(Ticket& ticket, const Report& report);
     void correct(Ticket& ticket, const Report& report);

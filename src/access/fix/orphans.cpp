@@ -7,6 +7,8 @@ namespace {
 constexpr int ticks_per_turn_max = 4;
 // A reply is given once, so a turn that has had one waits longer for the others.
 constexpr int ticks_after_reply_max = 300;
+// A reclaim mostly comes sooner.
+constexpr Duration early_turns_after = 3s;
 constexpr int turns_for_a_change = 50;
 constexpr std::size_t lives_per_tick_max = 8;
 
@@ -30,6 +32,7 @@ void Orphans::adopt_all() {
     for (Round* round : {&open_, &unfilled_, &filled_, &changed_})
         *round = {round->legs_max, round->orphans_max};
     lives_.clear();
+    adopted_ns_ = store_.clock_ns();
     const std::vector<Ticket*> tickets = store_.tickets_at_hand();
     for (auto next = tickets.rbegin(); next != tickets.rend(); ++next) adopt(**next);
     last_orphan_ = store_.last_number();
@@ -108,14 +111,34 @@ Reason Orphans::cancel(const Ticket& ticket, const Labels& labels) {
                                        std::nullopt, labels);
 }
 
-lookup::Reply Orphans::ask_about(const Ticket& ticket, std::size_t place, bool with_amends) {
+// A gateway that has lost only the keepers loses its sessions, but is not given up. So every other
+// turn of its orders asks what is booked so far.
+bool Orphans::needs_early_turn(const Orphan& orphan, const Ticket& ticket) const {
+    const auto life = lives_.find(ticket.in_force().token.incarnation);
+    return !orphan.was_settled && !orphan.has_had_early_turn && life != lives_.end() &&
+           !life->second.is_reclaimed && rested_under(ticket, ticket.in_force()) &&
+           store_.clock_ns() - adopted_ns_ > early_turns_after.count();
+}
+
+// A cancel's answer says how many lots were open, and so whether all of the fills are in.
+void Orphans::tell_so_far(Ticket& ticket, std::span<const lookup::Reply> replies) {
+    if (!lifecycle_.apply_missed(ticket, replies) || ticket.ended()) return;
+    const Quantity open = ticket.in_force().quantity - ticket.filled;
+    if (switchboard_.lots_cancelled(ticket.resting_token()) == open)
+        lifecycle_.apply(ticket, {.kind = ReportKind::cancelled});
+}
+
+lookup::Reply Orphans::ask_about(const Ticket& ticket, std::size_t place, bool with_amends,
+                                 bool is_early) {
     const Leg& leg = ticket.legs[place];
     lookup::Question question{.id = leg.id,
                               .account = ticket.account_id,
+                              .vouched = is_early,
                               .with_amends = with_amends,
                               .token = leg.token,
                               .with_trades = true,
                               .rested = rested_under(ticket, leg)};
+    if (ticket.has_instrument) question.instrument = ticket.instrument;
     if (&leg == &ticket.in_force()) {
         for (const Leg& former : std::span(ticket.legs).first(place))
             question.earlier.push_back(former.token.serial);
@@ -132,12 +155,13 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
     const auto settle = [&](std::size_t place, bool with_amends = false) {
         ++questions;
         if (is_settled(replies[place])) return;
-        replies[place] = ask_about(ticket, place, with_amends);
+        replies[place] = ask_about(ticket, place, with_amends, turn.is_early);
         if (is_settled(replies[place])) turn.ticks = ticks_per_turn_max - ticks_after_reply_max;
         if (with_amends) lifecycle_.recall_replacements(ticket, replies[place]);
         replies.resize(ticket.legs.size());
     };
-    settle(0, !ticket.closed() && !turn.orphan.was_settled);
+    if (turn.is_early && !rested_under(ticket, ticket.in_force())) return true;
+    settle(0, !ticket.closed() && !turn.orphan.was_settled && !turn.is_early);
     const std::size_t in_force = &ticket.in_force() - ticket.legs.data();
     for (std::size_t place = std::max<std::size_t>(in_force, 1); place < replies.size(); ++place)
         settle(place);
@@ -151,6 +175,9 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
     }
     turn.orphan.questions = std::max(turn.orphan.questions, questions);
     if (!std::ranges::all_of(replies, is_settled)) return false;
+    if (turn.is_early) return tell_so_far(ticket, replies), true;
+    const auto life = lives_.find(ticket.in_force().token.incarnation);
+    if (life != lives_.end() && replies.front().outcome.reclaimed) life->second.is_reclaimed = true;
     turn.orphan.was_settled = true;
     lifecycle_.reconcile(ticket, replies);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
@@ -169,6 +196,10 @@ void Orphans::advance(Round& round) {
     for (Turn& turn : std::exchange(round.turns, {})) {
         Ticket* ticket = store_.find(turn.orphan.ticket);
         if (ticket == nullptr) continue;
+        if (turn.replies.empty()) {
+            turn.is_early = needs_early_turn(turn.orphan, *ticket);
+            turn.orphan.has_had_early_turn = turn.is_early;
+        }
         const bool is_done = follow(turn, *ticket);
         if (!is_done && ++turn.ticks != ticks_per_turn_max) {
             round.turns.push_back(std::move(turn));

@@ -33,8 +33,9 @@ private:
         std::uint64_t ticket = 0;
         bool cancel_repeated = false;
         bool was_settled = false;
-        std::size_t questions = 1;  // In its last turn.
-        int turns_left = 0;         // Among the changed ones.
+        std::size_t questions = 1;        // In its last turn.
+        bool has_had_early_turn = false;  // As its last.
+        int turns_left = 0;               // Among the changed ones.
     };
     // One orphan's turn, which lasts until the records have replied for each leg that may have
     // traded.
@@ -42,6 +43,7 @@ private:
         Orphan orphan;
         int ticks = 0;
         std::vector<lookup::Reply> replies;
+        bool is_early = false;  // It asks only for the trades so far.
     };
     // A few at a time are asked about, so that no number of them floods the look-up.
     struct Round {
@@ -56,6 +58,7 @@ private:
         SerialMap places{16};
         std::vector<std::uint64_t> tickets;
         std::uint64_t changes_from = 0;
+        bool is_reclaimed = false;
     };
 
     void note_tokens(const StoredTicket& ticket);
@@ -64,7 +67,10 @@ private:
     void adopt_some_ended();
     Round* round_for(const StoredTicket& ticket);
     void advance(Round& round);
-    lookup::Reply ask_about(const Ticket& ticket, std::size_t place, bool with_amends);
+    [[nodiscard]] bool needs_early_turn(const Orphan& orphan, const Ticket& ticket) const;
+    void tell_so_far(Ticket& ticket, std::span<const lookup::Reply> replies);
+    lookup::Reply ask_about(const Ticket& ticket, std::size_t place, bool with_amends,
+                            bool is_early);
     bool follow(Turn& turn, Ticket& ticket);
     void queue(const Orphan& orphan, const Ticket& ticket);
 
@@ -78,6 +84,7 @@ private:
     Round changed_{.legs_max = 256, .orphans_max = 1 << 16};  // They stay in their own rounds too.
     std::map<Incarnation, Life> lives_;
     Incarnation asked_last_{};
+    std::int64_t adopted_ns_ = 0;  // By the store's clock.
     // The annals are gone through a page a tick, newest first.
     std::uint64_t last_orphan_ = 0;
     std::uint64_t unread_before_ = 0;

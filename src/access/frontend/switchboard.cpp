@@ -14,6 +14,7 @@ namespace {
 constexpr std::size_t ended_orders_max = 1 << 19;
 // Enough for a cancel that crosses an amend's report, or is repeated after a break.
 constexpr std::size_t amends_remembered = 1 << 17;
+constexpr std::size_t cancels_remembered = 1 << 17;
 constexpr std::size_t foreign_cancels_max = 1'000'000;
 // Each takes the exchanges a pass over an account's orders.
 constexpr std::size_t mass_cancels_max = 16'384;
@@ -429,7 +430,13 @@ void Switchboard::on_foreign_report(Report report) {
     const std::optional<Connection> asker = asked.mapped().asker;
     foreign_shares_.give_back(asked.mapped().permit);
     report.token = asked.mapped().token;
-    if (!asker) return;
+    if (!asker) {
+        if (report.kind != ReportKind::cancelled) return;
+        lots_cancelled_[cancelled_by_age_.emplace_back(report.token)] = report.quantity;
+        if (cancelled_by_age_.size() <= cancels_remembered) return;
+        lots_cancelled_.erase(cancelled_by_age_.front());
+        return cancelled_by_age_.pop_front();
+    }
     if (asker->incarnation == incarnation_) {
         const auto trader = traders_.find(asker->number);
         if (trader != traders_.end()) trader->second.listener->on_report(report);

@@ -72,6 +72,11 @@ public:
     // no asker, the caller vouches that the client sent the order.
     Reason cancel_foreign(Permit& permit, const Token& token, AccountId account,
                           std::optional<Connection> asker, Labels labels = {});
+    // The lots that such a cancel with no asker has ended, if it is among the latest.
+    [[nodiscard]] std::optional<Quantity> lots_cancelled(const Token& token) const {
+        const auto found = lots_cancelled_.find(token);
+        return found != lots_cancelled_.end() ? std::optional(found->second) : std::nullopt;
+    }
     // Unless it is refused here, `asker` gets one report, under the request's token.
     Reason cancel_all(Permit& permit, Connection asker, const client::CancelAll& request);
     // Cancels the connection's orders that have `cancel_on_disconnect`.
@@ -244,6 +249,8 @@ private:
     std::map<Token, ForeignCancel> foreign_cancels_;
     // Of other incarnations' orders whose accounts have left their logins, as the records show.
     std::map<Token, const Permit*> proved_senders_;
+    std::map<Token, Quantity> lots_cancelled_;
+    std::deque<Token> cancelled_by_age_;
     std::int64_t made_up_charges_ = 0;
 };
 

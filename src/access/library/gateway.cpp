@@ -67,6 +67,13 @@ config::ClusterFile load_for(const GatewayOptions& options) {
     return file;
 }
 
+std::optional<std::uint32_t> exchange_in(const gateway::Board& board, InstrumentId instrument) {
+    if (index_of(instrument) >= board.instrument_count.load()) return std::nullopt;
+    const std::uint32_t exchange = board.exchange_of(instrument);
+    const bool is_listed = board.instruments[index_of(instrument)].is_for(instrument);
+    return is_listed ? std::optional(exchange) : std::nullopt;
+}
+
 using Homes = std::map<std::string, std::uint32_t, std::less<>>;
 
 Homes chosen_homes(const config::ClusterFile& file) {
@@ -252,6 +259,10 @@ bool Gateway::knows_kills() const { return parts_->core.board().traders.is_told(
 void Gateway::review_waiting(std::function<Reason(const Order&)> review) {
     parts_->core.checker().review_waiting(std::move(review));
 }
+std::optional<std::uint32_t> Gateway::exchange_of(InstrumentId instrument) const {
+    return exchange_in(parts_->core.board(), instrument);
+}
+
 Reason Gateway::stop_of(std::uint64_t trader, AccountId account) const {
     const std::uint32_t shard =
         parts_->cluster_file.settings.topology.shard_of(without_generation(account));
@@ -333,7 +344,8 @@ bool Gateway::report(const Report& report) {
 void Gateway::follow(const Order& order, const Answer& answer, std::span<const Report> heard) {
     if (parts_->is_forked()) return;
     if (!parts_->orphans)
-        parts_->orphans = std::make_unique<library::Orphans>(parts_->cluster_file);
+        parts_->orphans = std::make_unique<library::Orphans>(
+            parts_->cluster_file, std::bind_front(&exchange_in, std::cref(parts_->core.board())));
     parts_->orphans->follow(order, answer, heard);
 }
 std::size_t Gateway::poll(Listener& listener) {

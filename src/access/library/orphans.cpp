@@ -6,10 +6,12 @@
 
 namespace headroom::library {
 
-Orphans::Orphans(const config::ClusterFile& file)
+Orphans::Orphans(const config::ClusterFile& file, lookup::ExchangeOf exchange_of)
     : lookup_(or_throw(directory::tool_options(file).and_then([&](auto options) {
           return lookup::Lookup::start(file.settings, std::move(options));
-      }))) {}
+      }))) {
+    lookup_->set_exchanges(std::move(exchange_of));
+}
 
 std::size_t Orphans::poll(gateway::Checker& checker, Incarnation present, Listener& listener) {
     listener_ = &listener;

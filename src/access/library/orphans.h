@@ -11,7 +11,7 @@ namespace headroom::library {
 class Orphans final : private Listener {
 public:
     // Throws std::runtime_error if the records can't be asked.
-    explicit Orphans(const config::ClusterFile& file);
+    Orphans(const config::ClusterFile& file, lookup::ExchangeOf exchange_of);
 
     void follow(const Order& order, const Answer& answer, std::span<const Report> heard) {
         follower_.resume(order, answer, heard);

@@ -35,6 +35,9 @@ public:
         return reclaimed() || (sealed() && exchange != exchanges_by_instrument_.end() &&
                                closed_.contains(exchange->second));
     }
+    [[nodiscard]] bool has_closed(std::uint32_t exchange) const {
+        return sealed_ && closed_.contains(exchange);
+    }
     // Its journal is sealed and every exchange has closed its login and listed its orders.
     [[nodiscard]] bool reclaimed() const { return sealed_ && closed_.size() >= exchanges_; }
     // Later incarnations of the same gateway, oldest first. They may have salvaged its ring.

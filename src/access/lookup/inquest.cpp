@@ -37,7 +37,8 @@ Reply trading_in(const Aftermath& aftermath, const Question& question) {
 
 }  // namespace
 
-Reply Inquest::ask(const Question& question) {
+Reply Inquest::ask(const Question& question, const ExchangeOf& exchange_of) {
+    if (!exchange_of_) exchange_of_ = exchange_of;
     if (question.account == any_account) return ask_any_shard(question);
     return ask(question, settings_.topology.shard_of(without_generation(question.account)));
 }
@@ -181,10 +182,12 @@ Reply Inquest::reply_from(const Search& search, const Question& question, std::u
         const std::uint64_t first = question.earlier.empty() ? serial : question.earlier.front();
         if (!shards_.at(number).knows(archive::about_serials(incarnation_, first, last))) return {};
     }
-    const Fate fate = is_deleted ? Fate::approved : fate_of(search, listed != nullptr, number);
+    const bool reclaimed = is_reclaimed(shard, record ? record->instrument : question.instrument);
+    const Fate fate =
+        is_deleted ? Fate::approved : fate_of(search, listed != nullptr, reclaimed, number);
     if (fate == Fate::unknown) return {};
 
-    Reply reply{{.fate = fate, .reclaimed = shard.reclaimed(record)}};
+    Reply reply{{.fate = fate, .reclaimed = reclaimed}};
     if (record) reply.outcome.answer = answer_of(*record);
     if (fate != Fate::approved) return reply;
     if (!has_every_trade && !question.with_trades) reply.outcome.reclaimed = false;
@@ -264,13 +267,20 @@ Result<std::size_t> Inquest::advance(Instant now, std::uint32_t number, std::siz
     return more.map([&](std::size_t count) { return *read + count; });
 }
 
+bool Inquest::is_reclaimed(const Pass& pass, std::optional<InstrumentId> instrument) const {
+    if (!instrument || !pass.caught_up) return pass.reclaimed();
+    const auto exchange = exchange_of_ ? exchange_of_(*instrument) : std::nullopt;
+    return pass.aftermath.reclaimed(*instrument) ||
+           (exchange && pass.aftermath.has_closed(*exchange));
+}
+
 // `listed` says that an exchange got the order, although the journal did not say that it would.
-Fate Inquest::fate_of(const Search& search, bool listed, std::uint32_t shard) const {
+Fate Inquest::fate_of(const Search& search, bool listed, bool reclaimed,
+                      std::uint32_t shard) const {
     if (search.record && search.decided) {
         return search.record->reason == Reason::none ? Fate::approved : Fate::denied;
     }
-    const bool complete =
-        search.scanned.sealed[shard] && shards_.at(shard).pass.reclaimed(search.record);
+    const bool complete = search.scanned.sealed[shard] && reclaimed;
     if (!search.record && !listed) {
         return (complete || search.scanned.vouched) && !lost_ ? Fate::absent : Fate::unknown;
     }

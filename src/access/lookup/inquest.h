@@ -39,7 +39,7 @@ public:
           ids_(searches_max) {}
 
     // What is known so far. The first call for an id starts the search for it.
-    Reply ask(const Question& question);
+    Reply ask(const Question& question, const ExchangeOf& exchange_of = {});
     // See Question::changes_from. It has only the shards that other questions have had read.
     [[nodiscard]] Reply changes_from(std::uint64_t first) const;
     bool on_message(Instant now, NodeId from, Frame frame);
@@ -80,9 +80,6 @@ private:
         bool caught_up = false;
 
         [[nodiscard]] bool sealed() const { return caught_up && aftermath.sealed(); }
-        [[nodiscard]] bool reclaimed(const std::optional<records::Record>& order) const {
-            return order ? caught_up && aftermath.reclaimed(order->instrument) : reclaimed();
-        }
         [[nodiscard]] bool reclaimed() const { return caught_up && aftermath.reclaimed(); }
         Result<std::size_t> advance(Instant now, std::size_t entries_max);
     };
@@ -108,7 +105,10 @@ private:
     static Reply follow_without_list(const Question& question, Shard& shard);
     [[nodiscard]] Pass open_pass(std::uint32_t shard, journal::Sieve sieve) const;
     Result<std::size_t> advance(Instant now, std::uint32_t number, std::size_t entries_max);
-    [[nodiscard]] Fate fate_of(const Search& search, bool listed, std::uint32_t shard) const;
+    // For the orders in this instrument, or in any.
+    [[nodiscard]] bool is_reclaimed(const Pass& pass, std::optional<InstrumentId> instrument) const;
+    [[nodiscard]] Fate fate_of(const Search& search, bool listed, bool reclaimed,
+                               std::uint32_t shard) const;
     [[nodiscard]] std::vector<Amendment> amends_of(std::uint64_t serial,
                                                    const Aftermath& aftermath) const;
     void start_scan(Instant now);
@@ -119,6 +119,7 @@ private:
     const Settings& settings_;
     Incarnation incarnation_;
     OpenReader open_;
+    ExchangeOf exchange_of_;
     std::map<OrderId, Search> searches_;
     std::set<OrderId> unfinished_;  // Those that may need a scan.
     Shares ids_;

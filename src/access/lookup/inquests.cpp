@@ -27,7 +27,7 @@ Reply Inquests::ask(Instant now, const Question& question) {
     Open& open = open_.at(incarnation);
     open.asked_at = now;
     if (question.changes_from) return open.inquest.changes_from(*question.changes_from);
-    Reply reply = open.inquest.ask(question);
+    Reply reply = open.inquest.ask(question, exchange_of);
     open.has_answered = open.has_answered || reply.outcome.fate != Fate::unknown;
     return reply;
 }

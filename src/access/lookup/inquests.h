@@ -23,6 +23,8 @@ public:
     // True if it read anything.
     bool on_tick(Instant now);
 
+    ExchangeOf exchange_of;  // Only a question reads it.
+
 private:
     struct Open {
         Inquest inquest;

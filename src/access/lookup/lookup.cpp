@@ -29,6 +29,10 @@ public:
         thread_.join();
     }
 
+    void set_exchanges(ExchangeOf exchange_of) override {
+        inquests_.exchange_of = std::move(exchange_of);
+    }
+
     Reply ask(const Question& question) override {
         Mailbox& mailbox = mailboxes_[question.asker];
         const auto keep = [&](Found& found) {

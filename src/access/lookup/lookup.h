@@ -15,6 +15,8 @@ public:
     static Result<std::unique_ptr<Lookup>> start(const Settings& settings,
                                                  runtime::LoopOptions options);
     virtual ~Lookup() = default;
+    // Before the first question. Its own thread calls that.
+    virtual void set_exchanges(ExchangeOf exchange_of) = 0;
     // For one thread, which it never blocks. A reply comes at a later asking, and once, so keep
     // asking while the fate is unknown. A search ends when nobody asks.
     virtual Reply ask(const Question& question) = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,6 +9,9 @@
 #include "lookup/shares.h"
 
 namespace headroom::lookup {
+
+// With it, an order waits for no other exchange than its own.
+using ExchangeOf = std::function<std::optional<std::uint32_t>(InstrumentId)>;
 
 // Asks what became of an order id.
 struct Question {
@@ -35,6 +39,7 @@ struct Question {
     // It asks instead which of the incarnation's orders have news, from this place in their list
     // on. That is only a hint, and must reach no client.
     std::optional<std::uint64_t> changes_from;
+    std::optional<InstrumentId> instrument;  // The order's, if the asker is sure of it.
 
     friend auto operator<=>(const Question&, const Question&) = default;
 };

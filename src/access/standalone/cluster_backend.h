@@ -25,6 +25,7 @@ public:
           connections_max_(file.settings.connections_max) {
         gateway_.set_credit_patience(250ms);
         gateway_.look_up_at_once();
+        if (lookup_) lookup_->set_exchanges(std::bind_front(&Gateway::exchange_of, &gateway_));
     }
 
     [[nodiscard]] bool ready() const override {
