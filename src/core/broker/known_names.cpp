@@ -3,8 +3,6 @@
 #include <fmt/ranges.h>
 #include <xxhash.h>
 
-#include <ranges>
-
 namespace headroom::broker {
 namespace {
 
@@ -28,10 +26,16 @@ std::uint64_t digest_of(const Reference& reference) {
     return digest;
 }
 
-template <class Names>
-std::string first_of(const Names& names) {
-    return fmt::format("{}{}", fmt::join(names | std::views::take(names_shown_max), ", "),
-                       names.size() > names_shown_max ? " and more" : "");
+std::string first_of(std::span<const std::string> names) {
+    const std::size_t shown = std::min(names.size(), names_shown_max);
+    return fmt::format("{}{}", fmt::join(names.first(shown), ", "),
+                       shown < names.size() ? " and more" : "");
+}
+
+std::string first_of(std::span<const std::pair<InstrumentId, std::string>> symbols) {
+    std::vector<std::string> names;
+    for (const auto& [id, symbol] : symbols) names.push_back(symbol);
+    return first_of(names);
 }
 
 Result<> check_accounts(std::span<const std::string> known, std::span<const Account> added) {
@@ -59,8 +63,7 @@ KnownNames KnownNames::in(const Reference& reference, KnownNamesQuery query) {
 
 Result<> KnownNames::check_same(const Reference& ledger) const {
     if (!symbols.empty())
-        return failure("knows of the import of {}, which is lost",
-                       first_of(symbols | std::views::values));
+        return failure("knows of the import of {}, which is lost", first_of(symbols));
     if (!accounts.empty())
         return failure("knows of the import of {}, which is lost", first_of(accounts));
     if (go_beyond(ledger.extent(), ledger.edition()))
@@ -80,7 +83,7 @@ Result<> KnownNames::check_import(const Reference& ledger, const Command& comman
         const auto found = id ? known.find(*id) : known.end();
         if (found == known.end() || found->second == each.symbol) continue;
         return failure("has {} in the place that {} would take; first import {}, in that order",
-                       found->second, each.symbol, first_of(symbols | std::views::values));
+                       found->second, each.symbol, first_of(symbols));
     }
     return check_accounts(accounts,
                           command.accounts.empty() ? revision.accounts : command.accounts);
