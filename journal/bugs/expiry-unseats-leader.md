@@ -10,4 +10,5 @@
 
 **Test.** `Revised.ADayOpensWithABoundedNumberOfSettlementsAndTheRestComeToTheSame`.
 
-**Cost.** The journal has 16 bytes more for each later position. A load, and a day that opens after a split of something that expires, still settle in one turn.
+**Cost.** The journal has 16 bytes more for each later position. So that they keep their smaller cent, the holders of options on a stock that has split that night are still settled in the first turn.
+So is all that a load settles: a second load, a snapshot or a split may follow it, and each would have to wait for the rest or settle it.

@@ -9,6 +9,7 @@
 #include "cluster/local_cluster.h"
 #include "cluster/sample.h"
 #include "config/files.h"
+#include "console/footing.h"
 #include "console/http.h"
 #include "console/tokens.h"
 #include "csv/reference_files.h"
@@ -620,6 +621,33 @@ TEST_F(Console, RaisingALimitTakesTwoLoginsAndAKillTakesOne) {
     std::filesystem::remove(cluster_->file().secrets_folder() / "operators/ann.token");
     EXPECT_EQ(call("/api/v1/overview", ann, "").status, 401);
     EXPECT_EQ(settle(bob, orphan, "approve"), 403);
+}
+
+TEST_F(Console, AProposalRestsOnWhatItsFilesNameAndOnTheLastLoad) {
+    start(25);
+    operate::Session session = must(operate::Session::open(cluster_->file()));
+    const config::Path file = folder_ / "ranges.csv";
+    must(config::replace_file(file, "symbol,scan_range\nBOLT,0.02\n", config::Readers::owner));
+    const std::array requests{operate::Request{.action = "risk-terms", .paths = {{"file", file}}},
+                              operate::Request{"correct", {{"account", "A001"}}},
+                              operate::Request{"deposit", {{"account", "A001"}}}};
+    std::array<Buffer, 3> footings;
+    const auto ends = [&](const std::string& command) {
+        EXPECT_EQ(run(command + " --why test --timeout 30", ">/dev/null"), 0) << command;
+        std::string ended;
+        for (std::size_t each = 0; each < requests.size(); ++each) {
+            const Buffer next = must(footing_of(session, requests[each], 30s));
+            if (std::exchange(footings[each], next) != next) ended += requests[each].action + " ";
+        }
+        return ended;
+    };
+    ends("close-day");
+    EXPECT_EQ(ends("rename ACME ACMEX"), "");
+    EXPECT_EQ(ends("rename BOLT BOLTX"), "risk-terms ");
+    const std::string statement = (folder_ / "statement").string();
+    ASSERT_EQ(run("snapshot " + statement, ">/dev/null"), 0);
+    EXPECT_EQ(ends("load " + statement + " --date 2027-03-19 --apply --confirm"),
+              "correct deposit ");
 }
 
 TEST_F(Console, AnotherMachineMakesNoLoginAndSignsWhatIsTypedThere) {

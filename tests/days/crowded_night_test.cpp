@@ -65,6 +65,13 @@ TEST_F(Night, OptionsExpireBeforeADividendThatNobodyIsPaid) {
     }
 }
 
+TEST_F(Night, OptionsExpireBeforeALargeDividendThatNobodyIsPaid) {
+    found({.instruments = listed(100, 99), .positions = "A,C,-10\n"});
+    load({.instruments = listed(90, 99), .positions = "A,C,-10\n"});
+    support::known_issue("large_unseen_dividend_settles_expiry", lots("ACME"),
+                         {.right = -1000, .wrong = 0});
+}
+
 TEST_F(Night, OptionsExpireAtALowerCloseThatTheEquitiesShow) {
     found({.instruments = listed(100, 99), .positions = "A,C,-10\n"});
     EXPECT_THAT(load({listed(98, 99), "A,d,client,101000\n", "A,C,-10\n"}).objections, IsEmpty());

@@ -10,7 +10,7 @@ namespace {
 constexpr int times = 4;
 
 // Of one account's cap, and of its hard maximum on an order's size.
-class TwoOperators : public Night, public testing::WithParamInterface<Term> {
+class Loosening : public Night, public testing::WithParamInterface<Term> {
 protected:
     TermsRow any_change(int now) {
         const auto end = static_cast<int>(random_() % (times + 2));
@@ -62,7 +62,7 @@ protected:
     std::mt19937 random_{1};
 };
 
-TEST_P(TwoOperators, AreNeededForWhateverLoosensAtAnyLaterMoment) {
+TEST_P(Loosening, AtAnyLaterMomentNeedsTwoOperators) {
     found({});
     const ledger::Books fresh = *books_;
     int alone = 0;
@@ -84,7 +84,7 @@ TEST_P(TwoOperators, AreNeededForWhateverLoosensAtAnyLaterMoment) {
     EXPECT_GT(alone, 300) << "one operator can still tighten";
 }
 
-INSTANTIATE_TEST_SUITE_P(Terms, TwoOperators, testing::Values(Term::cap, Term::quantity_max));
+INSTANTIATE_TEST_SUITE_P(Terms, Loosening, testing::Values(Term::cap, Term::quantity_max));
 
 }  // namespace
 }  // namespace headroom::operate

@@ -68,8 +68,12 @@ TEST_F(Revised, ADayOpensWithABoundedNumberOfSettlementsAndTheRestComeToTheSame)
         calls.push_back({InstrumentId{stocks + id}, 0, 3});
         day.settlements.push_back({InstrumentId{id}, 0, price_near(50 + id)});
     }
-    for (std::uint32_t id = 0; id < accounts; ++id)
-        books.apply(records::AccountOpened{AccountId{id}, {}, calls});
+    // A tenth hold calls on a stock that has split tonight.
+    day.settlements.back().padding = Revision::has_split;
+    for (std::uint32_t id = 0; id < accounts; ++id) {
+        books.apply(records::AccountOpened{
+            AccountId{id}, {}, {calls.begin(), calls.end() - (id % 10 == 0 ? 0 : 1)}});
+    }
     books.apply(Command{.kind = CommandKind::close_day});
     Books at_once = books;
     books.apply(Command{.kind = CommandKind::open_day, .revision = {day}});
@@ -80,6 +84,7 @@ TEST_F(Revised, ADayOpensWithABoundedNumberOfSettlementsAndTheRestComeToTheSame)
         const AccountId id{place};
         const records::LeftoversSettled rest = books.leftovers_of(id);
         settled += stocks - rest.prices.size();
+        ASSERT_TRUE(place % 10 != 0 || rest.prices.empty());
         ASSERT_EQ(books.awaits_price(id), !rest.prices.empty());
         ASSERT_TRUE(books.is_outdated(id));
         books.apply(rest);

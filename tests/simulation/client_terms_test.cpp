@@ -431,6 +431,19 @@ TEST_F(DailyLoss, CountsWhileAnotherHoldingsGapIsInDoubt) {
     EXPECT_NEAR(loss(), 2000, 1);
 }
 
+TEST_F(DailyLoss, IsNotMadeForTheDayWhileALegThatOpenedWithAGapGains) {
+    begin();
+    pass(0, filling(sale(client, 1100, acme)));
+    give(CommandKind::close_day);
+    move(acme, 0.93);
+    give(CommandKind::open_day);
+    cluster().market().move({acme, alfa}, 0.98);
+    world().run_for(200ms);
+    give(CommandKind::confirm_prices);
+    EXPECT_FALSE(is_close_only());
+    EXPECT_NEAR(loss(), 140, 1);
+}
+
 TEST_F(DailyLoss, CountsFromAGapThatProvesTrueThroughAFailover) {
     open_with_gap(1.2);
     move(acme, 0.99);
@@ -820,6 +833,24 @@ TEST_F(Withdrawal, IsRefusedWhileAFillIsNotBooked) {
     pass(0, filling(buy(5000)));
     EXPECT_FALSE(withdraws(80'000));
     EXPECT_TRUE(withdraws(20'000));
+}
+
+TEST_F(Withdrawal, IsRefusedOnTheNightOfADayThatHadNoPrices) {
+    start();
+    pass(0, filling(buy(500)));
+    command({.kind = CommandKind::close_day});
+    cluster().apply(Fault::kill, Market::feed);
+    world().run_for(2s);
+    command({.kind = CommandKind::open_day});
+    command({.kind = CommandKind::close_day});
+    EXPECT_FALSE(withdraws(1000));
+    lose_leader();
+    world().run_for(3s);
+    EXPECT_FALSE(withdraws(1000));
+    cluster().apply(Fault::start, Market::feed);
+    world().run_for(3s);
+    EXPECT_TRUE(withdraws(1000));
+    command({.kind = CommandKind::open_day});
 }
 
 TEST_F(Withdrawal, IsRefusedWhileItsHoldingsHaveNoPricesInAnOpenDay) {

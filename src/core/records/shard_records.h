@@ -321,6 +321,8 @@ enum class Watch : std::uint32_t {
     power_call,    // A withdrawal may have left its orders without buying power.
     deficit_wait,  // The whole seconds for which its deficit's cancels have waited.
     doubted_loss,  // It is within its daily loss if a gain that is in doubt is true.
+    unpriced_day,  // For the whole shard, under account 0: no prices have come since the day
+                   // opened.
 };
 // What a successor must carry on with for an account. A value of 0 ends that.
 struct WatchNoted {

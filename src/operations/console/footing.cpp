@@ -1,6 +1,7 @@
 #include "console/footing.h"
 
 #include "base/trimmed.h"
+#include "csv/reader.h"
 #include "operate/changes.h"
 #include "operate/terms_words.h"
 
@@ -14,16 +15,34 @@ void put_instrument(Buffer& footing, const Reference& reference, InstrumentId id
         wire::put(footing, reference.contract(reference.contract(id).underlying).opening_price);
 }
 
+void put_name(Buffer& footing, const Reference& reference, std::string_view field,
+              std::string_view name) {
+    if (field == "symbol" || field == "underlying" || field == "product") {
+        if (const auto id = reference.find_instrument(name))
+            put_instrument(footing, reference, *id);
+    } else if (field == "account" || field == "from" || field == "to" || field == "name") {
+        if (const auto id = reference.find_account(name))
+            wire::put(footing, reference.full_id_at(*id));
+    }
+}
+
+// A load is left out, as its own checks ask about splits and renames.
 void put_names(Buffer& footing, const Reference& reference, const operate::Request& request) {
-    for (const auto& [field, text] : request.fields) {
-        if (field == "symbol") {
-            if (const auto id = reference.find_instrument(trimmed(text)))
-                put_instrument(footing, reference, *id);
-        } else if (field == "account" || field == "from" || field == "to") {
-            if (const auto id = reference.find_account(trimmed(text)))
-                wire::put(footing, reference.full_id_at(*id));
+    for (const auto& [field, text] : request.fields)
+        put_name(footing, reference, field, trimmed(text));
+    if (request.action == "load") return;
+    for (const auto& [part, file] : request.paths) {
+        for (const char* column : {"symbol", "underlying", "product", "account", "name"}) {
+            for (csv::Reader reader(file, {{column}}, csv::Scrutiny::waived); reader.next();)
+                put_name(footing, reference, column, reader.text(0));
         }
     }
+}
+
+// A statement may have booked the same meanwhile.
+bool books_a_difference(const std::string& action) {
+    return action == "deposit" || action == "correct" || action == "move-position" ||
+           action == "exercise";
 }
 
 }  // namespace
@@ -40,15 +59,20 @@ Result<Buffer> footing_of(operate::Session& session, const operate::Request& req
     const bool ends_at_close =
         locates || (until != request.fields.end() &&
                     operate::parse_until(trimmed(until->second), 0) == Until::close);
-    if (!ends_at_close && !operate::is_change(request.action)) return Buffer{};
-    return session.look({.shard = session.deciding_shard(command), .brief = 1}, timeout)
+    const bool is_change = operate::is_change(request.action);
+    const bool ends_at_load = books_a_difference(request.action);
+    if (!ends_at_close && !is_change && !ends_at_load) return Buffer{};
+    const std::uint32_t shard = session.deciding_shard(command);
+    return session.look({.shard = shard, .brief = 1, .with_recent = ends_at_load}, timeout)
         .map([&](const auto& reply) {
             Buffer footing;
             if (ends_at_close) {
                 wire::put(footing, reply.message.day + reply.message.day_closed);
-            } else {
-                put_names(footing, *session.reference(), request);
             }
+            if (is_change) put_names(footing, *session.reference(), request);
+            const Recent& recent = reply.message.recent;
+            if (ends_at_load)
+                wire::put(footing, recent.loaded_tonight.size() + recent.traded_since.size());
             if (!locates) return footing;
             using Rows = std::vector<LocateRow>;
             for (const LocateRow& row : wire::decode<Rows>(command.body).value_or(Rows{}))

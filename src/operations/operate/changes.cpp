@@ -280,7 +280,8 @@ public:
         report_.lines =
             is_needless ? std::vector<std::string>{"no differences"} : std::move(load->differences);
         for (const std::string& line : load->objections) report_.lines.push_back("CHECK " + line);
-        confirms_ = confirms_ && were_seen(report_.lines, request_);
+        if (!is_needless && request_.lines_seen && *request_.lines_seen != report_.lines)
+            return failure("the terms have changed since this was proposed; propose it again");
         report_.stage = is_needless ? Stage::needless : stage_of(!load->objections.empty());
         const Instant began = runtime::now();
         for (std::size_t done = 0; report_.stage == Stage::sent && done + 1 < load->parts.size();

@@ -1,6 +1,7 @@
 #include "gateway/credit/check.h"
 
 #include "base/prefetch.h"
+#include "protocol/closing.h"
 
 namespace headroom::gateway {
 namespace {
@@ -40,6 +41,8 @@ Reason CreditCheck::take(const Order& order, const Standing& replaced, const Ans
         const bool knows_price = replaced.worst_price != market_price;
         ByKind old{replaces_a_close_ ? Money{} : order.replaces.token.unit_charge,
                    knows_price ? value_at(replaced.worst_price) : lot_value};
+        // An order with cover holds its whole charge. The agent takes any more that is due.
+        if (old.margin == covered_charge && pricing.agent_may_reject) old.margin = lot.margin;
         proved = added_by(order, replaced.filled, old, lot);
         // A sale holds the market of its approval, which only the agent knows.
         const bool adds_value =

@@ -18,16 +18,18 @@ Quantity whole_part(long double lots) {
     return static_cast<Quantity>(std::clamp(lots * (1 + 1e-18L), -lots_max, lots_max));
 }
 
+bool has_split(const Revision& revision, InstrumentId id) {
+    const auto& all = revision.settlements;
+    const auto found = std::ranges::lower_bound(all, id, {}, &UnderlyingPrice::underlying);
+    return found != all.end() && found->underlying == id && found->padding == Revision::has_split;
+}
+
 // As clearing houses do: an option on a stock must be in the money by a cent, and one that is on a
 // future or pays cash by any amount. A split has made the cent smaller.
 bool is_exercised(const Contract& option, double gain, const Revision& revision) {
-    const auto& all = revision.settlements;
-    const auto found =
-        std::ranges::lower_bound(all, option.underlying, {}, &UnderlyingPrice::underlying);
-    const bool has_split = found != all.end() && found->underlying == option.underlying &&
-                           found->padding == Revision::has_split;
     const bool by_any =
-        (option.on_future != 0 || option.pays_cash || has_split) && !revision.is_v2();
+        (option.on_future != 0 || option.pays_cash || has_split(revision, option.underlying)) &&
+        !revision.is_v2();
     return gain >= (by_any ? 1e-6 : 0.01) - 1e-9;
 }
 
@@ -117,16 +119,15 @@ void Books::settle_all(const Revision& revision) {
     for (const auto& [id, price] : final_prices_) {
         // What an option delivers may have ended too.
         const InstrumentId underlying = reference_.contract(id).underlying;
-        is_final[index_of(id)] = underlying == id || !is_retired[index_of(underlying)];
+        is_final[index_of(id)] = (underlying == id || !is_retired[index_of(underlying)]) &&
+                                 !has_split(revision, underlying);
     }
     const auto has_ended = [&](const Holding& each) -> bool {
         return is_retired[index_of(each.instrument)];
     };
     // The leader settles the rest once the day is open, if the final prices give the same.
     const bool opens_day = revision.era >= Revision::Era::v5 &&
-                           state_.commands.for_all.back().kind == CommandKind::open_day &&
-                           std::ranges::count(revision.settlements, Revision::has_split,
-                                              &UnderlyingPrice::padding) == 0;
+                           state_.commands.for_all.back().kind == CommandKind::open_day;
     const auto can_wait = [&](const Holding& each) {
         return !has_ended(each) || is_final[index_of(each.instrument)];
     };

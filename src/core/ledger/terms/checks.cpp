@@ -178,8 +178,10 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     // A feed may rest while the day is closed.
     Marks& marks = budgets.marks();
     std::optional<std::vector<UnderlyingPrice>> unheard(std::in_place);
+    const bool are_todays =
+        books.standing().day_closed && books.watches().of({}, records::Watch::unpriced_day) == 0;
     if (!marks.are_fresh(now) && !books.account(id).positions().empty())
-        unheard = books.standing().day_closed ? unheard_figures(office, marks, id) : std::nullopt;
+        unheard = are_todays ? unheard_figures(office, marks, id) : std::nullopt;
     const bool has_buying_power = books.client_terms_of(id).has_buying_power();
     if (books.awaits_price(id) || !unheard || (has_buying_power && !unheard->empty()))
         return unknown_until("its holdings have prices");

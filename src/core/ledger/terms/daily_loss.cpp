@@ -103,6 +103,19 @@ double doubted_gain(const HeldThrough& held, const Reference& reference, const M
     return gain;
 }
 
+// What lots that began at a doubted price have gained since, if that price proves true.
+double gain_of_unpriced(const records::StartingEquity& start, const Books& books,
+                        const Marks& marks) {
+    double gain = 0;
+    for (const Lots& each : start.unpriced) {
+        if (each.is_doubted == 0 || is_note(each)) continue;
+        const Contract contract = books.reference().contract(each.instrument);
+        const double present = Quote::of(each.instrument, contract, marks.ticks()).lot_value();
+        gain += std::max(0.0, static_cast<double>(each.quantity) * (present - each.shown));
+    }
+    return gain;
+}
+
 }  // namespace
 
 records::StartingEquity start_of_day(const AccountBook& book) {
@@ -219,7 +232,8 @@ DailyLoss loss_since(const records::StartingEquity& start, const HeldThrough& he
     }
     const double gain =
         marks.doubts.has_any(Grade::sudden) ? doubted_gain(held, books.reference(), marks) : 0;
-    return {start.priced - money_below(equity), start.priced - money_below(equity - gain)};
+    return {start.priced - money_below(equity + gain_of_unpriced(start, books, marks)),
+            start.priced - money_below(equity - gain)};
 }
 
 }  // namespace headroom::ledger

@@ -21,11 +21,23 @@ TermsWatch::TermsWatch(Office& office, const Sessions& sessions, Budgets& budget
     : office_(office),
       sessions_(sessions),
       budgets_(budgets),
-      version_(office.books.terms().book.version()) {
+      version_(office.books.terms().book.version()),
+      day_(office.books.standing().day) {
     std::ignore = office.take_rebacked();
 }
 
+// A withdrawal at night may go by stale prices only if they are that day's.
+void TermsWatch::watch_prices(Instant now) {
+    const Books& books = office_.books;
+    const bool is_new_day = std::exchange(day_, books.standing().day) != books.standing().day;
+    const bool was_unpriced = books.watches().of({}, Watch::unpriced_day) != 0;
+    const bool is_unpriced = (is_new_day || was_unpriced) && !budgets_.marks().are_fresh(now);
+    if (is_unpriced != was_unpriced)
+        office_.commit(records::WatchNoted{{}, Watch::unpriced_day, is_unpriced ? 1U : 0U});
+}
+
 void TermsWatch::on_tick(Instant now) {
+    watch_prices(now);
     const TermsBook& book = office_.books.terms().book;
     if (book.version() == 0) return;
     if (book.first_end() < Until::close) {

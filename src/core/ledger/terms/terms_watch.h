@@ -22,6 +22,7 @@ public:
     [[nodiscard]] TermsView view_of(const TermsQuery& query) const;
 
 private:
+    void watch_prices(Instant now);
     void watch_losses(Instant now);
     // Gives how many holdings it has priced.
     std::size_t watch_loss(AccountId id, records::DaysStarted& starts,
@@ -33,6 +34,7 @@ private:
     const Sessions& sessions_;
     Budgets& budgets_;
     std::uint64_t version_;
+    std::uint32_t day_;
     std::uint64_t in_force_ = 0;
     std::vector<AccountId> unvalued_;        // Their caps or their backing have changed.
     std::map<AccountId, HeldThrough> held_;  // At the last look.
