@@ -42,5 +42,19 @@ TEST(RunPriority, AmongIdleAccountsALikelyDeficitIsFirstAndThenTheShocked) {
     EXPECT_LT(shocked, orders_unblocked_per_cpu_second(idle));
 }
 
+// Their runs find nothing new, however often they come.
+TEST(RunPriority, AnAccountThatHasTradedWaitsForNoRoundOfKnownDeficits) {
+    constexpr RunCandidate known_deficit{.spare = -50, .age_s = 10, .cost_s = 1};
+    for (const bool has_moved_cash : {false, true}) {
+        const RunCandidate traded{.spare = 100,
+                                  .unabsorbed = has_moved_cash ? 0.0 : 10.0,
+                                  .changed = has_moved_cash,
+                                  .age_s = 10,
+                                  .cost_s = 1};
+        EXPECT_GT(orders_unblocked_per_cpu_second(traded),
+                  orders_unblocked_per_cpu_second(known_deficit));
+    }
+}
+
 }  // namespace
 }  // namespace headroom::ledger

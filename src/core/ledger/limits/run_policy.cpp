@@ -6,9 +6,10 @@ namespace {
 
 // With no orders to unblock, the oldest goes first. Its age counts for more past the threshold, and
 // for more again if the run is likely to find a deficit, which cancels orders. A deficit that is
-// known already may last for days, so its weight must leave room for the others.
+// known already may last for days, so it comes after accounts that have traded.
 constexpr double calm_age_weight = 1e-5;
 constexpr double stopped_age_weight = 1e-4;
+constexpr double changed_age_weight = 1e-3;
 constexpr double shocked_age_weight = 1e-2;
 constexpr double overdrawn_age_weight = 1;
 constexpr double idle_orders_per_s = 0.01;
@@ -21,7 +22,8 @@ double age_weight_of(const RunCandidate& candidate) {
         const bool overdrawn = has_orders && candidate.spare + candidate.withheld < 0;
         return overdrawn ? overdrawn_age_weight : shocked_age_weight;
     }
-    if (candidate.spare >= 0) return calm_age_weight;
+    if (candidate.spare >= 0)
+        return candidate.changed || candidate.unabsorbed > 0 ? changed_age_weight : calm_age_weight;
     return candidate.changed ? shocked_age_weight : stopped_age_weight;
 }
 
