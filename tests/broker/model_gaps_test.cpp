@@ -114,7 +114,17 @@ private:
         const auto undoes_lost = [&](const fix::Incoming& each) {
             return !each.field(19).empty() && lost_.contains(each.field(19));
         };
+        // Each may be held once more, if it says so.
+        const auto is_booked_by_hand = [&](const std::string& line) {
+            return line.find("`correct` may have booked it already") != std::string::npos &&
+                   std::ranges::any_of(lost_,
+                                       [&](const std::string& id) {
+                                           return line.find("/" + id + "\"") != std::string::npos;
+                                       }) &&
+                   held_again_.insert(line.substr(line.find(": trade "))).second;
+        };
         EXPECT_TRUE(std::exchange(may_stop_, false) ||
+                    (first.orders.empty() && std::ranges::all_of(first.held, is_booked_by_hand)) ||
                     std::ranges::any_of(venue_.tape, undoes_lost) || has_lost_old_trade_ ||
                     std::ranges::any_of(venue_.orders, &ModelVenue::Order::has_lost_reports));
         for (int round = 0; round < 5 && is_stopped(); ++round) {
@@ -183,6 +193,7 @@ private:
     std::optional<GapInquiry> inquiry_;
     std::int64_t complete_s_ = 0;
     std::set<std::string> lost_;  // The ExecIDs of the trades that may have lost a report.
+    std::set<std::string> held_again_;
     bool has_held_gap_ = false;
     bool may_stop_ = false;
     bool has_lost_old_trade_ = false;

@@ -36,6 +36,16 @@ TEST(ModelVenue, ANamelessFillOfAnOrderThatWentAheadOfTheBooksCountsOnce) {
     EXPECT_FALSE(needs_an_operator(305'147, /*sends_ahead=*/true));
 }
 
+// The drop copy's second correction overtook its first, which was held and due.
+TEST(ModelVenue, CorrectionsThatWaitedForTheirTradeAreBookedInTheirOrder) {
+    EXPECT_FALSE(needs_an_operator(428'079, /*sends_ahead=*/true));
+}
+
+// A later trade of another order had the key that an adopted fill was to get.
+TEST(ModelVenue, ABustUnderANewOrderIdFindsAFillThatCameNameless) {
+    EXPECT_FALSE(needs_an_operator(475'202));
+}
+
 // A status gave the order's CumQty after a bust, which was the amend's total.
 TEST(ModelVenue, NoAmendIsToldThatTheVenueNeverTook) { needs_an_operator(318'845); }
 

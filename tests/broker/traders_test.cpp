@@ -90,5 +90,18 @@ TEST(AmendLabels, EachThatIsLeftOutIsTheOrdersButForAFormerTrader) {
               "528=A|453=2|448=FUND|447=D|452=3|448=U|447=D|452=11");
 }
 
+TEST_F(OrdersTrader, AnEndedGatewaysOrdersCountForItsKillAndTheirAccountsUntilTheyEnd) {
+    const auto left = [&](KilledQuery query) {
+        tell({Role::tool, 1}, query);
+        return wire::decode<TraderView>(tool_got_).value().open_orders;
+    };
+    close_login();
+    EXPECT_EQ(left({venue::gateway.index}), 1);
+    EXPECT_EQ(left({.account = AccountId{0}}), 1);
+    EXPECT_EQ(left({venue::gateway.index + 1}) + left({.account = AccountId{1}}), 0);
+    says("150=4|39=4");
+    EXPECT_EQ(left({venue::gateway.index}) + left({.account = AccountId{0}}), 0);
+}
+
 }  // namespace
 }  // namespace headroom::broker

@@ -261,6 +261,24 @@ TEST_F(VenueNames, AnAmendThatOutlivesItsLoginIsToldAsTheVenueTakesIt) {
     EXPECT_EQ(new_drops(), (Lines{"fill 1 x6", "released 1 x4"}));
 }
 
+TEST_F(VenueNames, OneThatIsTakenInTimeIsOnRecordToo) {
+    ask(amend(2, 1, 6));
+    says("11=@1-1|41=@1|150=5|39=0|14=0|151=6|44=100");
+    says("11=@1-1|150=4|39=4");
+    EXPECT_EQ(told_by_ledger(), Lines{"amended 2 x6"});
+    EXPECT_EQ(std::ranges::find(drops_[0], DropKind::amended, &DropEvent::kind)->connection,
+              DropEvent::ordinary);
+}
+
+TEST_F(VenueNames, OneThatAddsNoChargeHoldsUpTheCloseOnlyForItsFirstSecond) {
+    ask(amend(2, 1, 6));
+    run_for(1300ms);
+    close_login();
+    close_login();
+    EXPECT_THAT(new_drops(), Contains("resting 1 x10"));
+    EXPECT_EQ(told_by_ledger(), Lines{"amend_pending 2 x6"});
+}
+
 TEST_F(VenueNames, OrAsItRefusesIt) {
     close_under_a_held_amend();
     says("35=9|11=@1-1|41=@1|434=2|39=0");

@@ -259,6 +259,19 @@ TEST_F(Fix, AReplacementThatTheVenueHoldsStaysPendingThroughARestart) {
     EXPECT_THAT(backend->cancelled, testing::Each(former));
 }
 
+TEST_F(Fix, AReplacementThatTookEffectIsToldThoughItsOrderEndedBeforeTheRestart) {
+    open_order("a", 10);
+    send('G', "11=b|41=a|38=5|" + terms);
+    const std::vector<Order> orders = backend->checked;
+    const Answer amend{.token = backend->token(2)};
+    start(102);
+    log_on();
+    backend->records[orders[0].id] = {Fate::approved, true};
+    backend->records[orders[1].id] = {Fate::approved, true, amend};
+    backend->late_answers[orders[1].id] = lookup::LateAnswer::was_in_force;
+    EXPECT_THAT(replies(), ElementsAre("A", "8 b 5 0", "8 b 4 4"));
+}
+
 TEST_F(Fix, AStopOrAMarketOrderIsToldTheLimitThatItWasGiven) {
     backend->worst_price = price_near(105);
     send('D', "11=market|1=A0|55=XYZ|54=1|40=1|38=1|");

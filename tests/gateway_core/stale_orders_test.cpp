@@ -1,5 +1,6 @@
 // Orders that can't reach their exchange in time, and a gateway whose clock has stood still.
 #include "guest.h"
+#include "protocol/labels.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -191,6 +192,33 @@ INSTANTIATE_TEST_SUITE_P(
     , Killed,
     testing::Values(Command{.kind = CommandKind::kill, .scope = Scope::firm},
                     Command{.kind = CommandKind::kill, .scope = Scope::account, .target = 1}));
+
+TEST_F(Stale, AKilledTradersYoungOrderIsNotSentAgainAndAnothersIs) {
+    start();
+    world().cut(node, exchange);
+    const auto approve_for = [&](const char* trader) {
+        Order eager = order(roomy, 10);
+        eager.venue_data = venue::fill_after(0, 10);
+        EXPECT_TRUE(checker().label({.incarnation = connection.incarnation,
+                                     .sequence = eager.id.sequence,
+                                     .connection = connection.number,
+                                     .entry = gateway::Entry::labels},
+                                    pack(Labels{.trader = trader})));
+        const Answer answer = checker().check(eager);
+        EXPECT_EQ(answer.reason, Reason::none);
+        return answer.token;
+    };
+    const Token first = approve_for("ANN");
+    const Token killed = approve_for("TWAP");
+    const Token nameless = approve();
+    run_for(5ms);
+    command({.kind = CommandKind::kill, .scope = Scope::trader, .desk = "TWAP"});
+    world().heal_all();
+    run_for(200ms);
+    EXPECT_EQ(fate_of(killed), ReportKind::rejected);
+    EXPECT_EQ(fate_of(first), ReportKind::fill);
+    EXPECT_EQ(fate_of(nameless), ReportKind::fill);
+}
 
 // Whether the ledgers can reach the exchange to close the login, and how long the agent takes to
 // run again after the check thread has woken.

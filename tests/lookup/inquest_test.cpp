@@ -392,6 +392,21 @@ TEST_F(Inquests, AnAmendThatTheVenueAnswersLateIsNoTrade) {
     EXPECT_TRUE(ask(question).trades.empty());
 }
 
+TEST_F(Inquests, AnAmendThatTheVenueTookInTimeWasInForceThoughItsOrderHasEnded) {
+    to_journal(dead, Kind::approval, 1);
+    to_shard(records::Dropped{0,
+                              {{.token = token(1),
+                                .account = account,
+                                .quantity = 5,
+                                .connection = DropEvent::ordinary,
+                                .kind = DropKind::amended}}});
+    reclaim();
+    const Reply reply =
+        ask(Question{.id = {{dead, 1}, 1}, .account = account, .with_trades = true});
+    EXPECT_EQ(reply.late_answer, LateAnswer::was_in_force);
+    EXPECT_EQ(reply.outcome.resting, 0);
+}
+
 TEST_F(Inquests, TheLivingIncarnationCanVouchForAnAbsence) {
     EXPECT_EQ(ask(1, true).fate, Fate::absent);
 }

@@ -13,6 +13,7 @@
 #include "config/founding.h"
 #include "directory/member.h"
 #include "protocol/editions.h"
+#include "protocol/names_in_use.h"
 #include "protocol/operator.h"
 #include "protocol/own_connection.h"
 #include "runtime/clock.h"
@@ -141,11 +142,6 @@ public:
     }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
-        const auto on_ping = [&](ExchangePing ping) {
-            if (is_stopping_ || !passes_orders(now)) return;
-            loop().send(from, ExchangePong{ping, now, mirror_ ? 0 : own::follows_orders});
-            relied_on_until_ = now + order_age_max(file_.settings);
-        };
         const auto on_sibling = [&](const runtime::AdapterView& view) {
             if (from.role == Role::exchange && view.passes_orders != 0)
                 broker().on_sibling_at_work(from.index, asked_before_);
@@ -175,7 +171,7 @@ public:
         };
         if (!first_.on_message(loop(), now, from, frame) &&
             !loop().dispatch<runtime::AdapterQuery>(frame, on_query) &&
-            !loop().dispatch<ExchangePing>(frame, on_ping) &&
+            !answer_gateway(now, from, frame) &&
             !loop().dispatch<runtime::AdapterView>(frame, on_sibling) &&
             !(frame.type == EditionPart::type &&
               editions_.on_message(loop(), from, frame, broker().reference(), on_edition)) &&
@@ -219,6 +215,20 @@ private:
 
     bool passes_orders(Instant now) {
         return state_ == State::up && !gate().is_stalled(now) && broker().lets_orders_resume(now);
+    }
+
+    // False for any other message.
+    bool answer_gateway(Instant now, NodeId from, Frame frame) {
+        const auto on_names = [&](NamesInUse used) {
+            if (used.turns > broker().reference().extent().turns) has_newer_names_.insert(from);
+        };
+        const auto on_ping = [&](ExchangePing ping) {
+            if (has_newer_names_.erase(from) != 0 || is_stopping_ || !passes_orders(now)) return;
+            loop().send(from, ExchangePong{ping, now, mirror_ ? 0 : own::follows_orders});
+            relied_on_until_ = now + order_age_max(file_.settings);
+        };
+        return loop().dispatch<NamesInUse>(frame, on_names) ||
+               loop().dispatch<ExchangePing>(frame, on_ping);
     }
 
     runtime::AdapterView own_view(Instant now) {
@@ -393,6 +403,7 @@ private:
     NodeId self_;
     broker::Siblings siblings_;  // By the cluster file.
     std::optional<std::uint32_t> retired_;
+    std::set<NodeId> has_newer_names_;  // Gateways, until their next ping.
     EditionFollower editions_;
     Cutoffs next_cutoffs_;  // They go with the edition that is being fetched.
     bool is_standby_ = file_.acts_as != self_;

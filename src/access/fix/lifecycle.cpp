@@ -255,7 +255,8 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
     const Outcome& last = legs.back().outcome;
     const lookup::LateAnswer late = legs.back().late_answer;
     if (ticket.replacing &&
-        (last.resting > 0 || last.filled > 0 || late == lookup::LateAnswer::amended)) {
+        (last.resting > 0 || last.filled > 0 || late == lookup::LateAnswer::amended ||
+         late == lookup::LateAnswer::was_in_force)) {
         if (late == lookup::LateAnswer::amended) ticket.former_token = ticket.in_force().token;
         // The crash may have come between the replacement's check and the storing of its token.
         if (std::exchange(ticket.legs.back().token, last.answer.token) == Token{}) {
@@ -309,8 +310,9 @@ bool Lifecycle::apply_missed(Ticket& ticket, std::span<const lookup::Reply> legs
     return true;
 }
 
-// Nothing rests or has traded under the replacement. If the order has ended, the records don't say
-// whether it was replaced first, and that makes no difference to its fills.
+// Nothing rests or has traded under the replacement. If the order has ended at a simulated
+// exchange, the records don't say whether it was replaced first, and that makes no difference to
+// its fills.
 void Lifecycle::refuse_lost_replace(Ticket& ticket, std::span<const lookup::Reply> legs) {
     const Outcome& replacement = legs.back().outcome;
     if (!was_approved(ticket.legs.back(), replacement)) {

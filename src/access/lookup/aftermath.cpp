@@ -73,7 +73,10 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
     } else if (event.kind == DropKind::amend_pending) {
         late_answers_[event.token.serial] = LateAnswer::awaited;
     } else if (event.kind == DropKind::amended) {
-        late_answers_[event.token.serial] = LateAnswer::amended;
+        // One that is `ordinary` came in time, and put its token in force.
+        late_answers_[event.token.serial] = event.connection == DropEvent::ordinary
+                                                ? LateAnswer::was_in_force
+                                                : LateAnswer::amended;
     } else if (event.kind == DropKind::amend_rejected) {
         late_answers_[event.token.serial] = LateAnswer::rejected;
     }
@@ -150,8 +153,10 @@ void Aftermath::list_trades(const Question& question, Reply& reply) const {
     if (found == trading_.end()) return;
     reply.trades = found->second.trades;
     reply.cause = found->second.cause;
-    if (reply.late_answer == LateAnswer::none && reply.trades.empty() && found->second.resting == 0)
-        reply.late_answer = LateAnswer::was_in_force;
+    if (reply.late_answer == LateAnswer::none || reply.late_answer == LateAnswer::was_in_force) {
+        const bool shows_itself = !reply.trades.empty() || found->second.resting != 0;
+        reply.late_answer = shows_itself ? LateAnswer::none : LateAnswer::was_in_force;
+    }
     if (whole_ || found->second.filled == 0) return;
     reply.filled_before = found->second.filled_before.value_or(INT64_MAX);
 }

@@ -1,5 +1,6 @@
 #include "broker/bookings.h"
 
+#include "broker/late_trades.h"
 #include "broker/units.h"
 #include "protocol/collar.h"
 
@@ -775,6 +776,12 @@ Result<> Bookings::read_terms(const Event& event, Trade& trade) {
     }
     const auto instrument = securities_.find(event.security);
     if (!instrument) return failure("its instrument is not imported, or not named in full");
+    // A correction has its own time, and may have its trade's symbol.
+    const Cutoff* renamed = former_symbols_.cutoff_of(event.security);
+    if (event.news == News::correction ? renamed != nullptr && *instrument != trade.instrument
+                                       : may_precede(event, renamed)) {
+        return failure("its symbol has changed hands, and it may be in the former holder");
+    }
     if (auto checked = check_last_day(reference_, *instrument, event.security, follows_v5_);
         !checked) {
         return checked;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "broker/control.h"
+#include "broker/former_symbols.h"
 #include "broker/left_trades.h"
 #include "broker/placed_orders.h"
 #include "broker/trades.h"
@@ -33,13 +34,15 @@ public:
     static constexpr Quantity overruled = -1;
 
     Bookings(const Reference& reference, SecurityIndex& securities, PlacedOrders& orders,
-             venue::Clearing& clearing, const Circumstances& circumstances)
+             venue::Clearing& clearing, const Circumstances& circumstances,
+             const FormerSymbols& former_symbols)
         : reference_(reference),
           securities_(securities),
           orders_(orders),
           attribution_(orders.attribution()),
           clearing_(clearing),
-          circumstances_(circumstances) {}
+          circumstances_(circumstances),
+          former_symbols_(former_symbols) {}
 
     // A repeat succeeds too.
     Result<> book(Instant now, const Arrival& arrival);
@@ -120,6 +123,7 @@ private:
     Attribution& attribution_;
     venue::Clearing& clearing_;
     const Circumstances& circumstances_;
+    const FormerSymbols& former_symbols_;
     const std::uint32_t founding_accounts_ = reference_.extent().accounts;
     Trades trades_;
     LeftTrades left_{trades_, attribution_, reference_};

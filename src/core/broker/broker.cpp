@@ -50,9 +50,9 @@ public:
           stops_(settings, clearing_),
           orders_(settings, logins_, clearing_, observer_,
                   {host, self.index, reference_, securities_, stops_, outlet, circumstances_}),
-          bookings_(reference_, securities_, orders_, clearing_, circumstances_),
-          held_(host, bookings_, stops_),
-          late_(reference_, securities_) {
+          bookings_(reference_, securities_, orders_, clearing_, circumstances_,
+                    late_.former_symbols()),
+          held_(host, bookings_, stops_) {
         clearing_.name_holders_by(reference_);
         if (settings.shadow) bookings_.expect_late_orders();
         note_ends();
@@ -607,6 +607,16 @@ private:
         }
     }
 
+    [[nodiscard]] std::vector<std::string> symbols_given_up(const Additions& additions) const {
+        std::vector<std::string> symbols;
+        for (const auto& [id, number, instrument] : additions.turns) {
+            if (!follows_v5_ && number > reference_.extent().turns && reference_.is_listed(id) &&
+                !reference_.contract(id).is_option() && reference_.symbol(id) != instrument.symbol)
+                symbols.emplace_back(reference_.symbol(id));
+        }
+        return symbols;
+    }
+
     void on(Instant now, const Learned& news) {
         // A late report about a former holder must be held, and not booked for the next.
         std::set<AccountId> gone;
@@ -617,8 +627,11 @@ private:
                                   ? v5::repriced_by(news.edition, reference_)
                                   : std::set<InstrumentId>{};
         const Date former_date = reference_.date();
+        const bool is_load = late_.is_new(late_.cutoffs().load, nullptr);
+        const std::vector<std::string> symbols = symbols_given_up(news.additions);
         if (!learn(news)) return host_.reject_frame();
         scribe_.on_learned(news);
+        hold(now, late_.on_renamed(symbols, is_load, host_.wall_ns() * 1ns / 1s));
         const bool is_new_day = reference_.date() != former_date;
         if (follows_v5_) {
             replay_v5(repriced, is_new_day);
@@ -665,9 +678,9 @@ private:
     SecurityIndex securities_;
     Stops stops_;
     PlacedOrders orders_;
+    LateTrades late_{reference_, securities_};
     Bookings bookings_;
     HeldReports held_;
-    LateTrades late_;
     std::string bookmark_;
     VenueAnswer last_answer_;
     bool follows_v1_ = false;

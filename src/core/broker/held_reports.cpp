@@ -51,6 +51,7 @@ auto under(const Index& index, std::uint64_t key) {
 
 void HeldReports::on_report(Instant now, const Arrival& arrival) {
     if (follows_v1_ && has_copy(arrival.event)) return;
+    retry_before(now, arrival.event);
     const bool was_overdue = !held_.empty() && bookings_.is_overdue(arrival.event);
     const Trades::Number next = bookings_.trades().next();
     const Result<> booked = bookings_.book(now, arrival);
@@ -64,6 +65,17 @@ void HeldReports::on_report(Instant now, const Arrival& arrival) {
         Held held{++last_number_, arrival, booked.error(), bookings_.accounts_of(arrival.event)};
         host_.log(Severity::alert, text_of(held));
         add(std::move(held));
+    }
+}
+
+// A trade's undoings must be booked in the order that they came, so none may wait for its turn.
+void HeldReports::retry_before(Instant now, const Event& undoing) {
+    if (follows_v5_ || !has_work() || undoing.undoes.empty()) return;
+    std::vector<std::uint64_t> earlier;
+    for (const auto& [key, number] : under(by_key_, Trades::key_of(undoing.undoes)))
+        earlier.push_back(number);
+    for (const std::uint64_t number : earlier) {
+        if (const auto place = held_.find(number); place != held_.end()) retry(now, place);
     }
 }
 

@@ -60,6 +60,7 @@ private:
     void dismiss(Instant now, Place place);
     void stop(Held& held, const std::vector<AccountId>& accounts);
     void retry(Instant now, Place place);
+    void retry_before(Instant now, const adapter::Event& undoing);
     void retry_all(Instant now);
     void count_as_found(const adapter::Event& fill);
     void wake_related(const adapter::Event& event);

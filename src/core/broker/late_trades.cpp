@@ -8,14 +8,6 @@ using adapter::Event;
 // An adapter that still counts as hearing shard 0 has by then heard of any change.
 constexpr Duration heard_within = 2 * reference_silence_max;
 
-// A split's cutoff is the opening of a day, and any other may follow a trade within its second.
-bool may_precede(const Event& trade, const Cutoff* cutoff, bool is_split = false) {
-    if (cutoff == nullptr || cutoff->time_s == 0) return false;
-    if (trade.time_s != 0)
-        return trade.time_s - trade.clock_lead_s < cutoff->time_s + (is_split ? 0 : 1);
-    return cutoff->first_later_date == Date::unknown || date_of(trade) < cutoff->first_later_date;
-}
-
 // It names no order and has no lots, so that dismissing it changes nothing.
 Event notice_of(const Event& trade, std::string_view change) {
     return {.news = adapter::News::unreadable,
@@ -28,6 +20,13 @@ Event notice_of(const Event& trade, std::string_view change) {
 }
 
 }  // namespace
+
+bool may_precede(const Event& trade, const Cutoff* cutoff, bool is_split) {
+    if (cutoff == nullptr || cutoff->time_s == 0) return false;
+    if (trade.time_s != 0)
+        return trade.time_s - trade.clock_lead_s < cutoff->time_s + (is_split ? 0 : 1);
+    return cutoff->first_later_date == Date::unknown || date_of(trade) < cutoff->first_later_date;
+}
 
 Date date_of(const Event& trade) {
     const std::string text = fmt::format("{:04}-{:02}-{:02}", trade.day / 10'000,
@@ -68,9 +67,29 @@ std::vector<Event> LateTrades::on_stated(const Cutoffs& cutoffs) {
             notices.push_back(notice_of(trade, "a statement was loaded, and may count twice"));
         }
     }
-    if (is_loaded) unconfirmed_.clear();
+    if (is_loaded) unconfirmed_.clear(), former_symbols_ = {};
     has_heard_since_ = has_heard_since_ || cutoffs != stated_;
     stated_ = cutoffs;
+    return notices;
+}
+
+std::vector<Event> LateTrades::on_renamed(const std::vector<std::string>& symbols, bool is_load,
+                                          std::int64_t wall_s) {
+    const Date date = reference_.date();
+    const Cutoff now{reference_.edition(), is_load || date == Date::unknown ? date : date + 1,
+                     wall_s};
+    FormerSymbols taken;
+    for (const std::string& symbol : symbols) {
+        const bool is_taken = reference_.find_instrument(symbol).has_value();
+        if (is_taken) taken.all.emplace_back(symbol, now);
+        // A load may rename very many, and has a cutoff of its own.
+        if (is_taken || !is_load) former_symbols_.all.emplace_back(symbol, now);
+    }
+    std::vector<Event> notices;
+    for (const auto& [at, trade] : unconfirmed_) {
+        if (taken.cutoff_of(trade.security) != nullptr && !RequestName::is_signed(trade.id))
+            notices.push_back(notice_of(trade, "its symbol changed hands, and may be the other's"));
+    }
     return notices;
 }
 
@@ -97,8 +116,9 @@ void LateTrades::on_tick(Instant now, ReferenceHeard heard) {
 }
 
 LateTrades::Saved LateTrades::save() const {
-    return {stated_,       inherited_,       {unconfirmed_.begin(), unconfirmed_.end()},
-            has_answered_, has_heard_since_, answered_s_};
+    Saved saved = save_the_rest();
+    saved.unconfirmed.assign(unconfirmed_.begin(), unconfirmed_.end());
+    return saved;
 }
 
 void LateTrades::restore(Saved saved) {
@@ -109,6 +129,7 @@ void LateTrades::restore(Saved saved) {
     has_answered_ = saved.has_answered;
     has_heard_since_ = saved.has_heard_since;
     answered_s_ = saved.answered_s;
+    former_symbols_ = std::move(saved.former_symbols);
 }
 
 }  // namespace headroom::broker

@@ -28,6 +28,7 @@ public:
         bool has_answered = false;
         bool has_heard_since = false;
         std::int64_t answered_s = 0;
+        FormerSymbols former_symbols;
     };
 
     LateTrades(const Reference& reference, SecurityIndex& securities)
@@ -40,6 +41,11 @@ public:
     // Gives a report to be held for each trade that has been booked and should not have been.
     std::vector<adapter::Event> on_stated(const Cutoffs& cutoffs);
 
+    // Likewise, once the reference data has the new names.
+    std::vector<adapter::Event> on_renamed(const std::vector<std::string>& symbols, bool is_load,
+                                           std::int64_t wall_s);
+    [[nodiscard]] const FormerSymbols& former_symbols() const { return former_symbols_; }
+
     void on_booked(Instant now, adapter::Event trade);
     // A tool has been told that nothing is unsettled. It reads the books after that.
     void on_answered(std::int64_t wall_s);
@@ -50,7 +56,8 @@ public:
     // It grows by one with each.
     [[nodiscard]] std::uint64_t unconfirmed_end() const { return unconfirmed_end_; }
     [[nodiscard]] Saved save_the_rest() const {
-        return {stated_, inherited_, {}, has_answered_, has_heard_since_, answered_s_};
+        return {stated_,     inherited_,     {}, has_answered_, has_heard_since_,
+                answered_s_, former_symbols_};
     }
     [[nodiscard]] Saved save() const;
     void restore(Saved saved);
@@ -60,12 +67,16 @@ private:
     SecurityIndex& securities_;
     Cutoffs stated_;
     Cutoffs inherited_;
+    FormerSymbols former_symbols_;
     std::deque<Booked> unconfirmed_;
     std::uint64_t unconfirmed_end_ = 0;
     bool has_answered_ = false;     // On this night.
     bool has_heard_since_ = false;  // Of a cutoff.
     std::int64_t answered_s_ = 0;
 };
+
+// A split's cutoff is the opening of a day, and any other may follow a trade within its second.
+bool may_precede(const adapter::Event& trade, const Cutoff* cutoff, bool is_split = false);
 
 // The day of a trade. It is unknown if the venue doesn't say.
 Date date_of(const adapter::Event& trade);

@@ -38,6 +38,12 @@ void trim_trader(Ticket& ticket) {
     ticket.labels = pack(labels);
 }
 
+// What is charged for the order is enough for its amend.
+bool covers_its_amend(const Ticket& ticket) {
+    const OrderRequest& amend = ticket.amend.request;
+    return is_within({.price = amend.price, .open = amend.quantity}, ticket.terms.request, 0);
+}
+
 // Some venues say so of each order that they replace, and others name any end by the first ClOrdID.
 // Only a status tells.
 bool is_end_of_former_terms(const Ticket& ticket, std::uint64_t version,
@@ -267,21 +273,22 @@ void PlacedOrders::tell_ledger(const DropEvent& event) {
 bool PlacedOrders::may_close(const Login& login) {
     if (handover_.awaits_venue(login)) return false;
     if (!amends_.contains(login.place)) return closing_.erase(login.place), true;
-    closing_.insert(login.place);
+    has_new_close_ |= closing_.insert(login.place).second && !follows_v5_;
     return false;
 }
 
 bool PlacedOrders::holds_up_a_close(const Ticket& ticket) const {
-    return !follows_v4_ && ticket.is_amending() && !ticket.amend_outlives_login &&
-           closing_.contains(ticket.login) && tickets_.wait_of(ticket) > amend_patience;
+    if (follows_v4_ || !ticket.is_amending() || ticket.amend_outlives_login) return false;
+    // Any other costs its client the order.
+    const bool is_free = !follows_v5_ && covers_its_amend(ticket);
+    return closing_.contains(ticket.login) &&
+           tickets_.wait_of(ticket) > (is_free ? answer_patience : amend_patience);
 }
 
 // A venue may hold an amend through a whole halt, and all of the login's clients would wait. So the
 // login closes with the order on its former terms, and the amend stays the venue's to answer.
 void PlacedOrders::abandon_amend(Instant now, Ticket& ticket) {
-    const OrderRequest& amend = ticket.amend.request;
-    const bool is_covered =
-        is_within({.price = amend.price, .open = amend.quantity}, ticket.terms.request, 0);
+    const bool is_covered = covers_its_amend(ticket);
     if (follows_v5_) {
         aliases_[ticket.number] = ticket.amend.version;
         settle_amend(now, ticket, false);
@@ -329,6 +336,11 @@ void PlacedOrders::on_tick(Instant now) {
         if (ticket == nullptr) continue;
         cancel_by_each_name(*ticket);
         send(Ask::status, *ticket, ticket->terms, ticket->terms.version);
+    }
+    if (std::exchange(has_new_close_, false)) {
+        for (const Ticket& ticket : tickets_.all()) {
+            if (holds_up_a_close(ticket)) abandon_amend(now, tickets_.at(ticket.number));
+        }
     }
     for (int count = 0; count < questions_per_tick_max; ++count) {
         Ticket* ticket = tickets_.take_due(now);
@@ -715,6 +727,10 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
         ticket.terms.version = amend.version;  // The ledger has charged it by its former terms.
         if (ticket.is_open() && amend.request.quantity <= ticket.filled) ticket.wants_cancel = true;
     } else if (applies) {
+        // Its gateway may die with the report, and the order end with nothing under this token.
+        DropEvent taken = drop_event_of(ticket, amend, DropKind::amended);
+        taken.connection = DropEvent::ordinary;
+        tell_ledger(taken);
         take_terms(now, ticket, amend);
     } else if (accepted) {
         ticket.terms.version = amend.version;

@@ -243,6 +243,7 @@ private:
     std::deque<std::uint64_t> numbers_;              // By slot, or zero.
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
+    bool has_new_close_ = false;
     std::uint64_t strays_ = 0;
     std::uint64_t venue_ids_learned_ = 0;
     std::set<std::uint64_t> uncounted_;

@@ -59,10 +59,7 @@ void Trades::add(const Trade& trade) {
 void Trades::give_second_key(Number number, std::uint64_t key) {
     Entry& entry = entries_[number - first_];
     const std::uint64_t former = entry.trade.keys[1];
-    if (key == 0 || key == former || (former != 0 && entry.trade.origin != Origin::outside) ||
-        latest_[1][key] > number) {
-        return;
-    }
+    if (key == 0 || key == former || (former != 0 && entry.trade.origin != Origin::outside)) return;
     if (former != 0) {
         Number* link = &latest_[1][former];
         while (*link != number) link = &entries_[*link - first_].namesakes[1];
@@ -70,7 +67,9 @@ void Trades::give_second_key(Number number, std::uint64_t key) {
         if (latest_[1][former] < first_) latest_[1].erase(former);
     }
     entry.trade.keys[1] = key;
-    entry.namesakes[1] = std::exchange(latest_[1][key], number);
+    Number* link = &latest_[1][key];
+    while (*link > number) link = &entries_[*link - first_].namesakes[1];
+    entry.namesakes[1] = std::exchange(*link, number);
 }
 
 void Trades::supersede_if(const std::function<bool(InstrumentId)>& is_loaded) {

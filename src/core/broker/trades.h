@@ -84,7 +84,7 @@ public:
         return entries_.size() < remembered ? nullptr : &entries_.front().trade;
     }
     void add(const Trade& trade);
-    // Unless a later trade has that key, or it is not from outside and has one.
+    // Unless it is not from outside and has one.
     void give_second_key(Number number, std::uint64_t key);
     void supersede_if(const std::function<bool(InstrumentId)>& is_loaded);
     void dismiss_all_of(const std::set<AccountId>& accounts);

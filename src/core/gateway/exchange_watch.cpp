@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/prefetch.h"
+#include "protocol/names_in_use.h"
 
 namespace headroom::gateway {
 namespace {
@@ -30,6 +31,8 @@ void ExchangeWatch::ping(Instant now) {
     if (now < ping_due_) return;
     ping_due_ = now + age_max_ / pings_per_order_age;
     for (std::uint32_t index = 0; index < exchanges_.size(); ++index) {
+        if (turns_ != 0 && exchanges_[index].is_adapter)
+            host_.send({Role::exchange, index}, NamesInUse{turns_});
         host_.send({Role::exchange, index}, ExchangePing{now});
     }
 }
@@ -47,6 +50,7 @@ void ExchangeWatch::on_pong(Instant now, NodeId from, const ExchangePong& pong) 
     if (from.role != Role::exchange || from.index >= exchanges_.size()) return;
     if (pong.ping.sent > now) return;  // It was for this machine's last boot.
     Exchange& exchange = exchanges_[from.index];
+    exchange.is_adapter = pong.sees_own_connections != 0;
     if (seen_as_ != nullptr && *seen_as_ == 0) *seen_as_ = pong.sees_own_connections;
     if (seen_as_ != nullptr && (*seen_as_ == 0 || pong.sees_own_connections != *seen_as_)) {
         exchange.answers_until = {};

@@ -25,6 +25,7 @@ public:
     void on_behind(Instant now, NodeId from, FillsBehind behind);
     // Call it before the lease goes on the Board. `asked` is when it was requested.
     void on_lease(Instant now, std::uint32_t shard, Instant asked);
+    void on_turns(std::uint32_t turns) { turns_ = std::max(turns_, turns); }
     void ping(Instant now);
     // What each turn reads of it is scattered, and cold by then.
     void prefetch() const;
@@ -53,6 +54,7 @@ private:
         Instant behind_until;
         std::uint32_t shards_behind = 0;
         bool warned = false;
+        bool is_adapter = false;
     };
     struct Lease {
         Instant since;
@@ -71,6 +73,7 @@ private:
     std::vector<Exchange> exchanges_;
     std::vector<std::deque<Lease>> leases_;  // By shard, oldest first.
     Instant ping_due_;
+    std::uint32_t turns_ = 0;
 };
 
 }  // namespace headroom::gateway

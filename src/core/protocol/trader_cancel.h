@@ -31,6 +31,12 @@ struct TraderQuery {
     static constexpr MessageType type = 671;
     TraderKey trader{};
 };
+// The same for the orders of all of a gateway's incarnations, or else for an account's.
+struct KilledQuery {
+    static constexpr MessageType type = 676;
+    std::uint32_t gateway = 0;
+    AccountId account = any_account;
+};
 struct TraderView {
     static constexpr MessageType type = 672;
     std::uint64_t open_orders = 0;

@@ -16,6 +16,7 @@
 #include "protocol/feed_view.h"
 #include "protocol/kept_kill.h"
 #include "protocol/login_query.h"
+#include "protocol/names_in_use.h"
 #include "protocol/open_lots.h"
 #include "protocol/past.h"
 #include "protocol/positions.h"
@@ -59,7 +60,7 @@ bool only_asks(Role to, Frame frame) {
            (to == Role::archiver && is_any<archive::ArchiveQuery>(frame)) ||
            is_any<Fetch, List, Recall, ShardQuery, AccountQuery, ledger::RoomQuery, GatewayQuery,
                   ActivityQuery, OpenLotsQuery, PriceQuery, FeedQuery, LinkQuery, EditionQuery,
-                  TraderQuery, LoginQuery, CreditQuery, TermsQuery, PastQuery>(frame);
+                  TraderQuery, KilledQuery, LoginQuery, CreditQuery, TermsQuery, PastQuery>(frame);
 }
 
 // For a frame to a keeper. Each of these begins with its journal, or with a client and then that.
@@ -119,8 +120,8 @@ bool gateway_may_send(std::uint32_t gateway, Frame frame) {
         case RequestsEnd::type:
             return is_own(field_of<Incarnation>(frame));
         default:
-            return is_any<prices::Ping, ExchangePing, EditionInUse, CorrectionsInUse, Sounding,
-                          gateway::TransitQuery, gateway::TransitView>(frame);
+            return is_any<prices::Ping, ExchangePing, NamesInUse, EditionInUse, CorrectionsInUse,
+                          Sounding, gateway::TransitQuery, gateway::TransitView>(frame);
     }
 }
 

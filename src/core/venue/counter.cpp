@@ -2,7 +2,6 @@
 
 #include "protocol/day_start.h"
 #include "protocol/kept_kill.h"
-#include "protocol/trader_cancel.h"
 
 #include "protocol/arrears.h"
 #include "protocol/fills_behind.h"
@@ -59,6 +58,8 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<TraderQuery>(frame, [&](TraderQuery query) {
         host_.send(from, TraderView{orders().open_orders(query.trader)});
     });
+    host_.dispatch<KilledQuery>(
+        frame, [&](KilledQuery query) { host_.send(from, TraderView{orders_under(now, query)}); });
     host_.dispatch<ArrearsQuery>(frame, [&](ArrearsQuery query) {
         if (query.shard >= settings_.topology.shards) return host_.reject_frame();
         Arrears arrears{query.shard, clearing_.drop_copy(query.shard).is_level(now)};
@@ -86,6 +87,15 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     });
     host_.dispatch<RestQuery>(frame, [&](const auto& query) { on_rest_query(now, from, query); });
     on_cancel(now, Instant::max(), frame);  // The books of earlier releases hold them undated.
+}
+
+std::uint64_t Counter::orders_under(Instant now, KilledQuery query) {
+    if (query.account != any_account) return orders().resting_of(now, query.account).size();
+    std::uint64_t count = 0;
+    for (std::uint32_t place = 0; place < logins_.size(); ++place) {
+        if (gateway_of(logins_[place].id) == query.gateway) count += logins_[place].open_orders;
+    }
+    return count;
 }
 
 void Counter::flush(Instant now) {

@@ -2,6 +2,7 @@
 // protocol/exchange.h other than pings. The simulated exchange and the adapters share it.
 #pragma once
 
+#include "protocol/trader_cancel.h"
 #include "venue/booking_lag.h"
 #include "venue/exchange.h"
 #include "venue/orders.h"
@@ -59,6 +60,7 @@ protected:
 
 private:
     [[nodiscard]] std::uint64_t drop_backlog() const;
+    std::uint64_t orders_under(Instant now, KilledQuery query);
     void warn_of_lag(Instant now);
     void on_orders(Instant now, NodeId from, const OrderBatch& batch,
                    std::span<const PlacedLabels> labels = {});

@@ -36,10 +36,25 @@ std::vector<NodeId> ask_until(Session& session, const Query& query, Duration tim
 
 enum class Left : std::uint8_t { none, unknown, some };
 
+template <class View, class Query>
+Left orders_at_exchanges(Session& session, const Query& query) {
+    const std::vector<NodeId> exchanges = session.exchanges();
+    const auto views = session.client().ask_each<View>(exchanges, query, cancel_patience);
+    if (std::ranges::any_of(views, [](const auto& each) { return each.second.open_orders != 0; }))
+        return Left::some;
+    return views.size() == exchanges.size() ? Left::none : Left::unknown;
+}
+
+// The exchanges may still see what a ledger or a gateway can't.
+Left unknown_unless_resting(Session& session, AccountId id) {
+    return std::max(Left::unknown, orders_at_exchanges<TraderView>(
+                                       session, KilledQuery{.account = without_generation(id)}));
+}
+
 Left orders_of(Session& session, AccountId id) {
     const auto details =
         session.details(session.file().settings.topology.shard_of(id), {id}, cancel_patience);
-    if (!details) return Left::unknown;
+    if (!details) return unknown_unless_resting(session, id);
     if (!details->front().adopted.empty()) return Left::some;
     std::set<NodeId> gateways;
     bool has_lost_one = false;
@@ -52,7 +67,8 @@ Left orders_of(Session& session, AccountId id) {
     }
     const Activity activity = activity_of(session, id, {gateways.begin(), gateways.end()});
     if (!activity.orders.empty()) return Left::some;
-    return has_lost_one || !activity.silent.empty() ? Left::unknown : Left::none;
+    return has_lost_one || !activity.silent.empty() ? unknown_unless_resting(session, id)
+                                                    : Left::none;
 }
 
 // Of all the accounts whose orders are being cancelled. A shard's figures only say which to ask.
@@ -69,15 +85,6 @@ Left orders_of_killed(Session& session) {
     return Left::none;
 }
 
-template <class View, class Query>
-Left orders_at_exchanges(Session& session, const Query& query) {
-    const std::vector<NodeId> exchanges = session.exchanges();
-    const auto views = session.client().ask_each<View>(exchanges, query, cancel_patience);
-    if (std::ranges::any_of(views, [](const auto& each) { return each.second.open_orders != 0; }))
-        return Left::some;
-    return views.size() == exchanges.size() ? Left::none : Left::unknown;
-}
-
 // An exchange that the cancels have not reached has none waiting, so the orders themselves tell.
 Left orders_under(Session& session, const Command& halt) {
     if (halt.scope == Scope::account) return orders_of(session, account_in(halt));
@@ -85,8 +92,9 @@ Left orders_under(Session& session, const Command& halt) {
     if (halt.scope == Scope::gateway) {
         const auto view = session.client().ask<GatewayView>({{Role::gateway, halt.target}},
                                                             GatewayQuery{}, cancel_patience);
-        if (!view) return Left::unknown;
-        return view->message.open_orders != 0 ? Left::some : Left::none;
+        if (view && view->message.open_orders != 0) return Left::some;
+        return std::max(view ? Left::none : Left::unknown,
+                        orders_at_exchanges<TraderView>(session, KilledQuery{halt.target}));
     }
     if (halt.scope == Scope::trader)
         return orders_at_exchanges<TraderView>(session, TraderQuery{trader_key(halt.desk)});

@@ -89,10 +89,11 @@ public:
         }
         return taken;
     }
-    void withdraw(const std::function<bool(AccountId)>& is_stopped) {
+    void withdraw(const Router::IsStopped& is_stopped) {
         for (auto& [connection, line] : lines_) {
             for (auto& [serial, parcel] : line.parcels) {
-                if (is_stopped(parcel.request.account)) parcel.request.expires = withdrawn;
+                if (is_stopped(parcel.request.account, parcel.labels))
+                    parcel.request.expires = withdrawn;
             }
         }
     }

@@ -105,12 +105,16 @@ bool Router::is_confirmed_to(std::span<const std::uint64_t> ends) const {
     });
 }
 
-void Router::withdraw(const std::function<bool(AccountId)>& is_stopped) {
+void Router::withdraw(const IsStopped& is_stopped) {
     for (Login& login : logins_) {
+        std::uint64_t place = login.requests.first();
+        auto labels = std::ranges::lower_bound(login.labels, place, {}, &PlacedLabels::place);
         for (OrderRequest& request : login.requests.unconfirmed()) {
-            if (request.kind <= RequestKind::amend && is_stopped(request.account)) {
+            std::string_view own;
+            if (labels != login.labels.end() && labels->place == place) own = (labels++)->packed;
+            if (request.kind <= RequestKind::amend && is_stopped(request.account, own))
                 request.expires = withdrawn;
-            }
+            ++place;
         }
     }
 }

@@ -68,8 +68,9 @@ public:
     // How many requests it has had for each exchange.
     [[nodiscard]] std::vector<std::uint64_t> ends() const;
     [[nodiscard]] bool is_confirmed_to(std::span<const std::uint64_t> ends) const;
-    // Withdraws the unconfirmed orders and amends of these accounts.
-    void withdraw(const std::function<bool(AccountId)>& is_stopped);
+    // Withdraws such unconfirmed orders and amends. The labels are packed.
+    using IsStopped = std::function<bool(AccountId, std::string_view labels)>;
+    void withdraw(const IsStopped& is_stopped);
     // Returns the reports that are new.
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
     void on_query(NodeId from, const RequestsQuery& query);

@@ -1,5 +1,6 @@
 #include "gateway/orders/routing.h"
 
+#include "protocol/labels.h"
 #include "protocol/own_connection.h"
 
 namespace headroom::gateway {
@@ -37,6 +38,10 @@ std::span<const Report> Routing::on_message(Instant now, NodeId from, Frame fram
 
 void Routing::on_update(Instant now, const BudgetUpdate& update) {
     known_to_a_shard_ = true;
+    for (const Rules& rules : update.rules) {
+        watch_.on_turns(rules.additions.end().turns);
+        if (std::ranges::any_of(rules.traders, &TraderRule::killed)) withdraw_killed(now);
+    }
     if (update.lease_renewed == Instant{}) return;
     around_.lease_asked_at = std::max(around_.lease_asked_at, update.lease_renewed);
     watch_.on_lease(now, update.shard, update.lease_renewed);
@@ -46,7 +51,7 @@ void Routing::on_update(Instant now, const BudgetUpdate& update) {
 void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
                           const std::string& labels) {
     const auto parcel = [&] {
-        return Router::Parcel{Router::request_for(serial, record, expiry_of(record)),
+        return Router::Parcel{Router::request_for(serial, record, expiry_of(record, labels)),
                               around_.ring.handling_at(serial - 1), labels};
     };
     if (record.entry == Entry::held_approval && around_.following.is_on()) {
@@ -59,7 +64,7 @@ void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
                holdback_.holds(record.connection, record.sequence)) {
         route(parcel());
     } else {
-        router_.route(serial, record, expiry_of(record));
+        router_.route(serial, record, expiry_of(record, {}));
     }
 }
 
@@ -85,24 +90,28 @@ void Routing::on_tick(Instant now) {
 }
 
 void Routing::withdraw_killed(Instant now) {
-    router_.withdraw([this](AccountId account) { return is_killed(account); });
-    holdback_.withdraw([this](AccountId account) { return is_killed(account); });
+    const Router::IsStopped is_stopped = std::bind_front(&Routing::is_killed, this);
+    router_.withdraw(is_stopped);
+    holdback_.withdraw(is_stopped);
     for (auto& [serial, held] : held_) {
-        if (is_killed(held.request.account)) held.request.expires = withdrawn;
+        if (is_killed(held.request.account, held.labels)) held.request.expires = withdrawn;
     }
     look_for_kills_until_ = now + order_age_max(around_.settings);
 }
 
-bool Routing::is_killed(AccountId account) const {
+bool Routing::is_killed(AccountId account, std::string_view labels) const {
     const AccountLine& line = around_.board.accounts[raw(account)];
+    const TraderKey trader = trader_key(trader_in(labels));
     return line.terms.load().stop == Reason::kill_switch ||
-           around_.board.shards[line.shard].killed.load();
+           around_.board.shards[line.shard].killed.load() ||
+           (trader != TraderKey{} && around_.board.traders.word_on(trader, line.shard).is_killed);
 }
 
-std::uint32_t Routing::expiry_of(const RingRecord& approval) const {
+std::uint32_t Routing::expiry_of(const RingRecord& approval, std::string_view labels) const {
     // Only an approval from about the time of a kill can have missed it. For the others, a look
     // would take the account's line from the check thread for nothing.
-    if (approval.decided < look_for_kills_until_ && is_killed(approval.account)) return withdrawn;
+    if (approval.decided < look_for_kills_until_ && is_killed(approval.account, labels))
+        return withdrawn;
     const Settings& settings = around_.settings;
     const bool held = approval.entry == Entry::held_approval;
     const std::uint32_t shard = settings.topology.shard_of(approval.account);

@@ -40,8 +40,9 @@ public:
     [[nodiscard]] Holdback& holdback() { return holdback_; }
 
 private:
-    [[nodiscard]] bool is_killed(AccountId account) const;
-    [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval) const;
+    [[nodiscard]] bool is_killed(AccountId account, std::string_view labels) const;
+    [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval,
+                                          std::string_view labels) const;
     void publish_routes(Instant now);
     void route(Router::Parcel parcel);
 
