@@ -13,6 +13,9 @@ The first try left the delivered shares without their dividend, which gave a wri
 An option with no mark was also taken to be in the equity at the lower price, which made cash. It now counts at the close.
 Choosing for each account whichever price fits better was dropped, as a load that is given again could choose otherwise.
 
-**Test.** `Night.OptionsExpireBeforeThatNightsDividend`, `OptionsExpireBeforeADividendThatNobodyIsPaid`, `OptionsExpireAtALowerCloseThatTheEquitiesShow` and `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`.
+**A corrected statement lost its dividend.** It still held options that the first had settled, so their delivered shares seemed to have been paid nothing, and outvoted the holders.
+The books are now compared as they were before that settlement, for each account whose shares differ by just the delivery.
+
+**Test.** `Night.OptionsExpireBeforeThatNightsDividend`, `ACorrectedStatementShowsItsDividendThoughTheFirstHasSettledAnExpiry`, `OptionsExpireBeforeADividendThatNobodyIsPaid`, `OptionsExpireAtALowerCloseThatTheEquitiesShow` and `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`.
 
 **Cost.** Options alone show only a fall of up to 4%, so that files with stale equities don't turn a market's fall into a dividend. A load looks for no dividend under the simulated feed.

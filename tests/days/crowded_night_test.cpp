@@ -92,6 +92,27 @@ TEST_F(Night, AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney) {
     }
 }
 
+TEST_F(Night, ACorrectedStatementShowsItsDividendThoughTheFirstHasSettledAnExpiry) {
+    const std::string accounts = "A,d,client,250000\nB,d,client,250000\n";
+    for (const std::string held : {"C,10", "C,-10", "P,10", "C,-10\nA,ACME,1500"}) {
+        for (const std::string others : {"", "B,ACME,5000\n"}) {
+            const std::string positions = fmt::format("A,{}\n{}", held, others);
+            const double strike = held[0] == 'C' ? 90 : 110;
+            const Files corrected{listed(97, strike), accounts, positions};
+            found({listed(100, strike), accounts, positions});
+            load(corrected);
+            const Buffer alone = wire::encode(std::pair{std::round(cash()), ours().contract({})});
+            found({listed(100, strike), accounts, positions});
+            load({listed(100, strike), accounts, positions});
+            for (int times = 0; times < 2; ++times) {
+                EXPECT_THAT(load(corrected).objections, IsEmpty()) << positions;
+                EXPECT_EQ(wire::encode(std::pair{std::round(cash()), ours().contract({})}), alone)
+                    << positions;
+            }
+        }
+    }
+}
+
 TEST_F(Night, WhatAMorningSettlementCostsIsADailyLoss) {
     const Files files{.instruments = acme + "C,ACME,,call,100,,,100,2027-03-19,0.2,cash,,,open\n",
                       .positions = "A,C,-10\n",

@@ -10,6 +10,7 @@ namespace headroom::operate {
 // An account's position in an option that a load ends.
 struct Expiring {
     AccountId account{};
+    InstrumentId id{};
     Contract option;  // With the files' price of its underlying.
     Quantity lots = 0;
     bool is_stated = false;     // The account is in the files,
@@ -19,11 +20,18 @@ struct Expiring {
     [[nodiscard]] double gain_at(Price close) const;
     // The part of the account's stated equity that seems to be cash, but is this position's.
     [[nodiscard]] double mistaken_for_cash(Price close) const;
+    // The shares that it comes to, which are negative for a sale.
+    [[nodiscard]] double delivered_at(const Contract& stock, Price close) const;
     // The dividend of the shares that it delivers, which files that still hold it can't have.
     [[nodiscard]] double dividend_on_delivery(const Contract& stock, Price close) const;
 };
 
 using ExpiringByStock = std::map<InstrumentId, std::vector<Expiring>>;
+
+// The books as they were before an earlier load that night settled what the files, which give
+// `loaded`, still hold. Only then do the two differ by just what has happened.
+std::vector<AccountDetail> before_settling(const Firm& firm, std::span<const AccountDetail> loaded,
+                                           const ExpiringByStock& expiring);
 
 // An account whose cash can show a dividend.
 struct Witness {

@@ -105,7 +105,7 @@ public:
                 after(account, loaded_.prices) - before(account, for_old_books_, true).equity;
         }
         for (const auto& [id, close] : plan_.closes_with_dividends)
-            explain_expiries(id, close, /*are_settled=*/true, unexplained);
+            explain_expiries(id, close, unexplained);
         const std::vector<double> with_dividends = unexplained;
         std::ranges::sort(fallen, {}, [&](InstrumentId id) { return stated(id) / believed(id); });
         if (firm_.has_own_feed) find_dividends(fallen, unexplained);
@@ -451,7 +451,7 @@ private:
     // The files have the stock at its lower price, and options that expired at the close.
     bool do_options_show_dividend(InstrumentId id, const std::vector<double>& unexplained) {
         const auto options = loaded_.expiring.find(id);
-        if (options == loaded_.expiring.end() || firm_.day_is_dated ||
+        if (options == loaded_.expiring.end() || plan_.closes_with_dividends.contains(id) ||
             closes_before_splits_.contains(id) ||
             stated(id) < closed_at(id) * (1 - unpaid_dividend_max))
             return false;
@@ -468,17 +468,12 @@ private:
         return are_valued_at(price_near(closed_at(id)), options->second, std::move(witnesses));
     }
 
-    // Books in which they are settled have the dividend of the delivered shares too.
-    void explain_expiries(InstrumentId id, Price close, bool are_settled,
-                          std::vector<double>& unexplained) const {
+    void explain_expiries(InstrumentId id, Price close, std::vector<double>& unexplained) const {
         const auto options = loaded_.expiring.find(id);
         if (options == loaded_.expiring.end()) return;
         for (const Expiring& each : options->second) {
-            if (raw(each.account) >= unexplained.size()) continue;
-            unexplained[raw(each.account)] -=
-                each.mistaken_for_cash(close) -
-                (are_settled ? each.dividend_on_delivery(loaded_.reference.contract(id), close)
-                             : 0);
+            if (raw(each.account) < unexplained.size())
+                unexplained[raw(each.account)] -= each.mistaken_for_cash(close);
         }
     }
 
@@ -521,7 +516,7 @@ private:
         const Price close =
             price_near(split != closes_before_splits_.end() ? contract.strike : closed_at(id));
         if (plan_.closes_with_dividends.try_emplace(id, close).second)
-            explain_expiries(id, close, /*are_settled=*/false, unexplained);
+            explain_expiries(id, close, unexplained);
         plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
         plan_.differences.push_back(
             fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",
@@ -547,9 +542,15 @@ private:
 }  // namespace
 
 Result<> reprice(Plan& plan, const Firm& firm, const Loaded& loaded) {
-    if (!firm.resumes) return Repricing(plan, firm, loaded).plan();
-    Repricing(plan, firm, loaded).resume();
-    return {};
+    if (firm.resumes) {
+        Repricing(plan, firm, loaded).resume();
+        return {};
+    }
+    if (!firm.day_is_dated || loaded.expiring.empty()) return Repricing(plan, firm, loaded).plan();
+    const std::vector<AccountDetail> books = before_settling(firm, loaded.books, loaded.expiring);
+    Firm unsettled = firm;
+    unsettled.books = books;
+    return Repricing(plan, unsettled, loaded).plan();
 }
 
 }  // namespace headroom::operate

@@ -662,7 +662,7 @@ private:
                     continue;
                 option.opening_price = after.contract(option.underlying).opening_price;
                 Expiring& added =
-                    all[option.underlying].emplace_back(Expiring{account, option, lots});
+                    all[option.underlying].emplace_back(Expiring{account, id, option, lots});
                 added.is_stated = raw(account) >= books.size() ||
                                   stated_.find_account(ours_.account_name(account)).has_value();
                 if (added.is_stated && marks.contains(id)) added.mark = marks.at(id);
