@@ -42,9 +42,20 @@ def _is_from_an_exchange(report, way):
     return report["kind"] in ("fill", "cancelled", "rejected", "amended")
 
 
+def _has_expired_at_its_gateway(request):
+    """A FIX request that waits too long for its save ends there, and later ones overtake it.
+
+    After a crash, its client may hear that as Canceled.
+    """
+    return request.sent["way"] == "fix" and not request.at_exchange and not request.fills and any(
+        report["kind"] in ("rejected", "amend_rejected", "cancelled")
+        and report["at"] > request.sent["at"] + firm.ORDER_EXPIRY_S
+        for report in request.events["report"])
+
+
 def _note_arrivals(latest_first):
     arrived_by, has_arrived = math.inf, False
-    for request in latest_first:
+    for request in itertools.filterfalse(_has_expired_at_its_gateway, latest_first):
         arrived_by = min([arrived_by, *request.news])
         has_arrived = has_arrived or bool(request.at_exchange)
         request.arrived_by, request.has_arrived = arrived_by, has_arrived
