@@ -76,10 +76,14 @@ TEST_F(LostBooks, TheirOrdersAreCancelledAndARestoreTradesAgain) {
     venue("forget drop_copy");
     add_to_both_sessions("reset_on_logon = true\n");
     start_all();
-    EXPECT_TRUE(wait([&] { return log().find("stops every account") != std::string::npos; }));
+    EXPECT_TRUE(wait([&] { return log().find("orders may be live") != std::string::npos; }));
+    EXPECT_THAT(log(), testing::HasSubstr("report 1 is held, and stops every account, as trades "
+                                          "from outside may be lost (drop_copy"));
     EXPECT_EQ(booked(), "A001,EMBR,2;");
     EXPECT_TRUE(headroom("correct A001 EMBR 3 --price 57 --why lost"));
     EXPECT_TRUE(command("dismiss 1 --why corrected"));
+    EXPECT_TRUE(
+        command("dismiss 2 --why cancelled"));  // With no order open, the venue gave no list.
     expect_story(placed(buy(4, fill_after(0, 4))), "fill4");
     expect_agreement();
     EXPECT_EQ(booked(), "A001,EMBR,9;");

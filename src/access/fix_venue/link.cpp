@@ -95,8 +95,8 @@ public:
         for (Session* session : {&orders_, &drop_copy_}) {
             if (session->take_suspicion()) adapter_.suspect_loss();
         }
-        // Only the drop copy may have tried its old numbers.
-        if (orders_.is_in_step() && drop_copy_.is_in_step())
+        // Only the drop copy may have tried its old numbers. An operator sees this with its gap.
+        if (orders_.is_in_step() && drop_copy_.is_in_step() && inquiry_.notes().unheld.empty())
             later_orders_.on_in_step(runtime::now(), orders_.has_been_reset());
         mark_places();
         tell_state();
