@@ -10,4 +10,4 @@
 
 **Test.** `FixMissed.AFillAfterARestartDoesNotWaitForARoundOfAllOrders` and `Inquests.TheOrdersThatTradeOrEndAfterTheSealAreListedOnce`.
 
-**Cost.** An index of the followed serials. A fill from between the crash and the seal still waits for the first round.
+**Cost.** An index of the followed serials. A fill from between the crash and the seal still waits for the first round, as the list would otherwise begin with all that the incarnation ever traded. `KnownIssue.AFillFromBeforeTheSealDoesNotWaitForItsOrdersTurn` shows that.

@@ -11,4 +11,4 @@ It can't seal the other's journal instead: no gateway's key may, or a stolen one
 
 **Test.** `FixMissed.AFillAndACancelAreToldThoughTheFormerHolderIsNeverGivenUp`.
 
-**Cost.** An end that the client did not ask for there, and an order with a replacement in flight, still wait for the reclaim.
+**Cost.** An end that the client did not ask for there, and an order with a replacement in flight, still wait for the reclaim, as no record has them before it. `KnownIssue.AVenuesCancelIsToldThoughTheFormerHolderIsNeverGivenUp` shows that.

@@ -47,6 +47,33 @@ TEST_F(KnownIssue, AFillIsToldThoughAnEarlierOneIsInPacksThatWereMoved) {
     support::known_issue("old-records-strand-orders", exec_types(), {.right = "FF", .wrong = ""});
 }
 
+TEST_F(KnownIssue, AVenuesCancelIsToldThoughTheFormerHolderIsNeverGivenUp) {
+    place();
+    backend->acknowledge();
+    replies();
+    const OrderId id = backend->checked.at(0).id;
+    start(102);
+    backend->records[id] = {Fate::approved};  // The venue has ended it, and told only that holder.
+    log_on();
+    for (int turn = 0; turn < 100; ++turn) pass(100ms);
+    support::known_issue("taken-over-session-hears-no-fills", exec_types(),
+                         {.right = "4", .wrong = ""});
+}
+
+TEST_F(KnownIssue, AFillFromBeforeTheSealDoesNotWaitForItsOrdersTurn) {
+    for (int each = 0; each < 400; ++each)
+        send('D', fmt::format("11=o{}|1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|", each));
+    backend->acknowledge();
+    replies();
+    const std::vector<Order> orders = backend->checked;
+    questions_max = 4;
+    start(102);
+    for (const Order& each : orders) backend->records[each.id] = {Fate::approved, true, {}, 10};
+    backend->records[orders.back().id].filled = 3;
+    log_on();
+    support::known_issue("orphans-wait-for-a-round", exec_types(), {.right = "F", .wrong = ""});
+}
+
 TEST_F(KnownIssue, AClOrdIdOfASessionWhoseFileIsLostNeverTradesAgain) {
     place();
     reboot();

@@ -37,6 +37,14 @@ TEST(OrderTracker, AnUnsentOrderIsRefusedOrHandedBackButNeverAcknowledged) {
     EXPECT_TRUE(orders.doubts().empty());
 }
 
+TEST(OrderTracker, AnEarlierProcesssOrderIsNotTakenForOneWithItsSequence) {
+    Told told;
+    OrderTracker orders(told);
+    orders.on_sent({.id = {{Incarnation{7}, 2}, 1}, .account = AccountId{3}});
+    EXPECT_EQ(orders.account_of({{Incarnation{7}, 2}, 1}), AccountId{3});
+    EXPECT_EQ(orders.account_of({{Incarnation{7}, 1}, 1}), std::nullopt);
+}
+
 TEST(OrderTracker, AFateFromALaterReleaseLeavesTheOrderInDoubt) {
     const OrderId id{{Incarnation{7}, 1}, 1};
     const Answer approval{.verdict = Verdict::approve, .reason = Reason::none};

@@ -12,7 +12,8 @@
 
 namespace headroom::client {
 
-// A client numbers its orders across all of its connections, so a sequence names one order.
+// A client numbers its orders across all of its connections, so a sequence names one of them.
+// An order of an earlier process may have the same.
 class OrderTracker {
 public:
     static constexpr std::size_t amends_max = 1 << 18;
@@ -38,7 +39,8 @@ public:
     // Empty once the order is settled.
     [[nodiscard]] std::optional<AccountId> account_of(const OrderId& id) const {
         const auto found = orders_.find(id.sequence);
-        return found != orders_.end() ? std::optional(found->second.order.account) : std::nullopt;
+        if (found == orders_.end() || found->second.order.id != id) return std::nullopt;
+        return found->second.order.account;
     }
     // The connection's orders in doubt whose answers the listener has not had, oldest first.
     [[nodiscard]] std::vector<Order> unanswered(Connection connection) const;
