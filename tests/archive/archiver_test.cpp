@@ -9,6 +9,7 @@
 #include "simulation/scenario.h"
 #include "simulation/steward.h"
 #include "simulation/stream_watch.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -715,6 +716,28 @@ TEST_F(AcceptedLoss, AStreamThatRunsThroughItSkipsNoFillSilently) {
         << given.error();
 }
 
+TEST_F(AcceptedLoss, FillsThatFollowedALostRevisionAreHeld) {
+    start();
+    trade(1s);
+    world().run_for(1s);
+    const Quantity held = position(roomy);
+    lose([&] {
+        const Reference& firm = cluster().firm();
+        const InstrumentId stock = order(roomy, 1).instrument;
+        Contract wider = firm.contract(stock);
+        wider.scan_range *= 1.1;
+        command({.kind = CommandKind::revise,
+                 .revision = {{.extent = firm.extent(), .contracts = {{stock, 0, wider}}}}});
+        world().run_for(1s);
+        ASSERT_TRUE(insist(0, filling(order(roomy, 7)), 3s));
+        world().run_for(1s);
+        ASSERT_EQ(position(roomy), held + 7);
+    });
+    EXPECT_EQ(position(roomy), held);
+    EXPECT_EQ(detail(roomy).row.held_fills, 1);
+    EXPECT_FALSE(insist(0, order(roomy, 1), 1s));
+}
+
 TEST_F(AcceptedLoss, TheOrdersOfAForgottenGatewayAreChargedAgain) {
     start();
     trade(1s);
@@ -749,6 +772,48 @@ TEST_F(AcceptedLoss, FillsThatTheExchangeNoLongerHasStopTheShardUntilItIsRevived
                                   .amount = Money{wall_origin_ns + world().now().count()}});
         EXPECT_TRUE(insist(0, order(account, 1), 3s));
     }
+}
+
+TEST_F(AcceptedLoss, AnOrderWhoseEndIsSkippedIsNoLongerCharged) {
+    start();
+    ASSERT_TRUE(insist(0, order(roomy, 5), 3s));
+    replace_gateway();
+    ASSERT_EQ(detail(roomy).adopted.size(), 1);
+    const Topology& topology = blueprint.settings.topology;
+    const std::uint32_t shard = topology.shard_of(roomy);
+    // The skip covers the report of the cancel that follows.
+    world()
+        .host({Role::exchange, topology.exchange_of(alfa)})
+        .send(cluster().leader(shard), DropBatch{.shard = shard, .gone = {1000, 1000}});
+    world().run_for(100ms);
+    world()
+        .host({Role::tool, 999})
+        .send({Role::exchange, topology.exchange_of(alfa)},
+              venue::ExchangeControl{.action = venue::ExchangeAction::cancel_all});
+    world().run_for(3s);
+    ASSERT_EQ(open_orders(), 0);
+    support::known_issue("skipped_end_stays_charged", detail(roomy).adopted.size(),
+                         {.right = 0, .wrong = 1});
+}
+
+// The audit would miss what is lost.
+using TwoLostCopies = AcceptedLoss;
+
+TEST_F(TwoLostCopies, APackThatIsDamagedAsTheOtherArchiveIsLostCanBeRead) {
+    blueprint.settings.archivers = 2;
+    start();
+    trade(3s);
+    world().run_for(2s);
+    ASSERT_GT(dropped_of_gateway(), 10);
+    auto files = packs();
+    for (auto& [name, file] : files) {
+        if (archive::pack_number(name)) std::ranges::fill(std::span(file.written).first(100), 0);
+    }
+    restart(archiver, files);
+    restart(second_archiver, {});
+    world().run_for(3s);
+    support::known_issue("unread_damage", read_whole(gateways_journal()).has_value(),
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(Archiving, OfTwoArchivesEitherMayBeLost) {

@@ -37,8 +37,39 @@ TEST_F(FalseWitness, StopsNoKeepersThatHaveJustStarted) {
     for (const std::uint32_t index : {0, 1}) site.restart(keeper(index));
     ASSERT_TRUE(site.advances(journal_of_gateway(1), 5s));
     claim_a_loss(0, journal_of_gateway(0));
+    EXPECT_TRUE(site.logged("only gateway:0 says so"));
+    EXPECT_TRUE(site.advances(journal_of_gateway(1), 1s));
+    site.restart(keeper(2));
+    site.restart(keeper(0));
+    claim_a_loss(0, journal_of_gateway(0));
+    EXPECT_TRUE(site.advances(journal_of_gateway(1), 1s));
+}
+
+TEST_F(FalseWitness, StopsNoKeepersThatHaveAllJustStarted) {
+    for (const std::uint32_t index : {0, 1, 2}) site.restart(keeper(index));
+    ASSERT_TRUE(site.advances(journal_of_gateway(1), 5s));
+    claim_a_loss(0, journal_of_gateway(0));
     support::known_issue("early_false_witness", site.advances(journal_of_gateway(1), 1s),
                          {.right = true, .wrong = false});
+}
+
+// To the keepers, this is the same as the first false claim above.
+TEST(LateWitness, StopsTheKeepersThatHaveLostItsRecords) {
+    Site site{1, {.gateways = 1, .ledgers = 1, .shards = 1}};
+    site.world.run_for(1s);
+    const JournalId lost = site.incarnations.front();
+    for (const NodeId node : site.world.nodes()) site.crash(node);
+    site.witness = {};
+    for (const NodeId node : {keeper(0), keeper(1), keeper(2), ledger(0)}) {
+        site.disk(node).wipe();
+        site.world.start(node);
+    }
+    site.world.run_for(62s);
+    attest(site.world.host({Role::tool, 999}), site.settings.topology, lost, {first_epoch, 1});
+    site.world.run_for(1s);
+    ASSERT_TRUE(site.logged("Refusing to count"));
+    support::known_issue("late_witness", site.advances(journal_of_shard(0), 1s),
+                         {.right = false, .wrong = true});
 }
 
 }  // namespace

@@ -252,6 +252,14 @@ TEST_P(ThreeLostDisks, AreNoticedByALedgerThatHasNoCheckpoint) {
 
 INSTANTIATE_TEST_SUITE_P(Alike, ThreeLostDisks, harms);
 
+TEST_F(LostDisks, AllThreeAreNoticedWithNoWitness) {
+    stop_all();
+    for (const NodeId node : nodes) site.disk(node).wipe();
+    site.witness = {};
+    start_all();
+    support::known_issue("loss_with_no_witness", finds_a_leader(), {.right = false, .wrong = true});
+}
+
 TEST(LostDisksOfAGateway, AreNoticedByItsWriter) {
     Site site{1, {.gateways = 1, .ledgers = 1, .shards = 0}};
     site.world.run_for(1s);

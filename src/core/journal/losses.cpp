@@ -15,8 +15,6 @@ namespace {
 // The first may answer a question that was already on its way.
 constexpr std::uint64_t reports_for_certainty = 2;
 constexpr Duration witness_gone_after = 10 * attest_interval;
-// The gateways of a cluster that starts have spoken by then.
-constexpr Duration gateways_heard_after = 60s;
 
 std::optional<std::uint32_t> writer_of(JournalId journal) {
     if (!has_one_writer(journal)) return std::nullopt;
@@ -66,10 +64,8 @@ bool Losses::on_attested(Instant now, NodeId witness, const Attest& attest) {
     Testimonies& list = contradictions_.contains(key) ? contradictions_ : suspicions_;
     const Moment since = moment(attest.journal);
     const bool is_early = std::ranges::count(since.boots, 0) != 0;
-    Testimony testimony{attest.saved, since, now, is_early};
-    if (!is_early && witness.role != Role::archiver &&
-        now - peers_.joined_at() > gateways_heard_after)
-        testimony.late_gateway = writer_of(attest.journal);
+    const Testimony testimony{attest.saved, since, now, is_early,
+                              !is_early && peers_.is_seasoned(now)};
     list.try_emplace(key, testimony).first->second.heard_at = now;
     return false;
 }
@@ -80,7 +76,11 @@ bool Losses::bars(JournalId journal) const {
 
 std::optional<std::uint32_t> Losses::find_lone_gateway() const {
     std::set<std::optional<std::uint32_t>> all;
-    for (const auto& [key, testimony] : contradictions_) all.insert(testimony.late_gateway);
+    for (const auto& [key, testimony] : contradictions_) {
+        const bool is_late = testimony.is_late || peers_.follows_seasoned_peer();
+        all.insert(is_late && key.first.role != Role::archiver ? writer_of(key.second)
+                                                               : std::nullopt);
+    }
     return all.size() == 1 ? *all.begin() : std::nullopt;
 }
 

@@ -13,8 +13,8 @@
 // Either can be an illusion, since what a keeper knows of a peer is a little old. So neither is
 // certain until the peers have answered questions that were asked afterwards.
 //
-// A gateway's key may be stolen. So once a keeper has counted for a while, one gateway's word stops
-// only that gateway's journals.
+// A gateway's key may be stolen. So once a keeper has counted for a while, or has restarted beside
+// one that has, one gateway's word stops only that gateway's journals.
 #pragma once
 
 #include "journal/messages.h"
@@ -71,7 +71,7 @@ private:
         Moment since;
         Instant heard_at;
         bool is_early = false;
-        std::optional<std::uint32_t> late_gateway;  // If it gave this long after the keeper began.
+        bool is_late = false;  // It came long after the keeper began.
     };
     using Testimonies = std::map<std::pair<NodeId, JournalId>, Testimony>;
 

@@ -103,6 +103,7 @@ struct Report {
     std::uint64_t changes = 0;
     std::uint8_t is_sound = 0;  // It has again all that it promised or saved in earlier runs.
     std::vector<ReportedCopy> copies;
+    std::uint8_t is_seasoned = 0;  // See Peers::is_seasoned().
 };
 
 // To a journal's keepers, from a node that knows this entry to be saved.

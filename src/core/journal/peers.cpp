@@ -7,6 +7,8 @@ namespace headroom::journal {
 namespace {
 constexpr Duration survey_interval = 100ms;
 constexpr Duration first_survey_interval = 10ms;
+// The gateways of a cluster that starts have spoken by then.
+constexpr Duration gateways_heard_after = 60s;
 }  // namespace
 
 Peers::Peers(Host& host, Store& store, const Topology& topology, std::uint32_t index)
@@ -135,6 +137,11 @@ bool Peers::is_sound() {
            std::ranges::all_of(views_, [this](const auto& each) { return may_vote(each.first); });
 }
 
+bool Peers::is_seasoned(Instant now) const {
+    return follows_seasoned_peer_ ||
+           (joined_at_ != Instant{} && now - joined_at_ > gateways_heard_after);
+}
+
 Result<> Peers::vouch(Instant now) {
     if (!loaded_) return failure("it is still reading its disk");
     if (awaited().empty()) return {};
@@ -205,6 +212,7 @@ void Peers::on_survey(Instant now, NodeId from, const Survey& survey) {
     if (!loaded_) return host_.send(from, Report{.nonce = survey.nonce, .asked = boot_});
     Report report{survey.nonce, other.boot, boot_, store_.changes(),
                   topology_.copies == copies_max && is_sound()};
+    report.is_seasoned = counts_ && is_seasoned(now);
     if (survey.asker == other.boot) {
         const std::uint64_t since = survey.asked == boot_ ? survey.since : 0;
         for (const auto& [journal, copy] : store_.copies()) {
@@ -262,7 +270,8 @@ void Peers::on_report(Instant now, NodeId from, Report& report) {
     }
     for (ReportedCopy& copy : report.copies) take_copy(from, copy);
     follow_floors(from, report.is_sound != 0);
-    ++other.reports;
+    if (other.reports++ == 0 && had_entries_ && report.is_seasoned != 0)
+        follows_seasoned_peer_ = true;
     if (!std::exchange(other.reported, true) && !std::exchange(other.is_excused, false)) {
         joined_at_ = now;
     }

@@ -59,6 +59,10 @@ public:
     [[nodiscard]] bool all_loaded() const;
     // When a peer last reported for the first time.
     [[nodiscard]] Instant joined_at() const { return joined_at_; }
+    // The cluster's gateways have had time to tell of any loss.
+    [[nodiscard]] bool is_seasoned(Instant now) const;
+    // It has restarted with its disk, beside a keeper that was so and has run on.
+    [[nodiscard]] bool follows_seasoned_peer() const { return follows_seasoned_peer_; }
 
     Views& views(JournalId journal) { return views_[journal]; }
     [[nodiscard]] const std::map<JournalId, Views>& all_views() const { return views_; }
@@ -110,6 +114,7 @@ private:
     std::uint64_t tails_lost_ = 0;
     bool loaded_ = false;
     bool had_entries_ = false;
+    bool follows_seasoned_peer_ = false;
     bool counts_ = false;
     bool has_all_ = false;
     bool is_joining_ = false;

@@ -7,6 +7,7 @@
 #include "ledger/traders.h"
 #include "model/lot.h"
 #include "protocol/arrears.h"
+#include "protocol/edition_at_loss.h"
 #include "protocol/stream.h"
 
 namespace headroom::ledger {
@@ -49,6 +50,7 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     if (exchange >= streams_.size() || books.is_retired(exchange)) return;
     Stream& stream = streams_[exchange];
     stream.clock = batch.clock;
+    stream.edition_at_loss = edition_at_loss_in(batch).value_or(stream.edition_at_loss);
     stream.clock_read_at = now;
     if (batch.gone.position > books.cursor(exchange).position) skip(now, exchange, batch.gone);
     if (is_unsealed(stream.awaited)) {
@@ -125,7 +127,9 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
     record.wall_ns = office_.host.wall_ns();
     std::vector<std::pair<Incarnation, Seat>> closing;
     std::set<AccountId> relisted;
+    const bool lacks_edition = books.reference().edition() < streams_[exchange].edition_at_loss;
     for (DropEvent& event : record.events) {
+        if (event.kind == DropKind::fill && lacks_edition) event.leave_to_operator();
         if (event.kind == DropKind::fill) prepare(event);
         if (!closes_login(event.kind)) continue;
         if (const auto seat = books.seat_of(event.token.incarnation)) {
@@ -176,10 +180,11 @@ void DropCopies::alert_unbooked(const DropEvent& fill) const {
     if (books.is_for_former_holder(fill)) {
         fate = "is for a closed account that has left its place, and is only kept in the journal";
     } else if (books.can_hold(fill)) {
-        fate = fill.is_left_to_operator()
-                   ? "is held, as its instrument has ended or split; book what it came "
-                     "to with `correct`, and then `revive` the account"
-                   : "is held until its account and instrument are imported";
+        fate =
+            fill.is_left_to_operator()
+                ? "is held, as its instrument has ended or split, or may have; book what it came "
+                  "to with `correct`, and then `revive` the account"
+                : "is held until its account and instrument are imported";
     }
     const std::uint8_t generation =
         fill.generation().value_or(books.reference().generation_at(fill.account));

@@ -37,6 +37,7 @@ private:
         Instant via_since;
         std::uint32_t routes_failed = 0;
         bool has_gap = false;
+        std::uint32_t edition_at_loss = 0;
         Incarnation awaited{};  // Its list comes next, so it must be sealed first.
         Instant clock;          // The exchange's, in the batch that came at `clock_read_at`.
         std::optional<Instant> clock_read_at;

@@ -79,7 +79,10 @@ bool Clearing::happens(double chance) {
 
 void Clearing::flush(Instant now) {
     if (now < stalled_until_) return;
-    for (DropCopy& copy : drop_copies_) copy.flush(now, host_);
+    for (DropCopy& copy : drop_copies_) {
+        if (copy.take_loss() && editions_ != nullptr) edition_at_loss_ = editions_->edition();
+        copy.flush(now, host_, edition_at_loss_);
+    }
 }
 
 std::uint64_t Clearing::fills() const {

@@ -23,7 +23,9 @@ public:
     Clearing(Host& host, const Topology& topology, ExchangeObserver& observer);
 
     // Each fill then says which holder of its account's place `reference` has.
-    void name_holders_by(const Reference& reference) { reference_ = &reference; }
+    void name_holders_by(const Reference& reference) { editions_ = reference_ = &reference; }
+    // See edition_at_loss.h. The call above does this too.
+    void follow_editions_of(const Reference& reference) { editions_ = &reference; }
     void watch_fills(std::function<void(AccountId, InstrumentId)> watcher) {
         watcher_ = std::move(watcher);
     }
@@ -68,6 +70,8 @@ private:
     Topology topology_;
     ExchangeObserver& observer_;
     const Reference* reference_ = nullptr;
+    const Reference* editions_ = nullptr;
+    std::uint32_t edition_at_loss_ = 0;
     std::function<void(AccountId, InstrumentId)> watcher_;
     std::vector<DropCopy> drop_copies_;
     SplitMap<Quantity> net_fills_;

@@ -1,5 +1,7 @@
 #include "venue/drop_copy.h"
 
+#include "protocol/edition_at_loss.h"
+
 namespace headroom::venue {
 
 namespace {
@@ -54,6 +56,7 @@ void DropCopy::put_away(Instant now, std::uint64_t position) {
 }
 
 void DropCopy::go_back(std::uint64_t position) {
+    has_loss_ = true;
     if (position + confirmed_.size() >= stream_.first()) {
         wanted_again_ = position;
         return;
@@ -63,7 +66,8 @@ void DropCopy::go_back(std::uint64_t position) {
     batch_.gone = gone();
 }
 
-void DropCopy::flush(Instant now, Host& host) {
+void DropCopy::flush(Instant now, Host& host, std::uint32_t edition_at_loss) {
+    edition_at_loss_ = edition_at_loss;
     release_held(now);
     if (!leader_) return;
     if (const auto first = std::exchange(wanted_again_, std::nullopt)) {
@@ -88,6 +92,7 @@ void DropCopy::send(Instant now, Host& host, NodeId leader, const std::deque<Nam
         return std::ranges::lower_bound(names, place, {}, &NamedEvent::place);
     };
     batch_.names.assign(from(batch_.first), from(batch_.first + batch_.events.size()));
+    put_edition_at_loss(batch_, edition_at_loss_);
     host.send(leader, batch_);
     batch_.gone = {};
     sent_at_ = now;

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "protocol/exchange.h"
 #include "protocol/stream.h"
@@ -37,8 +38,10 @@ public:
     void release_held(Instant until);
 
     void on_confirm(Instant now, NodeId from, const DropConfirm& confirm);
+    // Whether its shard has gone back, and asked again, since the last call.
+    bool take_loss() { return std::exchange(has_loss_, false); }
     // Sends at most one batch.
-    void flush(Instant now, Host& host);
+    void flush(Instant now, Host& host, std::uint32_t edition_at_loss = 0);
 
     [[nodiscard]] const StreamSender<DropEvent>& stream() const { return stream_; }
     [[nodiscard]] std::uint64_t epoch() const { return epoch_; }
@@ -88,6 +91,8 @@ private:
     Spell behind_;  // or only of positions that it has left behind.
     std::optional<std::set<Incarnation>> relisted_;
     Instant level_until_;
+    bool has_loss_ = false;
+    std::uint32_t edition_at_loss_ = 0;
 };
 
 }  // namespace headroom::venue

@@ -50,6 +50,7 @@ public:
           market_(settings, reference.accounts().size() + settings.additions_max, logins_,
                   clearing_, observer_, [this](InstrumentId id) { return latest_price(id); }) {
         clearing_.set_mischief(mischief);
+        clearing_.follow_editions_of(reference_);
     }
 
     void on_message(Instant now, NodeId from, Frame frame) override {
