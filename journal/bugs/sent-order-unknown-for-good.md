@@ -8,6 +8,9 @@
 
 **Fix.** The salvage names such orders, and once all have names the other ids can be called absent. `Client` also asks by the token, which needs no ring.
 
-**Test.** `Inquests.ASuccessorsSalvageNamesAnOrderThatOnlyItsVenueKnew`.
+If the ring is lost too, only the ClOrdID is left. So that now has five letters that follow from the client's id, and the serial in base 36, which keeps it within
+twenty characters. The whole id would not fit, and other fields need not come back. A note to a ledger or to the adapter's disk would not outlast a power cut.
 
-**Cost.** If the ring is lost too, no record joins the id to the token. An inquiry then stays `unknown`, and only a Follow, which has the token, is answered.
+**Test.** `Inquests.ASuccessorsSalvageNamesAnOrderThatOnlyItsVenueKnew`, `Inquests.AnOrderThatOnlyItsVenueKnewIsFoundByItsId`, `Ahead.AnOrderThatOnlyTheVenueRemembers*`, `RequestNames.*`.
+
+**Cost.** Such ClOrdIDs are a few characters longer. A lost id of another connection, in the same account, is taken for such an order once in twelve million pairs.

@@ -777,6 +777,7 @@ TEST_F(AcceptedLoss, FillsThatTheExchangeNoLongerHasStopTheShardUntilItIsRevived
 TEST_F(AcceptedLoss, AnOrderWhoseEndIsSkippedIsNoLongerCharged) {
     start();
     ASSERT_TRUE(insist(0, order(roomy, 5), 3s));
+    world().run_for(100ms);
     replace_gateway();
     ASSERT_EQ(detail(roomy).adopted.size(), 1);
     const Topology& topology = blueprint.settings.topology;
@@ -807,7 +808,7 @@ TEST_F(TwoLostCopies, APackThatIsDamagedAsTheOtherArchiveIsLostCanBeRead) {
     ASSERT_GT(dropped_of_gateway(), 10);
     auto files = packs();
     for (auto& [name, file] : files) {
-        if (archive::pack_number(name)) std::ranges::fill(std::span(file.written).first(100), 0);
+        if (archive::pack_number(name)) std::ranges::fill(file.written, 0);
     }
     restart(archiver, files);
     restart(second_archiver, {});

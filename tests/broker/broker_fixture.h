@@ -2,6 +2,8 @@
 #pragma once
 
 #include "broker/broker.h"
+#include "broker/tickets.h"
+#include "protocol/tagged_serial.h"
 #include "venue/exchange_fixture.h"
 
 namespace headroom::broker {
@@ -101,9 +103,14 @@ protected:
         books_ = request.id.substr(0, 7);
         last_quantity_ = request.quantity;
         last_labels_ = request.labels;
-        const std::string replaces =
-            request.replaces.empty() ? "" : " " + request.replaces.substr(7);
-        requests_.push_back(asks.at(raw(request.ask)) + (" " + request.id.substr(7)) + replaces);
+        const auto in_short = [](const std::string& id) -> std::string {
+            auto name = RequestName::parse(id);
+            if (!name) return id.empty() ? "" : " " + id.substr(7);
+            name->number = serial_in(name->number);
+            return " " + name->text().substr(7);
+        };
+        requests_.push_back(asks.at(raw(request.ask)) + in_short(request.id) +
+                            in_short(request.replaces));
     }
     void on_books_lost(std::uint32_t /*shard*/) override { ++losses_; }
 

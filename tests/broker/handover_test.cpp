@@ -23,10 +23,17 @@ protected:
 
     void pass() { tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()}), run_for(5ms); }
     void set_up() { tell(self, StateChanged{State::up}), pass(); }
+    std::uint64_t tagged(std::uint64_t serial) {
+        const OrderRequest own = order(serial, 1);
+        return with_tag(serial, tag_of(own.connection, own.client_sequence));
+    }
     void says(Event event) {
         pass();
         event.venue_id = "V" + event.id;
-        event.id = books_ + event.id;
+        const std::string untagged = books_ + event.id;
+        RequestName name = RequestName::parse(untagged).value_or(RequestName{});
+        name.number = tagged(name.number);
+        event.id = name.text();
         event.price = price_near(100);
         event.account = "A";
         event.security = {"S"};
@@ -143,9 +150,23 @@ TEST_F(Ahead, AnOrderThatOnlyTheVenueRemembersIsListedBookedAndCancelled) {
     EXPECT_EQ(new_drops(), (Lines{"doubted 0 x0", "fill 7 x4", "unsaved 7 x10", "resting 1 x10",
                                   "resting 7 x6", "login_closed 0 x0"}));
     EXPECT_TRUE(std::ranges::find(drops_[0], DropKind::fill, &DropEvent::kind)->is_surplus());
+    EXPECT_EQ(std::ranges::find(drops_[0], DropKind::unsaved, &DropEvent::kind)->id, tagged(7));
     EXPECT_EQ(new_requests().back(), "cancel 7-11 7");
     says({.news = News::ended, .id = "7", .quantity = 4});
     EXPECT_EQ(new_drops(), (Lines{"released 7 x6", "cleared 0 x0"}));
+}
+
+TEST(RequestNames, WithATagReadBackAndFitInTwentyCharacters) {
+    const std::string books = RequestName::draw_books(1);
+    for (const std::uint64_t tag : {std::uint64_t{1}, tag_of(3, 77), id_tags}) {
+        for (const std::uint64_t serial : {1, 35, 36, 2'000'000'000}) {
+            const std::string text = RequestName{books, with_tag(serial, tag), 9}.text();
+            EXPECT_LE(text.size(), 20);
+            EXPECT_EQ(RequestName::parse(text).value_or(RequestName{}).number,
+                      with_tag(serial, tag));
+        }
+    }
+    EXPECT_FALSE(RequestName::parse("MANUAL-ORDER17"));
 }
 
 TEST_F(Ahead, NothingIsAtRestWhileAFillIsParked) {

@@ -4,6 +4,7 @@
 
 #include "protocol/labels.h"
 #include "protocol/requests_end.h"
+#include "protocol/tagged_serial.h"
 #include "support/known_issue.h"
 
 namespace headroom::lookup {
@@ -475,18 +476,18 @@ TEST_F(Inquests, AnOrderIsFollowedWithoutItsAccountThoughAnotherShardIsSilent) {
 }
 
 // The ring is lost, so no successor has salvaged the approval.
-TEST_F(Inquests, KnownIssueAnOrderThatOnlyItsVenueKnewIsFoundByItsId) {
+TEST_F(Inquests, AnOrderThatOnlyItsVenueKnewIsFoundByItsId) {
     to_shard(records::Dropped{0,
                               {{.token = token(7),
-                                .id = 7,
+                                .id = with_tag(7, tag_of(1, 3)),
                                 .quantity = 10,
                                 .connection = unknown_connection,
                                 .kind = DropKind::unsaved}}});
     drop(DropKind::fill, 7, 1, 10);
     reclaim();
-    to_shard(records::Joined{successor});
-    support::known_issue("sent order is unknown for good", ask(7).fate,
-                         {.right = Fate::approved, .wrong = Fate::unknown});
+    EXPECT_EQ(ask(3).fate, Fate::approved);
+    EXPECT_EQ(ask(3).filled, 10);
+    EXPECT_EQ(ask(7).fate, Fate::absent);
 }
 
 }  // namespace

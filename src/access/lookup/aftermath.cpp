@@ -1,6 +1,7 @@
 #include "lookup/aftermath.h"
 
 #include "protocol/requests_end.h"
+#include "protocol/tagged_serial.h"
 
 namespace headroom::lookup {
 
@@ -111,8 +112,11 @@ void Aftermath::on_undoing(const DropEvent& event) {
 }
 
 const DropEvent* Aftermath::unsaved(const OrderId& id) const {
-    const auto found = unsaved_.find(id);
-    return found == unsaved_.end() ? nullptr : &found->second;
+    if (const auto found = unsaved_.find(id); found != unsaved_.end()) return &found->second;
+    const std::uint64_t tag = tag_of(id.connection.number, id.sequence);
+    const auto found = unsaved_.lower_bound({{incarnation_, unknown_connection}, with_tag(0, tag)});
+    return found != unsaved_.end() && tag_in(found->first.sequence) == tag ? &found->second
+                                                                           : nullptr;
 }
 
 std::vector<records::Record> Aftermath::unsaved_amends_of(std::uint64_t serial) const {
@@ -162,13 +166,18 @@ void Aftermath::list_trades(const Question& question, Reply& reply) const {
 }
 
 const DropEvent* Aftermath::nameless(const Token& token) const {
-    return unsaved({{token.incarnation, unknown_connection}, token.serial});
+    if (token.incarnation != incarnation_) return nullptr;
+    for (auto each = unsaved_.lower_bound({{incarnation_, unknown_connection}, 0});
+         each != unsaved_.end(); ++each) {
+        if (each->second.token.serial == token.serial) return &each->second;
+    }
+    return nullptr;
 }
 
 std::vector<std::uint64_t> Aftermath::nameless_serials() const {
     std::vector<std::uint64_t> serials;
     for (auto each = unsaved_.lower_bound({{incarnation_, unknown_connection}, 0});
-         each != unsaved_.end(); ++each) {
+         each != unsaved_.end() && tag_in(each->first.sequence) == 0; ++each) {
         serials.push_back(each->second.token.serial);
     }
     return serials;

@@ -44,8 +44,9 @@ public:
     [[nodiscard]] const std::vector<Incarnation>& successors() const { return successors_; }
     // An order that reached an exchange although its approval was not saved.
     [[nodiscard]] const DropEvent* unsaved(const OrderId& id) const;
-    // The same, if only its venue remembered it. Nothing then has its id.
+    // The same, if only its venue remembered it. Nothing then has more of its id than a tag,
     [[nodiscard]] const DropEvent* nameless(const Token& token) const;
+    // and these, which an earlier release sent, have not even that.
     [[nodiscard]] std::vector<std::uint64_t> nameless_serials() const;
     // Those of them that amend this serial.
     [[nodiscard]] std::vector<records::Record> unsaved_amends_of(std::uint64_t serial) const;

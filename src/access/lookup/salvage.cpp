@@ -25,6 +25,7 @@ Result<> Salvage::on_tick(Instant now, const Aftermath& aftermath, const OpenRea
         readers_[successor] = open(journal::journal_of(successor), 1,
                                    {archive::about_serials(incarnation_, 0, UINT64_MAX)});
     }
+    const std::vector<std::uint64_t> nameless = aftermath.nameless_serials();
     for (auto& [successor, reader] : readers_) {
         bool is_past_salvage = false;
         for (std::size_t count = 0; reader && count < entries_max; ++count) {
@@ -36,7 +37,7 @@ Result<> Salvage::on_tick(Instant now, const Aftermath& aftermath, const OpenRea
                 if (record.kind != records::Kind::approval) continue;
                 is_past_salvage |= record.token.incarnation == successor;
                 if (record.token.incarnation == incarnation_ &&
-                    aftermath.nameless(record.token) != nullptr)
+                    std::ranges::binary_search(nameless, record.token.serial))
                     tokens_[order_id_of(record)] = record.token;
             }
         }

@@ -1,8 +1,8 @@
 // Names the orders that only a venue remembered, from what later incarnations of their gateway have
 // salvaged of its ring.
 //
-// A venue keeps an order's token, and not its id. So while one such order lacks a name, any id may
-// be its own, and none can be called absent.
+// The names that earlier releases gave have the token, and no tag of the id. So while one such
+// order lacks a name, any id may be its own, and none can be called absent.
 #pragma once
 
 #include <functional>

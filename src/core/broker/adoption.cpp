@@ -1,5 +1,7 @@
 #include "broker/adoption.h"
 
+#include "broker/tickets.h"
+
 namespace headroom::broker {
 
 std::vector<OrderRequest> orders_told_in(std::span<const Handover::Parked> parked,
@@ -14,7 +16,8 @@ std::vector<OrderRequest> orders_told_in(std::span<const Handover::Parked> parke
         const OrderRequest first{
             .serial = each.serial,
             .price = event.price,
-            .client_sequence = each.serial,
+            .client_sequence =
+                RequestName::parse(event.id).value_or(RequestName{{}, each.serial}).number,
             .connection = unknown_connection,
             .account = *account,
             .instrument = *instrument,

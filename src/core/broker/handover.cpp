@@ -1,6 +1,7 @@
 #include "broker/handover.h"
 
 #include "broker/tickets.h"
+#include "protocol/tagged_serial.h"
 
 namespace headroom::broker {
 namespace {
@@ -92,7 +93,7 @@ bool Handover::park(const adapter::Event& event, Price stop_price) {
     const auto name = RequestName::parse(event.id);
     for (const auto& [place, doubt] : doubts_) {
         if (!name || letters_[place] != name->books) continue;
-        parked_.push_back({place, name->number, {event, stop_price}});
+        parked_.push_back({place, serial_in(name->number), {event, stop_price}});
         return true;
     }
     const auto earlier = std::ranges::find_if(parked_, [&](const Parked& each) {

@@ -2,11 +2,14 @@
 
 #include <fmt/compile.h>
 
+#include <cctype>
 #include <charconv>
 
 #include "base/invariant.h"
 #include "base/prefetch.h"
 #include "broker/trades.h"
+#include "protocol/requests_end.h"
+#include "protocol/tagged_serial.h"
 
 namespace headroom::broker {
 namespace {
@@ -14,6 +17,9 @@ namespace {
 constexpr std::string_view letters = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
 constexpr std::size_t books_letters = 6;
 constexpr std::size_t drawn_letters = 4;
+// With a tag, the serial is in this base, so that a name still fits in twenty characters.
+constexpr std::size_t tag_letters = 5;
+constexpr int tagged_base = 36;
 
 std::string lengthened(std::string text, std::size_t size, std::uint64_t number) {
     for (; text.size() < size; number /= letters.size()) text += letters[number % letters.size()];
@@ -24,16 +30,40 @@ std::string with_signature(std::string_view drawn) {
     return lengthened(std::string(drawn), books_letters, Trades::key_of(drawn));
 }
 
+bool is_letter(char each) { return each >= 'A' && each <= 'Z'; }
+
+// Zero if what follows these letters of a name does not begin with one.
+std::uint64_t read_tag(std::string_view books, std::string_view rest) {
+    if (rest.size() <= tag_letters ||
+        !std::ranges::all_of(rest.substr(0, tag_letters), is_letter) ||
+        books != with_signature(books.substr(0, drawn_letters)))
+        return 0;
+    std::uint64_t tag = 0;
+    for (std::size_t at = tag_letters; at-- > 0;) tag = tag * letters.size() + (rest[at] - 'A');
+    return tag + 1;
+}
+
+// An order that only the venue remembered has its name's number in place of a sequence.
+std::uint64_t tagged_serial_of(const OrderRequest& order) {
+    if (order.connection == unknown_connection) return order.client_sequence;
+    return with_tag(order.serial, tag_of(order.connection, order.client_sequence));
+}
+
 }  // namespace
 
 std::optional<RequestName> RequestName::parse(std::string_view id) {
-    const auto is_letter = [](char each) { return each >= 'A' && each <= 'Z'; };
     RequestName name{id.substr(0, books_letters)};
     if (id.size() <= books_letters || id[books_letters] != '-' ||
         !std::ranges::all_of(name.books, is_letter))
         return {};
     const char* end = id.data() + id.size();
-    auto read = std::from_chars(id.data() + books_letters + 1, end, name.number);
+    const std::string_view rest = id.substr(books_letters + 1);
+    const std::uint64_t tag = read_tag(name.books, rest);
+    auto read = tag == 0
+                    ? std::from_chars(rest.data(), end, name.number)
+                    : std::from_chars(rest.data() + tag_letters, end, name.number, tagged_base);
+    if (tag_in(name.number) != 0) return {};
+    name.number = with_tag(name.number, tag);
     if (std::uint32_t version = 0; read.ec == std::errc{} && read.ptr != end && *read.ptr == '-') {
         read = std::from_chars(read.ptr + 1, end, version);
         name.version = version;
@@ -57,8 +87,14 @@ bool Tickets::is_an_adapters(std::string_view id) const {
 
 std::string RequestName::text() const {
     std::array<char, 64> text;
-    char* end =
-        fmt::format_to(text.data(), FMT_COMPILE("{}-{}"), books.substr(0, books_letters), number);
+    char* end = fmt::format_to(text.data(), FMT_COMPILE("{}-"), books.substr(0, books_letters));
+    if (const std::uint64_t tag = tag_in(number); tag == 0) {
+        end = fmt::format_to(end, FMT_COMPILE("{}"), number);
+    } else {
+        char* digits = std::ranges::copy(lengthened({}, tag_letters, tag - 1), end).out;
+        end = std::to_chars(digits, text.data() + text.size(), serial_in(number), tagged_base).ptr;
+        for (; digits != end; ++digits) *digits = static_cast<char>(std::toupper(*digits));
+    }
     if (version != 0) end = fmt::format_to(end, FMT_COMPILE("-{}"), version);
     return {text.data(), end};
 }
@@ -69,6 +105,7 @@ Ticket& Tickets::add(Ticket ticket, std::uint64_t random, bool is_v1) {
     }
     ticket.number = ++last_number_;
     if (ticket.books.empty()) ticket.books = books_;
+    if (ticket.first_serial != 0) ticket.first_serial = tagged_serial_of(ticket.terms.request);
     return put(std::move(ticket));
 }
 
@@ -83,7 +120,7 @@ Ticket& Tickets::put(Ticket ticket) {
     if (ticket.first_serial != 0) {
         auto& serials = by_name_[Trades::key_of(ticket.books)];
         if (!serials) serials = std::make_unique<Serials>();
-        serials->places.add(ticket.first_serial, place);
+        serials->places.add(serial_in(ticket.first_serial), place);
         ++serials->count;
     }
     touched_.note(ticket.number);
@@ -97,7 +134,7 @@ void Tickets::erase(std::uint64_t number) {
     touched_.note(number);
     if (ticket.first_serial == 0) return;
     const auto serials = by_name_.find(Trades::key_of(ticket.books));
-    serials->second->places.erase(ticket.first_serial);
+    serials->second->places.erase(serial_in(ticket.first_serial));
     if (--serials->second->count == 0) by_name_.erase(serials);
 }
 
@@ -139,7 +176,7 @@ Ticket* Tickets::find(std::string_view books, std::uint64_t first_serial) {
 Tickets::Named Tickets::find(std::string_view id) {
     const auto name = RequestName::parse(id);
     if (!name) return {};
-    if (Ticket* ticket = find(name->books, name->number)) return {ticket, name->version};
+    if (Ticket* ticket = find(name->books, serial_in(name->number))) return {ticket, name->version};
     Ticket* ticket = find(name->number);
     if (ticket == nullptr || ticket->first_serial != 0 || ticket->books != name->books) return {};
     return {ticket, name->version};
