@@ -285,7 +285,7 @@ protected:
           }) {}
 
     // All that has happened so far.
-    void delete_records() {
+    void trim_all() {
         const auto list = [&] {
             const NodeId keeper{Role::keeper, 0};
             return cluster_->client()
@@ -299,10 +299,38 @@ protected:
                 [&](const journal::Entry& entry) { return last = entry.index, Result<>{}; }));
             ASSERT_TRUE(eventually([&] { return run("trim"), list().at(shard).dropped >= last; }));
         }
+    }
+    void delete_records() {
+        trim_all();
         must(cluster_->wipe("archiver:0"));
         must(cluster_->start("archiver:0"));
     }
 };
+
+TEST_F(ShortTrail, ALifeWhoseLastSecondsWereAwayGetsItsEndsOnceTheyAreBack) {
+    rest({.quantity = 7, .handling = {.cancel_on_disconnect = true}});
+    rest({.quantity = 8});
+    ASSERT_TRUE(open_orders_become(2));
+    trim_all();
+    must(cluster_->kill("archiver:0"));
+    const config::Path packs = cluster_->file().disk_folder("archiver:0");
+    std::filesystem::rename(packs, folder_ / "away");
+    must(cluster_->start("archiver:0"));
+    entrances_[0] = {};
+    ASSERT_TRUE(eventually([&] { return account("A001").adopted.size() == 1; }));
+    ASSERT_EQ(run("kill account A001 --cancel --why test").exit_code, 0);
+    const auto rows = [&] { return archived({{"event"}, {"quantity"}}); };
+    ASSERT_TRUE(eventually([&] { return std::ranges::count(rows(), "cancelled|8|") == 1; }));
+
+    must(cluster_->kill("archiver:0"));
+    std::filesystem::copy(
+        folder_ / "away", packs,
+        std::filesystem::copy_options::recursive | std::filesystem::copy_options::skip_existing);
+    must(cluster_->start("archiver:0"));
+    EXPECT_TRUE(eventually([&] { return rows().size() >= 4; }));
+    EXPECT_THAT(rows(), testing::UnorderedElementsAre("approve|7|", "approve|8|", "cancelled|7|",
+                                                      "cancelled|8|"));
+}
 
 TEST_F(ShortTrail, NewRecordsNeedNoDeletedOnes) {
     const auto import = [&](const std::string& row) {

@@ -249,37 +249,55 @@ Result<std::uint64_t> copy_journal(Session& session, journal::JournalId journal,
     return total;
 }
 
+// `resumed` is where the entries resumed, if some are lacking since the last file.
+Result<std::uint64_t> copy_late_stretch(Session& session, std::uint32_t shard,
+                                        const ArchiveFolder& folder, Stretch wanted,
+                                        std::optional<journal::Index> resumed = {}) {
+    const journal::JournalId journal = journal::journal_of_shard(shard);
+    std::uint64_t total = 0;
+    while (wanted.first <= wanted.last) {
+        const auto late = find_late_reports(session, folder, shard, wanted);
+        if (!late) return tl::unexpected(late.error());
+        Stretch read = late->entries;
+        if (read.last == 0) break;
+        if (const auto left_out = late->undecidable) {
+            // The folder goes on lacking that entry, so a later run looks at it again.
+            auto rows =
+                copy_late_stretch(session, shard, folder, {wanted.first, *left_out - 1}, resumed);
+            if (!rows) return rows;
+            total += *rows;
+            session.note_losses(1);
+            resumed = wanted.first = *left_out + 1;
+            continue;
+        }
+        if (late->follows_loss) resumed = read.first;
+        wanted.first = late->is_cut_short ? read.last + 1 : wanted.last + 1;
+        read.last = late->last_timed.index;
+        if (late->reports.empty() && late->names.empty() &&
+            read.last < read.first + entries_worth_a_file)
+            continue;
+        auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
+            return write_records(session, folder, Incarnation{}, late->reports, table)
+                .and_then([&] { return write_names(session, folder, late->names, table); });
+        });
+        if (!rows) return rows;
+        read.first = resumed.value_or(read.first);
+        const bool follows = !std::exchange(resumed, std::nullopt);
+        if (auto done = folder.keep_draft(journal, read, follows, late->last_timed.digest); !done)
+            return tl::unexpected(done.error());
+        total += *rows;
+    }
+    return total;
+}
+
 // Gives the number of new rows.
 Result<std::uint64_t> copy_late_reports(Session& session, std::uint32_t shard,
                                         const ArchiveFolder& folder) {
-    const journal::JournalId journal = journal::journal_of_shard(shard);
     std::uint64_t total = 0;
-    for (Stretch wanted : folder.lacking(journal)) {
-        // Where the entries resumed, if some have been lost since the last file.
-        std::optional<journal::Index> resumed;
-        while (wanted.first <= wanted.last) {
-            const auto late = find_late_reports(session, folder, shard, wanted);
-            if (!late) return tl::unexpected(late.error());
-            Stretch read = late->entries;
-            if (read.last == 0) break;
-            if (late->follows_loss) resumed = read.first;
-            wanted.first = late->is_cut_short ? read.last + 1 : wanted.last + 1;
-            read.last = late->last_timed.index;
-            if (late->reports.empty() && late->names.empty() &&
-                read.last < read.first + entries_worth_a_file)
-                continue;
-            auto rows = write_table(folder.draft(journal), archive_columns(), [&](Table& table) {
-                return write_records(session, folder, Incarnation{}, late->reports, table)
-                    .and_then([&] { return write_names(session, folder, late->names, table); });
-            });
-            if (!rows) return rows;
-            read.first = resumed.value_or(read.first);
-            const bool follows = !std::exchange(resumed, std::nullopt);
-            if (auto done = folder.keep_draft(journal, read, follows, late->last_timed.digest);
-                !done)
-                return tl::unexpected(done.error());
-            total += *rows;
-        }
+    for (const Stretch wanted : folder.lacking(journal::journal_of_shard(shard))) {
+        auto rows = copy_late_stretch(session, shard, folder, wanted);
+        if (!rows) return rows;
+        total += *rows;
     }
     return total;
 }

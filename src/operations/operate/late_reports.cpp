@@ -45,6 +45,7 @@ struct Recorded {
     boost::unordered_flat_map<Terms, std::uint32_t> counts;
     std::uint64_t whole_from_serial = 0;
     std::int64_t whole_from_us = 0;
+    bool has_last_seconds = false;
 };
 
 // What has been deleted from the journal's start is read from the folder, if that has it.
@@ -64,6 +65,7 @@ Result<Recorded> read_recorded(Session& session, const ArchiveFolder& folder, In
     const Index filed = folder.files_of(journal).empty() ? 0 : folder.lacking(journal)[0].first - 1;
     Index last = 0;
     Index counted = 0;
+    bool is_filled = false;
     const auto visit = [&](const journal::Entry& entry) -> Result<> {
         const auto head = records::read_header(entry.bytes);
         if (!head) return tl::unexpected(head.error());
@@ -71,13 +73,15 @@ Result<Recorded> read_recorded(Session& session, const ArchiveFolder& folder, In
             recorded.whole_from_serial = head->last_serial + 1;
             recorded.whole_from_us = head->wall_us + booked_within_us;
             ends.on_gap();
-            if (before == 0 && filed + 1 >= entry.index) {
+            is_filled = before == 0 && filed + 1 >= entry.index;
+            if (is_filled) {
                 counted = filed;
                 auto read = read_filed_records(folder, life, *session.reference(),
                                                session.file().settings.shadow, count_filed);
                 if (!read) return read;
             }
         }
+        recorded.has_last_seconds = is_filled || head->wall_us >= recorded.whole_from_us;
         return entry.index <= counted ? Result<>{} : records::visit_entry(entry.bytes, count);
     };
     return read_what_is_left(session, journal, visit).map([&] { return std::move(recorded); });
@@ -196,7 +200,7 @@ private:
         const auto on_event = [&](Index at, const Dropped& dropped, const DropEvent& event) {
             if (!closes_login(event.kind) || !lives_.contains(event.token.incarnation)) return;
             closings_[event.token.incarnation].try_emplace(dropped.exchange, at);
-            if (at >= late_.entries.first) closing_now_.insert(event.token.incarnation);
+            if (at >= late_.entries.first) closing_now_.try_emplace(event.token.incarnation, at);
         };
         const auto visit = [&](const journal::Entry& entry) {
             has_loss_ = has_loss_ || entry.follows_loss;
@@ -249,6 +253,14 @@ private:
         return {};
     }
 
+    // What the keepers have dropped of its journal has not been deleted, but only moved.
+    [[nodiscard]] bool may_get_back(Incarnation life) const {
+        const auto info =
+            std::ranges::find(journals_, journal::journal_of(life), &journal::JournalInfo::journal);
+        return has_loss_ && info != journals_.end() && info->dropped != 0 &&
+               session_.file().settings.archivers != 0 && session_.file().archive_keep_days == 0;
+    }
+
     Result<> add_reports(Incarnation incarnation, const Closings& closings) {
         const Index first = late_.entries.first;
         const bool closes_now = closing_now_.contains(incarnation);
@@ -257,6 +269,10 @@ private:
         auto recorded =
             closes_now ? read_recorded(session_, folder_, incarnation, ends) : Recorded{};
         if (!recorded) return tl::unexpected(recorded.error());
+        if (closes_now && !recorded->has_last_seconds && may_get_back(incarnation)) {
+            const Index at = closing_now_.at(incarnation);
+            late_.undecidable = std::min(late_.undecidable.value_or(at), at);
+        }
         boost::unordered_flat_set<std::pair<std::uint32_t, std::uint64_t>> fills_seen;
         std::set<std::uint32_t> closed;
         const auto visit = [&](Index at, const Dropped& dropped, const DropEvent& event) {
@@ -293,7 +309,8 @@ private:
     std::map<std::pair<Incarnation, std::uint64_t>, std::pair<Index, DropEvent>> unsaved_;
     std::set<Incarnation> lives_;  // That the stretch says anything about.
     std::map<Incarnation, Closings> closings_;
-    std::set<Incarnation> closing_now_;  // The stretch has the end of its sums or of a list.
+    // The stretch has the end of its sums or of a list, first in this entry.
+    std::map<Incarnation, Index> closing_now_;
 };
 
 }  // namespace

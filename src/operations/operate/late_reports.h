@@ -18,8 +18,11 @@ struct LateReports {
     // The last of them with a drop copy's events or a command. Its time tells it from any other
     // history's, and no report follows it.
     Witness last_timed;
-    bool follows_loss = false;               // Those before them that were wanted are gone.
-    bool is_cut_short = false;               // More entries follow them.
+    bool follows_loss = false;  // Those before them that were wanted are gone.
+    bool is_cut_short = false;  // More entries follow them.
+    // The first of them that closes a life whose last seconds are in packs that are away. The rest
+    // of this result is then of no use.
+    std::optional<journal::Index> undecidable;
     std::vector<records::Record> reports;    // With the times at which they were booked.
     std::vector<records::VenueNamed> names;  // No gateway hears of these.
 };
