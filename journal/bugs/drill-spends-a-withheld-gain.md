@@ -6,7 +6,7 @@
 
 **Cause.** Of that, 786 was what fills had gained since the account's last run. Such a gain is no room until a run has seen it, and in this seed none ended in time. The refusal was right.
 
-**Fix.** The drill takes the withheld gain off the run's room. Its other bound, which it works out by itself from true prices, is unchanged.
+**Fix.** The drill takes the withheld gain off the run's room, if the account has fills that no run has seen. Its other bound, which it works out by itself from true prices, is unchanged.
 
 **Test.** That seed.
 

@@ -391,7 +391,15 @@ TEST_F(Report, ALeaderThatNeverRenewsAgainDiedAtItsCut) {
     scene.fault(3000, FaultAction::cut, FaultTarget::ledger, 0);
     scene.fault(3600, FaultAction::heal, FaultTarget::ledger, 0);
     scene.leader(3650, {TraceKind::leading, 0, {2}});
-    EXPECT_EQ(report()["failover_ms_max"], 650);
+    scene.renew(3650, 0);
+    EXPECT_NEAR(report()["failover_ms_max"].get<double>(), 650, 1);
+}
+
+TEST_F(Report, AFailoverThatEndsInNoGrantLastsUntilTheRunEnds) {
+    scene.renewed_until_ms = {2900, 2900};
+    scene.fault(3000, FaultAction::kill, FaultTarget::ledger, 0);
+    scene.leader(3250, {TraceKind::leading, 0, {2}});
+    EXPECT_EQ(report()["failover_ms_max"], 3000);
 }
 
 TEST(Histogram, QuantilesAreWithinOnePercentAndNeverLow) {

@@ -154,10 +154,11 @@ std::int64_t Lives::first_grant_ns(std::uint32_t shard, std::int64_t leading_ns)
             std::ranges::lower_bound(renewals, leading_ns, {}, &Lease::Renewal::granted_ns);
         if (next != renewals.end()) first = std::min(first, next->granted_ns);
     }
-    return first == never ? leading_ns : first;
+    return first;
 }
 
-std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outages) const {
+std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outages,
+                                                   std::int64_t end_ns) const {
     std::optional<std::int64_t> longest;
     for (const Outage& outage : outages) {
         if (outage.target != FaultTarget::ledger || outage.action == FaultAction::degrade) continue;
@@ -169,7 +170,9 @@ std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outag
             // A leader that rode out a pause or a cut never died.
             if (!outage.ends_process() && renewed_between(shard, outage.to_ns, next->first))
                 continue;
-            raise(longest, first_grant_ns(shard, next->first) - outage.from_ns);
+            const std::int64_t granted_ns = first_grant_ns(shard, next->first);
+            raise(longest, (granted_ns != never ? granted_ns : std::max(next->first, end_ns)) -
+                               outage.from_ns);
         }
     }
     return longest;

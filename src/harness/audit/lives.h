@@ -53,8 +53,8 @@ public:
     [[nodiscard]] Fate fate_of(std::size_t client) const { return fates_[client]; }
 
     [[nodiscard]] std::optional<std::int64_t> reclaim_ns_max() const;
-    [[nodiscard]] std::optional<std::int64_t> failover_ns_max(
-        std::span<const Outage> outages) const;
+    [[nodiscard]] std::optional<std::int64_t> failover_ns_max(std::span<const Outage> outages,
+                                                              std::int64_t end_ns) const;
 
 private:
     Life& life_of(Incarnation incarnation);

@@ -91,7 +91,7 @@ std::optional<Order> large_order(Cluster& cluster, const Traders& traders,
                                  const AccountDetail& detail, Random& random) {
     const Paper paper(cluster, detail);
     const auto view = cluster.tool().room({.account = detail.row.account});
-    const double withheld = view ? view->withheld : 0;
+    const double withheld = view && detail.row.unabsorbed != Money{} ? view->withheld : 0;
     const double room = std::min(paper.limit() - paper.doubt(),
                                  to_double(detail.row.limit - detail.row.unabsorbed) - withheld);
     const double per_lot = to_double(cluster.market().price(usual_stock)) *
