@@ -9,6 +9,8 @@ That firm keeps about ten accounts in deficit, so up to a hundred runs that coul
 
 **Fix.** An account that has traded or moved money since its run goes ahead of those whose deficit is known and unchanged.
 
+The first version took any unabsorbed amount for a trade. Rounding leaves a trace of one in idle accounts, which then took the runs, and CI failed three tests of the simulator.
+
 **Test.** `RunPriority.AnAccountThatHasTradedWaitsForNoRoundOfKnownDeficits`.
 
 **Cost.** An unchanged account in deficit waits longer for the run that would turn a small gain into room, up to `run_age_max` where workers are scarce. A move past the threshold, or a deposit, still puts it first.

@@ -13,6 +13,7 @@ constexpr double changed_age_weight = 1e-3;
 constexpr double shocked_age_weight = 1e-2;
 constexpr double overdrawn_age_weight = 1;
 constexpr double idle_orders_per_s = 0.01;
+constexpr double rounding_max = 0.01;
 
 double age_weight_of(const RunCandidate& candidate) {
     if (candidate.shocked) {
@@ -22,8 +23,8 @@ double age_weight_of(const RunCandidate& candidate) {
         const bool overdrawn = has_orders && candidate.spare + candidate.withheld < 0;
         return overdrawn ? overdrawn_age_weight : shocked_age_weight;
     }
-    if (candidate.spare >= 0)
-        return candidate.changed || candidate.unabsorbed > 0 ? changed_age_weight : calm_age_weight;
+    const bool has_traded = candidate.changed || candidate.unabsorbed > rounding_max;
+    if (candidate.spare >= 0) return has_traded ? changed_age_weight : calm_age_weight;
     return candidate.changed ? shocked_age_weight : stopped_age_weight;
 }
 
