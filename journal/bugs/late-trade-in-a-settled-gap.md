@@ -10,4 +10,4 @@
 
 **Test.** `Inquiry.TheTradesOfAGapThatWasLeftToAnOperatorAreMarkedAsSuch`, and the games with gaps.
 
-**Cost.** If a venue fails to list one gap and lists a later one before the next load, the accounts that traded in the first are stopped until one more dismissal.
+**Cost.** If a venue fails to list one gap and lists a later one before the next load, the accounts that traded in the first are stopped until one more dismissal. Earlier releases kept no record of their gaps, so each such trade from before the upgrade has the note.

@@ -326,6 +326,7 @@ TEST(Bookmark, OneWithNoFoundingKeepsItsProof) {
     read.begin(20270115, reset_s, {});
     EXPECT_EQ(read.gaps.complete_ms, 900'000);
     EXPECT_EQ(read.inquiry.last_witness.exec_id, "E1");
+    EXPECT_EQ(read.inquiry.unlisted, std::vector{Gap{.to_ms = 900'000}});
     EXPECT_EQ(read.founding.judge({.day = 20270101}, {}), Founding::Verdict::later);
 }
 

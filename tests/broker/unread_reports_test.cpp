@@ -92,6 +92,16 @@ TEST_F(Unread, AnOrderThatWasCancelledWithAnAmendsTotalFilledHasNotTakenIt) {
     EXPECT_TRUE(is_at_rest());
 }
 
+TEST_F(Unread, NorHasOneThatTheVenueHadRestatedToThatTotal) {
+    says("150=D|39=0|14=0|151=8|38=8|44=100");
+    ask(amend(2, 1, 8));
+    says("150=F|39=2|32=8|31=100|14=8|151=0|38=8|44=100");
+    says("35=9|11=@1-1|41=@1|434=2|39=2");
+    EXPECT_THAT(new_reports(), testing::UnorderedElementsAre("fill 1 x8", "cancelled 1 x2",
+                                                             "amend_rejected 2 x8"));
+    EXPECT_TRUE(is_at_rest());
+}
+
 TEST_F(Unread, AnOutsideOrderKeepsItsCountThroughANewOrderIdAndABust) {
     is_copy_ = true;
     says("11=|37=W|150=F|39=1|32=3|31=100|14=3|151=9");

@@ -29,10 +29,11 @@ struct Unfounded {
 Bookmark from(const Unfounded& old) {
     const auto& [awaited, seen, skipped, complete_ms, went_back] = old.gaps;
     const fix::Sequence answered = old.drop_copy.logon_s != 0 ? 1 : 0;
+    // It kept no record of the gaps that it left to an operator.
     return {old.orders,
             old.drop_copy,
             {awaited, seen, skipped, complete_ms, went_back, answered},
-            {old.unheld, old.last_witness}};
+            {old.unheld, old.last_witness, {}, {Gap{.to_ms = complete_ms}}}};
 }
 
 // The form of release bcb2ba6, which also allowed for what a venue might have sent.

@@ -466,7 +466,9 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
     }
     // If not, an end's total may equal the amend's by chance.
     const bool has_one_count = follows_v5_ || ticket.undone == ticket.left_out_of_amend;
+    const bool is_restated = is_as_restated(ticket, version, event);
     if (event.news == News::completed) {
+        if (is_restated) return;
         const bool accepts = has_amends_terms(ticket, event.quantity, event.price, stop_price);
         // The former total, from before a bust, may equal the amend's without the busted lots.
         const Quantity former = ticket.terms.request.quantity;
@@ -486,11 +488,17 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         Proofs::on_count(ticket, event.quantity);
     // The amend's own answer was lost, and the order has filled since.
     if (!follows_v5_ && event.news == News::ended && event.is_latest && has_one_count &&
-        event.open == 0 && has_amends_terms(ticket, event.quantity, event.price, stop_price)) {
+        event.open == 0 && !is_restated &&
+        has_amends_terms(ticket, event.quantity, event.price, stop_price)) {
         settle_amend(now, ticket, true);
     }
     const std::uint64_t shown = version_shown(now, ticket, version, event, stop_price);
     ticket.last_version = std::max(ticket.last_version, version);
+    if (!follows_v5_ && event.news == News::described && event.is_latest &&
+        version <= ticket.terms.version) {
+        ticket.stated_total = event.quantity + event.open;
+        ticket.stated_price = event.price;
+    }
     const bool lasts = ticket.terms.handling.outlives_the_day();
     if (event.news == News::rumour) {
         on_rumour(now, ticket, event);
@@ -757,6 +765,7 @@ void PlacedOrders::settle_labels(Ticket& ticket, bool accepted) {
 void PlacedOrders::take_terms(Instant now, Ticket& ticket, const Terms& amend) {
     const Slot slot = ticket.is_open() ? slot_of(ticket) : venue::no_slot;
     ticket.terms = amend;
+    ticket.stated_total = 0;
     ticket.left_out_of_terms = ticket.left_out_of_amend;
     if (slot != venue::no_slot) {
         apply_amend(slot, amend.request, amend.handling);

@@ -65,6 +65,12 @@ bool is_as_amend_was_sent(const Ticket& ticket, const adapter::Event& state, Pri
            !fits(ticket.terms, ticket.left_out_of_terms);
 }
 
+bool is_as_restated(const Ticket& ticket, std::uint64_t version, const adapter::Event& end) {
+    return version != ticket.amend.version && ticket.stated_total != 0 &&
+           end.quantity == ticket.stated_total &&
+           (end.price == Price{} || end.price == ticket.stated_price);
+}
+
 bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event) {
     if (!is_within(event, ticket.amend.request, ticket.undone)) return false;
     if (!is_within(event, ticket.terms.request, ticket.undone)) return true;

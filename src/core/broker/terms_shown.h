@@ -23,6 +23,9 @@ bool has_amends_terms(const Ticket& ticket, Quantity total, Price limit, Price s
 // took the amend first, and an end's OrderQty never does.
 bool is_as_amend_was_sent(const Ticket& ticket, const adapter::Event& state, Price stop);
 
+// The venue had these terms before it answered the amend, so under another name they prove nothing.
+bool is_as_restated(const Ticket& ticket, std::uint64_t version, const adapter::Event& end);
+
 // For terms that the venue has restated, before or after the amend.
 bool is_nearer_amend(const Ticket& ticket, const adapter::Event& event);
 

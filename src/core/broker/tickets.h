@@ -84,6 +84,9 @@ struct Ticket {
     bool is_own = false;
     Quantity told = 0;                // The fills that this caller has reported,
     std::vector<Quantity> unmatched;  // and each one that may still lack its trade.
+    // As the venue last stated its terms in force. It may have changed them by itself.
+    Quantity stated_total = 0;
+    Price stated_price;
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
