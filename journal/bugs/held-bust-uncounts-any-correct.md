@@ -6,9 +6,9 @@
 
 **Cause.** The adapter named only the account, and any `correct` for it was taken for that reversal.
 
-**Fix.** It also names the instrument, and for a bust of a known trade the side. Anything else counts as a trade.
+**Fix.** It also names the instrument, and for a bust of a known trade the side and the most lots. Anything else counts as a trade.
 
-**Still open** for a new trade that has all of those: nothing in the command tells it from the reversal. Dismiss the bust first.
+**Still open** for a new trade that fits all of those: nothing in the command tells it from the reversal. Dismiss the bust first.
 
 **Test.** `Unread.OnlyWhatUndoesAHeldBustsTradeCountsAsItsReversal`.
 

@@ -72,6 +72,40 @@ TEST_F(KnownIssueAtAVenue, ALateFillOfAForgottenOrderReachesItsClient) {
                 {.right = true, .wrong = false});
 }
 
+TEST_F(KnownIssueAtAVenue, ANewSaleThatFitsAHeldBustOfAPurchaseCounts) {
+    outside("32=5|17=a");
+    says("11=|37=W|150=H|19=a|32=2|31=100");
+    known_issue("trade-like-a-held-bust",
+                command(VenueAction::list).reversals.at(0).fits({}, {}, -4),
+                {.right = false, .wrong = true});
+}
+
+TEST_F(KnownIssueAtAVenue, AnUnansweredAmendToMoreLotsHoldsUpNoReclaim) {
+    ask(amend(2, 1, 20));
+    close_login();
+    run_for(2s);
+    close_login();
+    known_issue("raising-amend-holds-a-reclaim",
+                std::ranges::count(drops_[0], DropKind::login_closed, &DropEvent::kind),
+                {.right = 1, .wrong = 0});
+}
+
+TEST_F(KnownIssueAtAVenue, AnAmendThatASimulatedExchangeTookIsOnRecordAfterItsGatewaysEnd) {
+    start();
+    drops_[0].clear();
+    requests_sent_ = 0;
+    reports_.clear();
+    request({order(1, 10), amend(2, 1, 6), cancel(2)});
+    run_for(5ms);
+    ASSERT_EQ(reports_.at(0).kind, ReportKind::amended);
+    tell(venue::ledger, CloseLogin{0, venue::login, 100});
+    run_for(5ms);
+    ASSERT_EQ(std::ranges::count(drops_[0], DropKind::login_closed, &DropEvent::kind), 1);
+    known_issue("simulated-amend-off-record",
+                std::ranges::count(drops_[0], DropKind::amended, &DropEvent::kind),
+                {.right = 1, .wrong = 0});
+}
+
 // An earlier release's gateway passed the name on as it was given.
 TEST_F(KnownIssueAtAVenue, ASimulatedExchangeCancelsForATraderWhoseNameWasPadded) {
     start();

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "fix_venue/restore_mark.h"
+#include "support/known_issue.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::fix_venue {
@@ -62,6 +63,12 @@ TEST_F(AfterAReset, ButNoLaterStartDoes) {
     later_.on_start(/*last_logon_s=*/200, /*restored_s=*/200);
     stay_in_step();
     EXPECT_THAT(news_, IsEmpty());
+}
+
+// Its disks were rolled back whole, and the venue has begun its own numbers again since.
+TEST_F(AfterAReset, KnownIssueARestoreThatNothingShowsStopsEveryAccount) {
+    stay_in_step();
+    support::known_issue("unseen-restore", news_, {.right = {News::missed}, .wrong = {}});
 }
 
 TEST(RestoreMark, ShowsWhenAFolderWasLastFoundToBeACopy) {

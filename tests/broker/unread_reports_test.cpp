@@ -80,6 +80,7 @@ TEST_F(Unread, OnlyWhatUndoesAHeldBustsTradeCountsAsItsReversal) {
     ASSERT_EQ(held.size(), 1);
     EXPECT_TRUE(held[0].fits({}, {}, -2));
     EXPECT_FALSE(held[0].fits({}, {}, 2));
+    EXPECT_FALSE(held[0].fits({}, {}, -6));
     EXPECT_FALSE(held[0].fits({}, InstrumentId{1}, -2));
     EXPECT_FALSE(held[0].fits(AccountId{1}, {}, -2));
 }
@@ -258,7 +259,12 @@ TEST_F(BackInStep, OrdersWaitUntilEachGatewayKnowsOfAStopThatTheGapHasBrought) {
 TEST_F(BackInStep, AShardThatIsDownHoldsUpTheOthersForTwoLeaseTerms) {
     tell(self, Reported{{.news = News::unreadable, .trade = "lost", .account = "A"}});
     tell(self, StateChanged{State::up});
-    EXPECT_TRUE(takes_orders_after(2 * settings_.lease_term + 10ms));
+    EXPECT_FALSE(takes_orders_after(2 * settings_.lease_term - 10ms));
+    EXPECT_TRUE(takes_orders_after(20ms));
+    // That shard may still serve the gateways, which then approve for the stopped account.
+    ask(order(2, 5));
+    EXPECT_EQ(new_reports(), Lines{"rejected 2 x5"});
+    EXPECT_EQ(new_requests(), Lines{});
 }
 
 TEST_F(BackInStep, AnOlderStopHoldsUpNothing) {

@@ -976,7 +976,8 @@ HeldReversal Bookings::reversal_in(const Event& undoing, AccountId account) {
     // A dismissed one may have been stored with no terms.
     if (fill.is_dismissed != 0) return reversal;
     if (fill.instrument != reversal.instrument) reversal.instrument = any_instrument;
-    if (undoing.news == News::bust) reversal.way = fill.side == Side::buy ? -1 : 1;
+    if (undoing.news == News::bust)
+        reversal.lots_max = fill.side == Side::buy ? -fill.quantity : fill.quantity;
     return reversal;
 }
 

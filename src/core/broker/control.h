@@ -1,6 +1,7 @@
 // What an operator says to an adapter. Repeat a command until it is answered.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -28,11 +29,12 @@ struct VenueCommand {
 struct HeldReversal {
     AccountId account{};
     InstrumentId instrument = any_instrument;
-    std::int32_t way = 0;  // The sign of its lots, or zero for either.
+    std::int32_t lots_max = 0;  // Negative for a sale, and zero for any.
 
     [[nodiscard]] bool fits(AccountId whose, InstrumentId id, Quantity lots) const {
         return whose == account && (id == instrument || instrument == any_instrument) &&
-               way * lots >= 0;
+               (lots_max == 0 ||
+                lots == std::clamp<Quantity>(lots, std::min(lots_max, 0), std::max(lots_max, 0)));
     }
 };
 
