@@ -209,6 +209,9 @@ TEST(ModelVenue, ThroughGapsTheLedgerHasTheVenuesPositionOrStopsTheAccountAndSay
     EXPECT_EQ(play_games(needs_an_operator).value_or(303), 303);
 }
 
+// The drop copy lost the correction that a held one waited for, and then brought the bust.
+TEST(ModelVenue, AHeldCorrectionIsNotBookedAfterItsTradesBust) { needs_an_operator(438'216); }
+
 // A listed trade got a key that another order's short ExecID shared.
 TEST(ModelVenue, AListedTradeIsNotTakenForAnotherOrders) { needs_an_operator(219'926); }
 

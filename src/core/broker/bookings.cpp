@@ -698,8 +698,11 @@ Result<> Bookings::undo(Instant now, const Arrival& arrival, const Ticket* named
     post_corrected(now, fill, part);
     if (is_ours) orders_.on_put_back(now, ticket, event, after->quantity < fill.quantity);
     fill = *after;
-    if (needs_placing(event)) undoing_order_.on_booked(fill, record, !event.is_latest);
-    if (needs_placing(event) && !event.is_latest) record.is_corrected = only_copied;
+    if (needs_placing(event)) {
+        for (const Trade& older : undoing_order_.on_booked(fill, record, !event.is_latest))
+            add_undoing(older, *found);
+        if (!event.is_latest) record.is_corrected = only_copied;
+    }
     add_undoing(record, *found);
     return {};
 }

@@ -5,8 +5,8 @@
 namespace headroom::broker {
 namespace {
 
-bool has(const std::vector<Trade>& trades, const Trade& one) {
-    return std::ranges::any_of(trades, [&](const Trade& each) {
+auto place_of(const std::vector<Trade>& trades, const Trade& one) {
+    return std::ranges::find_if(trades, [&](const Trade& each) {
         return each.keys[0] == one.keys[0] || (one.keys[1] != 0 && each.keys[1] == one.keys[1]);
     });
 }
@@ -18,18 +18,26 @@ bool UndoingOrder::may_be_older(const Trade& fill, const Trade& undoing) {
     if (found == by_fill_.end()) return false;
     Standing& standing = found->second;
     if (standing.time_s != 0 && undoing.time_s > standing.time_s) return false;
-    if (!has(standing.unplaced, undoing)) standing.unplaced.push_back(undoing);
+    if (place_of(standing.unplaced, undoing) == standing.unplaced.end())
+        standing.unplaced.push_back(undoing);
     touched_.note(found->first);
     return true;
 }
 
-void UndoingOrder::on_booked(const Trade& fill, const Trade& undoing, bool is_from_copy) {
+std::vector<Trade> UndoingOrder::on_booked(const Trade& fill, const Trade& undoing,
+                                           bool is_from_copy) {
     Standing& standing = by_fill_[fill.keys[0]];
     standing.key = undoing.keys[0];
     standing.time_s = undoing.time_s;
-    if (is_from_copy || has(standing.unplaced, undoing)) by_fill_.erase(fill.keys[0]);
+    std::vector<Trade> overruled;
+    if (const auto place = place_of(standing.unplaced, undoing);
+        is_from_copy || place != standing.unplaced.end()) {
+        overruled.assign(standing.unplaced.cbegin(), place);
+        by_fill_.erase(fill.keys[0]);
+    }
     touched_.note(fill.keys[0]);
     if (by_fill_.size() > fills_max) touched_.note(by_fill_.extract(by_fill_.begin()).key());
+    return overruled;
 }
 
 std::vector<Trade> UndoingOrder::on_copied(const Trade& fill, const Trade& undoing) {

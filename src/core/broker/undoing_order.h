@@ -24,7 +24,8 @@ public:
 
     // For an undoing that the drop copy tells, and that is not booked. If so, it is kept.
     bool may_be_older(const Trade& fill, const Trade& undoing);
-    void on_booked(const Trade& fill, const Trade& undoing, bool is_from_copy);
+    // Gives those that the drop copy told before it, which are now overruled.
+    std::vector<Trade> on_booked(const Trade& fill, const Trade& undoing, bool is_from_copy);
     // The drop copy has told an undoing that is booked. Gives those that are now overruled.
     std::vector<Trade> on_copied(const Trade& fill, const Trade& undoing);
 
