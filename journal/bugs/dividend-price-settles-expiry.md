@@ -16,6 +16,9 @@ Choosing for each account whichever price fits better was dropped, as a load tha
 **A corrected statement lost its dividend.** It still held options that the first had settled, so their delivered shares seemed to have been paid nothing, and outvoted the holders.
 The books are now compared as they were before that settlement, for each account whose shares differ by just the delivery.
 
-**Test.** `Night.OptionsExpireBeforeThatNightsDividend`, `ACorrectedStatementShowsItsDividendThoughTheFirstHasSettledAnExpiry`, `OptionsExpireBeforeADividendThatNobodyIsPaid`, `OptionsExpireAtALowerCloseThatTheEquitiesShow` and `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`.
+**A strike between the two prices hid it too.** The old books had a 99 call at 96, so its exercise seemed to lose three quarters of the dividend.
+Where an account's shares show that its options were decided at the close, what that came to is now explained first.
+
+**Test.** `Night.OptionsExpireBeforeThatNightsDividend`, `ADividendShowsWhateverStrikeHasDeliveredItsShares`, `ACorrectedStatementShowsItsDividendThoughTheFirstHasSettledAnExpiry`, `OptionsExpireBeforeADividendThatNobodyIsPaid`, `OptionsExpireAtALowerCloseThatTheEquitiesShow` and `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`.
 
 **Cost.** Options alone show only a fall of up to 4%, so that files with stale equities don't turn a market's fall into a dividend. A load looks for no dividend under the simulated feed.

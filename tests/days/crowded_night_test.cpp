@@ -113,6 +113,31 @@ TEST_F(Night, ACorrectedStatementShowsItsDividendThoughTheFirstHasSettledAnExpir
     }
 }
 
+TEST_F(Night, ADividendShowsWhateverStrikeHasDeliveredItsShares) {
+    for (const double strike : {90.0, 96.5, 99.0, 99.9}) {
+        for (const auto& [held, next] : {std::pair{"A,C,10\n", "A,ACME,1000\n"},
+                                         {"A,C,-10\n", "A,ACME,-1000\n"},
+                                         {"A,P,10\nA,ACME,1000\n", "A,ACME,1000\n"}}) {
+            found({.instruments = listed(100, strike), .positions = held});
+            const Plan plan =
+                load({.instruments = "ACME,,tech,stock,1,96,0.12\n", .positions = next});
+            EXPECT_THAT(plan.objections, IsEmpty()) << strike << held;
+            EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100)) << strike << held;
+        }
+    }
+}
+
+TEST_F(Night, ADividendThatAnEarlierLoadHasPaidToOthersHidesNoSecondOne) {
+    const std::string accounts = "A,d,client,250000\nB,d,client,250000\n";
+    const std::string held = "A,ACME,1000\nB,ACME,1000\nB,BOLT,-1000\n";
+    const std::string fallen = "ACME,,tech,stock,1,96,0.12\nBOLT,,tech,stock,1,49,0.12\n";
+    found({acme + "BOLT,,tech,stock,1,50,0.12\n", accounts, held});
+    load({fallen, "A,d,client,250000\n", "A,ACME,1000\n"});
+    EXPECT_THAT(load({fallen, accounts, held}).objections, IsEmpty());
+    EXPECT_EQ(ours().contract(id_of("ACME")).superseded_price(), price_near(100));
+    EXPECT_EQ(ours().contract(id_of("BOLT")).superseded_price(), price_near(50));
+}
+
 TEST_F(Night, WhatAMorningSettlementCostsIsADailyLoss) {
     const Files files{.instruments = acme + "C,ACME,,call,100,,,100,2027-03-19,0.2,cash,,,open\n",
                       .positions = "A,C,-10\n",

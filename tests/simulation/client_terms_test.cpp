@@ -645,6 +645,16 @@ TEST_F(DailyLoss, ThatADoubtedGainWouldOffsetEndsIfTheGainIsTrue) {
     EXPECT_FALSE(is_close_only());
 }
 
+TEST_F(DailyLoss, ThatADoubtedGainWouldOffsetEndsWithItsLimit) {
+    begin();
+    move(acme, 1.3);
+    move(alfa, 0.98);
+    EXPECT_TRUE(is_close_only());
+    set({{daily_loss_max, term::unset}});
+    world().run_for(200ms);
+    EXPECT_FALSE(is_close_only());
+}
+
 TEST_F(DailyLoss, ThatADoubtedGainWouldOffsetStaysIfTheGainIsFalse) {
     begin();
     move(acme, 1.3);

@@ -6,11 +6,6 @@ namespace {
 // Of the difference between the two values, a figure may be off by this part.
 constexpr double misfit_max = 0.2;
 
-Quantity lots_in(const AccountDetail& book, InstrumentId id) {
-    const auto held = std::ranges::find(book.positions, id, &Position::instrument);
-    return held != book.positions.end() ? held->quantity : 0;
-}
-
 void apply(const Adjustment& change, AccountDetail& book) {
     book.row.cash += change.cash;
     std::vector<Position>& all = book.positions;
@@ -22,6 +17,11 @@ void apply(const Adjustment& change, AccountDetail& book) {
 }
 
 }  // namespace
+
+Quantity lots_in(const AccountDetail& book, InstrumentId id) {
+    const auto held = std::ranges::lower_bound(book.positions, id, {}, &Position::instrument);
+    return held != book.positions.end() && held->instrument == id ? held->quantity : 0;
+}
 
 double Expiring::gain_at(Price close) const {
     return lot_value(option, close) - lot_value(option, option.opening_price);

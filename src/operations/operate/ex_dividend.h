@@ -7,6 +7,9 @@
 
 namespace headroom::operate {
 
+// Its positions must be ascending.
+Quantity lots_in(const AccountDetail& book, InstrumentId id);
+
 // An account's position in an option that a load ends.
 struct Expiring {
     AccountId account{};

@@ -101,8 +101,9 @@ public:
         }
         std::vector<double> unexplained(firm_.books.size());
         for (std::uint32_t account = 0; account < unexplained.size(); ++account) {
-            unexplained[account] =
-                after(account, loaded_.prices) - before(account, for_old_books_, true).equity;
+            unexplained[account] = after(account, loaded_.prices) -
+                                   before(account, for_old_books_, true).equity -
+                                   gain_by_exercises(account);
         }
         for (const auto& [id, close] : plan_.closes_with_dividends)
             explain_expiries(id, close, unexplained);
@@ -280,6 +281,47 @@ private:
         }
     }
 
+    // The old books have each option at the files' price. If the account's shares show that those
+    // which are gone were decided at the close instead, this is what that came to.
+    [[nodiscard]] double gain_by_exercises(std::uint32_t account) const {
+        struct Outcomes {
+            double at_close = 0;  // These two are lots delivered.
+            double at_stated = 0;
+            double gain = 0;
+        };
+        const AccountDetail& old = firm_.books[account];
+        std::map<InstrumentId, Outcomes> by_stock;
+        for (const auto& [id, padding, lots] : old.positions) {
+            Contract option = aged(firm_.reference.contract(id), plan_.revision.days);
+            if (!option.is_option() || awaits_settlement(option)) continue;
+            const Contract stock = firm_.reference.contract(option.underlying);
+            const Expiring gone{{}, id, option, lots - lots_in(loaded_.books[account], id)};
+            if (stock.kind != InstrumentKind::stock || option.pays_cash || stock.pays_cash ||
+                gone.lots == 0 || (gone.lots > 0) != (lots > 0))
+                continue;
+            const std::uint32_t index = index_of(option.underlying);
+            const Price price = for_old_books_[index];
+            const double units = gone.delivered_at(stock, firm_.market.at_close()[index]);
+            if (units == 0 && option.retired == 0) continue;
+            option.volatility = loaded_.reference.contract(id).volatility;
+            Outcomes& own = by_stock[option.underlying];
+            own.at_close += units / stock.multiplier;
+            if (option.retired != 0)
+                own.at_stated += gone.delivered_at(stock, price) / stock.multiplier;
+            own.gain += units * (to_double(price) - in_delivered_units(option).strike) -
+                        static_cast<double>(gone.lots) * lot_value(option, price);
+        }
+        double gain = 0;
+        for (const auto& [id, own] : by_stock) {
+            const double in_old_shares = stated(id) / to_double(for_old_books_[index_of(id)]);
+            const double came =
+                static_cast<double>(lots_in(loaded_.books[account], id)) * in_old_shares -
+                static_cast<double>(lots_in(old, id));
+            if (std::abs(came - own.at_close) < std::abs(came - own.at_stated)) gain += own.gain;
+        }
+        return gain;
+    }
+
     // A price that looks like a split's, where nobody's shares have changed, is taken only as an
     // operator's word. So the old books stay at the old price, and the holders' jumps are shown.
     bool find_split(InstrumentId id) {
@@ -430,7 +472,12 @@ private:
     }
 
     // Most holders have had cash for at least half of what the price has fallen by.
-    void find_dividends(const std::vector<InstrumentId>& fallen, std::vector<double>& unexplained) {
+    void find_dividends(std::vector<InstrumentId> fallen, std::vector<double>& unexplained) {
+        const auto is_known = [&](InstrumentId id) {
+            return firm_.day_is_dated &&
+                   loaded_.reference.contract(id).superseded_price() != Price{};
+        };
+        std::stable_partition(fallen.begin(), fallen.end(), is_known);
         std::vector<InstrumentId> rest;
         for (const InstrumentId id : fallen) {
             const std::vector<Holder>& all = after_exercises_[id];
@@ -440,6 +487,11 @@ private:
             if (2 * std::ranges::count_if(all, is_paid) > std::ssize(all) ||
                 do_options_show_dividend(id, unexplained)) {
                 take_dividend(id, unexplained);
+            } else if (is_known(id)) {
+                // An earlier load that night has paid the others.
+                for (const Holder& each : all) {
+                    if (is_paid(each)) unexplained[each.account] -= each.lots * fall_of(id);
+                }
             } else {
                 rest.push_back(id);
             }

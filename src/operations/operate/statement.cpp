@@ -594,6 +594,7 @@ private:
         check_deliveries_stand(account.name, settled, adjustment);
         book.row.cash = cash;
         book.positions = std::move(account.positions);
+        std::ranges::sort(book.positions, {}, &Position::instrument);
         if (adjustment.cash != Money{} || !adjustment.positions.empty()) {
             plan_.revision.adjustments.push_back(std::move(adjustment));
         }

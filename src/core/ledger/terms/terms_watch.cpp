@@ -45,6 +45,7 @@ void TermsWatch::on_tick(Instant now) {
             office_.commit(records::TermsLapsed{present});
     }
     watch_losses(now);
+    lift_unlimited();
     on_changed(now);
     if (const std::uint64_t version = terms_in_force(now, office_.books, sessions_);
         version > in_force_) {
@@ -74,6 +75,17 @@ void TermsWatch::on_booked(std::span<const DropEvent> events) {
         const auto held = held_.find(event.account);
         if (event.kind == DropKind::fill && held != held_.end() && office_.books.can_book(event))
             add_fill(held->second, event, office_.books.reference(), budgets_.marks());
+    }
+}
+
+// Nothing judges the doubt of a loss any more once its limit has been taken away.
+void TermsWatch::lift_unlimited() {
+    const Books& books = office_.books;
+    if (std::exchange(lifted_at_, books.terms().book.version()) == books.terms().book.version())
+        return;
+    for (const AccountId id : books.watches().accounts(Watch::doubted_loss)) {
+        if (books.client_terms_of(id)[Term::daily_loss_max] == term::unlimited)
+            office_.commit(records::LossLifted{id});
     }
 }
 

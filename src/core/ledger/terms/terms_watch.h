@@ -23,6 +23,7 @@ public:
 
 private:
     void watch_prices(Instant now);
+    void lift_unlimited();
     void watch_losses(Instant now);
     // Gives how many holdings it has priced.
     std::size_t watch_loss(AccountId id, records::DaysStarted& starts,
@@ -36,6 +37,7 @@ private:
     std::uint64_t version_;
     std::uint32_t day_;
     std::uint64_t in_force_ = 0;
+    std::uint64_t lifted_at_ = 0;
     std::vector<AccountId> unvalued_;        // Their caps or their backing have changed.
     std::map<AccountId, HeldThrough> held_;  // At the last look.
     std::size_t next_place_ = 0;
