@@ -15,4 +15,5 @@ would have put FIX orders on the grants' sync. A floor of free space does nothin
 **Test.** `FullDisks`, `RealDisk.TheBulkLaneLeavesTheEndOfTheReserveWhichIsWholeAgainOnceThereIsRoom`.
 
 **Cost.** Orders stop at the first write that finds the disk full, though their segment may have room. A session's entry may be written a few times. A
-segment that is mostly sessions' stays until they drop it. A disk that fills while it is 56 MiB behind spends the fills' share on orders.
+segment that is mostly sessions' stays until they drop it: `FullDisks.ASessionThatHasMostOfADiskIsAskedToShortenItself` is expected to fail. A session shortens itself
+by writing all that it still needs again, which can take more than its half of the reserve, and would then stop its fills. A disk that fills while it is 56 MiB behind spends the fills' share on orders.

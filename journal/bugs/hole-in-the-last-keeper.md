@@ -11,6 +11,8 @@ looks for a checkpoint beyond them.
 
 Dropping the journal up to the hole would delete sound records. Cutting it at the hole would void all later ones, even while ledgers still have the books. And a replaced keeper's hole begins near the start.
 
-**Test.** `HoleInTheLastKeeper.*`, `Holes.*`.
+**Test.** `HoleInTheLastKeeper.*`, `Holes.*`, `StorageSeeds.NoConsentIsGivenAfterWhichAShardWouldNotOpen`.
 
-**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so the command refuses before it changes anything, and names the restore. A hole in the books of an adapter that has ended stays.
+**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so the command refuses before it changes anything, and names the restore. About one storage seed in 1,300 ends so. A hole in the books of an adapter that has ended stays.
+
+Keepers don't copy from archivers. So a hole that only those can fill keeps the keepers `not ready` until it is trimmed, as in seed 7846.

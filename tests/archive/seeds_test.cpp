@@ -27,6 +27,10 @@ TEST(StorageSeeds, AnArchiversWordForALostEntryDropsNoSealInItsPlace) {
 
 TEST(StorageSeeds, AHoleOnTheKeepersIsSoughtInBothArchives) { EXPECT_EQ(problem_of(3890), ""); }
 
+TEST(StorageSeeds, NoConsentIsGivenAfterWhichAShardWouldNotOpen) {
+    EXPECT_EQ(problem_of(5674), "");
+}
+
 TEST(StorageSeeds, ArchivesFollowTheNewHistory) {
     for (const std::uint64_t seed : {85, 149, 358, 745, 1422})
         EXPECT_EQ(problem_of(seed), "") << seed;

@@ -33,6 +33,7 @@ protected:
         commands[2].revision = {{.accounts = commands[0].accounts}};
         commands[3].revision = {{.instruments = commands[1].instruments}};
         std::vector<std::string> all;
+        all.reserve(commands.size());
         for (const Command& each : commands)
             all.push_back(error_of(known().check_import(ledger, each)));
         return all;

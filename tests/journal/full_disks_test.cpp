@@ -1,6 +1,7 @@
 // What keepers save on their reserves, and what frees their disks.
 #include "journal/site.h"
 #include "journal/tenure.h"
+#include "support/known_issue.h"
 
 namespace headroom::journal {
 namespace {
@@ -58,6 +59,19 @@ TEST(FullDisks, OrdersStopFirstThenSessionsAndFillsGoOn) {
     firm.set_room(Room::reserve_half_spent);
     firm.ledger_node(0)->seal(orders);
     EXPECT_TRUE(firm.world.run_until([&] { return firm.witness.is_sealed(orders); }, 1s));
+}
+
+// No keeper can tell which of its entries are needless, so only its writer can free them.
+TEST(FullDisks, ASessionThatHasMostOfADiskIsAskedToShortenItself) {
+    Firm firm(1);
+    const Firm::Holder holder = firm.take(session);
+    firm.load.running = false;
+    for (std::uint8_t entry = 0; entry < 40; ++entry)
+        ASSERT_TRUE(firm.saves(holder, Buffer(8 << 10, entry)));
+    firm.set_room(Room::on_reserve);
+    firm.world.run_for(3s);
+    support::known_issue("sessions_fill_the_disk", holder.tenure.is_rewrite_wanted(),
+                         {.right = true, .wrong = false});
 }
 
 void free_segments_beside_a_session(std::uint64_t seed) {

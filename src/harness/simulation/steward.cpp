@@ -122,7 +122,20 @@ Result<> Steward::rewind_archivers() {
     return failure("{}", refusal);
 }
 
-void Steward::give_up_holes() {
+std::vector<journal::Index> Steward::newest_checkpoints() {
+    std::vector<journal::Index> newest(cluster_.settings().topology.shards);
+    for (std::uint32_t shard = 0; shard < newest.size(); ++shard) {
+        // The ledgers have been emptied.
+        for (const NodeId archiver : nodes(Role::archiver)) {
+            const auto part =
+                ask<journal::CheckpointPart>(archiver, journal::CheckpointQuery{1, shard});
+            newest[shard] = std::max(newest[shard], part ? part->index : 0);
+        }
+    }
+    return newest;
+}
+
+Result<> Steward::give_up_holes() {
     for (const NodeId keeper : nodes(Role::keeper)) {
         journal::HolesQuery query;
         const auto narrow = [&](NodeId node) {
@@ -132,9 +145,14 @@ void Steward::give_up_holes() {
         query.gives_up = narrow(keeper) && std::ranges::all_of(nodes(Role::keeper), narrow) &&
                          std::ranges::all_of(nodes(Role::archiver), narrow);
         if (query.gives_up == 0) continue;
+        const auto is_shards = [](const auto& hole) { return journal::is_shard(hole.journal); };
+        if (std::ranges::any_of(query.among, is_shards) &&
+            !journal::check_bridged(query.among, newest_checkpoints()))
+            return failure("{}", hole_refusal);
         narrow(keeper);
         has_given_up_holes_ = true;
     }
+    return {};
 }
 
 Result<> Steward::level_shards() {
@@ -163,7 +181,7 @@ Result<> Steward::accept_loss() {
     if (!is_loss_known()) return failure("the keepers have noticed no loss");
     for (const NodeId gateway : nodes(Role::gateway)) stop(Fault::kill, gateway);
     if (auto rewound = rewind_archivers(); !rewound) return rewound;
-    give_up_holes();
+    if (auto given_up = give_up_holes(); !given_up) return given_up;
     // The command names those that have taken an archiver's checkpoint of the lost history.
     if (cluster_.keeps_packs_for() != Duration{}) restart(Fault::wipe, Role::ledger);
     for (const Duration deadline = world_.now() + patience; is_loss_known();) {

@@ -27,6 +27,8 @@ public:
     // For keepers that refuse to count. It empties the ledgers, and restarts the gateways.
     [[nodiscard]] Result<> accept_loss();
     static constexpr std::string_view refusal = "no archive suffices to rebuild the books";
+    static constexpr std::string_view hole_refusal =
+        "entries of a shard are on no disk that is left";
     // Reads every journal to its end, and gives how often entries were missing.
     [[nodiscard]] Result<std::size_t> read_journals();
 
@@ -39,7 +41,8 @@ private:
     std::optional<Buffer> exchange(NodeId node, Frame question, MessageType answer);
     [[nodiscard]] bool is_loss_known();
     [[nodiscard]] Result<> rewind_archivers();
-    void give_up_holes();
+    [[nodiscard]] std::vector<journal::Index> newest_checkpoints();
+    [[nodiscard]] Result<> give_up_holes();
     [[nodiscard]] Result<> level_shards();
 
     Cluster& cluster_;

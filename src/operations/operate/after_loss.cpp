@@ -73,7 +73,7 @@ Result<std::string> stop_unless_level(const config::ClusterFile& file) {
         return *is_killed ? fmt::format("the firm is killed, and `actions` says why: {}", remedy)
                           : "";
     const std::string& doubt = is_killed.error();
-    const Request kill{"kill", {{"scope", "firm"}, {"who", "headroom"}, {"why", doubt}}};
+    const Request kill{"kill", {{"scope", "firm"}, {"who", loss_killer}, {"why", doubt}}};
     const auto receipt = perform(*session, kill, ledger_patience);
     const bool is_taken =
         receipt && (receipt->state.value_or(CommandState::rejected) != CommandState::rejected ||

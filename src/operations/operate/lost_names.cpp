@@ -31,7 +31,7 @@ bool is_killed_for_a_loss(const Session& session) {
     for (const Command* each : session.shared_actions()) {
         if (revives_firm(*each)) is_killed = false;
         is_killed |= each->kind == CommandKind::kill && each->scope == Scope::firm &&
-                     each->who == "headroom";
+                     each->who == loss_killer;
     }
     return is_killed;
 }

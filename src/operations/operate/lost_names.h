@@ -5,6 +5,9 @@
 
 namespace headroom::operate {
 
+// Who gives that kill. No user has such a name.
+inline constexpr const char* loss_killer = "headroom accept-loss";
+
 // Fails if an adapter that answers knows of imports, renames or loads that shard 0 lacks.
 Result<> check_no_lost_names(Session& session);
 
