@@ -11,4 +11,4 @@
 **Test.** `Revised.ADayOpensWithABoundedNumberOfSettlementsAndTheRestComeToTheSame`.
 
 **Cost.** The journal has 16 bytes more for each later position. So that they keep their smaller cent, the holders of options on a stock that has split that night are still settled in the first turn.
-So is all that a load settles: a second load, a snapshot or a split may follow it, and each would have to wait for the rest or settle it.
+So is all that a load settles: a second load, a snapshot or a split may follow it, and each would have to wait for the rest or settle it. `Night.ALoadSettlesABoundedNumberOfPositionsInATurn` is expected to fail.

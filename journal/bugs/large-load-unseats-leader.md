@@ -11,3 +11,6 @@
 **Test.** `ManyStocks.HaveTooManyOptionsForOneView` and `Revised.OptionsInNoOrderOfUnderlyingShareTheirFamilies`. The adapter's side was tried only on real processes.
 
 **Cost.** A new day still takes one short step for each option in one turn, and the adapter takes the whole edition in at once.
+
+**What is left.** A profile of that load shows about 50 ms of the leader's CPU for each part, so a host with four times more work than cores can still unseat it. Joining families is under a tenth of
+that, copying as much, and the feeds' scales a twentieth. Nothing else stands out, and several steps walk all the options, so smaller parts would not bound the turn. That needs editions that name only what they change.

@@ -138,6 +138,34 @@ TEST_F(Night, ADividendThatAnEarlierLoadHasPaidToOthersHidesNoSecondOne) {
     EXPECT_EQ(ours().contract(id_of("BOLT")).superseded_price(), price_near(50));
 }
 
+TEST_F(Night, AnOptionThatIsBookedAfterItsExpiryGetsItsSharesDividend) {
+    found({.instruments = listed(100, 90)});
+    load({.instruments = listed(96, 90)});
+    const double before = cash();
+    const Adjustment late{{}, {}, {{id_of("C"), 0, 10}}};
+    books_->apply(Command{.kind = CommandKind::revise, .revision = {{.adjustments = {late}}}});
+    books_->apply(books_->leftovers_of({}));
+    ASSERT_EQ(lots("ACME"), 2000);
+    support::known_issue("late_option_lacks_dividend", std::round(cash() - before),
+                         {.right = -86'000, .wrong = -90'000});
+}
+
+TEST_F(Night, ALoadSettlesABoundedNumberOfPositionsInATurn) {
+    Files files{.instruments = acme, .accounts = "", .positions = ""};
+    for (int each = 0; each < 200; ++each) {
+        files.instruments +=
+            fmt::format("C{},ACME,,call,100,,,{},2027-03-19,0.2\n", each, 200 + each);
+        files.accounts += fmt::format("A{},d,client,1000\n", each);
+        for (int option = 0; option < 200; ++option)
+            files.positions += fmt::format("A{},C{},1\n", each, option);
+    }
+    found(files);
+    books_->apply(Command{.kind = CommandKind::revise, .revision = {plan_of(files).revision}});
+    const auto is_settled = [](const AccountDetail& book) { return book.positions.empty(); };
+    support::known_issue("load_settles_in_one_turn", std::ranges::all_of(details(), is_settled),
+                         {.right = false, .wrong = true});
+}
+
 TEST_F(Night, WhatAMorningSettlementCostsIsADailyLoss) {
     const Files files{.instruments = acme + "C,ACME,,call,100,,,100,2027-03-19,0.2,cash,,,open\n",
                       .positions = "A,C,-10\n",
