@@ -5,10 +5,9 @@ Each case has a test in `KnownIssueOfRoom` that is expected to fail.
 | Case | What was considered, and why it is no fix |
 | --- | --- |
 | A print within a quarter of a range is believed. | It is the same input as an ordinary tick. Doubting every tick would hold every gain back for a minute. |
-| A print comes between an operator's look and `confirm-prices`. | The command names no figure, so the ledger can't know what was seen. Ignoring the last seconds' moves would fail a real gap that is confirmed at once. The fix is a command that takes the figure, and is not built. |
-| A print of under two ranges lets an open order hold less. New orders count at it too. | Counting orders at the worst of such a span would charge every sale in a 5% fall for the fall, and so stop full accounts from closing. Keeping only older orders at their earlier marks needs the time of each mark, and a second pass over millions of orders when the doubt ends. Neither was built. |
+| A new order counts at a print of under two ranges. | Charging it at the worst of the span was built. It spared reduce-only orders, those no larger than a holding, and all while most names had moved, so a shock stalled nothing. But a real rise of 7% in one name then made each bid 47% dearer for a minute, and four scenarios refused sound accounts. Such an order fills at the real market unless the book is thin, so that was taken out. [Older orders](bugs/small-print-frees-open-order.md) are held. |
+| Such a print lets a dead gateway's order hold less. | Counting adopted orders at the worst of the span was built. But the books don't know which were open before the step, so a restart of a gateway stopped an account that had bid after a real rise. It needs each order's age in the exchanges' sums. |
 | Prices gap while every relay is stalled. | [Only refusing](late-prices.md) holds the 5 ms, and that costs a fifth of all orders. Slides are covered. |
-| An option falls under parity while no ledger is heard. | A gateway's guard has slopes for prices and volatilities, and no slope bounds a discount. Refusing all holders of options at each new discount would let one bad quote stop them. The gateway's budget and lease bound the cost. |
 | The close of a hedge passes a credit limit. | Only the ledger knows that the lots are a hedge. Charging every reduce-only order would stop a full group from closing. |
 
 ## What the fixes beside these cost

@@ -6,8 +6,8 @@
 
 **Cause.** A gateway watches only the order's own figures.
 
-**Fix.** The ledger recalls unspent cover once another holding of the group has moved by `price_threshold`.
+**Fix.** The ledger recalls unspent cover once another holding of the group has moved by `price_threshold`. A gateway whose shard's word is overdue spends none once any figure has moved so far since.
 
-**Test.** `Cover.IsRecalledOnceAnotherNameOfItsGroupHasMoved`.
+**Test.** `Cover.IsRecalledOnceAnotherNameOfItsGroupHasMoved` and `IsVoidOnceAnotherNameHasMovedWhileNoLedgerIsHeard`.
 
-**Cost.** A retry. A gateway that is cut off just then still keeps the cover for its 250 ms.
+**Cost.** A retry. With ledgers over 40 ms away, cover is refused while any name moves fast.

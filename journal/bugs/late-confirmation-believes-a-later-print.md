@@ -7,8 +7,9 @@
 **Cause.** The command carries no figure.
 
 **Fix.** It ends only a doubt whose present figure the shard had seen when the command was given, and the shard alerts about the others. `unrestrict` follows the same rule.
-Putting the figures in the command would need no clocks, but needs a new format, and for the whole firm a body with every price.
+That left a print between the operator's look and the command. So `--at` names the price, and confirms no other. Without it, a figure stays in doubt if it has just
+turned round, or leapt by over a range, from a doubted one that had stood for half a second. Any step would be too strict, as a real crash has many.
 
-**Test.** `SmallPrint.IsNotConfirmedByAWordThatWasGivenBeforeIt`.
+**Test.** `SmallPrint.IsNotConfirmedByAWordThatWasGivenBeforeIt`, `IsNotConfirmedByAWordForTheFigureBeforeIt` and `IsConfirmedOnlyByAWordThatNamesItsPrice`.
 
-**Cost.** A shard that was down needs a second confirmation. A print between the operator's look and the command is still confirmed.
+**Cost.** A shard that was down needs a second confirmation. A word with no price can still confirm a print in another name, or one of under a range that goes the same way.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the short leg had made a sudden step, so the market that was left had it at 100 and the long leg at 95.
 
-**Fix.** While most prices are in doubt, what the others have lately lost offsets the doubted gain. Doing so always would let any stray print hide a real loss.
+**Fix.** While most prices of the market or of a sector are in doubt, what the others there have lately lost offsets the doubted gain. Doing so always would let any stray print hide a real loss.
 
-**Test.** `SmallPrint.OfTheWholeMarketStopsNoHedgeOfUnlikeRanges`.
+**Test.** `SmallPrint.OfTheWholeMarketStopsNoHedgeOfUnlikeRanges` and `OfOneSectorStopsNoHedgeOfUnlikeRanges`.
 
-**Cost.** None measured. A step of one sector can still stop such a book until it is confirmed.
+**Cost.** None measured. A step that puts under half of a sector in doubt looks like stray prints, and can still stop such a book until it is confirmed.

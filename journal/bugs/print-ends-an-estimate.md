@@ -10,4 +10,4 @@
 
 **Test.** `QuietNames.AnEstimateOutlastsAPrintThatIsInDoubt`.
 
-**Cost.** A name that reopens against its market gives its holders' room back a minute later. A new leader does not inherit such an estimate.
+**Cost.** A name that reopens against its market gives its holders' room back a minute later. This fix had [three faults](estimates-around-a-print.md).

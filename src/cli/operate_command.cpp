@@ -380,8 +380,9 @@ void add_actions(Builder& builder) {
                                           {{"symbol", "The symbol"}}),
                        "--allow-closing", "Let reduce-only orders pass");
     builder.add_action("unrestrict", "Allow a symbol again", {{"symbol", "The symbol"}});
-    builder.add_field(builder.add_action("confirm-prices", "Say that a sudden move is real", {}),
-                      "symbol", "With its options; none for all");
+    CLI::App& confirm = builder.add_action("confirm-prices", "Say that a sudden move is real", {});
+    builder.add_field(confirm, "symbol", "With its options; none for all");
+    builder.add_field(confirm, "--at", "The price that you saw; no other is confirmed");
     builder.add_action("retire-exchange", "Stop waiting for an exchange that is gone for good",
                        {{"exchange", "Such as exchange:1"}});
     add_terms_actions(builder);

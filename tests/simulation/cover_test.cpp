@@ -197,6 +197,23 @@ TEST_P(Cover, IsRecalledOnceAnotherNameOfItsGroupHasMoved) {
     EXPECT_TRUE(ask(0, offer, 500ms).approved());
 }
 
+TEST_P(Cover, IsVoidOnceAnotherNameHasMovedWhileNoLedgerIsHeard) {
+    start_with(100, {{alfa, 0, 1000}, {alfa_put, 0, -100}});
+    const Order offer = closing(client, 1000);
+    ASSERT_FALSE(ask(0, offer).approved());
+    world().run_for(30ms);
+    const auto set_ledgers = [&](Fault fault) {
+        for (std::uint32_t each = 0; each < blueprint.settings.topology.ledgers; ++each)
+            cluster().apply(fault, {Role::ledger, each});
+    };
+    set_ledgers(Fault::pause);
+    cluster().market().set(alfa_put, price_near(0.29));
+    world().run_for(50ms);
+    EXPECT_FALSE(ask(0, offer).approved());
+    set_ledgers(Fault::resume);
+    EXPECT_TRUE(insist(0, offer, 1s));
+}
+
 // At 110 the calls make a rise the worst case, which seems to leave slack in a fall.
 TEST_P(Cover, RestsOnNoSlackThatASmallPrintMakes) {
     blueprint.settings.gain_wait = 10s;

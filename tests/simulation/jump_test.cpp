@@ -143,6 +143,20 @@ TEST_P(PriceStatedAtNight, IsBelievedWhenTheFeedStartsWithIt) {
 
 INSTANTIATE_TEST_SUITE_P(WithRestart, PriceStatedAtNight, testing::Bool());
 
+TEST_F(RevisedJump, ANewFeedThatBeginsAtTheStatedPriceLeavesTheOldCloseInNoDoubt) {
+    const AccountId seller = add_account(blueprint.firm, 3000, {{alfa, 0, -1000}});
+    start();
+    print(100.01, 1s);
+    command({.kind = CommandKind::close_day});
+    cluster().apply(Fault::kill, Market::feed);
+    world().run_for(1s);
+    command(revising_alfa(price_near(94)));
+    command({.kind = CommandKind::open_day});
+    cluster().market().set(alfa, price_near(94));
+    cluster().apply(Fault::start, Market::feed);
+    EXPECT_TRUE(insist(0, order(seller, 1000, delta), 5s));
+}
+
 TEST_F(RevisedJump, ASplitsPriceIsBelievedAfterARestart) {
     blueprint.settings.topology.shards = 1;
     start();
@@ -162,6 +176,36 @@ TEST_F(RevisedJump, ASplitsPriceIsBelievedAfterARestart) {
     Order bid = order(investor, 500);
     bid.price = price_near(1000);
     EXPECT_TRUE(insist(0, bid, 500ms));
+}
+
+// Ten shares become one. The old shares' price is no part of the doubt, and the stated one is.
+class FirstPriceAfterASplit : public RevisedJump, public testing::WithParamInterface<double> {};
+
+TEST_P(FirstPriceAfterASplit, IsJudgedAgainstTheStatedOne) {
+    start();
+    command({.kind = CommandKind::close_day});
+    Command split = revising_alfa(price_near(1000));
+    split.revision[0].splits = {{alfa, 1, 10, 0, price_near(1000)}};
+    split.revision[0].awaited = {awaiting(alfa, price_near(100), price_near(1000))};
+    command(split);
+    command({.kind = CommandKind::open_day});
+    print(GetParam(), 3s);
+    EXPECT_FALSE(insist(0, order(geared, 1000, delta), 2s));
+    EXPECT_TRUE(insist(0, order(geared, 400, delta), 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Prices, FirstPriceAfterASplit, testing::Values(1100, 1200));
+
+TEST_F(RevisedJump, StopsNoAccountThatHasNoRunAndCanAffordIt) {
+    const AccountId rich = add_account(blueprint.firm, 1e6, {{alfa, 0, 1000}});
+    start();
+    print(128, 1s);
+    Contract contract = blueprint.firm.contract(alfa);
+    contract.scan_range = 0.11;
+    command(
+        {.kind = CommandKind::revise,
+         .revision = {{.extent = blueprint.firm.extent(), .contracts = {{alfa, 0, contract}}}}});
+    EXPECT_TRUE(insist(0, order(rich, 10, delta), 3s));
 }
 
 TEST_F(RevisedJump, ASplitLeavesTheRunsFiguresOnShowUntilItsFirstPrice) {

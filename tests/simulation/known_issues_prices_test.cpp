@@ -22,29 +22,33 @@ protected:
     }
 };
 
-TEST_F(KnownIssueOfRoom, APrintJustBeforeAConfirmationMakesNoRoom) {
-    start();
-    print(alfa, 96, 1s);  // What the operator sees.
-    print(alfa, 120, 100ms);
-    confirm(0s);
-    wrongly("print-before-confirmation", comes_to_spend(geared));
-}
-
 TEST_F(KnownIssueOfRoom, APrintWithinAQuarterOfARangeMakesNoRoom) {
     start();
     print(alfa, 102.9, 100ms);
     wrongly("tiny-print", comes_to_spend(geared));
 }
 
+// At 100 the bid needs 2,300.
+TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpMakesNoNewOrderCheaper) {
+    const AccountId bidder = add_account(blueprint.firm, 1500);
+    start();
+    print(alfa, 111, 100ms);
+    wrongly("small-print-prices-new-order", insist(0, order(bidder, 100), 1s) != nullptr);
+}
+
 // At 90 the bid needs 20,800.
-TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpFreesNoOpenOrder) {
+TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpFreesNoAdoptedOrder) {
     const AccountId bidder = add_account(blueprint.firm, 21'000);
     start();
-    ASSERT_TRUE(ask(0, order(bidder, 1000), 200ms).approved());
+    ASSERT_TRUE(ask(1, order(bidder, 1000), 200ms).approved());
     print(alfa, 90, 100ms);
     confirm(500ms);
+    cluster().apply(Fault::kill, gateway_node(1));
+    world().run_for(2s);
     print(alfa, 105, 100ms);
-    wrongly("small-print-frees-order", comes_to_spend(bidder));
+    const bool passes = comes_to_spend(bidder);
+    cluster().apply(Fault::start, gateway_node(1));
+    wrongly("small-print-frees-adopted-order", passes);
 }
 
 TEST_F(KnownIssueOfRoom, AGapBehindStalledRelaysCountsWithinFiveMilliseconds) {
@@ -56,21 +60,6 @@ TEST_F(KnownIssueOfRoom, AGapBehindStalledRelaysCountsWithinFiveMilliseconds) {
     const bool passes = ask(0, order(geared, 1)).approved();
     apply_to(Role::prices, Fault::resume);
     wrongly("gap-behind-stalled-relays", passes);
-}
-
-// The discount costs 5,000.
-TEST_F(KnownIssueOfRoom, AnOptionsDiscountCountsWhileTheLedgersArePaused) {
-    const AccountId holder = add_account(blueprint.firm, 3000, {{alfa_call, 0, 500}});
-    start();
-    ASSERT_TRUE(insist(0, order(holder, 1), 1s));
-    world().run_for(100ms);
-    apply_to(Role::ledger, Fault::pause);
-    cluster().market().set(alfa_call, price_near(0.3),
-                           prices::Remark::of(/*is_confirmed=*/false, 1));
-    world().run_for(200ms);
-    const bool passes = ask(0, order(holder, 1)).approved();
-    apply_to(Role::ledger, Fault::resume);
-    wrongly("discount-unseen-by-gateways", passes);
 }
 
 // Without its puts, the holding needs 12,000.

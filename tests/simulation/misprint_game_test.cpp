@@ -65,7 +65,7 @@ public:
 
         [[nodiscard]] double excess() const { return margin - equity; }
     };
-    // With `is_kind`, a passive bid counts at its own price.
+    // With `is_kind`, a passive bid for an option counts at its own price.
     [[nodiscard]] Worth at(const Prices& prices, const OpenOrders& orders, bool is_kind,
                            const Prices* of_orders = nullptr) const {
         const Book held = book();
@@ -81,7 +81,7 @@ public:
         for (const auto& [token, order] : orders) {
             auto [contract, values] =
                 values_of(order.instrument, of_orders != nullptr ? *of_orders : prices);
-            if (is_kind && order.quantity > 0)
+            if (is_kind && contract.is_option() && order.quantity > 0)
                 values.now = std::min(values.now, to_double(order.price));
             audit::add_open_loss(losses[contract.underlying], order, 1, contract, values);
         }
@@ -101,6 +101,12 @@ public:
         return worth;
     }
 
+    // By the audit's own pricing.
+    [[nodiscard]] double loss(const audit::Lot& order, const Prices& prices) const {
+        const Contract contract = values_of(order.instrument, prices).first;
+        return audit::worst_loss(order, contract, {prices[raw(contract.underlying)]});
+    }
+    // No order is free, so a block may rest on more than that.
     [[nodiscard]] double charge(const audit::Lot& order, const Prices& prices) const {
         const Contract contract = values_of(order.instrument, prices).first;
         const Side side = order.quantity > 0 ? Side::buy : Side::sell;
@@ -290,7 +296,7 @@ private:
             const auto [ticket, lot, paid] = tickets_.at(token);
             if (ticket->order.closes) continue;
             use += std::min(lot * static_cast<double>(std::abs(order.quantity)),
-                            truth_.charge(order, true_));
+                            truth_.loss(order, true_));
         }
         return use;
     }
@@ -340,8 +346,7 @@ private:
         const Truth::Worth after = truth_.at(true_, with, true);
         const Price passive = price_near(order.side == Side::buy ? 0.001 : 1e6);
         tickets_[proposed] = tickets_[answer.token] = {
-            &ticket,
-            truth_.charge({lot.instrument, signed_quantity(order.side, 1), passive}, true_)};
+            &ticket, truth_.loss({lot.instrument, signed_quantity(order.side, 1), passive}, true_)};
         double& kept = tickets_[answer.token].lot;
         kept = std::min(kept, tickets_.at(replaced).lot);
         tickets_[answer.token].paid =

@@ -1,7 +1,6 @@
 // Neither a rally that leaves a bid behind nor a print that is soon undone cancels an order.
 #include "model/run.h"
 #include "scenario.h"
-#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -57,13 +56,13 @@ TEST_F(LeftBehindBid, HoldsItsPriceAndNoMore) {
     EXPECT_EQ(reason(1, sale(account, 205, delta), 200ms), Reason::none);
 }
 
-TEST_F(LeftBehindBid, KnownIssueOfADeadGatewayStopsNoSoundAccount) {
+TEST_F(LeftBehindBid, OfADeadGatewayStopsNoSoundAccount) {
     cluster().apply(Fault::kill, gateway_node(0));
     world().run_for(2s);
     ASSERT_EQ(open_orders(), 1);
-    const bool passes = ask(1, sale(account, 1, delta), 200ms).approved();
+    EXPECT_FALSE(ask(1, sale(account, 220, delta), 200ms).approved());
+    EXPECT_TRUE(ask(1, sale(account, 1, delta), 200ms).approved());
     cluster().apply(Fault::start, gateway_node(0));
-    support::known_issue("adopted-bid-valued-at-market", passes, {.right = true, .wrong = false});
 }
 
 // The run that finds the deficit is at the print, so prices have not moved since that run.

@@ -74,6 +74,117 @@ TEST_F(QuietNames, AnEstimateOutlastsAPrintThatIsInDoubt) {
     EXPECT_TRUE(insist(0, order(holder, 500, mines[0]), 2s));
 }
 
+// A holder of 1,000 has 19,000 of room, and each 1 that the stock falls takes 900.
+class DoubtedEstimate : public QuietNames, public testing::WithParamInterface<double> {
+protected:
+    void SetUp() override {
+        blueprint.settings.gain_wait = 60s;
+        blueprint.settings.topology.shards = 1;
+        start();
+    }
+    void fall_by(double factor) {
+        cluster().market().move(banks, factor, 4s);
+        world().run_for(5s);
+    }
+    void print(double price) {
+        cluster().market().set(quiet_bank, price_near(price));
+        world().run_for(2s);
+    }
+    bool spends(double amount) {
+        const double each = 0.1 * to_double(order(holder, 1, banks[0]).price);
+        return insist(0, order(holder, std::llround(amount / each), banks[0]), 1s) != nullptr;
+    }
+    void expect_room(double room) {
+        EXPECT_FALSE(spends(room + 600));
+        EXPECT_TRUE(spends(room - 600));
+    }
+
+    const AccountId holder = add_account(blueprint.firm, 19'000, {{quiet_bank, 0, 1000}});
+};
+
+TEST_P(DoubtedEstimate, LeavesTheRoomThatItHadBeforeAGoodPrint) {
+    fall_by(0.9);
+    print(GetParam());
+    expect_room(10'000);
+}
+
+TEST_P(DoubtedEstimate, FollowsItsMarketOn) {
+    fall_by(0.9);
+    print(GetParam());
+    fall_by(0.95);
+    expect_room(5950);
+}
+
+TEST_P(DoubtedEstimate, OutlastsItsLeader) {
+    fall_by(0.9);
+    print(GetParam());
+    fall_by(0.95);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    cluster().apply(Fault::start, leader);
+    world().run_for(3s);
+    expect_room(5950);
+}
+
+INSTANTIATE_TEST_SUITE_P(Prints, DoubtedEstimate, testing::Values(96, 104, 115, 130));
+
+TEST_F(DoubtedEstimate, IsNotInventedByANewLeader) {
+    cluster().market().move(banks, 0.9, 4s);
+    for (int tick = 0; tick < 60; ++tick, world().run_for(100ms))
+        cluster().market().set(quiet_bank, price_near(100 + 0.01 * (tick % 2)));
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    cluster().apply(Fault::start, leader);
+    world().run_for(6s);
+    expect_room(19'000);
+}
+
+TEST_F(DoubtedEstimate, BindsAWithdrawalAfterANightsRestart) {
+    fall_by(0.9);
+    command({.kind = CommandKind::close_day, .scope = Scope::firm});
+    world().run_for(2s);
+    cluster().apply(Fault::pause, Market::feed);
+    for (const Fault fault : {Fault::kill, Fault::start}) {
+        for (const NodeId node : world().nodes()) {
+            if (node.role == Role::ledger || node.role == Role::prices)
+                cluster().apply(fault, node);
+        }
+    }
+    world().run_for(4s);
+    for (const double amount : {11'000, 9000}) {
+        command({.kind = CommandKind::transfer,
+                 .flag = 1,
+                 .target = raw(holder),
+                 .amount = money_below(-amount)});
+        EXPECT_EQ(cluster().tool().given().back().is_rejected, amount > 10'000);
+    }
+    cluster().apply(Fault::resume, Market::feed);
+    command({.kind = CommandKind::open_day, .scope = Scope::firm});
+}
+
+TEST_F(QuietNames, ARestartedFeedAddsToWhatANameWasBehind) {
+    start();
+    slide(banks, 1.1);
+    for (const double price : {100.01, 100.0}) {
+        cluster().market().set(quiet_bank, price_near(price));
+        world().run_for(500ms);
+    }
+    slide(banks, 1 / 1.1);
+    const double before = charge(order(roomy, 1, quiet_bank));
+    cluster().apply(Fault::kill, Market::feed);
+    cluster().apply(Fault::start, Market::feed);
+    world().run_for(2s);
+    slide(banks, 0.99);
+    EXPECT_GT(charge(order(roomy, 1, quiet_bank)), before + 0.5);
+}
+
+TEST_F(DoubtedEstimate, IsFromTheLastPriceTooIfThatIsWorse) {
+    fall_by(0.96);
+    print(92);
+    fall_by(0.92);
+    expect_room(5170);
+}
+
 TEST_F(QuietNames, ANameThatHasNeverTickedIsChargedAsIfItMayHaveFollowedItsSector) {
     start();
     cluster().market().move(mines, 1.04, 500ms);

@@ -1,5 +1,6 @@
 // A false step of under one scan range makes no room, wherever the price has been before.
 #include "bad_print.h"
+#include "protocol/confirmation.h"
 
 namespace headroom::sim {
 namespace {
@@ -104,6 +105,69 @@ TEST_F(SmallPrint, UndoesNoLossOnFills) {
     print(alfa, 96.5, 100ms);
     EXPECT_FALSE(comes_to_spend(account));
     cluster().apply(Fault::start, {Role::risk, 0});
+}
+
+TEST_F(SmallPrint, OfOneSectorStopsNoHedgeOfUnlikeRanges) {
+    Contract like = blueprint.firm.contract(alfa);
+    std::vector<InstrumentId> sector;
+    for (const double range : {0.12, 0.12, 0.25}) {
+        like.scan_range = range;
+        sector.push_back(
+            blueprint.firm.add(Instrument{fmt::format("S{}", sector.size()), "ships", like})
+                .value());
+    }
+    const AccountId account =
+        add_account(blueprint.firm, 20'000, {{sector[0], 0, -10'000}, {sector[2], 0, 10'000}});
+    start();
+    cluster().market().move(sector, 0.95);
+    world().run_for(500ms);
+    ASSERT_TRUE(insist(0, filling(order(account, 1)), 1s));
+    world().run_for(2s);
+    EXPECT_TRUE(comes_to_spend(account));
+}
+
+TEST_F(SmallPrint, FreesNoMarginOfAWriterOfTooManyOptionsToPrice) {
+    Instrument far = blueprint.firm.instrument(add_far_put());
+    std::vector<Position> positions;
+    while (positions.size() < 8300) {
+        far.symbol = fmt::format("P{}", positions.size());
+        far.contract.multiplier = 10;
+        far.contract.strike += 1e-4;
+        positions.push_back({blueprint.firm.add(far).value(), 0, -1});
+    }
+    const AccountId account = add_account(blueprint.firm, 1'500'500, positions);
+    blueprint.run_time_per_holding = {};
+    start();
+    ASSERT_TRUE(ask(1, order(account, 200'000, delta), 1s).approved());
+    print(alfa, 111, 100ms);
+    EXPECT_FALSE(comes_to_spend(account));
+    confirm(0s);
+    EXPECT_TRUE(comes_to_spend(account));
+}
+
+TEST_F(SmallPrint, IsNotConfirmedByAWordForTheFigureBeforeIt) {
+    start();
+    print(alfa, 96, 1s);  // What the operator sees.
+    print(alfa, 120, 100ms);
+    confirm(0s);
+    EXPECT_FALSE(comes_to_spend(geared));
+}
+
+TEST_F(SmallPrint, IsConfirmedOnlyByAWordThatNamesItsPrice) {
+    start();
+    print(alfa, 104, 1s);
+    print(alfa, 111, 100ms);
+    const auto confirm_at = [&](double price) {
+        Command word{.kind = CommandKind::confirm_prices, .scope = Scope::instrument};
+        word.target = raw(alfa);
+        set_confirmed_price(word, price_near(price));
+        command(word);
+    };
+    confirm_at(104);
+    EXPECT_TRUE(cluster().tool().given().back().is_rejected);
+    EXPECT_FALSE(comes_to_spend(geared));
+    confirm_at(110);
+    EXPECT_TRUE(comes_to_spend(geared));
 }
 
 TEST_F(SmallPrint, IsNotConfirmedByAWordThatWasGivenBeforeIt) {

@@ -1,5 +1,6 @@
 // Money leaves an account only if its positions can spare it wherever their prices truly are.
 #include "bad_print.h"
+#include "protocol/client_terms.h"
 #include "simulation/late_import.h"
 
 namespace headroom::sim {
@@ -85,6 +86,42 @@ TEST_F(NightWithdrawal, IsJudgedAtTheClose) {
     EXPECT_FALSE(withdraws(2800));
     EXPECT_TRUE(withdraws(1900));
 }
+
+// At the close of 110, a 50% account with 1,000 shares and the bid has 1,000 to spare.
+class NightPowerCall : public NightWithdrawal {
+protected:
+    std::uint64_t orders_after_withdrawing(double amount) {
+        account = add_account(blueprint.firm, 85'000, {{alfa, 0, 1000}});
+        start();
+        print(alfa, 110, 200ms);
+        confirm();
+        TermsRow row{{.scope = Scope::account, .owner = raw(account)}};
+        row.values[Term::margin] = term::one / 2;
+        command(command_for(row));
+        Order bid = order(account, 1020);
+        bid.price = price_near(100);
+        bid.handling.time_in_force = TimeInForce::good_till_cancelled;
+        EXPECT_TRUE(insist(0, bid, 2s));
+        close();
+        restart();
+        command({.kind = CommandKind::transfer,
+                 .target = raw(account),
+                 .amount = money_below(-amount)});
+        world().run_for(4s);
+        const std::uint64_t at_night = open_orders();
+        cluster().market().set(alfa, price_near(107));
+        cluster().apply(Fault::resume, feed);
+        world().run_for(3s);
+        EXPECT_EQ(open_orders(), at_night);
+        return at_night;
+    }
+};
+
+TEST_F(NightPowerCall, LetsNoMorningsFallCancelABidThatFittedAtTheClose) {
+    EXPECT_EQ(orders_after_withdrawing(100), 1);
+}
+
+TEST_F(NightPowerCall, CancelsOneThatDidNot) { EXPECT_EQ(orders_after_withdrawing(2000), 0); }
 
 TEST_F(NightWithdrawal, TakesNoGainOfACloseThatIsInDoubt) {
     blueprint.settings.gain_wait = 60s;

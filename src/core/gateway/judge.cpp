@@ -490,7 +490,7 @@ Reason Judge::spend_cover(AccountLine& line, const Order& order, Answer& answer,
 }
 
 // No guard allows for what a move does to an order that has no charge, so the ledger is asked
-// again.
+// again. It watches the other names of the group, so while it is not heard any name may be one.
 bool Judge::still_hold(CoverGrounds grounds, const Order& order) const {
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const model::Mark now = board_.mark_of(instrument);
@@ -499,6 +499,8 @@ bool Judge::still_hold(CoverGrounds grounds, const Order& order) const {
     move /= threshold_for(1, instrument.specification().scan_range);
     if (instrument.is_option())
         move += model::move_by_volatility(grounds.volatility, now.volatility);
+    move = std::max(move, unheard_stretch(board_, order.account, clock_()) /
+                              model::staleness(threshold_scan_range));
     return move <= price_threshold_ + model::price_doubt &&
            (grounds.is_stopped != 0 || terms_.stop == Reason::none);
 }

@@ -40,11 +40,15 @@ double shortfall(const Board& board, AccountId account, Terms terms, Instant now
         left -= cost_of(terms.unlisted.value() - std::clamp(to_double(free), 0.0, spare),
                         (is_whole ? swing.whole : swing.aged).value());
     }
+    // A sheet may lack an option that has just been bought, which only `blind_max` excuses.
+    if (const MoveTable::Discounts discounts = shard.discounts.load(acquire);
+        discounts.grown.value() > 0 && terms.vega.value() > 0 &&
+        (is_overdue || board.sheets.may_hold_swung(account, moves, discounts.large_steps)))
+        left -= cost_of(gross, discounts.grown.value());
     // Most accounts have room for the worst mover in all that they hold.
     const double at_most = cost_of(gross, look.whole.value());
     if (at_most <= left) return 0;
     if (!look.is_late() || now >= look_until) return at_most - left;
-    // A sheet may lack an option that has just been bought, which only `blind_max` excuses.
     if (!is_overdue && terms.vega.value() > 0 && changed.calm.value() < changed.whole.value() &&
         !board.sheets.may_hold_swung(account, moves, changed.large_steps)) {
         left += terms.vega.value() * (changed.whole.value() - changed.calm.value());
@@ -68,6 +72,13 @@ PriceCause cause_of_refusal(const Board& board, AccountId account, Instant now) 
 }
 
 }  // namespace
+
+double unheard_stretch(const Board& board, AccountId account, Instant now) {
+    const MoveTable::Shard& shard = board.moves.shards[board.accounts[raw(account)].shard];
+    if (now < shard.overdue_at.load(acquire)) return 0;
+    return std::max(shard.look.load(acquire).whole.value(),
+                    shard.volatilities.load(acquire).whole.value());
+}
 
 void count_price_move(Board& board, AccountId account, Instant now) {
     std::uint64_t& count = board.moves.refusals[raw(cause_of_refusal(board, account, now))];

@@ -17,4 +17,7 @@ namespace headroom::gateway {
 // An order has just been refused with `price_move`. The first cause that applies is counted.
 void count_price_move(Board& board, AccountId account, Instant now);
 
+// The largest stretch of any figure since the shard's word, once that word is overdue.
+double unheard_stretch(const Board& board, AccountId account, Instant now);
+
 }  // namespace headroom::gateway

@@ -41,6 +41,8 @@ bool Market::on_message(Instant now, NodeId from, Frame frame) {
 PriceGuard::Moved Market::on_tick(Instant now) {
     client_.on_tick(now);
     client_.take_changed(changed_);
+    for (const InstrumentId id : client_.new_remarks())
+        guard_.on_discount(id, client_.remark_on(id).discount(), client_.place());
     const PriceGuard::Moved moved = guard_.on_prices(prices(), changed_, client_.place());
     guard_.on_guesses(client_.new_guesses());
     guard_.on_tick(now);
@@ -98,7 +100,13 @@ void Market::revise(const PackedEdition& edition, Claims& claims) {
         if (next->edition_of(id) > reference_->edition())
             client_.set_opening(id, opening_tick(next->contract(id)));
     }
-    claims.revise(revised, [&] { guard_.revise(*next, revised, prices()); });
+    std::vector<model::Underlyings::Slot> regrouped;
+    for (const InstrumentId id : revised) {
+        if (next->contract(id).sector != reference_->contract(id).sector)
+            regrouped.push_back(guard_.underlyings().slot_of(id));
+    }
+    std::ranges::sort(regrouped);
+    claims.revise(revised, regrouped, [&] { guard_.revise(*next, revised, prices()); });
     for (const InstrumentId id : revised) {
         if (next->contract(id).retired == reference_->contract(id).retired) continue;
         for (std::uint32_t each = 0; each < restrictions_.size(); ++each) {

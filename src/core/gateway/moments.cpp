@@ -33,6 +33,36 @@ void Moments::on_volatility(InstrumentId option, const model::Specification& spe
     }
 }
 
+void Moments::on_discount(InstrumentId option, double strides, FeedPlace place) {
+    if (growths_.empty() || growths_.back().place != place) {
+        if (growths_.full()) {
+            growths_[1].steps_before = growths_[0].steps_before;
+            growths_[1].strides += growths_[0].strides;
+        }
+        growths_.push_back({place, present_.large_steps});
+    }
+    growths_.back().strides = std::max(growths_.back().strides, strides);
+    write_shared(table_.swung_at[index_of(option)], ++present_.large_steps);
+}
+
+void Moments::follow_discounts() {
+    const auto is_seen_by_all = [&](FeedPlace place) {
+        return place.line() != present_.place.line() ||
+               std::ranges::all_of(
+                   shards_, [&](const Shard& each) { return each.word.guarded.covers(place); });
+    };
+    while (!growths_.empty() && is_seen_by_all(growths_.front().place)) growths_.pop_front();
+    for (Shard& shard : shards_) {
+        shard.discounts = {};
+        double strides = 0;
+        for (auto each = growths_.rbegin();
+             each != growths_.rend() && !shard.word.guarded.covers(each->place); ++each) {
+            strides += each->strides;
+            shard.discounts = {each->steps_before, Stretch(strides)};
+        }
+    }
+}
+
 void Moments::on_moved(FeedPlace place, bool is_gap) {
     has_gapped_ = has_gapped_ || is_gap;
     has_moved_ = true;
@@ -143,6 +173,7 @@ void Moments::on_tick(Instant now, std::uint32_t edition) {
         copied_at_ = now;
         copies_.make(present_);
     }
+    follow_discounts();
     for (Shard& shard : shards_) {
         follow_orders(now, shard, edition);
         follow_holdings(now, shard, edition);
@@ -167,6 +198,7 @@ void Moments::publish(Instant now) {
         const Shard& shard = shards_[index];
         MoveTable::Shard& shown = table_.shards[index];
         shown.volatilities.store(shard.volatilities, release);
+        shown.discounts.store(shard.discounts, release);
         shown.look.store(shard.look, release);
         shown.look_until.store(shard.look_until, release);
         shown.swing.store(shard.swing, release);

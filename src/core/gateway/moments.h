@@ -25,6 +25,8 @@ public:
     // Call it before on_moved(), for each option that has ticked.
     void on_volatility(InstrumentId option, const model::Specification& specification, float from,
                        float to);
+    // The same, for each whose discount under parity has grown by so many strides.
+    void on_discount(InstrumentId option, double strides, FeedPlace place);
     void on_moved(FeedPlace place, bool is_gap);
 
     // After each batch of prices: the feed went beyond this place only after that time.
@@ -50,6 +52,13 @@ private:
         Instant left_at;  // The feed moved on from there no earlier than this.
     };
 
+    // The most that any discount grew on the way to a place.
+    struct Growth {
+        FeedPlace place;
+        std::uint32_t steps_before = 0;
+        double strides = 0;
+    };
+
     struct Shard {
         Vouched word;
         FeedPlace known_from;  // The moves since any earlier look are unknown.
@@ -57,6 +66,7 @@ private:
         MoveTable::Look look;
         Instant look_until;
         MoveTable::Volatilities volatilities;
+        MoveTable::Discounts discounts;
         MoveTable::Swing swing;
         Instant overdue_at;
         Instant aged_until;
@@ -67,6 +77,7 @@ private:
     [[nodiscard]] Stretch order_stretch(prices::Swing swing) const;
     Instant prices_due(Instant now);
     void follow_orders(Instant now, Shard& shard, std::uint32_t edition) const;
+    void follow_discounts();
     void follow_holdings(Instant now, Shard& shard, std::uint32_t edition) const;
 
     MoveTable& table_;
@@ -80,6 +91,7 @@ private:
     AgingPlaces recent_;
     boost::circular_buffer<Milestone> milestones_{tuning::milestones_max};
     boost::circular_buffer<prices::Swings> swings_{tuning::milestones_max};  // One for each.
+    boost::circular_buffer<Growth> growths_{tuning::milestones_max};  // That a shard has not seen.
     double leverage_ = 0;  // The most of any option whose volatility has changed.
     double calm_in_batch_ = 0;
     bool has_moved_ = false;

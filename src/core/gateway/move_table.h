@@ -64,6 +64,11 @@ struct MoveTable {
         Stretch calm;                   // Among the options that have had none since.
         Stretch whole;
     };
+    // The most that any option's discount has grown since the look, in its underlying's strides.
+    struct alignas(8) Discounts {
+        std::uint32_t large_steps = 0;  // Each growth counts as one.
+        Stretch grown;
+    };
     struct Shard {
         // As `overdue_at`: it has not looked at any prices that the gateway has had.
         static constexpr Instant unvouched = Instant::min();
@@ -71,6 +76,7 @@ struct MoveTable {
         std::atomic<Look> look{};
         std::atomic<Instant> look_until{Instant::max()};  // Then its young ticks may be old.
         std::atomic<Volatilities> volatilities{};
+        std::atomic<Discounts> discounts{};
         std::atomic<Swing> swing{};
         std::atomic<Instant> overdue_at{Instant::max()};  // From then on the swing counts,
         std::atomic<Instant> aged_until{};                // and from then on all of it.

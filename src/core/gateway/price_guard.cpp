@@ -126,8 +126,9 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
     if (changed.empty() && (place == before || swing.is_still())) return {};
     ++moves_;
     bool has_volatilities = false;
-    in_batches(changed, [&](auto ids) { has_volatilities |= set_figures(prices, ids); });
     const bool is_gap = !changed.empty() && swing.strides() > bounds::gap_stretch;
+    if (is_gap) find_leaps(prices, changed);
+    in_batches(changed, [&](auto ids) { has_volatilities |= set_figures(prices, ids); });
     moments_.on_moved(place, is_gap);
     if (is_gap) find_jumps(changed);
     return {classes_.take_due(digest_.swings, edition_), has_volatilities, is_gap};
@@ -135,6 +136,33 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
 
 MarkSpan PriceGuard::span_in(std::uint32_t shard, InstrumentId id) const {
     return gateway::span_of(board_, shard, id, instrument(id).specification(), mark(id));
+}
+
+// A gap of a whole large market is no stray print, and would have all open orders marked at once.
+void PriceGuard::find_leaps(std::span<const Price> prices, std::span<const InstrumentId> changed) {
+    constexpr std::size_t market_names_min = 64;
+    for (const InstrumentId id : changed) {
+        if (!underlyings_.is_underlying(id)) continue;
+        const model::Specification specification = instrument(id).specification();
+        const model::Scale scale{specification.scan_range, specification.floor};
+        const float from = mark(id).underlying;
+        const auto to = static_cast<float>(to_double(prices[index_of(id)]));
+        if (!scale.is_near(from, to, model::sudden_ranges))
+            leaps_.emplace(underlyings_.own_slot(id), from);
+    }
+    if (leaps_.size() > std::max(market_names_min, underlyings_.snapshot().size() / 2))
+        leaps_.clear();
+}
+
+// A holder loses at most its units times the discount, so that counts as a move of the underlying.
+void PriceGuard::on_discount(InstrumentId option, float discount, FeedPlace place) {
+    if (discount == 0 || index_of(option) >= underlyings_.instruments())
+        return void(discounts_.erase(option));
+    const float grown = discount - std::exchange(discounts_[option], discount);
+    if (grown <= 0) return;
+    const model::Underlyings::Slot slot = underlyings_.slot_of(option);
+    moments_.on_discount(
+        option, grown / std::min<double>(underlyings_.stride(slot), classes_.stride(slot)), place);
 }
 
 // Those that no shard has told of yet.

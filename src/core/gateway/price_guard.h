@@ -2,6 +2,8 @@
 // them. From that the check works out an account's loss, in loss_check.h.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "gateway/jump_charge.h"
 #include "gateway/large_sheets.h"
 
@@ -25,11 +27,18 @@ public:
     };
     Moved on_prices(std::span<const Price> prices, std::span<const InstrumentId> changed,
                     FeedPlace place);
+    // Call it before on_prices(), for each option whose remark has changed.
+    void on_discount(InstrumentId option, float discount, FeedPlace place);
     // Call it after on_prices().
     void on_guesses(std::span<const prices::Guess> guesses);
     void on_span(std::uint32_t shard, const InstrumentSpan& told);
     // The slots in which a jump or a dispute has begun or widened since the last call, ascending.
     [[nodiscard]] std::vector<model::Underlyings::Slot> take_doubted();
+    // The prices that single names have left by a sudden step since the last call, by slot.
+    using Leaps = boost::unordered_flat_map<model::Underlyings::Slot, float>;
+    [[nodiscard]] Leaps take_leaps() {
+        return leaps_.empty() ? Leaps{} : std::exchange(leaps_, {});
+    }
     // Of some option on this underlying, in the last call.
     [[nodiscard]] bool has_new_volatility(model::Underlyings::Slot slot) const {
         return volatility_moved_at_[slot] == moves_;
@@ -51,9 +60,10 @@ public:
                 line.volatility.load(std::memory_order_relaxed)};
     }
     [[nodiscard]] MarkSpan span_of(AccountId account, InstrumentId id,
-                                   const model::Specification& specification,
-                                   model::Mark mark) const {
-        return gateway::span_of(board_, board_.topology.shard_of(account), id, specification, mark);
+                                   const model::Specification& specification, model::Mark mark,
+                                   float ranges = model::jump_ranges) const {
+        return gateway::span_of(board_, board_.topology.shard_of(account), id, specification, mark,
+                                ranges);
     }
     [[nodiscard]] float guess(model::Underlyings::Slot slot) const {
         return read_shared(board_.moves.guesses[slot]);
@@ -82,6 +92,7 @@ private:
     void set_stride(model::Underlyings::Slot slot, const Contract& underlying);
     bool set_volatility(InstrumentId option, Price tick);
     [[nodiscard]] MarkSpan span_in(std::uint32_t shard, InstrumentId id) const;
+    void find_leaps(std::span<const Price> prices, std::span<const InstrumentId> changed);
     void find_jumps(std::span<const InstrumentId> changed);
     bool set_figures(std::span<const Price> prices, std::span<const InstrumentId> ids);
 
@@ -95,6 +106,8 @@ private:
     std::uint64_t moves_ = 0;
     std::vector<std::uint64_t> volatility_moved_at_;  // By slot.
     std::vector<model::Underlyings::Slot> doubted_;
+    Leaps leaps_;
+    boost::unordered_flat_map<InstrumentId, float> discounts_;  // Of the options that have one.
     LargeSheets large_sheets_;
 };
 

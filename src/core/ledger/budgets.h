@@ -43,8 +43,9 @@ public:
         if (CardWriter* cards = holders_.cards()) cards->on_prices(changed);
     }
     // See DoubtWatch::confirm().
-    void believe(std::optional<InstrumentId> id, std::int64_t given_wall_ns) {
-        doubt_watch_.confirm(id, given_wall_ns);
+    void believe(std::optional<InstrumentId> id, std::int64_t given_wall_ns,
+                 std::optional<Price> price = {}) {
+        doubt_watch_.confirm(id, given_wall_ns, price);
     }
     void on_run(Instant now, records::RunCompleted run);
     void on_orders(const OrdersAnswer& answer) { limits_.inquests().on_answer(answer); }

@@ -8,6 +8,7 @@
 #include "ledger/terms/short_sales.h"
 #include "ledger/traders.h"
 #include "ledger/tuning.h"
+#include "protocol/confirmation.h"
 #include "protocol/trader_cancel.h"
 
 namespace headroom::ledger {
@@ -57,6 +58,21 @@ Result<> check_desk(const Books& books, const Command& command, bool is_copy) {
     }
     if (is_copy || command.kind == CommandKind::revive) return {};
     return failure("there is no desk '{}' any more; its old rules can only be lifted", desk);
+}
+
+// Only shard 0 refuses. Another that is elsewhere by then keeps its doubt.
+Result<> check_confirmation(const Office& office, const Marks& marks, const Command& command) {
+    const std::optional<Price> price = confirmed_price(command);
+    const Reference& reference = office.books.reference();
+    const InstrumentId id{command.target};
+    if (!price || office.shard != 0 || !reference.is_listed(id) ||
+        index_of(id) >= marks.ticks().size())
+        return {};
+    if (reference.contract(id).is_option())
+        return failure("a price can be confirmed only for a stock or a future");
+    if (marks.doubts.is_about(index_of(id), static_cast<float>(to_double(*price)))) return {};
+    return failure("{} is at {}, and not at {}", reference.symbol(id),
+                   marks.doubts.last(index_of(id)), to_double(*price));
 }
 
 Result<> check_transfer(const AccountBook& book, Money amount) {
@@ -300,6 +316,8 @@ Result<> Commands::check_one(Instant now, const Command& command) const {
         case CommandKind::confirm_prices:
             if (command.scope == Scope::firm) return {};
             if (command.scope != Scope::instrument) return failure("the command is unknown");
+            if (auto valid = check_confirmation(office_, budgets_.marks(), command); !valid)
+                return valid;
             [[fallthrough]];
         case CommandKind::restrict:
             if (!books.reference().is_listed(InstrumentId{command.target})) {
@@ -499,7 +517,7 @@ void Commands::carry_out(Instant now, Command command) {
     if (command.kind == CommandKind::confirm_prices) {
         budgets_.believe(command.scope == Scope::firm ? std::nullopt
                                                       : std::optional(InstrumentId{command.target}),
-                         command.wall_ns);
+                         command.wall_ns, confirmed_price(command));
     }
     if ((command.kind == CommandKind::kill && command.flag != 0) ||
         command.kind == CommandKind::close_day || command.kind == CommandKind::revise) {

@@ -86,10 +86,8 @@ Bid at_worst(Bid bid, const ClosingKey& key, const Reference& reference, const M
         };
         bid.slip = std::max(bid.slip, bid.price - paid_at(there));
     };
-    const double price = to_double(now.price);
-    if (const float move = marks.guesses.move_of(marks.underlyings().slot_of(key.instrument));
-        move != 0)
-        allow_for({now.contract, price_near(price + move * std::abs(price))});
+    for (const float estimate : marks.guesses.of(marks.underlyings().slot_of(key.instrument)))
+        allow_for({now.contract, price_near(estimate)});
     const Doubts::Disputes& disputes = marks.doubts.disputes();
     if (const auto other = disputes.find(index_of(now.contract.underlying));
         other != disputes.end())

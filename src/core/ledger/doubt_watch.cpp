@@ -80,43 +80,52 @@ bool DoubtWatch::on_tick(Instant now) {
 }
 
 // The word is for a close too, and needs no feed.
-void DoubtWatch::confirm(std::optional<InstrumentId> id, std::int64_t given_wall_ns) {
+void DoubtWatch::confirm(std::optional<InstrumentId> id, std::int64_t given_wall_ns,
+                         std::optional<Price> price) {
     std::vector<std::string> later;
     const Reference& reference = office_.books.reference();
-    marks_.doubts.for_each_heard([&](InstrumentId each) {
+    Doubts& doubts = marks_.doubts;
+    const bool is_elsewhere =
+        id && price && !doubts.is_about(index_of(*id), static_cast<float>(to_double(*price)));
+    const auto is_meant = [&](InstrumentId each) {
+        if (is_elsewhere || (price && each == id)) return !is_elsewhere;
+        return Duration{doubts.arrived_wall_ns(index_of(each)) - given_wall_ns} <= clock_lag_max &&
+               !doubts.has_just_leapt(index_of(each), given_wall_ns);
+    };
+    doubts.for_each_heard([&](InstrumentId each) {
         const bool is_named = id ? each == *id || reference.contract(each).underlying == *id
                                  : !office_.books.is_awaited(each);
         if (!is_named) return;
-        if (Duration{marks_.doubts.arrived_wall_ns(index_of(each)) - given_wall_ns} <=
-            clock_lag_max) {
-            marks_.doubts.confirm(index_of(each));
+        if (is_meant(each)) {
+            doubts.confirm(index_of(each));
         } else if (reference.is_listed(each) && grade_of(each, reference, marks_) != Grade::none) {
-            later.emplace_back(reference.symbol(each));
+            later.push_back(
+                fmt::format("{} at {}", reference.symbol(each), doubts.last(index_of(each))));
         }
     });
     if (!later.empty()) {
         office_.host.log(
             Severity::alert,
-            fmt::format("still in doubt: {}; this shard saw the move only after the confirmation "
-                        "was given, by the two clocks; confirm it again if it is real",
+            fmt::format("still in doubt: {}; the confirmation may have been of an earlier figure; "
+                        "if this one is real, confirm it again, with its price",
                         some_of(later, true)));
     }
     pass_on();
+    if (is_elsewhere) return;
     records::ClosesDoubted left{office_.books.noted_figures().doubted_closes};
     if (std::erase_if(left.underlyings,
                       [&](InstrumentId each) { return each == id.value_or(each); }) != 0)
         office_.commit(left);
 }
 
-// A stock has come to the price that an operator stated, as at a split.
+// A stock has its first price in new shares, which is judged against the one that was stated.
 void DoubtWatch::confirm_arrivals() {
     const Books& books = office_.books;
     const std::vector<AwaitedPrice>& awaited = books.standing().turnover.awaited;
     if (std::ranges::equal(awaited_, awaited, {}, {}, &AwaitedPrice::underlying)) return;
     for (const InstrumentId id : std::exchange(awaited_, {})) {
         if (!books.reference().is_listed(id) || books.is_awaited(id)) continue;
-        if (is_near(books.close_of(id), marks_.ticks()[index_of(id)]))
-            marks_.doubts.confirm(index_of(id));
+        marks_.doubts.doubt_from(index_of(id), static_cast<float>(to_double(books.close_of(id))));
     }
     for (const AwaitedPrice& each : awaited) awaited_.push_back(each.underlying);
 }

@@ -16,8 +16,10 @@ public:
     // True if rooms that were valued before may have missed a doubt.
     [[nodiscard]] bool on_tick(Instant now);
     // An operator has said that its figure is real, and so are those of the options on it. With no
-    // instrument, all are. The word is not for a step that came after it was given.
-    void confirm(std::optional<InstrumentId> id, std::int64_t given_wall_ns);
+    // instrument, all are. The word is only for the `price` that it names. Without one it is not
+    // for a step that came after it was given, or for a leap just before.
+    void confirm(std::optional<InstrumentId> id, std::int64_t given_wall_ns,
+                 std::optional<Price> price);
 
     std::vector<InstrumentSpan> changed_spans;  // For all gateways. Their sender clears it.
 

@@ -391,7 +391,7 @@ RoomView Views::of_room(Instant now, const RoomQuery& query) const {
                          [](const Lot& lot) { return lot.seat == adopted_seat; });
     for (const InstrumentId id : query.instruments) {
         view.has_doubts |= !books.reference().is_listed(id) || is_doubted(budgets_, books, id) ||
-                           marks.guesses.move_of(marks.underlyings().slot_of(id)) != 0;
+                           !marks.guesses.of(marks.underlyings().slot_of(id)).empty();
     }
     double money = to_double(book.allotted - allocation.allotted);
     const Pool* pool = budgets_.escrow().pool(query.account);

@@ -30,7 +30,7 @@ bool Board::admits_reused(InstrumentId id) {
         flags_[index / 64].reused |= bit_of(index);
         flags_[index / 64].ticked &= ~bit_of(index);
         set_remark(index, {});
-        set_guess(index, 0);
+        end_guess(index);
         note(index, true);
     }
     return generation_of(id) == generations_[index];
@@ -44,7 +44,7 @@ void Board::apply(const Tick& tick) {
     note(index, has_moved);
     if (tick.remark == 0 && (flags_[index / 64].remarked & bit_of(index)) == 0) return;
     set_remark(index, {tick.remark});
-    if (has_moved) set_guess(index, 0);
+    if (has_moved) end_guess(index);
 }
 
 void Board::apply(const ChangesView& changes) {
@@ -61,7 +61,8 @@ void Board::apply(const ChangesView& changes) {
     });
     changes.for_each_other([this](const Tick& tick) { apply(tick); });
     changes.for_each_guess([&](const Guess& guess) {
-        if (admits(guess.underlying)) set_guess(index_of(guess.underlying), guess.move);
+        const std::uint32_t index = index_of(guess.underlying);
+        if (admits(guess.underlying)) set_guess(index, with_inherited(index, guess.move));
     });
 }
 
@@ -72,9 +73,24 @@ void Board::flag_remarked(std::uint32_t index) {
 }
 
 void Board::set_remark(std::uint32_t index, Remark remark) {
-    note(index, std::exchange(remarks_[index], remark).bits != remark.bits);
+    const bool has_changed = std::exchange(remarks_[index], remark).bits != remark.bits;
+    note(index, has_changed);
+    if (has_changed) remarked_.push_back(id_at(index));
     if (remark.bits == 0) remarks_.erase(index);
     flag_remarked(index);
+}
+
+void Board::end_guess(std::uint32_t index) {
+    inherited_.erase(index);
+    set_guess(index, 0);
+}
+
+// The new feed counts from the opening prices, so it may have found the same move by itself.
+float Board::with_inherited(std::uint32_t index, float move) const {
+    const auto found = inherited_.find(index);
+    if (found == inherited_.end()) return move;
+    const float older = found->second;
+    return move / older >= 0.9F ? move : (1 + older) * (1 + move) - 1;
 }
 
 void Board::set_guess(std::uint32_t index, float move) {

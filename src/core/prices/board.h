@@ -21,11 +21,19 @@ public:
     // Its guess is then news again.
     void set_opening(InstrumentId underlying, Price price);
 
+    // A feed that has started again does not know how far behind a name already was.
+    void on_new_feed() { inherited_ = guesses_; }
+
     void take_changed(std::vector<InstrumentId>& changed);
     // Replaces `guesses` with those that have come or gone since the last call, in their order.
     void take_guesses(std::vector<Guess>& guesses) {
         guesses.clear();
         std::swap(guesses, new_guesses_);
+    }
+    // The same, for the names whose remarks have changed.
+    void take_remarked(std::vector<InstrumentId>& remarked) {
+        remarked.clear();
+        std::swap(remarked, remarked_);
     }
     [[nodiscard]] std::span<const Price> prices() const { return prices_; }
     [[nodiscard]] bool has_ticked(InstrumentId id) const {
@@ -61,6 +69,8 @@ private:
     void note(std::uint32_t index, bool has_changed);
     void set_remark(std::uint32_t index, Remark remark);
     void set_guess(std::uint32_t index, float move);
+    void end_guess(std::uint32_t index);
+    [[nodiscard]] float with_inherited(std::uint32_t index, float move) const;
     void flag_remarked(std::uint32_t index);
 
     std::vector<Price> prices_;
@@ -68,7 +78,9 @@ private:
     std::vector<std::uint16_t> generations_;
     boost::unordered_flat_map<std::uint32_t, Remark> remarks_;  // These two are by index.
     boost::unordered_flat_map<std::uint32_t, float> guesses_;
+    boost::unordered_flat_map<std::uint32_t, float> inherited_;  // Until the price changes.
     std::vector<Guess> new_guesses_;
+    std::vector<InstrumentId> remarked_;
     std::vector<std::uint32_t> changed_;  // Indexes. It has room for all and one more.
     std::uint32_t changed_count_ = 0;
 };

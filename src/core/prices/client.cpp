@@ -24,6 +24,7 @@ struct Client::State {
     Duration age_max;
     Digest digest{};
     std::vector<Guess> new_guesses{};
+    std::vector<InstrumentId> new_remarks{};
     Scales scales{};
     int lessons = 0;  // Of those.
     Instant lesson_at{};
@@ -77,7 +78,10 @@ Client::Client(Host& host, const Settings& settings, std::vector<Price> opening)
                         settings,
                         {settings.topology.price_relays, settings.price_feeds},
                         [this](FeedPlace until, const ChangesView& changes) {
-                            if (until.life != swings().until.life) state_->lesson_at = {};
+                            if (until.life != swings().until.life) {
+                                state_->lesson_at = {};
+                                state_->board.on_new_feed();
+                            }
                             state_->board.apply(changes);
                             changes.read(state_->digest);
                         }},
@@ -95,6 +99,7 @@ bool Client::on_message(Instant now, NodeId from, Frame frame) {
 
 Instant Client::on_tick(Instant now) {
     state_->board.take_guesses(state_->new_guesses);
+    state_->board.take_remarked(state_->new_remarks);
     if (state_->scales.stamp != Stamp{}) state_->give_lesson(now);
     if (!state_->disputed.empty() && now >= state_->disputed_until) state_->set_disputed({});
     return state_->follower.on_tick(now);
@@ -113,6 +118,8 @@ void Client::teach(Stamp stamp, const std::function<Scales()>& make) {
 const Digest& Client::digest() const { return state_->digest; }
 
 std::span<const Guess> Client::new_guesses() const { return state_->new_guesses; }
+
+std::span<const InstrumentId> Client::new_remarks() const { return state_->new_remarks; }
 
 PriceView Client::view(Instant now) const { return state_->follower.view(now); }
 

@@ -40,6 +40,8 @@ public:
     [[nodiscard]] const Swings& swings() const { return digest().swings; }
     // Those that came or went between the last two calls of on_tick(), in their order.
     [[nodiscard]] std::span<const Guess> new_guesses() const;
+    // The same, for the names whose remarks changed.
+    [[nodiscard]] std::span<const InstrumentId> new_remarks() const;
     [[nodiscard]] bool has_ticked(InstrumentId id) const;
     // A new one counts as a change.
     [[nodiscard]] Remark remark_on(InstrumentId id) const;

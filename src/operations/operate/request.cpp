@@ -15,6 +15,7 @@
 #include "operate/terms_request.h"
 #include "operate/words.h"
 #include "protocol/client_terms.h"
+#include "protocol/confirmation.h"
 #include "runtime/clock.h"
 #include "runtime/keyring.h"
 
@@ -177,10 +178,11 @@ Result<Command> parse(const Request& request, Session& session, Duration timeout
                 raw(fields.flag("allow_closing") ? Restriction::opening : Restriction::all);
     } else if (action == "confirm-prices") {
         command.kind = CommandKind::confirm_prices;
-        command.scope = fields.has("symbol") ? Scope::instrument : Scope::firm;
-        if (fields.has("symbol"))
+        command.scope = fields.has("symbol") || fields.has("at") ? Scope::instrument : Scope::firm;
+        if (command.scope == Scope::instrument)
             command.target =
                 read_target(fields, "symbol", session, &Session::find_instrument, timeout);
+        if (fields.has("at")) set_confirmed_price(command, fields.price("at"));
     } else if (action == "limit-executions") {
         command.kind = CommandKind::limit_executions;
         command.scope = Scope::trader;

@@ -6,6 +6,7 @@
 #include "client/names.h"
 #include "operate/blockers.h"
 #include "operate/terms_words.h"
+#include "protocol/confirmation.h"
 
 namespace headroom::operate {
 namespace {
@@ -226,7 +227,9 @@ std::string describe(const Command& command, const Reference& reference) {
             return "open the next day";
         case CommandKind::confirm_prices:
             if (command.scope == Scope::firm) return "confirm all prices";
-            return "confirm the price of " + symbol_of(reference, InstrumentId{command.target});
+            return "confirm the price of " + symbol_of(reference, InstrumentId{command.target}) +
+                   (confirmed_price(command) ? fmt::format(" at {}", to_double(command.amount))
+                                             : "");
         case CommandKind::retire_exchange:
             return fmt::format("retire exchange:{}", command.target);
         case CommandKind::revise:

@@ -239,6 +239,24 @@ void Claims::on_doubts(std::span<const model::Underlyings::Slot> slots) {
     }
 }
 
+void Claims::on_leaps(const PriceGuard::Leaps& leaps) {
+    if (leaps.empty()) return;
+    for (const AccountId account : accounts_with_orders()) {
+        bool has_any = false;
+        books_[raw(account)].rows.for_each([&](const Row& row, Rows::Owner owner) {
+            const auto leap = leaps.find(std::uint32_t{row.slot});
+            if (leap == leaps.end()) return;
+            OpenOrder& order = orders_[owner.place];
+            const model::Mark now = prices_.mark(order.instrument);
+            if ((order.way == model::fall) != (leap->second < now.underlying)) return;
+            marker_.on_left(owner.place, order, {leap->second, now.volatility});
+            mark_again(owner.place);
+            has_any = true;
+        });
+        if (has_any) sweep(account);
+    }
+}
+
 // They may be of many accounts, as most have too few to keep the memory busy.
 void Claims::mark_chosen(auto mark) {
     in_batches(std::span(to_mark_), [&](std::span<const Marking> some) {
@@ -324,11 +342,7 @@ void Claims::count_pressed() {
 // An order is marked again once its print is over, or has lasted.
 void Claims::follow_doubts() {
     for (const Place place : marker_.doubted()) {
-        const OpenOrder& order = orders_[place];
-        const InstrumentId id = order.instrument;
-        const model::Specification specification = prices_.instrument(id).specification();
-        if (!prices_.span_of(order.account, id, specification, prices_.mark(id)).is_jump())
-            to_mark_.push_back({place});
+        if (!marker_.is_in_doubt(place, orders_[place])) to_mark_.push_back({place});
     }
     std::ranges::sort(to_mark_, {}, &Marking::place);
     mark_chosen([&](Place place, bool pads) { mark_again(place, pads); });
@@ -364,17 +378,19 @@ void Claims::settle() {
 }
 
 void Claims::revise(std::span<const InstrumentId> instruments,
+                    std::span<const model::Underlyings::Slot> regrouped,
                     const std::function<void()>& change_contracts) {
-    std::vector<bool> is_revised(prices_.underlyings().instruments());
-    for (const InstrumentId id : instruments) is_revised[index_of(id)] = true;
+    if (!is_revising()) is_revised_.clear();
+    is_revised_.resize(prices_.underlyings().instruments());
+    for (const InstrumentId id : instruments) is_revised_[index_of(id)] = true;
     const std::vector<AccountId> accounts = accounts_with_orders();
     // They leave by the scenarios that they came by.
     std::vector<std::pair<Place, Claim>> cleared;
     for (const AccountId account : accounts) {
         Book& book = books_[raw(account)];
         book.rows.for_each([&](const Row& row, Rows::Owner owner) {
+            if (!std::ranges::binary_search(regrouped, std::uint32_t{row.slot})) return;
             OpenOrder& order = orders_[owner.place];
-            if (!row.is_padded && !is_revised[index_of(order.instrument)]) return;
             cleared.emplace_back(owner.place, standing_claim(order));
             take_off(order, book);
             marker_.clear(owner.place, order, purses_.touch(account));
@@ -391,6 +407,23 @@ void Claims::revise(std::span<const InstrumentId> instruments,
         book.rows.for_each([&](const Row& row, Rows::Owner) { book.gross += gross_of(row); });
         sweep(account);
     }
+    revision_.add(accounts, *this);
+    revise_more();
+}
+
+// A sweep in each turn would go through all of a large account's rows, so each has one at the end.
+void Claims::revise_more() {
+    if (!is_revising()) return;
+    revision_.take_turn(*this, [&](Place place) {
+        const OpenOrder& order = orders_[place];
+        if (order.quantity == 0) return;
+        const std::uint32_t index = index_of(order.instrument);
+        if ((index < is_revised_.size() && is_revised_[index]) ||
+            books_[raw(order.account)].rows[order.row].is_padded)
+            mark_again(place);
+    });
+    if (is_revising()) return;
+    for (const AccountId account : accounts_with_orders()) sweep(account);
 }
 
 void Claims::prefetch_to_open(AccountId account, InstrumentId instrument, Stage stage) {

@@ -4,6 +4,7 @@ namespace headroom::gateway {
 namespace {
 
 constexpr Share nothing{};
+constexpr std::array figures{&model::Mark::underlying, &model::Mark::volatility};
 
 // What one lot would add if its price went some times as far again as since its last mark.
 Money pad_for(const model::Rise& rise, Quantity lots, float marked_at, double stride,
@@ -36,6 +37,7 @@ struct Marker::Lot {
     Money held;
     Money counted;  // By scenario. It lacks what an option's token has beyond all that it may need.
     MarkSpan span;
+    bool has_jumped = false;
     double drift = 0;        // The most that the whole order's need may fall before its next mark.
     model::RiskArray risks;  // Of an option.
 };
@@ -89,6 +91,11 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
                              to_double(lot.needed) * lots);
     }
     lot.span = prices_.span_of(order.account, order.instrument, lot.specification, lot.mark);
+    lot.has_jumped = lot.span.is_jump();
+    if (is_option && order.is_option && order.lots != 0 &&
+        !model::Scale{}.is_near(order.figure, lot.mark.volatility, model::sudden_ranges))
+        on_left(place, order, {lot.mark.underlying, order.figure});
+    if (order.is_doubted) lot.span = with_left(place, order, lot.span);
     // A stock's token keeps its guess in every cell.
     if (const float guess = is_option ? prices_.guess(slot) : 0; guess != 0 || lot.span.is_jump())
         [[unlikely]]
@@ -107,9 +114,11 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
     if (order.is_counted && (order.slot != slot || order.is_option != is_option)) [[unlikely]]
         clear(place, order, purse);
     if (is_option) order.figure = lot.mark.volatility;
-    if (order.is_doubted) forget_doubt(place, order);
-    if (lot.span.is_jump()) [[unlikely]]
+    if (lot.span.is_jump()) [[unlikely]] {
         doubt(place, order);
+    } else if (order.is_doubted) {
+        forget_doubt(place, order);
+    }
     if (purse.counts()) count(order, *purse.tally, lot, claim.lots);
     // The flags share a word with the account, and a read of that would wait for them.
     order.is_counted = purse.counts();
@@ -162,6 +171,39 @@ float Marker::unproved_of(const OpenOrder& order, const Lot& lot) {
 void Marker::forget_doubt(Place place, OpenOrder& order) {
     order.is_doubted = false;
     doubted_.erase(place);
+    left_.erase(place);
+}
+
+void Marker::on_left(Place place, OpenOrder& order, model::Mark left) {
+    doubt(place, order);
+    MarkSpan& kept = left_.try_emplace(place, MarkSpan{left, left}).first->second;
+    for (const auto figure : figures) {
+        kept.low.*figure = std::min(kept.low.*figure, left.*figure);
+        kept.high.*figure = std::max(kept.high.*figure, left.*figure);
+    }
+}
+
+MarkSpan Marker::with_left(Place place, const OpenOrder& order, MarkSpan span) const {
+    const auto kept = left_.find(place);
+    if (kept == left_.end()) return span;
+    const InstrumentId id = order.instrument;
+    const MarkSpan possible =
+        prices_.span_of(order.account, id, prices_.instrument(id).specification(), prices_.mark(id),
+                        model::sudden_ranges);
+    for (const auto figure : figures) {
+        span.low.*figure =
+            std::min(span.low.*figure, std::max(kept->second.low.*figure, possible.low.*figure));
+        span.high.*figure =
+            std::max(span.high.*figure, std::min(kept->second.high.*figure, possible.high.*figure));
+    }
+    return span;
+}
+
+bool Marker::is_in_doubt(Place place, const OpenOrder& order) const {
+    const InstrumentId id = order.instrument;
+    const MarkSpan span = prices_.span_of(order.account, id, prices_.instrument(id).specification(),
+                                          prices_.mark(id));
+    return with_left(place, order, span).is_jump();
 }
 
 Share Marker::share_of(const OpenOrder& order) const {
@@ -205,7 +247,7 @@ void Marker::count(OpenOrder& order, Tally& tally, const Lot& lot, Quantity lots
     Share after =
         is_option ? option_share(order, lot, lots) : linear_share(order.figure, lot.held, lots);
     double overheld = to_double(std::max(lot.counted - lot.needed, Money{}));
-    if (lot.span.is_jump()) [[unlikely]]
+    if (lot.has_jumped) [[unlikely]]
         overheld += unproved_of(order, lot);
     after.overheld = order.overheld = float_above(overheld * static_cast<double>(lots) + lot.drift);
     tally.replace(before, after, model::way_of(lot.specification, order.side),

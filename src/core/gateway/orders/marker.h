@@ -5,7 +5,8 @@
 // option its loss in each cell.
 //
 // A mark at a jump that is in doubt may be false. The order holds what it needs at the worst of the
-// span, but proves its account full only by what it needs at the best.
+// span, but proves its account full only by what it needs at the best. After a lesser step, it
+// holds what it needed before that step, for as long as the step is in doubt.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -41,6 +42,9 @@ public:
 
     // The orders whose marks were in doubt.
     [[nodiscard]] const boost::unordered_flat_set<Place>& doubted() const { return doubted_; }
+    [[nodiscard]] bool is_in_doubt(Place place, const OpenOrder& order) const;
+    // It was open at this mark, which a sudden step has left. Mark it next.
+    [[gnu::noinline]] void on_left(Place place, OpenOrder& order, model::Mark left);
     // What these lots would lose if they were open.
     [[nodiscard]] Prospect prospect(InstrumentId instrument, Side side, Money unit_charge,
                                     double lots);
@@ -68,6 +72,9 @@ private:
     [[gnu::noinline]] Share option_share(OpenOrder& order, const Lot& lot, Quantity lots);
     [[gnu::noinline]] static Money feared_for(const Lot& lot, model::LotQuote quote, float guess,
                                               Side side, Price price);
+    // Widens it to the marks that the order has left, as far as those may still be true.
+    [[nodiscard, gnu::noinline]] MarkSpan with_left(Place place, const OpenOrder& order,
+                                                    MarkSpan span) const;
     [[gnu::noinline]] void doubt(Place place, OpenOrder& order);
     [[gnu::noinline]] float unproved_of(const OpenOrder& order, const Lot& lot);
     [[gnu::noinline]] void forget_doubt(Place place, OpenOrder& order);
@@ -75,6 +82,7 @@ private:
     const PriceGuard& prices_;
     Slab<OptionLosses> options_;
     boost::unordered_flat_set<Place> doubted_;
+    boost::unordered_flat_map<Place, MarkSpan> left_;  // Of some of those.
     // The two sides of a quote come one after the other.
     InstrumentId valued_option_{};
     std::optional<model::OptionValues> valued_;

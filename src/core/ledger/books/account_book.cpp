@@ -161,6 +161,10 @@ void AccountBook::add_resting(const Lot& added) {
         return;
     }
     place->quantity += added.quantity;
+    place->charged = place->charged.bits == 0 || added.charged.bits == 0
+                         ? ShortFloat{}
+                         : ShortFloat::from_zero(
+                               float_above(double{place->charged.value()} + added.charged.value()));
     place->ordinary += std::min(added.ordinary, INT32_MAX - place->ordinary);
     place->bids =
         added.is_protective != 0 ? std::max(place->bids, added.bids) : place->bids + added.bids;

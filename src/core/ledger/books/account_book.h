@@ -1,6 +1,7 @@
 // One account's part of a shard's journaled state.
 #pragma once
 
+#include "base/short_float.h"
 #include "ledger/books/by_seat.h"
 
 namespace headroom::ledger {
@@ -62,8 +63,8 @@ struct Lot {
     InstrumentId instrument{};
     Side side = Side::buy;
     std::uint8_t is_protective = 0;  // Reduce-only stops, which are kept apart.
-    std::uint8_t padding[2]{};
-    std::int32_t ordinary = 0;  // At least so many are not reduce-only. Unused once adopted.
+    ShortFloat charged{};            // At least all their tokens' charges. Zero if that is unknown.
+    std::int32_t ordinary = 0;       // At least so many are not reduce-only. Unused once adopted.
     Quantity quantity = 0;
     double bids = 0;  // Summed over the lots. For stops, the most that a unit pays beyond its stop.
     double bid_min = 0;

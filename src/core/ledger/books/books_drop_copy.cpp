@@ -195,11 +195,17 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
     const bool rests = is_sum || event.kind == DropKind::resting;
     const bool is_ordinary = seat && event.closing_mark() == (rests ? DropEvent::ordinary : 0);
     const bool is_protective = is_sum && event.connection == DropEvent::protective;
+    const bool bids_for_option = rests && event.side == Side::buy &&
+                                 reference().is_listed(event.instrument) &&
+                                 reference().contract(event.instrument).is_option();
+    const double charged =
+        bids_for_option ? to_double(event.token.unit_charge) * event.quantity : 0;
     const Lot lot{
         .seat = seat.value_or(adopted_seat),
         .instrument = event.instrument,
         .side = event.side,
         .is_protective = is_protective,
+        .charged = ShortFloat::from_zero(float_above(std::max(charged, 0.0))),
         .ordinary = is_ordinary ? std::max(event.quantity, 0) : 0,
         .quantity = event.quantity,
         .bids = is_protective ? to_double(event.price) : bid_of(event.price) * event.quantity,

@@ -19,17 +19,18 @@ void CardWriter::show(std::uint32_t index) {
     if (marks_.discounts.has_grown(index, 0)) return cards_.set_figure(index, {NAN, NAN});
     const InstrumentId id = instrument_id(index, 0);
     float figure = marks_.volatilities()[index];
-    float guessed = figure;
+    Guesses::Estimates estimates;
     if (const model::Underlyings& names = marks_.underlyings(); names.is_underlying(id)) {
         figure = names.snapshot()[names.slot_of(id)];
-        guessed = figure + marks_.guesses.move_of(names.slot_of(id)) * std::abs(figure);
+        estimates = marks_.guesses.of(names.slot_of(id));
     }
-    FigureSpan span = FigureSpan::at(figure).with(guessed);
+    FigureSpan span = FigureSpan::at(figure);
     if (marks_.doubts.has_any(Grade::sudden) &&
         (marks_.doubts.has_heard(index) || figure != marks_.stated_volatility(index))) {
         const Doubt doubt = marks_.doubts.of(id, figure);
-        if (doubt.grade != Grade::none) span = doubt.span.with(guessed);
+        if (doubt.grade != Grade::none) span = doubt.span;
     }
+    for (const float estimate : estimates) span = span.with(estimate);
     cards_.set_figure(index, {span.low, span.high});
 }
 

@@ -2,6 +2,8 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 
+#include "ledger/prices/closing_figures.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -29,8 +31,21 @@ void PowerCalls::on_withdrawal(AccountId id, std::optional<double> excess) {
 
 // A night's withdrawal is judged at the close, as a later fall cancels nothing.
 bool PowerCalls::has_prices(Instant now) const {
-    return marks_.are_fresh(now) ||
-           (office_.books.standing().day_closed && marks_.doubts.has_begun());
+    return marks_.are_fresh(now) || office_.books.standing().day_closed;
+}
+
+// A node that has started in the night has the closes only in its books. None if they are unknown,
+// and empty if the marks have them all.
+std::optional<std::vector<Price>> PowerCalls::ticks_for(
+    AccountId id, const std::vector<RestingOrder>& orders) const {
+    std::vector<InstrumentId> ordered;
+    for (const RestingOrder& order : orders) ordered.push_back(order.instrument);
+    const auto figures = unheard_figures(office_, marks_, id, std::move(ordered));
+    if (!figures) return std::nullopt;
+    std::vector<Price> ticks;
+    if (!figures->empty()) ticks.assign(marks_.ticks().begin(), marks_.ticks().end());
+    for (const auto& [instrument, padding, figure] : *figures) ticks[index_of(instrument)] = figure;
+    return ticks;
 }
 
 void PowerCalls::settle(AccountId id) {
@@ -49,8 +64,9 @@ void PowerCalls::on_tick(Instant now) {
 
 // The oldest orders keep their power.
 std::vector<Token> PowerCalls::beyond_power(AccountId id, PowerBound bound,
-                                            const std::vector<RestingOrder>& orders) const {
-    BuyingPower power(office_.books, marks_, id, bound, /*with_adopted=*/false);
+                                            const std::vector<RestingOrder>& orders,
+                                            std::span<const Price> ticks) const {
+    BuyingPower power(office_.books, marks_, id, bound, /*with_adopted=*/false, ticks);
     std::vector<Token> cancels;
     for (const RestingOrder& order : boost::adaptors::reverse(orders)) {
         if (order.reduce_only != 0) continue;
@@ -70,11 +86,13 @@ void PowerCalls::on_evidence(Instant now, AccountId id, const Inquests::Evidence
         office_.books.awaits_price(id))
         return;
     if (!office_.books.client_terms_of(id).has_buying_power()) return settle(id);
-    if (beyond_power(id, PowerBound::least, evidence.orders).empty()) {
+    const std::optional<std::vector<Price>> ticks = ticks_for(id, evidence.orders);
+    if (!ticks) return;
+    if (beyond_power(id, PowerBound::least, evidence.orders, *ticks).empty()) {
         if (evidence.is_whole && evidence.asked_at >= call->second) settle(id);
         return;
     }
-    const CancelForDeficit cancel{beyond_power(id, PowerBound::most, evidence.orders)};
+    const CancelForDeficit cancel{beyond_power(id, PowerBound::most, evidence.orders, *ticks)};
     if (cancel.tokens.empty()) return;
     for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index)
         office_.tell_exchange(index, cancel);

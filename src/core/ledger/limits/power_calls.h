@@ -18,7 +18,10 @@ public:
 
 private:
     [[nodiscard]] std::vector<Token> beyond_power(AccountId id, PowerBound bound,
-                                                  const std::vector<RestingOrder>& orders) const;
+                                                  const std::vector<RestingOrder>& orders,
+                                                  std::span<const Price> ticks) const;
+    [[nodiscard]] std::optional<std::vector<Price>> ticks_for(
+        AccountId id, const std::vector<RestingOrder>& orders) const;
     [[nodiscard]] bool has_prices(Instant now) const;
     void settle(AccountId id);
 

@@ -1,6 +1,7 @@
 #include "ledger/limits/runs.h"
 
 #include "ledger/limits/outcomes.h"
+#include "ledger/prices/other_market.h"
 #include "ledger/prices/sudden_gains.h"
 #include "model/own.h"
 
@@ -201,7 +202,10 @@ bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const 
         if (room.prospect() + room.hope() < 0) return false;
     }
 
-    // With no run it can't trade at all, so it waits only for a jump.
+    if (has_run && has_too_many_in_doubt(basis, marks)) return true;
+
+    // With no run it can't trade at all, so it waits only for a jump that it may not afford.
+    constexpr double affordable_part = 0.25;
     DoubtedRoom doubted;
     doubted.add_holdings(basis, marks, market, has_run ? Grade::wide : Grade::jump);
     if (!has_run && doubted.grade() == Grade::none) return false;
@@ -217,7 +221,7 @@ bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const 
         gain += marks.discounts.on_new_fills(basis);
     }
     const double worth = std::min(std::abs(equity), to_double(book.cap));
-    return std::max(gain, loss) > doubtful_part_max * worth;
+    return std::max(gain, loss) > (has_run ? doubtful_part_max : affordable_part) * worth;
 }
 
 void Runs::rank(Instant now, std::int64_t wall_ns, std::size_t place) {

@@ -89,15 +89,17 @@ void note_last_prices(Office& office, const Marks& marks) {
 }
 
 std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office,
-                                                            const Marks& marks, AccountId id) {
+                                                            const Marks& marks, AccountId id,
+                                                            std::vector<InstrumentId> others) {
     const Books& books = office.books;
     const std::vector<float>& volatilities = books.noted_volatilities().by_index;
     std::vector<UnderlyingPrice> figures;
     if (marks.doubts.has_begun()) return figures;
     if (marks.ticks().size() < books.reference().extent().instruments) return std::nullopt;
-    for (const Position& held : books.account(id).positions()) {
-        const InstrumentId underlying = books.reference().contract(held.instrument).underlying;
-        const std::uint32_t index = index_of(held.instrument);
+    for (const Position& held : books.account(id).positions()) others.push_back(held.instrument);
+    for (const InstrumentId each : others) {
+        const InstrumentId underlying = books.reference().contract(each).underlying;
+        const std::uint32_t index = index_of(each);
         if (std::ranges::binary_search(books.noted_figures().doubted_closes, underlying))
             return std::nullopt;
         if (!last_price_of(underlying, books, marks)) {
@@ -105,10 +107,9 @@ std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office
             if (books.close_of(underlying) != marks.ticks()[index_of(underlying)])
                 figures.push_back({underlying, 0, books.close_of(underlying)});
         }
-        if (held.instrument != underlying && marks.ticks()[index] <= Price{} &&
-            index < volatilities.size() && volatilities[index] != 0 &&
-            volatilities[index] != marks.volatilities()[index])
-            figures.push_back({held.instrument, 0, price_near(volatilities[index])});
+        if (each != underlying && marks.ticks()[index] <= Price{} && index < volatilities.size() &&
+            volatilities[index] != 0 && volatilities[index] != marks.volatilities()[index])
+            figures.push_back({each, 0, price_near(volatilities[index])});
     }
     return figures;
 }

@@ -13,9 +13,11 @@ void note_last_prices(Office& office, const Marks& marks);
 // Call it after the command. See ShardView::at_close.
 void note_closing_figures(Instant now, Office& office, const Marks& marks);
 
-// For a closed day whose feed is at rest. The figures of the account's holdings that this node has
-// not heard, as the books last noted them. Empty if one was in doubt, or is unknown.
+// For a closed day whose feed is at rest. The figures of the account's holdings, and of `others`,
+// that this node has not heard, as the books last noted them. Empty if one was in doubt, or is
+// unknown.
 std::optional<std::vector<UnderlyingPrice>> unheard_figures(const Office& office,
-                                                            const Marks& marks, AccountId id);
+                                                            const Marks& marks, AccountId id,
+                                                            std::vector<InstrumentId> others = {});
 
 }  // namespace headroom::ledger

@@ -14,6 +14,9 @@ constexpr float disputed_ranges_untold = 0.02;  // As near, for a second feed's 
 // A shock makes every figure sudden, and is no time to fill the links. Only wide ones are pressing.
 constexpr std::size_t idle_notes_max = 32;
 constexpr std::size_t courses_per_record = 4096;
+// An operator needs so long to read a figure, and may take so long to confirm it.
+constexpr Duration reading_time = 500ms;
+constexpr Duration typing_time = 5s;
 
 }  // namespace
 
@@ -44,8 +47,11 @@ void Doubts::add(InstrumentId id, const Contract& contract, Slot slot) {
     price_versions_.resize(least_losses_.size());
     disputes_.erase(index);
     set_grade(edit(index), Grade::none);
+    count_in_sector(edit(index), -1);
     Figure& figure = edit(index) = unticked(index);
     figure.slot = contract.is_option() ? no_slot : slot;
+    figure.sector = contract.sector;
+    count_in_sector(figure, 1);
     figure.scale = model::Scale::of(contract);
     restart_at(index, stated);
 }
@@ -56,11 +62,15 @@ void Doubts::revise(InstrumentId id, const Contract& contract, Price tick) {
     if (find(index) == nullptr && tick <= Price{}) return void(entries_[index].stated = stated);
     Figure& figure = edit(index);
     figure.scale = model::Scale::of(contract);
+    count_in_sector(figure, -1);
+    figure.sector = contract.sector;
+    count_in_sector(figure, 1);
     if (std::exchange(figure.stated, stated) == stated) return;
     figure.noted = figure.told = stated;
     restart_at(index, stated);
     figure.awaits_feed = false;
     on_figure(index, model::figure_of(contract, tick));
+    figure.is_superseded = figure.stay.last != stated;
     figure.is_restated = contract.is_option() && tick > Price{};
     if (figure.is_noted || figure.is_restated) make_due(index, /*is_pressing=*/true);
 }
@@ -114,6 +124,10 @@ void Doubts::see(std::uint32_t index, float value) {
     Figure& figure = edit(index);
     if (value == figure.stay.last) return;
     if (std::exchange(figure.is_restated, false)) make_due(index, /*is_pressing=*/true);
+    // A new feed that begins at the stated figure gives no old close.
+    if (std::exchange(figure.is_superseded, false) &&
+        figure.scale.is_near(figure.stated, value, sudden_ranges))
+        figure.awaits_feed = false;
     if (is_step(figure, value)) return step(index, value);
     figure.stay.last = value;
     if (figure.grade != Grade::none) set_grade(figure, grade_of(figure, figure.left.with(value)));
@@ -127,6 +141,10 @@ void Doubts::step(std::uint32_t index, float value) {
     const bool is_restart = std::exchange(figure.awaits_feed, false) &&
                             !figure.scale.is_near(figure.stay.last, value, sudden_ranges);
     std::vector<LeftStay>& past = past_[index];
+    if (!past.empty() && Duration{wall_ns_ - figure.arrived_wall_ns} >= reading_time) {
+        figure.shown = figure.stay.last;
+        figure.shown_until_wall_ns = wall_ns_;
+    }
     const auto earlier = std::ranges::find_if(past, [&](const LeftStay& each) {
         return figure.scale.is_near(each.stay.first, value, sudden_ranges);
     });
@@ -172,9 +190,25 @@ bool Doubts::dispute(Disputes disputes) {
     return !changed.empty();
 }
 
+bool Doubts::has_just_leapt(std::uint32_t index, std::int64_t given_wall_ns) const {
+    const Figure figure = figure_at(index);
+    if (Duration{given_wall_ns - figure.shown_until_wall_ns} > typing_time) return false;
+    const float lasted = figure.left.lasted;
+    return (figure.shown > lasted) != (figure.stay.last > lasted) ||
+           !figure.scale.is_near(figure.shown, figure.stay.last, wide_ranges);
+}
+
 void Doubts::confirm(std::uint32_t index) {
     if (find(index) == nullptr || find(index)->grade == Grade::none) return;
     restart_at(index, edit(index).stay.last);
+    make_due(index, /*is_pressing=*/true);
+}
+
+void Doubts::doubt_from(std::uint32_t index, float stated) {
+    if (find(index) == nullptr || find(index)->grade == Grade::none) return;
+    const float present = last(index);
+    restart_at(index, stated);
+    see(index, present);
     make_due(index, /*is_pressing=*/true);
 }
 
@@ -182,6 +216,7 @@ void Doubts::restart_at(std::uint32_t index, float value) {
     past_.erase(index);
     edit(index).stay = {value, value};
     edit(index).since = unstamped;
+    edit(index).shown_until_wall_ns = 0;
     on_stays_changed(index);
     edit(index).has_news = false;
 }
@@ -246,9 +281,18 @@ void Doubts::note_change(const Figure& figure) {
     volatility_versions_[index_of(figure.id)] = ++version_;
 }
 
+void Doubts::count_in_sector(const Figure& figure, int times) {
+    if (figure.slot == no_slot) return;
+    if (figure.sector >= sectors_.size()) sectors_.resize(figure.sector + 1);
+    sectors_[figure.sector].names += times;
+    if (figure.grade != Grade::none) sectors_[figure.sector].in_doubt += times;
+}
+
 void Doubts::set_grade(Figure& figure, Grade grade) {
+    if (figure.grade == grade) return;
+    count_in_sector(figure, -1);
     const Grade before = std::exchange(figure.grade, grade);
-    if (before == grade) return;
+    count_in_sector(figure, 1);
     for (int each = 1; each <= raw(before); ++each) --at_least_[each];
     for (int each = 1; each <= raw(grade); ++each) ++at_least_[each];
     if (figure.slot != no_slot) {

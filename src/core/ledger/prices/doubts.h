@@ -66,8 +66,16 @@ public:
     [[nodiscard]] std::int64_t arrived_wall_ns(std::uint32_t index) const {
         return figure_at(index).arrived_wall_ns;
     }
+    // Whether it has just leapt, or turned round, from a figure in doubt that stood long enough to
+    // be read. A word that was given then may be about either.
+    [[nodiscard]] bool has_just_leapt(std::uint32_t index, std::int64_t given_wall_ns) const;
+    [[nodiscard]] bool is_about(std::uint32_t index, float figure) const {
+        return figure_at(index).scale.is_near(figure, last(index), model::sudden_ranges);
+    }
     // The figure that it saw last is true.
     void confirm(std::uint32_t index);
+    // A doubt of it is to begin at this figure, and to forget all others that it has left.
+    void doubt_from(std::uint32_t index, float stated);
     // Looks at the next few figures. One that can't be trusted now begins its wait again.
     void age(Instant now, Duration wait, auto can_be_trusted) {
         if (now < age_at_) return;
@@ -122,6 +130,12 @@ public:
     [[nodiscard]] bool is_market_wide() const {
         return prices_in_doubt_ > std::max<std::size_t>(least_losses_.size() / 2, 1);
     }
+    // The same, for the whole market or this sector.
+    [[nodiscard]] bool is_sector_wide(std::uint32_t sector) const {
+        return is_market_wide() ||
+               (sector < sectors_.size() &&
+                sectors_[sector].in_doubt > std::max(sectors_[sector].names / 2, 1));
+    }
     // It grows whenever a wide span or a jump begins, changes or ends.
     [[nodiscard]] std::uint64_t version() const { return version_; }
     [[nodiscard]] bool has_price_changed(Slot slot, std::uint64_t since_version) const {
@@ -158,18 +172,27 @@ private:
         float told = 0;
         Instant since = unstamped;  // In doubt: since it left its first stay.
         std::int64_t arrived_wall_ns = 0;
+        std::int64_t shown_until_wall_ns = 0;
+        float shown = 0;  // The last in doubt that stood long enough to be read.
+        std::uint32_t sector = 0;
         Grade grade = Grade::none;
         bool spans_restart = false;  // These two are as in records::Course.
         bool is_restated = false;
         bool is_disputed = false;
-        bool awaits_feed = false;  // A feed has started since it was last given.
-        bool is_noted = false;     // Ever.
-        bool is_due = false;       // To be noted,
-        bool has_news = false;     // and told.
+        bool awaits_feed = false;    // A feed has started since it was last given.
+        bool is_superseded = false;  // It has not changed since another was stated.
+        bool is_noted = false;       // Ever.
+        bool is_due = false;         // To be noted,
+        bool has_news = false;       // and told.
     };
     struct LeftStay {
         records::Stay stay;
         Instant left_at = unstamped;
+    };
+
+    struct Sector {
+        int names = 0;
+        int in_doubt = 0;
     };
 
     // Most options never have a tick, and so no Figure.
@@ -212,6 +235,7 @@ private:
     void restart_at(std::uint32_t index, float value);
     void on_stays_changed(std::uint32_t index);
     void set_grade(Figure& figure, Grade grade);
+    void count_in_sector(const Figure& figure, int times);
     void note_change(const Figure& figure);
     // Of a figure that has left a stay.
     [[nodiscard]] static Grade grade_of(const Figure& figure, FigureSpan span) {
@@ -232,6 +256,7 @@ private:
     std::vector<std::uint64_t> volatility_versions_;  // By index.
     std::array<std::size_t, raw(Grade::jump) + 1> at_least_{};
     std::size_t prices_in_doubt_ = 0;
+    std::vector<Sector> sectors_;
     std::vector<std::uint32_t> due_;
     std::uint64_t feed_life_ = 0;
     std::int64_t wall_ns_ = 0;

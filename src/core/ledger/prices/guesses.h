@@ -3,7 +3,8 @@
 // A guess takes room away. It never blocks an order, makes a deficit or cancels.
 #pragma once
 
-#include <set>
+#include <boost/container/static_vector.hpp>
+#include <map>
 
 #include "ledger/books/noted_figures.h"
 #include "ledger/prices/doubts.h"
@@ -22,8 +23,16 @@ public:
                                                std::span<const Price> ticks,
                                                const NotedFigures& noted, const Doubts& doubts);
 
-    // As a part of the last price. Most are zero.
-    [[nodiscard]] float move_of(Slot slot) const { return slot < moves_.size() ? moves_[slot] : 0; }
+    // In place of follow(), for a night's closes.
+    void recall(const Reference& reference, const model::Underlyings& underlyings,
+                std::span<const Price> ticks, const NotedFigures& noted);
+
+    // Where its market has taken it from its last price. If that price is in doubt and ended an
+    // estimate, then also where the market has taken that. Most have neither.
+    using Estimates = boost::container::static_vector<float, 2>;
+    [[nodiscard]] Estimates of(Slot slot) const {
+        return slot < by_slot_.size() ? by_slot_[slot].estimates : Estimates{};
+    }
     [[nodiscard]] bool has_any() const { return count_ != 0; }
     // It grows whenever one changes.
     [[nodiscard]] std::uint64_t version() const { return version_; }
@@ -35,17 +44,29 @@ private:
     static constexpr float scan_ranges_ignored = 0.25;
     static constexpr float part_unnoted = 0.2;  // Of what is ignored.
 
-    void set(Slot slot, float move);
+    struct Name {
+        InstrumentId id{};
+        float ignored = 0;
+        float price = 0;  // At the last sweep, and how far its market has gone since that.
+        float move = 0;
+        Estimates estimates;
+        Price stated;
+        bool is_restated = false;  // Its estimates may be in other shares, and outlast nothing.
+    };
+
+    void inherit(const Reference& reference, const model::Underlyings& underlyings,
+                 std::span<const Price> ticks, const NotedFigures& noted,
+                 records::GuessesNoted& record);
+    void estimate(Slot slot);
+    void note(Slot slot, Price tick, const NotedFigures& noted,
+              records::GuessesNoted& record) const;
     void take_in(const Reference& reference, const model::Underlyings& underlyings);
 
     model::QuietNames names_{quiet_after};
     Extent extent_;
     std::uint32_t edition_ = 0;
-    std::vector<float> moves_;  // These four are by slot.
-    std::vector<float> estimates_;
-    std::vector<InstrumentId> ids_;
-    std::vector<float> ignored_;
-    std::set<Slot> outlasting_;  // Their estimates stand, as the ticks since are in doubt.
+    std::vector<Name> by_slot_;
+    std::map<Slot, float> outlasting_;  // Where each was taken to be, before its `move`.
     std::size_t count_ = 0;
     std::uint64_t version_ = 0;
 };

@@ -29,11 +29,13 @@ bool are_near(const Quote& one, const Quote& other) {
            is_near({}, one.contract.volatility, other.contract.volatility);
 }
 
-// What holdings have lately lost by moves that were too small a part of their ranges to be doubted.
+// What holdings have lately lost with their markets, by moves that were too small a part of their
+// ranges to be doubted.
 double undoubted_loss(const Basis& basis, const Marks& marks) {
     double loss = 0;
     for (const Holding& holding : basis.book.holdings) {
         const Contract& listed = basis.reference.contract(holding.instrument);
+        if (!marks.doubts.is_sector_wide(listed.sector)) continue;
         const Quote now = Quote::of(holding.instrument, listed, marks.ticks());
         const auto price = static_cast<float>(to_double(now.price));
         if (marks.doubts.of(listed.underlying, price).grade != Grade::none) continue;
@@ -64,6 +66,15 @@ Quote at_end(Quote quote, const QuoteDoubt& doubt, std::size_t end) {
         contract.volatility =
             ends_of(doubt.volatility, static_cast<float>(contract.volatility), {})[end];
     return quote;
+}
+
+static Price reach_towards(Price estimate, const Quote& now, const QuoteDoubt& doubt) {
+    if (doubt.price.grade == Grade::none) return now.price;
+    const auto end_of = [&](std::size_t end) {
+        if (doubt.price.grade == Grade::sudden) return at_end(now, doubt, end).price;
+        return price_near(end == 0 ? doubt.price.span.low : doubt.price.span.high);
+    };
+    return std::clamp(estimate, std::min(end_of(0), now.price), std::max(end_of(1), now.price));
 }
 
 void OtherMarket::add(const Basis& basis, const Holding& holding, const Quote& now,
@@ -120,9 +131,9 @@ std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks, bo
             for (std::size_t end = 0; end < count; ++end)
                 markets[end].add(basis, holding, now, ends[end], marks);
         });
-    // When the whole market has stepped, names with wide ranges have left it too.
+    // When a whole market or sector has stepped, names with wide ranges have left it too.
     const auto has_gained = [](const OtherMarket& each) { return each.equity > 0; };
-    if (!marks.doubts.is_market_wide() || std::ranges::none_of(markets, has_gained)) return markets;
+    if (std::ranges::none_of(markets, has_gained)) return markets;
     const double loss = undoubted_loss(basis, marks);
     for (OtherMarket& market : markets) {
         const double offset = std::clamp(market.equity, 0.0, loss);
@@ -132,29 +143,44 @@ std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks, bo
     return markets;
 }
 
-std::optional<OtherMarket> guessed_market(const Basis& basis, const Marks& marks) {
-    std::optional<OtherMarket> market;
-    const auto move_of = [&](InstrumentId id) {
-        return marks.guesses.move_of(marks.underlyings().slot_of(id));
+bool has_too_many_in_doubt(const Basis& basis, const Marks& marks) {
+    const auto is_such = [&](InstrumentId id) {
+        return !marks.underlyings().is_underlying(id) &&
+               grade_of(id, basis.reference, marks) != Grade::none;
     };
-    const auto is_quiet_option = [&](InstrumentId id) {
-        return !marks.underlyings().is_underlying(id) && move_of(id) != 0;
+    return basis.book.holdings.size() > options_priced_max && marks.doubts.has_any(Grade::sudden) &&
+           std::cmp_greater(
+               std::ranges::count_if(basis.book.holdings, is_such, &Holding::instrument),
+               options_priced_max);
+}
+
+std::vector<OtherMarket> guessed_markets(const Basis& basis, const Marks& marks) {
+    const auto estimates_of = [&](InstrumentId id) {
+        return marks.guesses.of(marks.underlyings().slot_of(id));
     };
-    const std::size_t options =
-        basis.is_large()
-            ? std::ranges::count_if(basis.book.holdings, is_quiet_option, &Holding::instrument)
-            : 0;
+    std::size_t count = 0;
+    std::size_t options = 0;
+    for (const Holding& holding : basis.book.holdings) {
+        const std::size_t estimates = estimates_of(holding.instrument).size();
+        count = std::max(count, estimates);
+        options += estimates != 0 && !marks.underlyings().is_underlying(holding.instrument) ? 1 : 0;
+    }
+    std::vector<OtherMarket> markets(count, {.prices_cells = options <= options_priced_max});
+    if (count == 0) return markets;
     for (const Holding& holding : basis.book.holdings) {
         const InstrumentId id = holding.instrument;
-        const double move = move_of(id);
-        if (move == 0) continue;
+        const Guesses::Estimates estimates = estimates_of(id);
+        if (estimates.empty()) continue;
         const Quote now = Quote::of(id, basis.reference.contract(id), marks.ticks());
-        const double last = to_double(now.price);
-        if (!market) market = {.prices_cells = options <= options_priced_max};
-        market->add(basis, holding, now, {now.contract, price_near(last + move * std::abs(last))},
-                    marks);
+        const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::sudden);
+        for (std::size_t each = 0; each < count; ++each) {
+            const Price estimate = price_near(each == 0 ? estimates.front() : estimates.back());
+            const Price from = reach_towards(estimate, now, doubt);
+            markets[each].add(basis, holding, {now.contract, from}, {now.contract, estimate},
+                              marks);
+        }
     }
-    return market;
+    return markets;
 }
 
 }  // namespace headroom::ledger

@@ -27,7 +27,12 @@ Quote at_end(Quote quote, const QuoteDoubt& doubt, std::size_t end);
 std::vector<OtherMarket> markets_left(const Basis& basis, const Marks& marks,
                                       bool beside_wider = false);
 
-// With each quiet name where its market has gone. Empty if the account holds none.
-std::optional<OtherMarket> guessed_market(const Basis& basis, const Marks& marks);
+// So many of its options have stepped that those markets have only their values, and not their
+// margin. Only a run from before the steps then keeps that from being room.
+bool has_too_many_in_doubt(const Basis& basis, const Marks& marks);
+
+// With each quiet name at its first estimate, and at its last if any has two. They count from as
+// far as its doubt reaches that way, since the room holds there already.
+std::vector<OtherMarket> guessed_markets(const Basis& basis, const Marks& marks);
 
 }  // namespace headroom::ledger

@@ -52,7 +52,7 @@ bool Room::has_new_guesses(const Marks& marks) {
     }
     if (std::exchange(guesses_, marks.guesses.version()) == marks.guesses.version()) return false;
     return last_.has_guesses ||
-           holds_any([&](Marks::Slot slot) { return marks.guesses.move_of(slot) != 0; });
+           holds_any([&](Marks::Slot slot) { return !marks.guesses.of(slot).empty(); });
 }
 
 bool Room::has_new_discounts(const Marks& marks) {

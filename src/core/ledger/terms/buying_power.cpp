@@ -13,12 +13,12 @@ auto bound_over(auto& markets, PowerBound bound, auto figure_in) {
 }  // namespace
 
 BuyingPower::BuyingPower(const Books& books, const Marks& marks, AccountId account,
-                         PowerBound bound, bool with_adopted)
+                         PowerBound bound, bool with_adopted, std::span<const Price> ticks)
     : bound_(bound) {
-    markets_.emplace_back(books, marks, account, bound, std::nullopt, with_adopted);
+    markets_.emplace_back(books, marks, account, bound, std::nullopt, with_adopted, ticks);
     if (!marks.doubts.has_any(Grade::sudden)) return;
     for (const std::size_t end : {0, 1})
-        markets_.emplace_back(books, marks, account, bound, end, with_adopted);
+        markets_.emplace_back(books, marks, account, bound, end, with_adopted, ticks);
 }
 
 void BuyingPower::add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost) {

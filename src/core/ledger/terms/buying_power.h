@@ -11,8 +11,9 @@ namespace headroom::ledger {
 // The functions are those of MarketPower, in the market that gives the bound.
 class BuyingPower {
 public:
+    // Any `ticks` stand in for those of the marks, and must outlive it.
     BuyingPower(const Books& books, const Marks& marks, AccountId account, PowerBound bound,
-                bool with_adopted = true);
+                bool with_adopted = true, std::span<const Price> ticks = {});
 
     void add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost);
     void forget(InstrumentId id);

@@ -129,6 +129,7 @@ double room_at_noted(const Office& office, AccountId id, const Marks& marks,
         Marks noted(marks.model);
         noted.extend(books.reference(), ticks);
         noted.inherit(books.noted_figures());
+        noted.guesses.recall(books.reference(), noted.underlyings(), ticks, books.noted_figures());
         least = std::min(least, room_of_positions(office, id, noted));
     }
     return least;
@@ -185,9 +186,13 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     const bool has_buying_power = books.client_terms_of(id).has_buying_power();
     if (books.awaits_price(id) || !unheard || (has_buying_power && !unheard->empty()))
         return unknown_until("its holdings have prices");
-    double free = (unheard->empty() ? room_of_positions(office, id, marks)
-                                    : room_at_noted(office, id, marks, *unheard)) -
-                  to_double(books.account(id).in_transit);
+    const bool lacks_guesses = !marks.doubts.has_begun() &&
+                               !books.noted_figures().guesses.empty() &&
+                               !books.account(id).positions().empty();
+    double free =
+        (unheard->empty() && !lacks_guesses ? room_of_positions(office, id, marks)
+                                            : room_at_noted(office, id, marks, *unheard)) -
+        to_double(books.account(id).in_transit);
     if (is_any_exchange_silent(office)) free -= held_for_orders(office, budgets, id);
     if (has_buying_power) {
         const std::optional<double> excess = budgets.closings().excess_of(id);

@@ -40,9 +40,11 @@ void MarketPower::edit(Line& line, const auto& change) {
 }
 
 MarketPower::MarketPower(const Books& books, const Marks& marks, AccountId account,
-                         PowerBound bound, std::optional<std::size_t> end, bool with_adopted)
+                         PowerBound bound, std::optional<std::size_t> end, bool with_adopted,
+                         std::span<const Price> ticks)
     : reference_(books.reference()),
       marks_(marks),
+      ticks_(ticks),
       bound_(bound),
       end_(end),
       part_(1 - static_cast<double>(books.client_terms_of(account)[Term::margin]) / term::one),
@@ -68,7 +70,7 @@ MarketPower::Line& MarketPower::line_of(InstrumentId id) {
     const Contract contract = reference_.contract(id);
     double part = contract.is_option() ? 1 : part_;
     if (contract.kind == InstrumentKind::future && part_ < 1) part = 0;
-    Quote quote = Quote::of(id, contract, marks_.ticks());
+    Quote quote = Quote::of(id, contract, ticks_.empty() ? marks_.ticks() : ticks_);
     QuoteDoubt wide;
     if (marks_.doubts.has_any(Grade::wide))
         wide = QuoteDoubt::of(id, quote, marks_.doubts, Grade::wide);

@@ -32,7 +32,7 @@ public:
     // It begins with the positions and the orders that the ledger has adopted. Sudden figures are
     // at that `end` of their doubts, or where they are. Each wider one is where it gives the bound.
     MarketPower(const Books& books, const Marks& marks, AccountId account, PowerBound bound,
-                std::optional<std::size_t> end, bool with_adopted);
+                std::optional<std::size_t> end, bool with_adopted, std::span<const Price> ticks);
 
     // `cost` is the sum of the lots' prices. Without one they count at the market.
     void add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost);
@@ -75,6 +75,7 @@ private:
 
     const Reference& reference_;
     const Marks& marks_;
+    const std::span<const Price> ticks_;  // Empty for those of the marks.
     const PowerBound bound_;
     const std::optional<std::size_t> end_;
     const double part_;

@@ -59,10 +59,16 @@ double value_adopted(const Lot& lot, const Contract& contract, Price price,
     const double passive_cost = std::max(values[still], lot.bid_min * contract.multiplier);
     const double mean_bid = lot.bid_min + eager * span;
     const double mean_cost = std::max(values[still], mean_bid * contract.multiplier);
+    // A bid for an option can't lose more than its price, but frees nothing that it was charged.
+    const bool is_bounded =
+        contract.is_option() && lot.side == Side::buy && lot.bid_min >= 0 && lot.charged.bits != 0;
+    const double most =
+        is_bounded ? lots * mean_bid * contract.multiplier + lot.charged.value() : HUGE_VAL;
     double overstated = 0;
     for (int cell = 0; cell < model::cell_count; ++cell) {
-        losses[cell] = lots * (eager * std::max(0.0, eager_cost - values[cell]) +
-                               (1 - eager) * std::max(0.0, passive_cost - values[cell]));
+        losses[cell] =
+            std::min(most, lots * (eager * std::max(0.0, eager_cost - values[cell]) +
+                                   (1 - eager) * std::max(0.0, passive_cost - values[cell])));
         const double least = lots * std::max(0.0, mean_cost - values[cell]);
         overstated = std::max(overstated, losses[cell] - least);
     }
@@ -218,11 +224,11 @@ struct Valuer {
     // What quiet holdings would lose, and need, by following their markets.
     void take_guesses() {
         if (!marks.guesses.has_any()) return;
-        const std::optional<OtherMarket> market = guessed_market(basis, marks);
-        if (!market) return;
+        const std::vector<OtherMarket> markets = guessed_markets(basis, marks);
+        if (markets.empty()) return;
         out.has_guesses = true;
-        const auto loss_in = [&lost = market->lost](std::size_t s) {
-            return lost[s] > 0 ? lost[s] : 0;
+        const auto loss_in = [&](std::size_t s) {
+            return std::max({markets.front().lost[s], markets.back().lost[s], 0.0});
         };
         out.overstated += model::most_of(loss_in);
         model::for_scenarios([&](std::size_t s) { out.room[s] -= loss_in(s); });
@@ -408,9 +414,9 @@ struct Valuer {
         if (doubted.grade() != Grade::none) rooms = rooms_after(costs, left, use);
         if (!left.empty() || (counts && out.largest_move > 0))
             take_costs(costs, left, use, moved.at_risk * model::price_doubt);
-        take_guesses();
         if (!rooms.empty())
             take_doubts(rooms, use, doubted.of_holdings(over_cap - moved.equity, gain), unloaded);
+        take_guesses();
         if (with_gain) withhold_gain(*with_gain, counted_gain - unearned);
         // Nobody can refuse a fill, so an account may hold more than these sums, or its run, can
         // count.
