@@ -212,6 +212,9 @@ TEST(ModelVenue, ThroughGapsTheLedgerHasTheVenuesPositionOrStopsTheAccountAndSay
 // The drop copy lost the correction that a held one waited for, and then brought the bust.
 TEST(ModelVenue, AHeldCorrectionIsNotBookedAfterItsTradesBust) { needs_an_operator(438'216); }
 
+// The count at its order's end was taken for that of busted lots, and its OrderID was dropped.
+TEST(ModelVenue, ANamelessFillAsLargeAsABustReachesItsClient) { needs_an_operator(470'709); }
+
 // A listed trade got a key that another order's short ExecID shared.
 TEST(ModelVenue, AListedTradeIsNotTakenForAnotherOrders) { needs_an_operator(219'926); }
 

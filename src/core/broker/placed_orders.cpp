@@ -480,7 +480,7 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         return;
     }
     // It was ended before any report had named it, and a nameless fill may wait for that.
-    if (!follows_v5_ && event.news == News::ended && event.quantity > ticket.booked())
+    if (!follows_v5_ && event.news == News::ended && said.quantity > ticket.booked())
         tickets_.add_late_venue_id(now, ticket, event.venue_id);
     const bool is_answer = event.is_latest || !event.is_verbatim;
     // In a shadow cluster that is the mirror's answer, and not the venue's.
