@@ -845,6 +845,20 @@ TEST_F(Withdrawal, IsRefusedWhileAFillIsNotBooked) {
     EXPECT_TRUE(withdraws(20'000));
 }
 
+TEST_F(Withdrawal, NetsNoDoubtedGainAgainstAFallInAnAccountWithBuyingPower) {
+    blueprint.settings.gain_wait = 60s;
+    start();
+    set({{margin, term::one / 2}});
+    pass(0, filling(buy(900)));
+    pass(0, filling(order(client, 900)));
+    world().run_for(2s);
+    cluster().market().move({alfa}, 0.95);
+    cluster().market().move({acme}, 1.05);
+    world().run_for(1s);
+    EXPECT_FALSE(withdraws(7800));
+    EXPECT_TRUE(withdraws(7700));
+}
+
 TEST_F(Withdrawal, IsRefusedOnTheNightOfADayThatHadNoPrices) {
     start();
     pass(0, filling(buy(500)));

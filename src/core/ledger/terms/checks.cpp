@@ -115,6 +115,14 @@ double room_of_positions(const Office& office, AccountId id, Marks& marks) {
                     }));
 }
 
+// Orders take sudden steps to be all true or all false. Money that leaves needs each at its worst.
+double netted_doubts(const Books& books, const Marks& marks, AccountId id) {
+    if (!marks.doubts.has_any(Grade::sudden)) return 0;
+    const MarketPower apart(books, marks, id, PowerBound::least, {}, true, {}, Grade::sudden);
+    return std::max(0.0,
+                    BuyingPower(books, marks, id, PowerBound::least).excess() - apart.excess());
+}
+
 // A noted volatility may be older or newer than a stated one, so the worse counts.
 double room_at_noted(const Office& office, AccountId id, const Marks& marks,
                      std::span<const UnderlyingPrice> figures) {
@@ -197,7 +205,7 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     if (has_buying_power) {
         const std::optional<double> excess = budgets.closings().excess_of(id);
         if (!excess) return unknown_until("the ledger has heard of all its orders and fills");
-        free = std::min(free, *excess);
+        free = std::min(free, *excess - netted_doubts(books, marks, id));
     }
     if (to_double(amount) <= free + 0.005) return {};
     return failure(

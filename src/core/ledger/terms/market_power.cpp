@@ -41,12 +41,13 @@ void MarketPower::edit(Line& line, const auto& change) {
 
 MarketPower::MarketPower(const Books& books, const Marks& marks, AccountId account,
                          PowerBound bound, std::optional<std::size_t> end, bool with_adopted,
-                         std::span<const Price> ticks)
+                         std::span<const Price> ticks, Grade apart)
     : reference_(books.reference()),
       marks_(marks),
       ticks_(ticks),
       bound_(bound),
       end_(end),
+      apart_(apart),
       part_(1 - static_cast<double>(books.client_terms_of(account)[Term::margin]) / term::one),
       excess_(to_double(books.account(account).cash)) {
     const AccountBook& book = books.account(account);
@@ -72,8 +73,7 @@ MarketPower::Line& MarketPower::line_of(InstrumentId id) {
     if (contract.kind == InstrumentKind::future && part_ < 1) part = 0;
     Quote quote = Quote::of(id, contract, ticks_.empty() ? marks_.ticks() : ticks_);
     QuoteDoubt wide;
-    if (marks_.doubts.has_any(Grade::wide))
-        wide = QuoteDoubt::of(id, quote, marks_.doubts, Grade::wide);
+    if (marks_.doubts.has_any(apart_)) wide = QuoteDoubt::of(id, quote, marks_.doubts, apart_);
     if (end_) quote = at_end(quote, QuoteDoubt::of(id, quote, marks_.doubts, Grade::sudden), *end_);
     return found->second = {{}, part, contract.multiplier, worth_within(quote, wide)};
 }

@@ -30,9 +30,11 @@ Figure bound_of(PowerBound bound, Figure one, Figure other) {
 class MarketPower {
 public:
     // It begins with the positions and the orders that the ledger has adopted. Sudden figures are
-    // at that `end` of their doubts, or where they are. Each wider one is where it gives the bound.
+    // at that `end` of their doubts, or where they are. Each of the grade `apart` or more is where
+    // it gives the bound.
     MarketPower(const Books& books, const Marks& marks, AccountId account, PowerBound bound,
-                std::optional<std::size_t> end, bool with_adopted, std::span<const Price> ticks);
+                std::optional<std::size_t> end, bool with_adopted, std::span<const Price> ticks,
+                Grade apart = Grade::wide);
 
     // `cost` is the sum of the lots' prices. Without one they count at the market.
     void add(InstrumentId id, Side side, Quantity lots, std::optional<double> cost);
@@ -78,6 +80,7 @@ private:
     const std::span<const Price> ticks_;  // Empty for those of the marks.
     const PowerBound bound_;
     const std::optional<std::size_t> end_;
+    const Grade apart_;
     const double part_;
     std::map<InstrumentId, Line> lines_;
     long double excess_;  // A running sum, which thousands of changes must not blur.
