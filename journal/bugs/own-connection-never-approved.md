@@ -16,6 +16,10 @@ The caller's reports go to the adapter too. A trade on the drop copy is its orde
 | Answer at once, and tell the adapter afterwards. | A lost machine leaves orders resting that nobody has charged. A drop copy need not show them, and FIX 4.4 can't close another session. |
 | Use a shadow cluster's mirror. | It ends an order that the drop copy has not shown within a second, which is safe only where nothing is at stake. |
 
+**Then** an outside test found six faults in that. A named order claimed another's trade of the same size, and a namesake's end freed its charge. Fills in a row, or an unnamed order's cancel, stopped the account.
+An amend that was answered after a restart kept the old name, and reports from before the adapter's first answer were dropped. So a name alone now proves nothing: a report must also have the order's terms, and no namesake.
+All else waits for the caller's report.
+
 **Test.** `OwnOrders.*` for the adapter's books, and `OwnConnectionLive.*` on the real programs, with amends against a kill and a credit limit.
 
-**Cost.** Each approval in this mode waits for a save on the keepers. An unnamed order can't be cancelled by a kill, and after its program's end only an operator frees its charge.
+**Cost.** An adapter that restarts forgets former names, so a fill under one that is on its way then stops its account until an operator ends the order. Each approval in this mode waits for a save on the keepers. An unnamed order can't be cancelled by a kill, and after its program's end only an operator frees its charge.

@@ -10,6 +10,10 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 struct OwnOrders : BrokerTest {
+    // The fixture's own restart the adapter, which forgets former names.
+    void step(Duration time = 5ms) { restarts ? BrokerTest::step(time) : run_for(time); }
+    void ask(const OrderRequest& one) { request({one}), step(); }
+    void link(const auto& message) { tell(self, message), step(); }
     void approve(OrderRequest request, std::uint64_t name = 0) {
         request.kind = request.kind == RequestKind::order ? own::order : own::amend;
         request.venue_data = name;
@@ -28,10 +32,11 @@ struct OwnOrders : BrokerTest {
                 .security = {.symbol = "S"},
                 .is_verbatim = true};
     }
-    void trade(const std::string& name, Quantity quantity, Quantity filled) {
+    void trade(const std::string& name, Quantity quantity, Quantity filled, Quantity total = 10) {
         Event fill = copy(News::fill, name, quantity);
         fill.trade = fmt::format("{}/{}", fill.venue_id, filled);
         fill.filled = filled;
+        fill.open = total - filled;
         link(Reported{fill});
     }
     // The lots of the fills that have this serial, or of all.
@@ -58,6 +63,7 @@ struct OwnOrders : BrokerTest {
     }
     std::uint64_t open() { return control().open_orders; }
 
+    bool restarts = true;
     std::size_t told_ = 0;
 };
 
@@ -118,6 +124,64 @@ TEST_F(OwnOrders, AnOutsideTradeFreesNoChargeAndTwoOrdersMaySwapEqualFills) {
     EXPECT_EQ(booked(2), 10);
     EXPECT_EQ(booked(), 17);
     EXPECT_EQ(open(), 1U);
+}
+
+TEST_F(OwnOrders, ANamedOrderTakesOnlyTradesUnderItsPresentOrFormerNames) {
+    restarts = false;
+    approve(order(1, 10), 501);
+    trade("phone", 4, 4, 4);
+    say(ReportKind::fill, 1, 4);
+    approve(amend(2, 1, 12), 502);
+    say(ReportKind::amended, 2);
+    approve(amend(3, 2, 14), 503);
+    say(ReportKind::amend_rejected, 3);
+    EXPECT_EQ(booked(1) + booked(2), 0);
+    trade("501", 4, 4);
+    step(2s);
+    EXPECT_EQ(booked(2), 4);
+    EXPECT_EQ(booked(), 8);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(OwnOrders, ANamesakesFillOrEndFreesNothing) {
+    restarts = false;
+    approve(order(1, 10), 7);
+    approve(order(2, 10), 7);
+    say(ReportKind::cancelled, 2);
+    tell(venue::ledger, CloseLogin{0, venue::login, 100});
+    link(Reported{copy(News::rumour, "7", 0)});
+    trade("7", 10, 10);
+    EXPECT_EQ(open(), 1U);
+    EXPECT_EQ(booked(1), 0);
+}
+
+TEST_F(OwnOrders, FillsThatTheDropCopyKeepsBringingLateStopNothing) {
+    for (const std::uint64_t serial : {1, 2}) {
+        approve(order(serial, 100), serial == 1 ? 1 : 0);
+        say(ReportKind::fill, serial, 1);
+        for (Quantity filled = 1; filled < 30; ++filled, step(100ms))
+            say(ReportKind::fill, serial, 1), trade(std::to_string(serial), 1, filled, 100);
+        trade(std::to_string(serial), 1, 30, 100);
+        say(ReportKind::cancelled, serial);
+        Event end = copy(News::rumour, std::to_string(serial), 30);
+        end.filled = 30;
+        link(Reported{end});
+    }
+    step(2s);
+    EXPECT_EQ(open(), 0U);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(OwnOrders, AnAmendThatIsAnsweredAfterItsGatewaysEndGivesItsName) {
+    approve(order(1, 10), 7'000'000'501);
+    approve(amend(2, 1, 8), 7'000'000'502);
+    for (int second = 0; second < 20; ++second) close_login(), step(1s);
+    const Incarnation next = make_incarnation(venue::gateway.index, 4, 1ULL << 41);
+    const Report word{.token = {venue::login, 2}, .kind = ReportKind::amended};
+    tell(venue::gateway, OrderBatch{next, 0, 0, {own::Word::as_request(word)}});
+    tell(venue::ledger, MassCancel{{{.charge = money_max}}});
+    step();
+    EXPECT_THAT(new_requests(), ElementsAre(testing::EndsWith(" 502")));
 }
 
 TEST_F(OwnOrders, AReportedFillWhoseTradeNeverComesStopsTheAccount) {

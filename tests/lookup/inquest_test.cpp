@@ -136,6 +136,20 @@ TEST_F(Inquests, TheOrdersThatTradeOrEndAfterTheSealAreListedOnce) {
     EXPECT_THAT(inquest.changes_from(99).changed, ElementsAre(3, 2));
 }
 
+TEST_F(Inquests, AnOrderWaitsOnlyForItsOwnExchangeThoughNothingHasTradedThere) {
+    to_journal(dead, Kind::approval, 1);
+    to_shard(records::Sealed{dead});
+    drop(DropKind::login_closed, 0, 0, 0, 0);
+    const auto about = [](std::uint64_t sequence, std::optional<InstrumentId> instrument) {
+        return Question{.id = {{dead, 1}, sequence}, .account = account, .instrument = instrument};
+    };
+    inquest.ask(about(1, {}), [](InstrumentId id) { return raw(id); });
+    EXPECT_TRUE(ask(about(1, {})).outcome.reclaimed);
+    EXPECT_EQ(ask(about(2, InstrumentId{0})).outcome.fate, Fate::absent);
+    EXPECT_EQ(ask(about(3, InstrumentId{1})).outcome.fate, Fate::unknown);
+    EXPECT_EQ(ask(about(4, {})).outcome.fate, Fate::unknown);
+}
+
 TEST_F(Inquests, NothingIsAbsentUntilEveryExchangeHasClosedTheLogin) {
     EXPECT_EQ(ask(1).fate, Fate::unknown);
     to_shard(records::Sealed{dead});

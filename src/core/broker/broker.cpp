@@ -109,7 +109,8 @@ public:
         if (orders_.is_up()) circumstances_.is_logged_out = false, v5_night_ = {};
         orders_.handover().on_tick(now);
         unpark(now);
-        orders_.claim_own_fills(unclaimed_, [&](const Arrival& fill) { book(now, fill); });
+        orders_.claim_own_fills(now, unclaimed_,
+                                std::bind_front(&VenueBroker::book_as_own, this, now));
         orders_.on_tick(now);
         book_early_fills(now);
         book_overtaking_fills(now);
@@ -431,7 +432,7 @@ private:
     }
 
     void on_report(Instant now, const adapter::Event& event, Price stop_price) override {
-        const std::optional<adapter::Event> own = orders_.with_own_name(event);
+        const std::optional<adapter::Event> own = orders_.with_own_name(now, event);
         on_named(now, own ? *own : event, stop_price);
     }
 
@@ -503,6 +504,16 @@ private:
                    !waits_for_an_answer(now, arrival)) {
             book(now, arrival);
         }
+    }
+
+    // The end of its order may yet come under the OrderID, and must find its count.
+    void book_as_own(Instant now, const Arrival& claimed, adapter::Event as_it_came) {
+        book(now, claimed);
+        as_it_came.news = adapter::News::rumour;
+        as_it_came.is_latest = true;
+        as_it_came.quantity = as_it_came.filled;
+        as_it_came.trade.clear();
+        bookings_.carry_count(as_it_came);
     }
 
     // Or holds it.

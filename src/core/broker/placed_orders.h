@@ -6,6 +6,7 @@
 #include "broker/attribution.h"
 #include "broker/handover.h"
 #include "broker/orphans.h"
+#include "broker/own_names.h"
 #include "broker/proofs.h"
 #include "broker/security_index.h"
 #include "broker/tickets.h"
@@ -64,12 +65,13 @@ public:
                     const Handling& handling, std::string_view labels) override;
     [[nodiscard]] bool follows(RequestKind kind) const override;
     // The event under these books' name, if it has a caller's name for an open order.
-    std::optional<adapter::Event> with_own_name(const adapter::Event& event);
+    std::optional<adapter::Event> with_own_name(Instant now, const adapter::Event& event);
     // Whether a caller may yet report this fill of no known order.
     bool may_be_own(const adapter::Event& fill);
     // Has each such fill that a caller has reported booked again, as its order's.
-    void claim_own_fills(UnclaimedFills& unclaimed,
-                         const std::function<void(const Arrival&)>& book);
+    // `book` is also given the fill as it came.
+    void claim_own_fills(Instant now, UnclaimedFills& unclaimed,
+                         const std::function<void(const Arrival&, const adapter::Event&)>& book);
 
     void set_state(adapter::State state);
     [[nodiscard]] bool is_up() const { return state_ == adapter::State::up; }
@@ -183,6 +185,8 @@ private:
     Ticket* own_ticket(const Token& token);
     void send_own(adapter::Ask ask, const Ticket& ticket, const Terms& terms,
                   std::uint64_t version);
+    void wait_afresh(Instant now, Ticket& ticket);
+    [[nodiscard]] bool may_claim(const Ticket& ticket, const adapter::Event& fill);
     std::vector<Slot> own_slots_like(const adapter::Event& event);
     // A count of the venue's, less any busted lots that it is seen to have still.
     [[nodiscard]] Quantity net_count(const Ticket& ticket, Quantity count, Quantity booked) const;
@@ -256,8 +260,9 @@ private:
     std::map<std::uint64_t, std::uint64_t> aliases_;
     std::set<std::uint64_t> abandoned_;  // An operator ended these while no cancel could be sent.
     std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
-    bool has_own_ = false;               // Some ticket is, or has been.
-    bool takes_own_ = false;             // During on_request().
+    OwnNames own_names_;
+    bool has_own_ = false;    // Some ticket is, or has been.
+    bool takes_own_ = false;  // During on_request().
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;

@@ -3,6 +3,7 @@
 #include "broker/placed_orders.h"
 #include "broker/ticket_words.h"
 #include "broker/unclaimed_fills.h"
+#include "protocol/labels.h"
 #include "protocol/own_connection.h"
 
 namespace headroom::broker {
@@ -16,6 +17,36 @@ using adapter::News;
 void name_as(Event& event, const Ticket& ticket, std::uint64_t version) {
     const bool keeps_id = event.is_verbatim && adapter::is_trade(event.news);
     (keeps_id ? event.replaces : event.id) = Tickets::id_of(ticket, version);
+}
+
+std::string name_of(const OrderRequest& request, std::string_view labels) {
+    return firms_name_of({.venue_data = request.venue_data,
+                          .labels = labels.empty() ? Labels{} : unpack_labels(labels)});
+}
+
+std::string name_in_force(const Ticket& ticket) {
+    return name_of(ticket.terms.request, ticket.labels);
+}
+
+std::string name_of_amend(const Ticket& ticket) {
+    if (!ticket.is_amending()) return "";
+    return name_of(ticket.amend.request,
+                   ticket.amend_labels.empty() ? ticket.labels : ticket.amend_labels);
+}
+
+bool has_name(const Event& event, const std::string& name) {
+    return !name.empty() && (name == event.id || name == event.replaces);
+}
+
+// A namesake from another of the firm's sessions must free none of its charge. Some venues give
+// each amend an OrderID of its own.
+bool agrees(const Event& event, const Ticket& ticket, const OrderRequest& terms) {
+    const bool has_other_id =
+        !ticket.venue_id.empty() && !event.venue_id.empty() && event.venue_id != ticket.venue_id;
+    if (has_other_id && ticket.terms.version == 0 && !ticket.is_amending()) return false;
+    if (event.news == News::fill)
+        return event.filled == 0 || event.filled + event.open == terms.quantity;
+    return adapter::is_trade(event.news) || event.price == Price{} || event.price == terms.price;
 }
 
 // A link makes a rumour of each end on the drop copy, to have it asked about, which can't be done.
@@ -39,6 +70,8 @@ void PlacedOrders::on_request(Instant now, venue::Login& login, const OrderReque
     takes_own_ = true;
     Orders::on_request(now, login, plain, handling, labels);
     takes_own_ = false;
+    if (const Slot slot = login.find(request.serial); slot != venue::no_slot)
+        own_names_.add(request, name_of(request, labels), numbers_[slot]);
 }
 
 // Many venues let one of a firm's sessions cancel another's orders. With no name, or if this one
@@ -52,8 +85,7 @@ void PlacedOrders::send_own(Ask ask, const Ticket& ticket, const Terms& terms,
     if (ask != Ask::cancel) return;
     const bool is_amends = ticket.is_amending() && terms.version == ticket.amend.version;
     adapter::Request cancel = request_for(reference_, ask, ticket, terms, version);
-    cancel.replaces = firms_name_of(
-        request_for(reference_, is_amends ? Ask::amend : Ask::order, ticket, terms, version));
+    cancel.replaces = is_amends ? name_of_amend(ticket) : name_in_force(ticket);
     if (!cancel.replaces.empty()) outlet_.send(std::move(cancel), never_expires);
 }
 
@@ -79,17 +111,20 @@ void PlacedOrders::on_word(Instant now, const venue::Login& teller, const Report
     const bool refuses =
         word.kind == ReportKind::rejected || word.kind == ReportKind::amend_rejected;
     const bool is_amends = ticket.is_amending() && word.token.serial == ticket.amend.request.serial;
-    if (is_amends) settle_amend(now, ticket, !refuses);
+    // An amend that has outlived its login leaves the order its former terms, but not its name.
+    if (is_amends && !refuses) ticket.terms.request.venue_data = ticket.amend.request.venue_data;
+    if (is_amends) settle_amend(now, ticket, !refuses), wait_afresh(now, ticket);
     const bool is_rejected =
         word.kind == ReportKind::rejected && word.token.serial == ticket.terms.request.serial;
     if (word.kind == ReportKind::fill && word.quantity > 0 && ticket.is_open()) {
+        if (!ticket.lacks_fills()) wait_afresh(now, ticket);
         ticket.told += word.quantity;
         ticket.reported = std::max(ticket.reported, ticket.told - ticket.undone);
         if (ticket.lacks_fills()) ticket.unmatched.push_back(word.quantity);
     } else if (is_rejected && ticket.is_open() && ticket.filled + ticket.reported == 0) {
         finish(now, ticket, Stage::rejected);
     } else if (is_rejected || word.kind == ReportKind::cancelled) {
-        if (ticket.is_amending()) settle_amend(now, ticket, false);
+        if (ticket.is_amending()) settle_amend(now, ticket, false), wait_afresh(now, ticket);
         ticket.has_ended = ticket.is_open();
         if (ticket.stage == Stage::stray) on_ended(now, ticket);
     }
@@ -109,24 +144,45 @@ std::vector<venue::Slot> PlacedOrders::own_slots_like(const Event& event) {
     return slots;
 }
 
-std::optional<Event> PlacedOrders::with_own_name(const Event& event) {
-    if (event.id.empty()) return std::nullopt;
-    for (const Slot slot : own_slots_like(event)) {
-        const Ticket& ticket = *std::as_const(tickets_).find(numbers_[slot]);
-        const auto names = [&](Ask ask, const Terms& terms) {
-            const std::string name = firms_name_of(request_for(reference_, ask, ticket, terms, 0));
-            return !name.empty() && (name == event.id || name == event.replaces);
-        };
-        const bool is_in_force = names(Ask::order, ticket.terms);
-        if (!is_in_force && !(ticket.is_amending() && names(Ask::amend, ticket.amend))) continue;
-        Event named = event;
-        name_as(named, ticket, is_in_force ? ticket.terms.version : ticket.amend.version);
-        // Some venues tell of an end of the terms that an amend replaces.
-        if (is_copy_of_an_end(event, ticket) && !(is_in_force && ticket.is_amending()))
-            named.news = News::ended;
-        return named;
+// A caller mostly hears of a fill before the drop copy does. So its order's trades are overdue only
+// once none has come for a second. A cancel's repeats keep their times.
+void PlacedOrders::wait_afresh(Instant now, Ticket& ticket) {
+    ticket.is_overdue = false;
+    if (ticket.wants_cancel || !tickets_.is_awaited(ticket)) return;
+    tickets_.settle(ticket);
+    tickets_.await(now, ticket);
+}
+
+// Whatever is in doubt is left to the caller's reports.
+std::optional<Event> PlacedOrders::with_own_name(Instant now, const Event& event) {
+    if (!has_own_) return std::nullopt;
+    if (Ticket* known = attribution_.find(event).ticket;
+        known != nullptr && known->is_own && event.news == News::fill) {
+        wait_afresh(now, *known);
     }
-    return std::nullopt;
+    std::vector<Slot> slots = event.id.empty() ? std::vector<Slot>{} : own_slots_like(event);
+    std::erase_if(slots, [&](Slot slot) {
+        const Ticket& each = *std::as_const(tickets_).find(numbers_[slot]);
+        return !has_name(event, name_in_force(each)) && !has_name(event, name_of_amend(each));
+    });
+    if (slots.size() != 1) return std::nullopt;
+    Ticket& ticket = ticket_in(slots.front());
+    const bool is_in_force = has_name(event, name_in_force(ticket));
+    const Terms& terms = is_in_force ? ticket.terms : ticket.amend;
+    const std::string name = is_in_force ? name_in_force(ticket) : name_of_amend(ticket);
+    if (!agrees(event, ticket, terms.request) ||
+        own_names_.has_namesake(terms.request, name, ticket.number)) {
+        return std::nullopt;
+    }
+    Event named = event;
+    name_as(named, ticket, terms.version);
+    if (event.news == News::fill) wait_afresh(now, ticket);
+    // A caller that lives reports the end itself. Some venues tell of one for the terms that an
+    // amend replaces.
+    const bool needs_end = !logins_[ticket.login].session || ticket.wants_cancel;
+    if (needs_end && is_copy_of_an_end(event, ticket) && !(is_in_force && ticket.is_amending()))
+        named.news = News::ended;
+    return named;
 }
 
 bool PlacedOrders::may_be_own(const Event& fill) {
@@ -134,29 +190,46 @@ bool PlacedOrders::may_be_own(const Event& fill) {
            !own_slots_like(fill).empty();
 }
 
+// An order that has a name takes no trade that has another.
+bool PlacedOrders::may_claim(const Ticket& ticket, const Event& fill) {
+    const OrderRequest& terms = ticket.terms.request;
+    if (fill.side != terms.side || fill.quantity > ticket.reported - ticket.booked() ||
+        std::ranges::count(ticket.unmatched, fill.quantity) == 0 ||
+        reference_.find_account(fill.account) != terms.account ||
+        securities_.find(fill.security) != terms.instrument) {
+        return false;
+    }
+    const std::string name = name_in_force(ticket);
+    return name.empty() || fill.id.empty() || has_name(fill, name) ||
+           has_name(fill, name_of_amend(ticket)) ||
+           own_names_.was_given_to(terms, fill.id, ticket.number);
+}
+
 // Two orders may swap equal fills, so such a fill gives its order neither its OrderID nor its
-// count.
-void PlacedOrders::claim_own_fills(UnclaimedFills& unclaimed,
-                                   const std::function<void(const Arrival&)>& book) {
+// count. Those that have names choose first.
+void PlacedOrders::claim_own_fills(Instant now, UnclaimedFills& unclaimed,
+                                   const std::function<void(const Arrival&, const Event&)>& book) {
     if (!has_own_) return;
-    for (const std::uint64_t number :
-         tickets_.awaited_if([](const Ticket& each) { return !each.unmatched.empty(); })) {
+    auto numbers = tickets_.awaited_if([](const Ticket& each) { return !each.unmatched.empty(); });
+    std::stable_partition(numbers.begin(), numbers.end(), [&](std::uint64_t number) {
+        return !name_in_force(*std::as_const(tickets_).find(number)).empty();
+    });
+    for (const std::uint64_t number : numbers) {
         const Ticket& ticket = *std::as_const(tickets_).find(number);
-        const OrderRequest& terms = ticket.terms.request;
+        const bool has_no_name = name_in_force(ticket).empty();
         const auto is_told = [&](const EarlyFill& each) {
             const Event& fill = each.arrival.event;
-            return number <= each.last_ticket && fill.side == terms.side &&
-                   fill.quantity <= ticket.reported - ticket.booked() &&
-                   std::ranges::count(ticket.unmatched, fill.quantity) != 0 &&
-                   reference_.find_account(fill.account) == terms.account &&
-                   securities_.find(fill.security) == terms.instrument;
+            return number <= each.last_ticket && may_claim(ticket, fill) &&
+                   !(has_no_name && own_names_.has_namesake(ticket.terms.request, fill.id, number));
         };
-        while (std::optional<Arrival> fill = unclaimed.take_first(is_told)) {
-            name_as(fill->event, ticket, ticket.terms.version);
-            fill->event.venue_id.clear();
-            fill->event.filled = fill->event.open = 0;
+        while (const std::optional<Arrival> fill = unclaimed.take_first(is_told)) {
+            Arrival claimed = *fill;
+            name_as(claimed.event, ticket, ticket.terms.version);
+            claimed.event.venue_id.clear();
+            claimed.event.filled = claimed.event.open = 0;
             const Quantity before = ticket.filled;
-            book(*fill);
+            wait_afresh(now, tickets_.at(number));
+            book(claimed, fill->event);
             std::vector<Quantity>& unmatched = tickets_.at(number).unmatched;
             if (ticket.filled != before)
                 unmatched.erase(std::ranges::find(unmatched, fill->event.quantity));

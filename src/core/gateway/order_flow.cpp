@@ -19,6 +19,12 @@ OrderRequest foreign_cancel_of(const RingRecord& record) {
             .kind = RequestKind::foreign_cancel};
 }
 
+// An earlier incarnation may not have passed it on to the adapter.
+bool may_be_told_twice(const RingRecord& record) {
+    return record.entry == Entry::withdrawal ||
+           (record.entry == Entry::report && record.report != ReportKind::fill);
+}
+
 Report report_in(const RingRecord& record) {
     return {{record.incarnation, record.related}, record.price, record.quantity, record.report};
 }
@@ -52,6 +58,8 @@ void OrderFlow::on_message(Instant now, NodeId from, Frame frame) {
     }
     const std::span<const Report> fresh = routing_.on_message(now, from, frame);
     reports_.insert(reports_.end(), fresh.begin(), fresh.end());
+    if (early_words_.empty() || around_.own_connection_seen_as == 0) return;
+    for (const Report& each : std::exchange(early_words_, {})) on_callers_report(each);
 }
 
 void OrderFlow::flush(Instant now) {
@@ -110,7 +118,7 @@ void OrderFlow::read_records(std::uint64_t end) {
         orders_.credit().on_record(serial, record, record.incarnation == incarnation_);
         if (record.incarnation == incarnation_) {
             on_record(serial, record);
-        } else if (serial > around_.first_unseen) {
+        } else if (serial > around_.first_unseen || may_be_told_twice(record)) {
             on_foreign_record(serial, record);
         } else if (record.entry == Entry::cancel || record.entry == Entry::foreign_cancel) {
             // It may never have left, and a repeat does no harm.
@@ -126,9 +134,9 @@ void OrderFlow::on_foreign_record(std::uint64_t serial, const RingRecord& record
         route_foreign_cancel(foreign_cancel_of(record), record.entry == Entry::foreign_cancel);
     } else if (record.entry == Entry::mass_cancel) {
         on_mass_cancel(serial, record);
-    } else if (record.entry == Entry::report && around_.following.is_on()) {
+    } else if (record.entry == Entry::report) {
         on_callers_report(report_in(record));
-    } else if (record.entry == Entry::withdrawal && around_.following.is_on()) {
+    } else if (record.entry == Entry::withdrawal) {
         on_callers_report({{record.incarnation, record.related}, {}, 0, ReportKind::rejected});
     } else if (record.approves()) {
         // Its incarnation ended without seeing this debit, and so took too much off the Board.
@@ -164,7 +172,7 @@ void OrderFlow::on_record(std::uint64_t serial, const RingRecord& record) {
         case Entry::cancel_labels:
             return;
         case Entry::report:
-            if (around_.own_exchange_connection) on_callers_report(report_in(record));
+            return on_callers_report(report_in(record));
     }
 }
 
@@ -379,9 +387,11 @@ void OrderFlow::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {
 
 // An adapter that follows the order is told, and the books here then go by its reports.
 void OrderFlow::on_callers_report(const Report& report) {
-    if (!around_.following.is_on()) return on_report(report);
-    OrderRequest word = own::Word::as_request(report);
+    if (!around_.own_exchange_connection) return;
+    if (around_.own_connection_seen_as == 0) return early_words_.push_back(report);
     const bool is_current = report.token.incarnation == incarnation_;
+    if (!around_.following.is_on()) return is_current ? on_report(report) : void();
+    OrderRequest word = own::Word::as_request(report);
     const OpenOrder* order = is_current ? orders_.find(report.token.serial) : nullptr;
     if (order == nullptr) return routing_.router().route_to_all(word);
     word.instrument = order->instrument;

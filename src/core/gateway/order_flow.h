@@ -78,7 +78,8 @@ private:
     const Instant predecessor_lapsed_ = around_.lease_asked_at + around_.settings.lease_term;
     std::uint64_t next_position_;
     std::vector<Report> reports_;
-    bool lost_count_ = false;  // A fill came that it can't charge to any account.
+    std::vector<Report> early_words_;  // A caller's, until an exchange node says how it sees those.
+    bool lost_count_ = false;          // A fill came that it can't charge to any account.
 };
 
 }  // namespace headroom::gateway

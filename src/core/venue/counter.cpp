@@ -5,6 +5,7 @@
 
 #include "protocol/arrears.h"
 #include "protocol/fills_behind.h"
+#include "protocol/own_connection.h"
 
 namespace headroom::venue {
 namespace {
@@ -206,7 +207,8 @@ std::uint64_t Counter::drop_backlog() const {
 void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
                         std::span<const PlacedLabels> labels) {
     const auto is_known = [this](const OrderRequest& each) {
-        return each.kind <= RequestKind::mass_cancel || orders().follows(each.kind);
+        return each.kind <= RequestKind::mass_cancel || each.kind == own::Word::kind ||
+               orders().follows(each.kind);
     };
     if (batch.login == Incarnation{} ||
         !std::all_of(batch.requests.begin(), batch.requests.end(), is_known)) {

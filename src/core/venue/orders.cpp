@@ -2,6 +2,7 @@
 
 #include "protocol/labels.h"
 #include "protocol/late_mass_cancel.h"
+#include "protocol/own_connection.h"
 #include "venue/resting_sums.h"
 
 namespace headroom::venue {
@@ -37,6 +38,7 @@ void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
         if (!labels.empty()) label_cancel(slot, labels);
         return cancel_because(now, slot, CancelCause::request, &login);
     }
+    if (request.kind == own::Word::kind) return;  // It has gone to every exchange.
     labels_ = labels;
     if (request.kind == RequestKind::foreign_cancel) return on_foreign_cancel(now, login, request);
     if (request.kind == RequestKind::mass_cancel) return on_mass_cancel(now, login, request);

@@ -871,6 +871,23 @@ def fills_lost_unreported(record, story):
     _without(record, story.events["report"])
 
 
+def fix_order_dropped_in_a_calm(record, story):
+    """Its client is told late that it was rejected, though later orders were saved and arrived."""
+    _without(record, story.events["fault"])
+    fixed = [each for each in story.orders if each.sent["way"] == "fix" and each.at_exchange]
+    order = _approved(story, lambda order: order.sent["way"] == "fix" and order.fills
+                      and order.told and not order.is_interfered_with and any(
+                          each.path == order.path and order.answer["at"] < each.sent["at"]
+                          and each.acknowledged_at < order.sent["at"] + firm.ORDER_EXPIRY_S / 2
+                          for each in fixed))
+    _never_sent(record, order)
+    gone = {id(row) for row in order.fills}
+    record.tables["fills"][:] = [row for row in record.tables["fills"] if id(row) not in gone]
+    first, *others = order.events["report"]
+    _without(record, others)
+    first.update(kind="rejected", at=order.sent["at"] + 2 * firm.ORDER_EXPIRY_S)
+
+
 def position_one_lot_out(record, story):
     record.tables["positions"][0]["quantity"] = int(record.tables["positions"][0]["quantity"]) + 1
 
@@ -965,7 +982,8 @@ LIES = {
     reports.missed_report: (fill_unreported, end_unreported, fix_end_unreported_at_a_loss),
     reports.cancel_ignored: (cancel_dropped,),
     reports.fix_session_reset: (sequence_numbers_forgotten,),
-    fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_unreported),
+    fills.fill_count: (fill_booked_twice, fill_never_booked, fills_lost_unreported,
+                       fix_order_dropped_in_a_calm),
     fills.wrong_net_fills: (late_fill_never_booked,),
     fills.wrong_books: (position_one_lot_out,),
     fills.fill_late: (one_lot_late,),

@@ -42,20 +42,9 @@ def _is_from_an_exchange(report, way):
     return report["kind"] in ("fill", "cancelled", "rejected", "amended")
 
 
-def _has_expired_at_its_gateway(request):
-    """A FIX request that waits too long for its save ends there, and later ones overtake it.
-
-    After a crash, its client may hear that as Canceled.
-    """
-    return request.sent["way"] == "fix" and not request.at_exchange and not request.fills and any(
-        report["kind"] in ("rejected", "amend_rejected", "cancelled")
-        and report["at"] > request.sent["at"] + firm.ORDER_EXPIRY_S
-        for report in request.events["report"])
-
-
 def _note_arrivals(latest_first):
     arrived_by, has_arrived = math.inf, False
-    for request in itertools.filterfalse(_has_expired_at_its_gateway, latest_first):
+    for request in latest_first:
         arrived_by = min([arrived_by, *request.news])
         has_arrived = has_arrived or bool(request.at_exchange)
         request.arrived_by, request.has_arrived = arrived_by, has_arrived
@@ -396,6 +385,29 @@ class Story:
                 request.first = replaced.first or replaced
                 request.first.amends.append(request)
 
+    def _has_expired_at_its_gateway(self, request):
+        """A FIX request that a fault keeps from its save ends there, and later ones overtake it.
+
+        If its gateway then has a fault too, its client may hear that as Canceled.
+        """
+        if request.sent["way"] != "fix" or request.at_exchange or request.fills:
+            return False
+        sent_at = request.sent["at"]
+        expiry = sent_at + firm.ORDER_EXPIRY_S
+        ends = [report for report in request.events["report"] if report["at"] > expiry and (
+            report["kind"] in ("rejected", "amend_rejected") or report["kind"] == "cancelled"
+            and self.gateway_faults(request, sent_at, report["at"]))]
+        return bool(ends) and (bool(self.faults_between(sent_at - firm.LEASE_TERM_S, expiry))
+                               or self._was_saving_stalled(request, expiry))
+
+    def _was_saving_stalled(self, request, end):
+        """No FIX request that its client sent just after it had been acknowledged by then."""
+        start = request.sent["at"]
+        return not any(each.sent["way"] == "fix" and start < each.sent["at"] < (start + end) / 2
+                       and each.acknowledged_at < end
+                       and each.sent["source"] == request.sent["source"]
+                       for each in self.requests.values())
+
     def _find_arrivals(self):
         """An exchange takes a login's requests in order, so all before one must have arrived.
 
@@ -403,7 +415,7 @@ class Story:
         """
         logins = collections.defaultdict(list)
         for request in self.requests.values():
-            if request.token:
+            if request.token and not self._has_expired_at_its_gateway(request):
                 incarnation, serial, _ = request.token.split("-")
                 logins[incarnation, request.account.symbol].append((int(serial), request))
         for login in logins.values():
