@@ -2,6 +2,7 @@
 #include "protocol/own_connection.h"
 
 #include "broker/broker_fixture.h"
+#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -141,6 +142,16 @@ TEST_F(OwnOrders, ANamedOrderTakesOnlyTradesUnderItsPresentOrFormerNames) {
     EXPECT_EQ(booked(2), 4);
     EXPECT_EQ(booked(), 8);
     EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(OwnOrders, KnownIssueAFillUnderAFormerNameFindsItsOrderAfterARestart) {
+    approve(order(1, 10), 501);
+    say(ReportKind::fill, 1, 4);
+    approve(amend(2, 1, 12), 502);
+    say(ReportKind::amended, 2);
+    trade("501", 4, 4);
+    EXPECT_EQ(booked(), 4);
+    support::known_issue("own-connection-never-approved", booked(2), {.right = 4, .wrong = 0});
 }
 
 TEST_F(OwnOrders, ANamesakesFillOrEndFreesNothing) {
