@@ -13,6 +13,7 @@ Dropping the journal up to the hole would delete sound records. Cutting it at th
 
 **Test.** `HoleInTheLastKeeper.*`, `Holes.*`, `StorageSeeds.NoConsentIsGivenAfterWhichAShardWouldNotOpen`.
 
-**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so the command refuses before it changes anything, and names the restore. About one storage seed in 1,300 ends so. A hole in the books of an adapter that has ended stays.
+**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so the command refuses before it changes anything, and names the restore. About one storage seed in 2,500 ends so. A hole in the books of an adapter that has ended stays.
 
-Keepers don't copy from archivers. So a hole that only those can fill keeps the keepers `not ready` until it is trimmed, as in seed 7846.
+In seed 7846 only the archivers had the entries, and the keepers stayed `not ready`. A keeper that has asked its peers ten times in vain now asks the archivers too,
+and takes what fits its lineage. See `StorageSeeds.KeepersFillAHoleThatOnlyTheArchiveHas`.

@@ -31,6 +31,8 @@ TEST(StorageSeeds, NoConsentIsGivenAfterWhichAShardWouldNotOpen) {
     EXPECT_EQ(problem_of(5674), "");
 }
 
+TEST(StorageSeeds, KeepersFillAHoleThatOnlyTheArchiveHas) { EXPECT_EQ(problem_of(7846), ""); }
+
 TEST(StorageSeeds, ArchivesFollowTheNewHistory) {
     for (const std::uint64_t seed : {85, 149, 358, 745, 1422})
         EXPECT_EQ(problem_of(seed), "") << seed;

@@ -67,7 +67,7 @@ public:
           compactor_(host, disk, store_),
           scrubber_(host, disk, store_),
           peers_(host, store_, topology_, index),
-          repair_(host, store_, peers_, topology_, [this](Instant now, JournalId journal) {
+          repair_(host, store_, peers_, settings, [this](Instant now, JournalId journal) {
               const Users& users = users_[journal];
               return users.writer && now - users.heard_at < writer_absent_after;
           }) {}
@@ -99,7 +99,9 @@ public:
         const auto drop = [&](const Drop& got) {
             if (if_held(got.journal)) on_drop(now, from, got);
         };
+        const auto recalled = [&](const Recalled& got) { repair_.on_recalled(now, got); };
         const bool known =
+            (from.role == Role::archiver && host_.dispatch<Recalled>(frame, recalled)) ||
             host_.dispatch<Append>(frame, append) || host_.dispatch<Canvass>(frame, canvass) ||
             host_.dispatch<Fetched>(frame, fetched) || host_.dispatch<Drop>(frame, drop) ||
             host_.dispatch<Fetch>(frame, [&](const Fetch& got) { fetches_.on_fetch(from, got); }) ||

@@ -14,14 +14,16 @@ constexpr Duration fill_time_per_byte = 16ns;  // 62 MB/s, to leave the disks to
 constexpr std::uint64_t busy_backlog_bytes = 512 << 10;
 constexpr Duration busy_scan_interval = 100ms;
 constexpr std::size_t fills_per_scan = 2;
+constexpr std::uint32_t asks_before_archivers = 2 * copies_max;
 }  // namespace
 
-Repair::Repair(Host& host, Store& store, Peers& peers, const Topology& topology,
+Repair::Repair(Host& host, Store& store, Peers& peers, const Settings& settings,
                HasWriter has_writer)
     : host_(host),
       store_(store),
       peers_(peers),
-      topology_(topology),
+      topology_(settings.topology),
+      archivers_(settings.archivers),
       has_writer_(std::move(has_writer)),
       tail_client_(host.random()),
       hole_client_(host.random()) {}
@@ -139,6 +141,11 @@ bool Repair::ask_for_hole(Instant now, Copy& copy) {
     errand.ask_at = now + hole_timeout;
     host_.send(Placement(topology_, copy.journal).keeper(*peer),
                Fetch{hole_client_, copy.journal, hole->first, hole->last});
+    const std::uint32_t asked = errands_[copy.journal].asked_in_vain++;
+    if (asked >= asks_before_archivers && archivers_ != 0 && !is_session(copy.journal)) {
+        host_.send({Role::archiver, asked % archivers_},
+                   Recall{hole_client_ + raw(copy.journal), copy.journal, hole->first});
+    }
     return true;
 }
 
@@ -152,7 +159,8 @@ void Repair::on_fetched(Instant now, NodeId from, Fetched& reply) {
     if (is_tail) {
         take_tail(copy, reply);
     } else {
-        take_fill(now, copy, reply);
+        take_fill(now, copy, reply.first, common_prefix(copy.state.lineage, reply.state.lineage),
+                  reply.entries);
     }
     Errand& errand = is_tail ? errands_[reply.journal].tail : errands_[reply.journal].hole;
     errand.ask_at = reply.entries.empty() ? now + tail_timeout : now;
@@ -170,12 +178,23 @@ void Repair::take_tail(Copy& copy, const Fetched& reply) {
     store_.merge(copy, source, reply.state.saved, reply.entries);
 }
 
-void Repair::take_fill(Instant now, Copy& copy, const Fetched& reply) {
-    const Index common = common_prefix(copy.state.lineage, reply.state.lineage);
+void Repair::on_recalled(Instant now, const Recalled& reply) {
+    const Copy* copy = store_.find(JournalId{reply.client - hole_client_});
+    if (copy == nullptr || reply.epoch == 0 || reply.first <= copy->state.dropped ||
+        !copy->state.lineage.contains({reply.epoch, reply.first}))
+        return;
+    const Index last = std::min(copy->state.saved, copy->state.lineage.term_end(reply.first));
+    const std::uint32_t asked = errands_[copy->journal].asked_in_vain;
+    take_fill(now, store_.copy(copy->journal), reply.first, last, reply.entries);
+    errands_[copy->journal].asked_in_vain = asked;  // The peers are no likelier to have the next.
+}
+
+void Repair::take_fill(Instant now, Copy& copy, Index first, Index last,
+                       std::span<const Buffer> entries) {
     std::uint64_t bytes = 0;
-    Index index = reply.first;
-    for (const Buffer& entry : reply.entries) {
-        if (index > common) break;
+    Index index = first;
+    for (const Buffer& entry : entries) {
+        if (index > last) break;
         if (!copy.runs.find({copy.state.lineage.epoch_at(index), index})) {
             store_.fill(copy, index, entry);
             bytes += sizeof(RecordHeader) + entry.size();
@@ -186,6 +205,7 @@ void Repair::take_fill(Instant now, Copy& copy, const Fetched& reply) {
     paid_until_ =
         std::max(paid_until_, now) + static_cast<std::int64_t>(bytes) * fill_time_per_byte;
     if (bytes == 0) return;
+    errands_[copy.journal].asked_in_vain = 0;
     holes_at_ = paid_until_;
     level_since_.reset();
     owes_word_ = true;
