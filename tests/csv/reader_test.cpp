@@ -48,6 +48,8 @@ TEST_F(Table, AThousandThatRunsIntoASkippedColumnIsRefused) {
         EXPECT_EQ(read(header + "A,1,600\nB,2,\n"), "A=1000000 B=2000000 ");
         EXPECT_EQ(read(header + "A,1.0,600\n"), "A=1000000 ");
     }
+    EXPECT_EQ(read("unit_price,#lot,name,note\n1,100,A\n"), "A=1000000 ");
+    EXPECT_EQ(read("name,unit_price,#branch,note\nA,0,101\n"), "A=0 ");
     EXPECT_THAT(read("name,unit_price,#own\nB,5\nA,1,600\n"), HasSubstr("may be one number"));
 }
 

@@ -191,7 +191,14 @@ void Reader::State::check_thousands() {
                                        field(column), after));
     };
     for (const std::size_t each : before_numbers) check(each, columns[each].holds == Holds::money);
-    for (const std::size_t each : before_spills) check(each, true);
+    for (const std::size_t each : before_spills) {
+        const auto is_filled_later = [&](std::size_t other) {
+            return other != absent && other > header.field_of[each] &&
+                   !splitter->field(row, other).empty();
+        };
+        if (field(each) != "0" && std::ranges::none_of(header.field_of, is_filled_later))
+            check(each, true);
+    }
 }
 
 // A shifted row shows by its width, unless rows leave out their last fields, or all are shifted.
