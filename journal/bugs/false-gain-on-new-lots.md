@@ -10,4 +10,4 @@
 
 **Test.** `DailyLoss.IsHiddenByNoFalseGainOfLotsThatFillAtTheTruePrice` and `DailyLossWithACorrection.OfADoubtedNameLetsNoFalseGainCount`.
 
-**Cost.** While any price is in doubt, each fill of an account with a daily limit is valued once more. Shares that `exercise` delivers during a doubt still count at the print.
+**Cost.** While any price is in doubt, each fill of an account with a daily limit is valued once more. Shares that `exercise` delivers during a doubt still count at the print, as they come by no fill. `IsHiddenByNoFalseGainOfSharesThatAnExerciseDelivers` is expected to fail.

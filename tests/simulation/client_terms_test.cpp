@@ -1,7 +1,9 @@
 // Each client's terms hold on all gateways, and go back when their time is up.
 #include "protocol/deficit.h"
+#include "protocol/past.h"
 #include "protocol/terms_book.h"
 #include "scenario.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -748,6 +750,18 @@ TEST_F(DailyLossWithACorrection, OfADoubtedNameLetsNoFalseGainCount) {
         ASSERT_TRUE(is_close_only());
     }
     EXPECT_NEAR(loss(), 2000, 1);
+}
+
+TEST_F(DailyLossWithACorrection, IsHiddenByNoFalseGainOfSharesThatAnExerciseDelivers) {
+    begin();
+    move(acme, 1.3);
+    const Adjustment delivery{client, money_below(-10'000), {{acme, 0, 100}}};
+    command({.kind = CommandKind::revise,
+             .flag = books_an_outcome,
+             .revision = {{.extent = blueprint.firm.extent(), .adjustments = {delivery}}}});
+    move(alfa, 0.98);
+    support::known_issue("delivered_shares_gain_by_print", is_close_only(),
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(Client, AnAdoptedBidBelowZeroPaysForNoOther) {
