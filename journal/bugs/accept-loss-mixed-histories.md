@@ -20,3 +20,7 @@
 **Test.** `StorageSeeds.*`.
 
 **Cost.** The command waits for one more pack. With more keepers than copies, such a gateway still needs a second consent if the keepers have restarted meanwhile.
+
+**Still open.** Two of 10,000 later seeds fail, each with damaged packs after `accept-loss`. In 17295 the stream lacks a fill. One archiver had lost both packs from the
+time of the cut, and the other was then replaced, so entries that were given up have probably come back. In 18142 an archiver can't mend a pack from the time of the loss,
+probably as only it had those entries. Neither is traced further.

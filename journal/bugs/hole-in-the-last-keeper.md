@@ -13,7 +13,7 @@ Dropping the journal up to the hole would delete sound records. Cutting it at th
 
 **Test.** `HoleInTheLastKeeper.*`, `Holes.*`, `StorageSeeds.NoConsentIsGivenAfterWhichAShardWouldNotOpen`.
 
-**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so the command refuses before it changes anything, and names the restore. About one storage seed in 2,500 ends so. A hole in the books of an adapter that has ended stays.
+**Cost.** With no checkpoint beyond the hole, nothing says what those entries did to the books, so the command refuses before it changes anything, and names the restore. About one storage seed in 2,500 ends so, as 5674 does, and counts as failed. A hole in the books of an adapter that has ended stays.
 
 In seed 7846 only the archivers had the entries, and the keepers stayed `not ready`. A keeper that has asked its peers ten times in vain now asks the archivers too,
 and takes what fits its lineage. See `StorageSeeds.KeepersFillAHoleThatOnlyTheArchiveHas`.

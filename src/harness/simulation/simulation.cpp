@@ -285,7 +285,6 @@ Result<> play_storage(Cluster& cluster, Random& random, Outcome& outcome) {
     outcome.faults = drill.faults();
     // Packs have expired behind a checkpoint of the lost history, so only a restore is left.
     if (!played && played.error() == Steward::refusal && drill.expires()) return {};
-    if (!played && played.error() == Steward::hole_refusal) return {};
     return played.and_then([&] { return require_approvals(cluster, traders); })
         .and_then([&] {
             return drill.has_every_record() ? cluster.finish().and_then(judge) : settle(cluster);
