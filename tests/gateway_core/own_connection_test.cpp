@@ -1,4 +1,5 @@
 // No agent can hold back an amend that its caller sends itself, so the check alone must judge it.
+#include "protocol/own_connection.h"
 #include "guest.h"
 #include "protocol/labels.h"
 #include "simulation/credit.h"
@@ -63,6 +64,34 @@ TEST_F(OwnConnection, NoAmendPassesACreditLimitNorOneThatDropsReduceOnly) {
     ASSERT_EQ(close.reason, Reason::none);
     EXPECT_EQ(sell(1000, false, {close.token, 1000}).reason, Reason::credit_limit);
     EXPECT_EQ(sell(300, false, {close.token, 1000}).reason, Reason::none);
+}
+
+// The report goes to every exchange, and a simulated one must take it too.
+TEST_F(OwnConnection, AReportFromBeforeAnAdaptersFirstAnswerIsPassedOnAfterIt) {
+    has_adapter = false;
+    start(/*own_exchange_connection=*/true);
+    const Token former{make_incarnation(node.index, 3, 1ULL << 40), 7};
+    ASSERT_TRUE(checker().report({.token = former, .kind = ReportKind::cancelled}));
+    run_for(100ms);
+    std::set<Token> told;
+    std::uint64_t confirmed = 0;
+    world().on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (from == node && frame.type == OrderBatch::type) {
+            const OrderBatch batch = wire::decode<OrderBatch>(frame.body).value();
+            for (const OrderRequest& each : batch.requests) told.insert(own::Word::in(each).token);
+        } else if (to == node && frame.type == ReportBatch::type) {
+            confirmed = wire::decode<ReportBatch>(frame.body).value().requests_wanted;
+        } else if (to == node && frame.type == ExchangePong::type) {
+            ExchangePong pong = wire::decode<ExchangePong>(frame.body).value();
+            if (std::exchange(pong.sees_own_connections, own::follows_orders) != 0) return true;
+            return world().host(from).send(to, pong), false;
+        }
+        return true;
+    };
+    run_for(300ms);
+    world().on_send = nullptr;
+    EXPECT_EQ(told, std::set{former});
+    EXPECT_EQ(confirmed, 1U);
 }
 
 // These nodes only say that they see the connection.
