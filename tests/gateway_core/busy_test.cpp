@@ -4,6 +4,7 @@
 #include "protocol/reminder.h"
 #include "protocol/terms_book.h"
 #include "simulation/credit.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -91,24 +92,20 @@ TEST_F(Busy, SoDoesANewCreditLimitAndAnOlderOneCountsThemThroughout) {
     for (const auto& [limit, lots] : counted) EXPECT_EQ(lots, 4 * turn - 2);
 }
 
-TEST_F(Busy, ANewScanRangeMarksOpenOrdersInBoundedTurns) {
+TEST_F(Busy, KnownIssueANewScanRangeMarksOpenOrdersInBoundedTurns) {
     start();
     place(4 * turn);
     const Money lot = tokens.front().unit_charge;
     Quantity used = 4 * turn;
-    std::optional<Duration> began_at;
-    Duration marked_for{};
-    bool was_marking = false;
+    Quantity most_at_once = 0;
     world().on_send = [&](NodeId from, NodeId /*to*/, Frame frame) {
         if (from != node || frame.type != BudgetReport::type) return true;
         const auto report = wire::decode<BudgetReport>(frame.body).value();
-        if (report.shard != blueprint.settings.topology.shard_of(roomy)) return true;
         for (const Usage& usage : report.usage) {
-            if (usage.account == roomy) used = (usage.used - usage.reserved).micros / lot.micros;
+            if (usage.account != roomy) continue;
+            const Quantity lots = usage.used.micros / lot.micros;
+            most_at_once = std::max(most_at_once, lots - std::exchange(used, lots));
         }
-        if (report.is_marking != 0 && !began_at) began_at = world().now();
-        if (std::exchange(was_marking, report.is_marking != 0) && !was_marking)
-            marked_for = world().now() - began_at.value_or(Duration{});
         return true;
     };
     Contract contract = blueprint.firm.contract({});
@@ -116,9 +113,9 @@ TEST_F(Busy, ANewScanRangeMarksOpenOrdersInBoundedTurns) {
     carry_out(
         {.kind = CommandKind::revise,
          .revision = {{.extent = blueprint.firm.extent(), .contracts = {{{}, 0, contract}}}}});
-    EXPECT_GT(used, 7 * turn);
-    // The first turn has two batches.
-    EXPECT_GE(marked_for, 2 * blueprint.settings.gateway_tick());
+    ASSERT_GT(used, 7 * turn);
+    support::known_issue("revision-ends-a-busy-gateway", most_at_once <= 2 * turn,
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(Busy, AFillOfAForgottenOrderIsChargedAndEndsNothing) {

@@ -40,6 +40,18 @@ TEST_P(LesserDoubt, AddsNothingToAnOrderThatCameAfterIt) {
     EXPECT_TRUE(comes_to_spend(bidder));
 }
 
+TEST_P(LesserDoubt, NorToOneThatIsAmendedToFollowIt) {
+    const AccountId bidder = add_account(blueprint.firm, 19'500);
+    start();
+    const Ticket& bid = ask(0, order(bidder, 1000), 200ms);
+    ASSERT_TRUE(bid.approved());
+    print(alfa, from(100), 100ms);
+    const Ticket& amend = cluster().gateway(0).amend(bid, order(bidder, 1000), 200ms);
+    world().run_for(1s);
+    ASSERT_TRUE(amend.approved());
+    EXPECT_TRUE(comes_to_spend(bidder));
+}
+
 TEST_P(LesserDoubt, LetsAFullHolderSellAll) {
     start();
     print(alfa, from(100) - 200 * GetParam(), 500ms);

@@ -207,11 +207,10 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         market.lagging_books().release(update.shard, rules.corrections);
     routing_.on_update(now, update);
     const ShardLink& link = links_[update.shard];
-    publish(board.shards[update.shard].lease_until, market.agrees_with(update.shard) &&
-                                                            client_terms_.is_ready(update.shard) &&
-                                                            !orders_.claims().is_revising()
-                                                        ? link.lease_until()
-                                                        : Instant{});
+    publish(board.shards[update.shard].lease_until,
+            market.agrees_with(update.shard) && client_terms_.is_ready(update.shard)
+                ? link.lease_until()
+                : Instant{});
     if (update.lease_renewed == Instant{}) return;
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
 }
@@ -235,7 +234,6 @@ void Life::on_prices(Instant now, PriceGuard::Moved moved) {
 }
 
 void Life::recount_more() {
-    orders_.claims().revise_more();
     orders_.recount_some_credit();
     for (std::uint32_t shard = 0; shard < links_.size(); ++shard) {
         client_terms_.recount_more(shard, orders_);
@@ -256,7 +254,6 @@ void Life::flush(Instant now) {
     credit_.on_tick(now);
     flow_.traders().take_counts(links_[0].next_report().session, links_[0].next_executions());
     for (ShardLink& link : links_) {
-        link.set_marking(orders_.claims().is_revising());
         around_.counts.refill_messages += link.flush(now, sweeper_.priced_to()) ? 1 : 0;
     }
     flow_.flush(now);

@@ -100,13 +100,7 @@ void Market::revise(const PackedEdition& edition, Claims& claims) {
         if (next->edition_of(id) > reference_->edition())
             client_.set_opening(id, opening_tick(next->contract(id)));
     }
-    std::vector<model::Underlyings::Slot> regrouped;
-    for (const InstrumentId id : revised) {
-        if (next->contract(id).sector != reference_->contract(id).sector)
-            regrouped.push_back(guard_.underlyings().slot_of(id));
-    }
-    std::ranges::sort(regrouped);
-    claims.revise(revised, regrouped, [&] { guard_.revise(*next, revised, prices()); });
+    claims.revise(revised, [&] { guard_.revise(*next, revised, prices()); });
     for (const InstrumentId id : revised) {
         if (next->contract(id).retired == reference_->contract(id).retired) continue;
         for (std::uint32_t each = 0; each < restrictions_.size(); ++each) {

@@ -15,9 +15,6 @@ public:
               LenderLine& lender);
 
     void set_edition(std::uint32_t edition) { report_.edition = edition; }
-    void set_marking(bool is_marking) {
-        if (std::exchange(report_.is_marking, is_marking) != is_marking) owes_confirmation_ = true;
-    }
     void on_invitation(NodeId from, const Invitation& invitation);
     // True if the update is the next of this session. The caller then applies it, and only after
     // that puts lease_until() on the Board.

@@ -5,10 +5,6 @@ namespace headroom::ledger {
 // While an exchange is away, a dead gateway can't be reclaimed and a fill may be stuck. What they
 // hold is then scaled up instead, so that only accounts without room for that stay stopped.
 bool Revisions::is_confirmed(Instant now) {
-    const auto is_marking = [](const Session& each) {
-        return each.is_marking && each.incarnation != Incarnation{};
-    };
-    if (std::ranges::any_of(sessions_.all(), is_marking)) return false;
     if (version_ <= sessions_.confirmed_by_all() && old_fills_are_booked()) return true;
     const double growth = office_.books.unconfirmed_growth();
     if (!std::isfinite(growth) || version_ > sessions_.confirmed_version() || now < scale_at_ ||

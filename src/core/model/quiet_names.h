@@ -24,10 +24,6 @@ public:
     void add(Slot slot, const Contract& contract);
     // The way to a price that has been stated, as at a split, is no move.
     void revise(Slot slot, const Contract& contract);
-    // Before the first sweep: the way to this price, which another node saw, is no move.
-    void resume_at(Slot slot, float price) {
-        names_[slot].has_ticked = std::exchange(names_[slot].price, price) != price;
-    }
     // Before the first sweep: another node had guessed this at the price that the name still has.
     void inherit(Slot slot, float move) { inherited_.push_back({slot, move}); }
     // True if the name had a guess, which is then void.

@@ -85,12 +85,21 @@ void Board::end_guess(std::uint32_t index) {
     set_guess(index, 0);
 }
 
-// The new feed counts from the opening prices, so it may have found the same move by itself.
-float Board::with_inherited(std::uint32_t index, float move) const {
+void Board::on_new_feed() {
+    inherited_.clear();
+    for (const auto& [index, move] : guesses_) inherited_[index] = {move};
+}
+
+// The new feed counts from the opening prices, so its first guess may be its own measure of the
+// same move. Only a small one is news.
+float Board::with_inherited(std::uint32_t index, float move) {
     const auto found = inherited_.find(index);
     if (found == inherited_.end()) return move;
-    const float older = found->second;
-    return move / older >= 0.9F ? move : (1 + older) * (1 + move) - 1;
+    float& lacking = found->second.move;
+    if (move != 0 && !std::exchange(found->second.is_compared, true) &&
+        std::abs(move / lacking) > 0.25F)
+        lacking = move / lacking >= 1 ? 0 : (1 + lacking) / (1 + move) - 1;
+    return lacking == 0 ? move : (1 + lacking) * (1 + move) - 1;
 }
 
 void Board::set_guess(std::uint32_t index, float move) {

@@ -22,7 +22,7 @@ public:
     void set_opening(InstrumentId underlying, Price price);
 
     // A feed that has started again does not know how far behind a name already was.
-    void on_new_feed() { inherited_ = guesses_; }
+    void on_new_feed();
 
     void take_changed(std::vector<InstrumentId>& changed);
     // Replaces `guesses` with those that have come or gone since the last call, in their order.
@@ -70,7 +70,7 @@ private:
     void set_remark(std::uint32_t index, Remark remark);
     void set_guess(std::uint32_t index, float move);
     void end_guess(std::uint32_t index);
-    [[nodiscard]] float with_inherited(std::uint32_t index, float move) const;
+    [[nodiscard]] float with_inherited(std::uint32_t index, float move);
     void flag_remarked(std::uint32_t index);
 
     std::vector<Price> prices_;
@@ -78,7 +78,11 @@ private:
     std::vector<std::uint16_t> generations_;
     boost::unordered_flat_map<std::uint32_t, Remark> remarks_;  // These two are by index.
     boost::unordered_flat_map<std::uint32_t, float> guesses_;
-    boost::unordered_flat_map<std::uint32_t, float> inherited_;  // Until the price changes.
+    struct Inherited {
+        float move = 0;  // What the feed's guesses lack.
+        bool is_compared = false;
+    };
+    boost::unordered_flat_map<std::uint32_t, Inherited> inherited_;  // Until the price changes.
     std::vector<Guess> new_guesses_;
     std::vector<InstrumentId> remarked_;
     std::vector<std::uint32_t> changed_;  // Indexes. It has room for all and one more.

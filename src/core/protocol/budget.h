@@ -172,7 +172,6 @@ struct BudgetReport {
     std::uint64_t applied = 0;        // How many of the session's updates.
     std::uint8_t seated = 0;          // It has had an update from this shard, in any session.
     std::uint8_t asks_late = 0;       // The lender's replies don't come within an order's deadline.
-    std::uint8_t is_marking = 0;      // Some open orders still count by older contracts.
     std::uint32_t edition = 0;        // Of the contracts that it has.
     Instant lease_request;            // If set, the gateway's time of asking for a renewal.
     FeedPlace marked;                 // It has reported every debt at prices up to here.

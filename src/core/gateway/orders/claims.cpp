@@ -378,19 +378,17 @@ void Claims::settle() {
 }
 
 void Claims::revise(std::span<const InstrumentId> instruments,
-                    std::span<const model::Underlyings::Slot> regrouped,
                     const std::function<void()>& change_contracts) {
-    if (!is_revising()) is_revised_.clear();
-    is_revised_.resize(prices_.underlyings().instruments());
-    for (const InstrumentId id : instruments) is_revised_[index_of(id)] = true;
+    std::vector<bool> is_revised(prices_.underlyings().instruments());
+    for (const InstrumentId id : instruments) is_revised[index_of(id)] = true;
     const std::vector<AccountId> accounts = accounts_with_orders();
     // They leave by the scenarios that they came by.
     std::vector<std::pair<Place, Claim>> cleared;
     for (const AccountId account : accounts) {
         Book& book = books_[raw(account)];
         book.rows.for_each([&](const Row& row, Rows::Owner owner) {
-            if (!std::ranges::binary_search(regrouped, std::uint32_t{row.slot})) return;
             OpenOrder& order = orders_[owner.place];
+            if (!row.is_padded && !is_revised[index_of(order.instrument)]) return;
             cleared.emplace_back(owner.place, standing_claim(order));
             take_off(order, book);
             marker_.clear(owner.place, order, purses_.touch(account));
@@ -407,23 +405,6 @@ void Claims::revise(std::span<const InstrumentId> instruments,
         book.rows.for_each([&](const Row& row, Rows::Owner) { book.gross += gross_of(row); });
         sweep(account);
     }
-    revision_.add(accounts, *this);
-    revise_more();
-}
-
-// A sweep in each turn would go through all of a large account's rows, so each has one at the end.
-void Claims::revise_more() {
-    if (!is_revising()) return;
-    revision_.take_turn(*this, [&](Place place) {
-        const OpenOrder& order = orders_[place];
-        if (order.quantity == 0) return;
-        const std::uint32_t index = index_of(order.instrument);
-        if ((index < is_revised_.size() && is_revised_[index]) ||
-            books_[raw(order.account)].rows[order.row].is_padded)
-            mark_again(place);
-    });
-    if (is_revising()) return;
-    for (const AccountId account : accounts_with_orders()) sweep(account);
 }
 
 void Claims::prefetch_to_open(AccountId account, InstrumentId instrument, Stage stage) {

@@ -19,7 +19,6 @@
 #include <functional>
 
 #include "gateway/orders/marker.h"
-#include "gateway/orders/recount.h"
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
@@ -37,13 +36,9 @@ public:
     // Brings the order's own hold up to present prices.
     void mark(Place place);
 
-    // Has the contracts of these instruments changed, and marks their orders again, some in each
-    // turn. Those in the `regrouped` slots, which ascend, get other scenarios and can't wait.
+    // Takes the orders in these instruments out, has their contracts changed, and marks them again.
     void revise(std::span<const InstrumentId> instruments,
-                std::span<const model::Underlyings::Slot> regrouped,
                 const std::function<void()>& change_contracts);
-    [[nodiscard]] bool is_revising() const { return !revision_.is_done(); }
-    void revise_more();
     void on_prices(PriceGuard::Moved moved);
     // No rise allows for where else a price may be, so orders in these slots are marked at once.
     void on_doubts(std::span<const model::Underlyings::Slot> slots);
@@ -134,8 +129,6 @@ private:
     std::vector<AccountId> due_;
     std::vector<Marking> to_mark_;
     std::deque<AccountId> to_remark_;
-    Recount revision_;
-    std::vector<bool> is_revised_;  // By index.
     const Tally* prefetched_ = nullptr;
     std::ptrdiff_t remarks_left_ = 0;
     std::uint32_t turns_ = 0;

@@ -95,7 +95,13 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
     if (is_option && order.is_option && order.lots != 0 &&
         !model::Scale{}.is_near(order.figure, lot.mark.volatility, model::sudden_ranges))
         on_left(place, order, {lot.mark.underlying, order.figure});
-    if (order.is_doubted) lot.span = with_left(place, order, lot.span);
+    if (order.is_doubted) [[unlikely]] {
+        // An amend was charged at the present mark, like a new order.
+        const bool chases =
+            side == Side::buy ? claim.price > order.price : claim.price < order.price;
+        if (order.lots != 0 && (chases || claim.lots > order.lots)) left_.erase(place);
+        lot.span = with_left(place, order, lot.span);
+    }
     // A stock's token keeps its guess in every cell.
     if (const float guess = is_option ? prices_.guess(slot) : 0; guess != 0 || lot.span.is_jump())
         [[unlikely]]

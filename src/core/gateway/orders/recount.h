@@ -2,10 +2,8 @@
 #pragma once
 
 #include <set>
-#include <span>
 
-#include "base/serial_map.h"
-#include "base/units.h"
+#include "gateway/orders/claims.h"
 
 namespace headroom::gateway {
 
@@ -15,7 +13,7 @@ public:
     static constexpr std::size_t steps_per_turn = 4096;
 
     // An account that is under way is gone through again.
-    void add(std::span<const AccountId> accounts, const auto& claims) {
+    void add(std::span<const AccountId> accounts, const Claims& claims) {
         for (const AccountId account : accounts) {
             if (claims.count_of(account) != 0) accounts_.insert(accounts_.end(), account);
         }
@@ -24,7 +22,7 @@ public:
 
     // Calls visit(place) for the next few. An order may have left its place, or given it to
     // another.
-    void take_turn(const auto& claims, const auto& visit) {
+    void take_turn(const Claims& claims, const auto& visit) {
         for (std::size_t steps = 0; steps < steps_per_turn && !is_done(); ++steps) {
             if (places_.empty()) {
                 places_ = claims.places_of(accounts_.extract(accounts_.begin()).value());
@@ -37,7 +35,7 @@ public:
 
 private:
     std::set<AccountId> accounts_;
-    std::vector<SerialMap::Place> places_;  // Of the account that is under way.
+    std::vector<Claims::Place> places_;  // Of the account that is under way.
 };
 
 }  // namespace headroom::gateway

@@ -113,7 +113,6 @@ void Sessions::on_report(Instant now, Seat seat, const BudgetReport& report) {
     session.terms_counted = std::max(session.terms_counted, report.terms_version);
     ++session.reports;
     session.asks_late = report.asks_late != 0;
-    session.is_marking = report.is_marking != 0;
     session.heard_at = now;
     if (!report.usage.empty()) session.traded_at = now;
     confirm(now, session, report.applied);

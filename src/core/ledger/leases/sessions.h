@@ -28,7 +28,6 @@ struct Session {
     bool owes_everything = false;  // Its first update has not been sent.
     bool owes_answer = false;
     bool asks_late = false;
-    bool is_marking = false;  // As in its last report.
     std::uint64_t reports = 0;
     std::uint64_t updates = 0;
     std::deque<Sent> unconfirmed;

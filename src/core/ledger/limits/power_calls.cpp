@@ -38,8 +38,8 @@ bool PowerCalls::has_prices(Instant now) const {
 // and empty if the marks have them all.
 std::optional<std::vector<Price>> PowerCalls::ticks_for(
     AccountId id, const std::vector<RestingOrder>& orders) const {
-    std::vector<InstrumentId> ordered;
-    for (const RestingOrder& order : orders) ordered.push_back(order.instrument);
+    std::vector<InstrumentId> ordered(orders.size());
+    std::ranges::transform(orders, ordered.begin(), &RestingOrder::instrument);
     const auto figures = unheard_figures(office_, marks_, id, std::move(ordered));
     if (!figures) return std::nullopt;
     std::vector<Price> ticks;

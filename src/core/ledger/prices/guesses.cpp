@@ -53,11 +53,6 @@ void Guesses::take_in(const Reference& reference, const model::Underlyings& unde
 void Guesses::inherit(const Reference& reference, const model::Underlyings& underlyings,
                       std::span<const Price> ticks, const NotedFigures& noted,
                       records::GuessesNoted& record) {
-    for (const InstrumentId id : reference.underlyings()) {
-        const float stated = model::stated_figure(reference.contract(id));
-        if (const auto course = noted.course_of(id, stated); course && course->stated == stated)
-            names_.resume_at(underlyings.slot_of(id), course->stays.back().last);
-    }
     for (const auto& [id, each] : noted.guesses) {
         if (!reference.is_listed(id)) {
             record.guesses.push_back({id});
