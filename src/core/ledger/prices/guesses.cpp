@@ -116,6 +116,15 @@ records::GuessesNoted Guesses::follow(Instant now, const Reference& reference,
         take_in(reference, underlyings);
     if (is_first) inherit(reference, underlyings, ticks, noted, record);
     const std::span<const float> prices = underlyings.snapshot();
+    // One that was noted far from the price that has lasted is from before a split.
+    std::erase_if(outlasting_, [&](const auto& each) {
+        if (!is_first) return false;
+        const InstrumentId id = by_slot_[each.first].id;
+        const Price then = noted.guesses.at(id).price;
+        const bool is_outdated = then > Price{} && !is_near(then, price_near(doubts.lasted(id)));
+        if (is_outdated) record.guesses.push_back({id});
+        return is_outdated;
+    });
     std::vector<Slot> changed;
     for (const auto [slot, move] : names_.on_tick(now, prices)) {
         Name& name = by_slot_[slot];
