@@ -24,3 +24,5 @@ Where an account's shares show that its options were decided at the close, what 
 **Cost.** Options alone show only a fall of up to 4%, so that files with stale equities don't turn a market's fall into a dividend. A load looks for no dividend under the simulated feed.
 `OptionsExpireBeforeALargeDividendThatNobodyIsPaid` is expected to fail. So is `AnOptionThatIsBookedAfterItsExpiryGetsItsSharesDividend`: a late fill or a `correct` is settled by the books, which
 keep the close but not the dividend. The next statement mends that cash.
+So is `ALoadThatIsRepeatedAfterAnothersExpiryKeepsTheDeliveredDividend`. The books keep only the price of the load that ended the option, and that one had no dividend.
+The superseded price can't stand in for the close, as it may be an earlier night's.

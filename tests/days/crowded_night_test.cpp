@@ -166,6 +166,21 @@ TEST_F(Night, ALoadSettlesABoundedNumberOfPositionsInATurn) {
                          {.right = false, .wrong = true});
 }
 
+TEST_F(Night, ALoadThatIsRepeatedAfterAnothersExpiryKeepsTheDeliveredDividend) {
+    const std::string own = "A,d,client,200000\n";
+    const std::string other = "B,d,client,100000\n";
+    const std::string held = "A,ACME,1000\nA,P,-5\n";
+    found({listed(100, 110), own + other, held});
+    std::string next = listed(97, 110);
+    next.insert(next.find("put,100,") + 8, "10");
+    load({next, other, ""});
+    load({next, own, held});
+    const double once = cash();
+    load({next, own, held});
+    support::known_issue("repeat_drops_delivered_dividend", std::round(cash() - once),
+                         {.right = 0, .wrong = -1500});
+}
+
 TEST_F(Night, WhatAMorningSettlementCostsIsADailyLoss) {
     const Files files{.instruments = acme + "C,ACME,,call,100,,,100,2027-03-19,0.2,cash,,,open\n",
                       .positions = "A,C,-10\n",
