@@ -141,8 +141,8 @@ public:
                                      Duration age = {});
 
     // Checks a new order or an amend, with no lock or allocation. If its budget is elsewhere, it
-    // asks for a loan and spins for up to `loan_wait`; only that calls the system. Under the
-    // stricter answer settings it spins until the record is safe or the configured deadline passes.
+    // asks for a loan and spins for up to `loan_wait`. Only asking for budget calls the system.
+    // Under the stricter answer settings it spins until the record is safe or the deadline passes.
     [[nodiscard]] Answer check(const Order& order);
     [[nodiscard]] Answer check(const Order& amend, const Standing& replaced);
 

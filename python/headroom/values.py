@@ -86,7 +86,7 @@ class Order:
     replaces: tuple[Token, int] | None = None  # For an amend: the latest token and its quantity.
     closes: bool = False
     venue_data: int = 0
-    # An amend repeats these, and may change only the two numbers.
+    # An amend repeats these, and may change only the numbers and the last day.
     time_in_force: TimeInForce = TimeInForce.DAY
     stop_price: Decimal | None = None
     display_quantity: int = 0  # For an iceberg.

@@ -29,9 +29,9 @@ enum class TraceKind : std::uint32_t {
     fill_saved = 6,
     // Leader only. subject: shard. values: incarnation, the gateway's own time of the request.
     lease_renewed = 7,
-    // Saved. subject: shard. values: incarnation. Its unspent budget is free again.
+    // Saved. subject: shard. values: incarnation, exchanges still awaited. Its budget is free.
     reclaimed = 8,
-    // Leader only. subject: shard. values: ledger node. Its first grant or renewal is sent.
+    // Leader only. subject: shard. values: ledger node. It has read a first report.
     leading = 9,
     // Gateway. subject: shard. values: incarnation, index of the shard's journal that the applied
     // update rests on. It orders approvals after ledger events without comparing clocks.
