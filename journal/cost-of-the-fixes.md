@@ -79,6 +79,20 @@ The next step has the fixes for gains on fills, estimates in a doubt, and hedges
 
 `peak` was worse on every seed, and `day` on one.
 
+Then came the fixes for small prints on open orders, discounts, quiet names' estimates, amends beyond an account's terms and own connections. `602d57c` and `e54cf50` in turn, on seeds 7401, 7403 and 7405, with no violation:
+
+| | Missed per million | Denied | `local_check_ns` p99 | Over the true limit after 5 ms |
+| --- | --- | --- | --- | --- |
+| `peak`, before | 14,366; 11,563; 10,929 | 1,029; 528; 491 | 1,975; 1,879; 1,903 | 0; 0; 0 |
+| `peak`, after | 17,427; 10,574; 9,678 | 1,130; 493; 267 | 2,207; 1,879; 1,727 | 0; 0; 0 |
+| `shock`, before | 96,886; 73,673; 76,680 | 64,919; 47,679; 59,761 | 3,071; 2,719; 3,119 | 0; 0; 0 |
+| `shock`, after | 91,446; 157,536; 130,582 | 63,207; 132,714; 107,982 | 3,215; 2,703; 3,327 | 0; 1; 0 |
+| `day`, before | 379,862; 174,942; 396,591 | 344,905; 150,465; 368,987 | 3,791; 3,455; 3,519 | 0; 0; 79 |
+| `day`, after | 360,294; 143,981; 484,535 | 327,751; 124,197; 453,311 | 3,519; 3,311; 3,951 | 0; 0; 0 |
+
+`shock` denied 1.8 and 2.8 times as much on two seeds. The rise was `lease_expired` (58,153) in one run and `prices_stale` (51,504) in the other, each beside `too_many_orders`, as when saving stalls. Neither run was traced,
+nor were the approvals over the true limit, which the audit put down to stalls. `peak` and `day` were each worse on one seed.
+
 ## What is denied that 0.3.0 approved
 
 `bcb2ba6` and `602d57c` in turn, for 10 s on seeds 62303, 62305 and 62307. Valid orders denied per million, by reason:

@@ -24,3 +24,4 @@ Shorter first reports, or standbys that follow the gateways' reports, would be a
 **Test.** `Report.AFailoverLastsUntilTheSuccessorGrants`. It gave 250 for 1,100.
 
 **Cost.** None. Figures of `failover_ms_max` from before this fix are too low, and can't be compared with later ones.
+Those were 429, 392 and 226 ms for `dc86f3c`, and 447, 266 and 220 for `bcb2ba6`, on seeds 9011, 9013 and 9015. With three ledger nodes in all, `35f10c8` had 438 to 1,620.
