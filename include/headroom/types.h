@@ -121,7 +121,7 @@ enum class TimeInForce : std::uint8_t {
 inline constexpr Price no_stop{INT64_MIN};
 
 // How the exchange is to work an order. Whatever it says, the order is charged as if all of it
-// could trade now at Answer::worst_price. An amend repeats it, but for the numbers and the last day.
+// could trade now at Answer::worst_price. An amend may change only its numbers and its last day.
 struct Handling {
     static constexpr std::uint16_t last_day_max = 32'767;  // In September 2059.
 
