@@ -19,6 +19,14 @@ TEST_F(DoubtedOrder, IsFreedByNoJump) {
     EXPECT_TRUE(may_spend(account));
 }
 
+TEST_F(DoubtedOrder, IsNotBlockedByItsChargeAtAHighPrint) {
+    start();
+    print(alfa, 150, 1s);
+    EXPECT_EQ(reason(0, sale(tight, 100), 200ms), Reason::price_move);
+    confirm(1s);
+    EXPECT_EQ(reason(0, sale(tight, 100), 200ms), Reason::no_headroom);
+}
+
 TEST_F(DoubtedOrder, HoldsNoMoreAfterAMoveInItsFavour) {
     const Contract far{.underlying = alfa,
                        .kind = InstrumentKind::put,

@@ -36,6 +36,14 @@ TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpMakesNoNewOrderCheaper) {
     wrongly("small-print-prices-new-order", insist(0, order(bidder, 100), 1s) != nullptr);
 }
 
+// At 100 the bid counts as 1,800, though it can lose only 1,260 once it has filled.
+TEST_F(KnownIssueOfRoom, ABidAtALowJumpCountsAtThePriceThatWasLeft) {
+    const AccountId bidder = add_account(blueprint.firm, 1500);
+    start();
+    print(alfa, 70, 100ms);
+    wrongly("low-jump-prices-bid", insist(0, order(bidder, 150), 1s) != nullptr);
+}
+
 // At 90 the bid needs 20,800.
 TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpFreesNoAdoptedOrder) {
     const AccountId bidder = add_account(blueprint.firm, 21'000);

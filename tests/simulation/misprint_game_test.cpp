@@ -6,6 +6,7 @@
 
 #include "model/figures.h"
 #include "model/models.h"
+#include "protocol/confirmation.h"
 #include "protocol/threshold.h"
 #include "simulation/credit.h"
 #include "simulation/firm.h"
@@ -171,8 +172,19 @@ private:
         const std::uint64_t id = cluster_.tool().command(command);
         EXPECT_TRUE(world().run_until([&] { return cluster_.tool().finished(id); }, 5s));
     }
+    // A shard asks for the price of a name that has just leapt.
     void confirm() {
+        const std::size_t alerts = cluster_.alerts().size();
         give({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+        const bool asks = std::ranges::any_of(
+            std::span(cluster_.alerts()).subspan(alerts),
+            [](const std::string& each) { return each.find("still in doubt") != each.npos; });
+        for (const InstrumentId id : asks ? unconfirmed_ : std::set<InstrumentId>{}) {
+            Command again{
+                .kind = CommandKind::confirm_prices, .scope = Scope::instrument, .target = raw(id)};
+            if (!contract(id).is_option()) set_confirmed_price(again, true_[raw(id)]);
+            give(again);
+        }
         unconfirmed_.clear();
     }
 
@@ -344,6 +356,14 @@ private:
         }
         const double allowed = std::max(truth_.at(true_, before, true).excess(), 0.0);
         const Truth::Worth after = truth_.at(true_, with, true);
+        world().narrate(
+            "JUDGED {} lots of {} at {}{}: {}, at {} a lot. The excess goes from {} to {}",
+            lot.quantity, raw(lot.instrument), to_double(lot.price),
+            replaced != proposed ? " (amend)"
+            : order.closes       ? " (close)"
+                                 : "",
+            name_of(answer.reason), to_double(answer.token.unit_charge),
+            truth_.at(true_, before, true).excess(), after.excess());
         const Price passive = price_near(order.side == Side::buy ? 0.001 : 1e6);
         tickets_[proposed] = tickets_[answer.token] = {
             &ticket, truth_.loss({lot.instrument, signed_quantity(order.side, 1), passive}, true_)};
@@ -411,8 +431,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MisprintGames,
                                         number_in("HEADROOM_FIRST_SEED", 1) +
                                             number_in("HEADROOM_SEEDS", 30)));
 
-// An order that also lacked credit was blocked by a charge that rested on a dispute.
-INSTANTIATE_TEST_SUITE_P(Found, MisprintGames, testing::Values(1967));
+// 1967: an order that also lacked credit was blocked by a charge that rested on a dispute.
+// The others are in journal/bugs/misprint-games-that-fail.md.
+INSTANTIATE_TEST_SUITE_P(Found, MisprintGames,
+                         testing::Values(1967, 6504, 6608, 6855, 8759, 10737, 11480, 12236, 15180));
 
 TEST(MisprintGame, ComesToEveryKindOfVerdict) {
     Tally tally;

@@ -128,7 +128,8 @@ bool is_well_formed(const Order& order, const Standing& standing) {
                                                          span, order.side, order.price)
                                            : 0;
     return {{quote.value, std::max<double>(quote.loss, jump_loss)},
-            basis.guess == 0 && jump_loss == 0};
+            basis.guess == 0 && jump_loss == 0,
+            span.is_jump()};
 }
 
 // Any shard may bring the news of an import.
@@ -163,8 +164,9 @@ Reason Judge::price(const Order& order, const Standing& replaced, std::uint8_t g
     AccountLine& line = board_.accounts[raw(order.account)];
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
     const Basis basis = basis_of(instrument);
-    const auto [quote, is_sure] = quote_of(order, basis, priced_);
+    const auto [quote, is_sure, has_jumped] = quote_of(order, basis, priced_);
     is_sure_ = is_sure;
+    proves_ = is_sure && !has_jumped;
     basis_ = basis;
     priced_by_ = {quote.value, quote.loss};
 
@@ -438,7 +440,7 @@ inline Reason Judge::spend_own(const Order& order, Answer& answer) {
     if (loan_ != 0) [[unlikely]]
         reason = spend_loan(line, order, answer, reason);
     // A charge that rests on a guess or a doubt proves nothing.
-    if ((reason == Reason::no_headroom || reason == Reason::deficit) && !is_sure_) {
+    if ((reason == Reason::no_headroom || reason == Reason::deficit) && !proves_) {
         reason = Reason::price_move;
     }
     if (credit_.is_denied()) [[unlikely]] {

@@ -102,6 +102,7 @@ private:
     struct Quote {
         model::LotQuote lot;
         bool is_sure = true;  // It rests on no guess, and no jump has made it dearer.
+        bool has_jumped = false;
     };
 
     [[nodiscard]] Basis basis_of(const InstrumentLine& instrument) const;
@@ -174,6 +175,7 @@ private:
     Basis basis_;
     model::LotQuote priced_by_;
     bool is_sure_ = true;
+    bool proves_ = true;  // The order needs no less wherever its figures may truly be.
     Price charged_at_;
     Priced priced_;
     CreditCheck credit_{board_.credit};

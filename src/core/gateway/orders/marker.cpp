@@ -34,6 +34,7 @@ struct Marker::Lot {
     const double multiplier = line.multiplier();
     const model::Mark mark;
     Money needed;
+    Money feared;  // What it may need wherever its figures may truly be, if that is more.
     Money held;
     Money counted;  // By scenario. It lacks what an option's token has beyond all that it may need.
     MarkSpan span;
@@ -105,8 +106,8 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
     // A stock's token keeps its guess in every cell.
     if (const float guess = is_option ? prices_.guess(slot) : 0; guess != 0 || lot.span.is_jump())
         [[unlikely]]
-        lot.held = std::max(lot.held, feared_for(lot, quote, guess, side, claim.price));
-    const Money at_market = lot.held;
+        lot.feared = feared_for(lot, quote, guess, side, claim.price);
+    const Money at_market = lot.held = std::max(lot.held, lot.feared);
     if (is_option) {
         publish(lot.line.is_marked, true);
         // A bid is valued at the market like any order, but can't lose more than its price.
@@ -227,10 +228,10 @@ Share Marker::option_share(OpenOrder& order, const Lot& lot, Quantity lots) {
     const auto times = static_cast<double>(lots);
     const auto slope =
         values_of(order.instrument, lot.mark).slope(order.side, lot.multiplier, lot.held);
-    Share share{
-        model::losses_of(lot.risks, lot.multiplier, std::max(lot.counted, lot.needed), times), lots,
-        slope[order.way], slope[model::swing]};
-    if (lot.needed > lot.held) {
+    const Money charge = std::max({lot.counted, lot.needed, lot.feared});
+    Share share{model::losses_of(lot.risks, lot.multiplier, charge, times), lots, slope[order.way],
+                slope[model::swing]};
+    if (charge > lot.held) {
         const float most = float_above(to_double(lot.held) * times);
         for (float& loss : share.losses) loss = std::min(loss, most);
     }
@@ -252,7 +253,8 @@ void Marker::count(OpenOrder& order, Tally& tally, const Lot& lot, Quantity lots
     }
     Share after =
         is_option ? option_share(order, lot, lots) : linear_share(order.figure, lot.held, lots);
-    double overheld = to_double(std::max(lot.counted - lot.needed, Money{}));
+    double overheld = to_double(
+        std::max({lot.counted - lot.needed, std::min(lot.feared - lot.needed, lot.held), Money{}}));
     if (lot.has_jumped) [[unlikely]]
         overheld += unproved_of(order, lot);
     after.overheld = order.overheld = float_above(overheld * static_cast<double>(lots) + lot.drift);

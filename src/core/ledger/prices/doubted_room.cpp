@@ -186,8 +186,10 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
                                Grade least) {
     const bool is_capped = basis.is_capped();
     boost::container::small_vector<Part, 32> parts;
+    std::vector<Part> fills;
     double by_jumps = 0;
     double by_others = 0;
+    double by_fills = 0;
     for (const Holding& holding : basis.book.holdings) {
         const Quantity filled = holding.quantity - basis.lots_of(holding);
         if (holding.quantity == 0 && filled == 0) continue;
@@ -197,7 +199,10 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
         if (doubt.grade() == Grade::none) continue;
         if (is_capped && filled != 0)
             fear_on_fills_ += fear_of(static_cast<double>(filled), now, doubt);
+        const bool has_jumped_fills = filled != 0 && doubt.grade() == Grade::jump;
         if (basis.is_large() && now.contract.is_option()) {
+            if (has_jumped_fills)
+                by_fills += steepest_swing(static_cast<double>(filled), now.contract, doubt);
             grade_ = std::max(grade_, doubt.grade());
             (doubt.grade() == Grade::jump ? by_jumps : by_others) +=
                 steepest_swing(static_cast<double>(holding.quantity), now.contract, doubt);
@@ -205,7 +210,13 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
         }
         parts.push_back({marks.underlyings().slot_of(id), id, now, doubt,
                          static_cast<double>(holding.quantity)});
+        if (has_jumped_fills) fills.emplace_back(parts.back()).lots = static_cast<double>(filled);
     }
+    if (by_fills > 0) fills_ = flat_bounds(by_fills, 0);
+    for_each_underlying(fills, [&](std::span<const Part> some, Grade grade) {
+        widest_swing_of(some, std::nullopt, marks.doubts)
+            .add_to(fills_, grade, marks.underlyings().cells(some.front().slot));
+    });
     if (by_jumps + by_others > 0) {
         values_ = flat_bounds(by_jumps, by_others);
         if (is_capped) margins_ = values_;
@@ -285,6 +296,10 @@ void DoubtedRoom::add_orders(InstrumentId id, const Quote& now, const Marks& mar
 }
 
 const DoubtedRoom::Bounds& DoubtedRoom::of_orders() const { return orders_ ? *orders_ : no_bounds; }
+
+const model::Losses& DoubtedRoom::hope_on_fills() const {
+    return (fills_ ? *fills_ : no_bounds).hope;
+}
 
 // A room is the lesser of two: by the equity, and by the cap. Equity above the cap bears a loss on
 // fills only through a run.

@@ -102,12 +102,16 @@ public:
     // made.
     [[nodiscard]] Bounds of_holdings(double over_cap, double gain_on_fills) const;
     [[nodiscard]] const Bounds& of_orders() const;
+    // Of the lots that the run did not see, by themselves. The run's room has only those at present
+    // prices, so no hedge of theirs nets there.
+    [[nodiscard]] const model::Losses& hope_on_fills() const;
 
 private:
     // In these two, `fear` is only what it has beyond `fear_without_jumps`.
     std::optional<Bounds> values_;   // Of the holdings,
     std::optional<Bounds> margins_;  // and without their equity, as it counts above a cap.
     std::optional<Bounds> orders_;
+    std::optional<Bounds> fills_;
     double fear_on_fills_ = 0;  // In equity.
     Grade grade_ = Grade::none;
 };

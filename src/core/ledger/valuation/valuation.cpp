@@ -267,7 +267,9 @@ struct Valuer {
         const double depth = std::max(0.0, model::most_of([&](std::size_t s) {
                                           return short_at_best(s) + held.fear_without_jumps[s];
                                       }));
-        out.hope = model::most_of([&](std::size_t s) { return held.hope[s] + orders.hope[s]; });
+        const model::Losses& on_fills = doubted.hope_on_fills();
+        out.hope = model::most_of(
+            [&](std::size_t s) { return std::max(held.hope[s], on_fills[s]) + orders.hope[s]; });
         if (doubted.grade() == Grade::jump)
             out.deficit_at_best = model::most_of(short_at_best) - span_rounding * out.hope;
         out.is_cut = out.is_cut || out.depth_max > 0 || depth > 0;
