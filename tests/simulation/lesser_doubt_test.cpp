@@ -102,5 +102,22 @@ TEST_F(BadPrint, AnOptionsDiscountCountsWhileTheLedgersArePaused) {
     set_ledgers(Fault::resume);
 }
 
+// The model has the call at about 1.56, and a lot is for ten shares.
+TEST_F(BadPrint, ABidPaysForAllThatItIsAboveADiscountedPrice) {
+    const AccountId bidder = add_account(blueprint.firm, 2000);
+    start();
+    const Order bid = order(roomy, 1, alfa_call);
+    const double plain = charge(bid, 0.5);
+    cluster().market().set(alfa_call, price_near(blueprint.firm.contract(alfa_call).volatility),
+                           prices::Remark::of(/*is_confirmed=*/false, 1));
+    world().run_for(100ms);
+    EXPECT_NEAR(charge(bid, 0.5), plain, 0.01);
+    EXPECT_NEAR(charge(bid, to_double(bid.price)), plain + 10, 0.01);
+    Order at_quote = order(bidder, 200, alfa_call);
+    at_quote.price = price_near(0.5);
+    EXPECT_EQ(reason(0, at_quote, 200ms), Reason::no_headroom);
+    EXPECT_EQ(reason(0, order(bidder, 100, alfa_call), 200ms), Reason::price_move);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -18,6 +18,8 @@ constexpr auto acquire = std::memory_order_acquire;
 constexpr double price_max = 1e9;
 // The Board's prices are floats, and an order at the market must not be valued above its own price.
 constexpr double mark_rounding = 1e-7;
+// Of its charge. A bid that is no further above a discounted price is at that price.
+constexpr double discount_rounding = 1e-3;
 
 // How far a price is on the wrong side of the mark. Negative for a passive order.
 double through_market(Side side, Price price, double mark) {
@@ -127,9 +129,16 @@ bool is_well_formed(const Order& order, const Standing& standing) {
     const float jump_loss = span.is_jump() ? loss_within(instrument.specification(), basis.mark,
                                                          span, order.side, order.price)
                                            : 0;
-    return {{quote.value, std::max<double>(quote.loss, jump_loss)},
-            basis.guess == 0 && jump_loss == 0,
-            span.is_jump()};
+    bool is_sure = basis.guess == 0 && jump_loss == 0;
+    if (bears_discount(instrument.specification(), order.side, order.closes)) {
+        if (const float discount = board_.spans.discount(index_of(order.instrument)); discount != 0)
+            [[unlikely]] {
+            quote.value -= discount;
+            is_sure = is_sure && order.price != market_price &&
+                      to_double(order.price) <= quote.value + discount_rounding * quote.loss;
+        }
+    }
+    return {{quote.value, std::max<double>(quote.loss, jump_loss)}, is_sure, span.is_jump()};
 }
 
 // Any shard may bring the news of an import.

@@ -24,6 +24,12 @@ float loss_within(const model::Specification& specification, model::Mark mark, M
 model::LotQuote with_guess(model::LotQuote quote, const model::Specification& specification,
                            model::Mark mark, float guess, Side side);
 
+// An option's discount is no room for its holder, so a bid pays for all that it is above the quoted
+// price. A short counts at the model's value, and so its close does not.
+inline bool bears_discount(const model::Specification& specification, Side side, bool closes) {
+    return specification.is_option() && side == Side::buy && !closes;
+}
+
 // The most that one open lot, which counts with these `losses`, may truly lose less in any cell.
 float unproved_within(const InstrumentLine& line, Side side, const model::RoughCells& losses,
                       MarkSpan span);

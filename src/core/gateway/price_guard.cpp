@@ -156,10 +156,11 @@ void PriceGuard::find_leaps(std::span<const Price> prices, std::span<const Instr
 
 // A holder loses at most its units times the discount, so that counts as a move of the underlying.
 void PriceGuard::on_discount(InstrumentId option, float discount, FeedPlace place) {
-    if (discount == 0 || index_of(option) >= underlyings_.instruments())
-        return void(discounts_.erase(option));
-    const float grown = discount - std::exchange(discounts_[option], discount);
-    if (grown <= 0) return;
+    if (index_of(option) >= underlyings_.instruments()) return;
+    const float grown = discount - this->discount(option);
+    if (grown == 0) return;
+    board_.spans.set_discount(index_of(option), discount);
+    if (grown < 0) return;
     const model::Underlyings::Slot slot = underlyings_.slot_of(option);
     moments_.on_discount(
         option, grown / std::min<double>(underlyings_.stride(slot), classes_.stride(slot)), place);

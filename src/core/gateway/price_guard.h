@@ -68,6 +68,9 @@ public:
     [[nodiscard]] float guess(model::Underlyings::Slot slot) const {
         return read_shared(board_.moves.guesses[slot]);
     }
+    [[nodiscard]] float discount(InstrumentId option) const {
+        return board_.spans.discount(index_of(option));
+    }
     [[nodiscard]] bool is_stopped(AccountId account) const {
         return board_.accounts[raw(account)].terms.load().stop != Reason::none;
     }
@@ -107,7 +110,6 @@ private:
     std::vector<std::uint64_t> volatility_moved_at_;  // By slot.
     std::vector<model::Underlyings::Slot> doubted_;
     Leaps leaps_;
-    boost::unordered_flat_map<InstrumentId, float> discounts_;  // Of the options that have one.
     LargeSheets large_sheets_;
 };
 

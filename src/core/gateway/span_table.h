@@ -35,6 +35,11 @@ public:
                 cell.is_disputed.load(relaxed)};
     }
 
+    // How much less than the model's value the feed last had an option at.
+    [[nodiscard]] float discount(std::uint32_t index) const {
+        return heads_[index].discount.load(relaxed);
+    }
+
     // It grows before and after a shard's word changes any span.
     [[nodiscard]] std::uint32_t version() const { return version_.load(std::memory_order_acquire); }
 
@@ -49,11 +54,15 @@ public:
     // The rest is for the agent.
     void add(std::uint32_t index, float stated) {
         restate(index, stated);
+        set_discount(index, 0);
         if (Cell* cells = cells_of(heads_[index])) {
             for (Cell& cell : std::span(cells, shards_)) cell.is_told = false;
         }
     }
     void restate(std::uint32_t index, float stated) { heads_[index].stated.store(stated, relaxed); }
+    void set_discount(std::uint32_t index, float discount) {
+        heads_[index].discount.store(discount, relaxed);
+    }
     void tell(std::uint32_t shard, std::uint32_t index, FigureSpan span, bool is_disputed = false) {
         ++version_;
         if (cells_of(heads_[index]) == nullptr) {
@@ -75,6 +84,7 @@ private:
     struct Head {
         std::atomic<float> stated{0};
         std::atomic<std::uint32_t> cells_end{0};  // It has one for each shard, once any has spoken.
+        std::atomic<float> discount{0};
     };
     struct Cell {
         std::atomic<float> lasted{0};

@@ -38,6 +38,7 @@ struct Marker::Lot {
     Money held;
     Money counted;  // By scenario. It lacks what an option's token has beyond all that it may need.
     MarkSpan span;
+    float discount = 0;
     bool has_jumped = false;
     double drift = 0;        // The most that the whole order's need may fall before its next mark.
     model::RiskArray risks;  // Of an option.
@@ -104,8 +105,10 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
         lot.span = with_left(place, order, lot.span);
     }
     // A stock's token keeps its guess in every cell.
-    if (const float guess = is_option ? prices_.guess(slot) : 0; guess != 0 || lot.span.is_jump())
-        [[unlikely]]
+    const float guess = is_option ? prices_.guess(slot) : 0;
+    if (bears_discount(lot.specification, side, order.closes))
+        lot.discount = prices_.discount(order.instrument);
+    if (guess != 0 || lot.discount != 0 || lot.span.is_jump()) [[unlikely]]
         lot.feared = feared_for(lot, quote, guess, side, claim.price);
     const Money at_market = lot.held = std::max(lot.held, lot.feared);
     if (is_option) {
@@ -161,6 +164,7 @@ Money Marker::feared_for(const Lot& lot, model::LotQuote quote, float guess, Sid
     if (lot.span.is_jump())
         quote.loss = std::max<double>(
             quote.loss, loss_within(lot.specification, lot.mark, lot.span, side, price));
+    quote.value -= lot.discount;
     return model::unit_charge(quote, lot.multiplier, side, price);
 }
 

@@ -1,0 +1,13 @@
+# A bid was not charged its option's discount
+
+**Found by** reading, in an outside test's leads, and then shown on real processes.
+
+**How it showed.** The model had a call at 20 and the feed at 14. An account of 20,000 was approved 16 lots at 20 for 19,093. Filled, they needed 28,600.
+
+**Cause.** The ledger gives a holder no room for a discount, but the check valued the option by the model.
+
+**Fix.** A bid pays for all that it is above the quoted price, and holds that while it is open. As the quote may be false, that part proves no block. A reduce-only bid is spared, since a short counts at the model's value.
+
+**Test.** `BadPrint.ABidPaysForAllThatItIsAboveADiscountedPrice`.
+
+**Cost.** Four bytes for each instrument in a gateway. A market order for such an option pays the discount too. An order that was open already takes it in only at its next mark, and an adopted one not at all.
