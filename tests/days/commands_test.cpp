@@ -238,8 +238,18 @@ TEST_F(Days, ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed) {
     // A put on a third of the shares at 150 risks what one on all of them did at 50.
     const Ticket put{
         .account = "A002", .symbol = "ACME-P100", .quantity = 1, .price = 2, .side = Side::sell};
-    ASSERT_TRUE(eventually([&] { return reason(put) == "none"; }));
-    EXPECT_NEAR(to_double(send(put).charge), 460, 80);
+    // Until the gateway and its shard both have the new price, it is charged at the worse of the
+    // two. The wait is under `gain_wait`, which would end a doubt that is wrong.
+    double charge = 0;
+    const auto is_charged_at_one_price = [&] {
+        const Answer answer = send(put);
+        if (answer.verdict != Verdict::approve) return false;
+        EXPECT_TRUE(entrances_[0].gateway->cancel(answer.token));
+        charge = to_double(answer.charge);
+        return charge <= 460 + 80;
+    };
+    EXPECT_TRUE(eventually(is_charged_at_one_price, 30s));
+    EXPECT_NEAR(charge, 460, 80);
 }
 
 TEST_F(Days, OptionsThatExpireOnTheNightOfASplitAreSettledInNewShares) {
