@@ -174,6 +174,10 @@ public:
     // are at most `last`'s. So begin with a sequence of zero, and end with the largest. One that
     // waits for half a lease term is rejected. False if the gateway's queue is full: call again.
     [[nodiscard]] bool send_through(const OrderId& last);
+    // For such a caller. Once the second has caught up with a reading of the first, the orders that
+    // had been let go by then are at their exchanges, unless those are slow or out of reach.
+    [[nodiscard]] std::uint64_t requests_made() const;
+    [[nodiscard]] std::uint64_t requests_passed() const;
 
     // Asks the exchange to cancel. No rule blocks it, and it frees nothing until the exchange
     // confirms. An amended order's first token will always do, as will its latest 256. False only

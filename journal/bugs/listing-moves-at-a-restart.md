@@ -10,7 +10,8 @@
 The first FIX order also no longer overtakes the binding.
 
 No rule without such a note is right. A row under a freed symbol may be stale, or may have just been written for the new holder, and the two look the same.
+So a gateway with no note asks who had the symbol at the founding. If that instrument is listed under another and has no row, the founding file's ids decide. If it has none, the row confirms nothing, and there is an alert.
 
-**Test.** `FixRequests.ARowThatIsNotEditedStaysWithItsInstrumentThroughARestart`.
+**Test.** `FixRequests.ARowThatIsNotEditedStaysWithItsInstrumentThroughARestart`, `FixRequests.ANewGatewayTakesNoStaleListingForTheSymbolsNewHolder`.
 
-**Cost.** One small file. A gateway that first reads the stale row after the rename, as on a new disk, still takes it at its word. Ending that needs the ids in the books.
+**Cost.** One small file. A sound row under a freed symbol may need a row for the renamed instrument beside it. If the symbol's former holder was itself imported, a gateway with no note still takes the stale row at its word: the books keep no former symbols.

@@ -573,6 +573,22 @@ TEST_F(Binary, ACancelThroughAnotherGatewayEndsAfterItsFillsThoughTheFirstLivesO
     EXPECT_THAT(events, IsEmpty());
 }
 
+TEST_F(Binary, ASenderCancelsThoughItsGatewayHasEndedAndItsAccountHasLeftItsLogin) {
+    log_in(1);
+    const OrderId id = submit({.quantity = 10});
+    until([&] { return !first.backend.checked.empty(); });
+    first.backend.acknowledge();
+    next_events(2);
+    second.backend.rename(0, "MOVED");
+    second.backend.sender = test_clients[1].name;
+    first.server.reset();
+    ASSERT_TRUE(client->cancel(first.backend.token(1), {}));
+    until([&] { return second.backend.records.contains(id); });
+    second.backend.records[id] = {Fate::approved, true, {.token = first.backend.token(1)}, 10};
+    until([&] { return !events.empty() || !second.backend.cancelled.empty(); });
+    EXPECT_THAT(events, IsEmpty());
+}
+
 TEST_F(Binary, AnOrderInDoubtHoldsBackNoOthersFills) {
     log_in();
     const OrderId id = submit({.quantity = 5});

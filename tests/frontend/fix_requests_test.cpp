@@ -2,6 +2,8 @@
 // own.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "frontend/fix_rig.h"
 
 namespace headroom::frontend {
@@ -183,6 +185,47 @@ TEST_F(FixRequests, ARowThatIsNotEditedStaysWithItsInstrumentThroughARestart) {
     isins_after_reading({{"XYZ", {.isin = "GB3"}}, {"NEW", {.isin = "GB1"}}});
     backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
     EXPECT_EQ(isins_after_reading({{"XYZ", {.isin = "GB3"}}, {"NEW", {.isin = "GB1"}}}), "GB1,GB3");
+}
+
+TEST_F(FixRequests, ANewGatewayTakesNoStaleListingForTheSymbolsNewHolder) {
+    backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
+    const auto find = [&](std::string_view symbol) { return backend->find_instrument(symbol); };
+    const auto isins_of = [&](const std::string& founding_isin, const std::string& rows) {
+        std::ofstream(folder / "instruments.csv") << "symbol,isin\nXYZ," << founding_isin << "\n";
+        std::ofstream(folder / "listings.csv") << "symbol,isin\n" << rows;
+        Listings listed =
+            load_listings(folder.path(), folder / "listings.csv", [](auto symbol) {
+                return symbol == "XYZ" ? std::optional(InstrumentId{0}) : std::nullopt;
+            }).value();
+        const auto doubtful = listed.bind(find, [](InstrumentId) { return true; });
+        return fmt::format("{},{},{}", listed.of(InstrumentId{0}, "NEW").isin,
+                           listed.of(InstrumentId{1}, "XYZ").isin, doubtful.size());
+    };
+    EXPECT_EQ(isins_of("", "XYZ,GB1\n"), ",,1");
+    EXPECT_EQ(isins_of("", "XYZ,GB2\nNEW,GB1\n"), "GB1,GB2,0");
+    EXPECT_EQ(isins_of("GB1", "XYZ,GB1\n"), "GB1,,0");
+    EXPECT_EQ(isins_of("GB1", "XYZ,GB2\n"), "GB1,GB2,0");
+}
+
+TEST_F(FixRequests, AReplaceUnderAFormerSymbolMustAgreeWithItsOrdersListing) {
+    backend->listed = {.currency = "GBP", .by_id = {{InstrumentId{1}, {.isin = "GB2"}}}};
+    backend->instruments = {{"NEW", "stock"}};
+    send('G', "11=g|41=a|1=A0|15=GBp|" + terms);
+    backend->instruments.emplace_back("XYZ", "stock");
+    send('G', "11=h|41=a|1=A0|48=GB2|22=4|" + terms);
+    EXPECT_THAT(replies({11}), ElementsAre("9 g", "9 h"));
+    send('G', "11=i|41=a|1=A0|15=GBP|" + terms);
+    EXPECT_THAT(replies({11, 150}), ElementsAre("8 i E"));
+}
+
+TEST_F(FixRequests, AReplaceThatCameBeforeItsOrdersAnswerDoesNotActWhenItIsRepeated) {
+    send('D', "11=b|1=A0|20002=1000|" + terms);
+    send('G', "11=g|41=b|1=A0|" + terms);
+    backend->answer_waiting();
+    ASSERT_THAT(replies({150}), ElementsAre("j", "8 A"));
+    send('G', "97=Y|11=g|41=b|1=A0|" + terms);
+    EXPECT_THAT(replies({150}), ElementsAre("8 I"));
+    EXPECT_THAT(backend->checked, SizeIs(2));
 }
 
 TEST_F(FixRequests, AnOrphansCancelHasItsCause) {

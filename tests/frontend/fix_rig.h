@@ -50,6 +50,7 @@ public:
             *switchboard_, permits_, keepers,
             {.gateway = gateway,
              .ring_identity = ring_identity,
+             .notebook = keeps_ring ? folder / "pending" : "",
              .old_folder = folder.path(),
              .has_lost_no_file = boot_ == 1,
              .wall_us = [this] { return wall_us; },
@@ -151,7 +152,8 @@ public:
     std::vector<Credentials> clients{test_clients.begin(), test_clients.end()};
     Credentials client = test_clients[0];
     int sequence = 0;
-    bool is_strict = false;  // From the next start on.
+    bool is_strict = false;   // From the next start on.
+    bool keeps_ring = false;  // So too. Otherwise each crash loses it.
     std::uint64_t ring_identity = 0;
     std::size_t ended_orders_max = fix::ServiceOptions{}.ended_orders_max;
     std::size_t resendable_max = fix::ServiceOptions{}.resendable_max;

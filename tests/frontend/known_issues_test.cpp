@@ -23,7 +23,7 @@ protected:
     }
 };
 
-TEST_F(KnownIssue, APendingNewEndsAfterACrashThoughItsClientNeverAsks) {
+TEST_F(KnownIssue, APendingNewEndsAfterAMachinesLossThoughItsClientNeverAsks) {
     keepers.holds_syncs = true;
     place();
     std::string story = exec_types();
@@ -83,15 +83,6 @@ TEST_F(KnownIssue, AClOrdIdOfASessionWhoseFileIsLostNeverTradesAgain) {
     place();
     support::known_issue("fix-session-had-one-copy", backend->checked.size(),
                          {.right = 0, .wrong = 1});
-}
-
-TEST_F(KnownIssue, ANewGatewayTakesNoStaleListingForTheSymbolsNewHolder) {
-    backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
-    backend->listed = {.by_symbol = {{"XYZ", {.isin = "GB1"}}}};
-    backend->listed.bind([&](std::string_view symbol) { return backend->find_instrument(symbol); },
-                         [](InstrumentId) { return true; });
-    send('D', "11=a|1=A0|54=1|40=1|38=1|55=XYZ|48=GB1|22=4|");
-    support::known_issue("listing-moves-at-a-restart", exec_types(), {.right = "8", .wrong = "A"});
 }
 
 TEST_F(KnownIssue, ACancelBesideAnUnansweredAmendEndsWhileItsGatewayIsOutOfReach) {

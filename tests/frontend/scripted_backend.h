@@ -102,7 +102,12 @@ public:
     }
     bool send_through(const OrderId& last) override {
         sent_through[last.connection] = last.sequence;
+        ++releases_;
         return true;
+    }
+    [[nodiscard]] std::uint64_t requests_made() const override { return releases_; }
+    [[nodiscard]] std::uint64_t requests_passed() const override {
+        return passed.value_or(releases_);
     }
     bool cancel(const Token& token, AccountId account) override {
         if (!takes_cancels) return false;
@@ -196,6 +201,7 @@ public:
     std::set<Connection> open;
     std::vector<Order> checked;
     std::map<Connection, std::uint64_t> sent_through;
+    std::optional<std::uint64_t> passed;  // If not all.
     Standing last_replaced;
     std::vector<Token> cancelled;
     std::vector<AccountId> cancelled_for;
@@ -222,6 +228,7 @@ private:
     std::array<std::string_view, 4> desks_{"D0", "D1", "D2", "D3"};
     std::array<std::string, 4> names_{"A0", "A1", "A2", "A3"};
     std::uint64_t renames_ = 0;
+    std::uint64_t releases_ = 0;
     std::function<Reason(const Order&)> review_;
     std::size_t connections_max_;
     std::uint32_t opened_ = 0;

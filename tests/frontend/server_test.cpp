@@ -20,6 +20,7 @@ struct Echo final : Service {
         }
         ~Slow() override {
             echo.has_ended = true;
+            echo.is_aborted = is_aborted;
             echo.unconfirmed = unconfirmed + output.size();
         }
         bool on_input(Instant /*now*/, Bytes& in) override {
@@ -40,6 +41,7 @@ struct Echo final : Service {
 
     std::size_t taken = 0;
     bool has_ended = false;
+    bool is_aborted = false;
     Session* session = nullptr;
     std::size_t unconfirmed = 0;  // At its end.
 };
@@ -104,6 +106,20 @@ TEST_F(Receipts, SoDoesWhatTheKernelHasTakenButNotDelivered) {
     int arrived = 0;
     ASSERT_EQ(::ioctl(client_.get(), FIONREAD, &arrived), 0);
     EXPECT_GE(echo_.unconfirmed, bytes - arrived);
+}
+
+TEST_F(Receipts, AClientThatEndsWithInputUnreadHasAborted) {
+    echo_.session->output.resize(100);
+    until([&] { return echo_.session->output.empty() && echo_.session->unconfirmed == 0; });
+    client_ = {};
+    until([&] { return echo_.has_ended; });
+    EXPECT_TRUE(echo_.is_aborted);
+}
+
+TEST_F(Receipts, OneThatHasReadItAllHasNot) {
+    client_ = {};
+    until([&] { return echo_.has_ended; });
+    EXPECT_FALSE(echo_.is_aborted);
 }
 
 }  // namespace

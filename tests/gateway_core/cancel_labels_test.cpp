@@ -28,5 +28,57 @@ TEST_F(CancelLabels, GoWithTheirMassCancelAndWithNoLaterOne) {
     EXPECT_EQ(traders.begin()->second, "ANN");
 }
 
+struct InheritedCancel : Guest {
+    void cancel_unheard() {
+        start();
+        token = checker().check(order(roomy, 10)).token;
+        run_for(20ms);
+        world().cut(node, exchange);
+        ASSERT_TRUE(checker().label({.incarnation = token.incarnation,
+                                     .sequence = token.serial,
+                                     .entry = gateway::Entry::cancel_labels},
+                                    pack(Labels{.trader = "ANN"})));
+        ASSERT_TRUE(checker().cancel(token));
+        run_for(100ms);
+    }
+    // On the requests of later incarnations.
+    std::set<std::string> traders_named() {
+        std::set<std::string> traders;
+        world().on_send = [&](NodeId /*from*/, NodeId /*to*/, Frame frame) {
+            if (frame.type != LabelledBatch::type) return true;
+            const LabelledBatch sent = wire::decode<LabelledBatch>(frame.body).value();
+            for (const auto& [place, packed] : sent.labels) {
+                if (sent.batch.login != token.incarnation) traders.emplace(trader_in(packed));
+            }
+            return true;
+        };
+        world().heal_all();
+        run_for(2s);
+        world().on_send = {};
+        return traders;
+    }
+
+    static constexpr NodeId exchange{Role::exchange, 0};
+    Token token;
+};
+
+TEST_F(InheritedCancel, KeepsItsLabelsInTheNextIncarnation) {
+    cancel_unheard();
+    world().isolate(node);
+    run_for(3s);
+    world().heal(node);
+    world().cut(node, exchange);
+    run_for(1s);
+    EXPECT_EQ(traders_named(), std::set<std::string>{"ANN"});
+}
+
+TEST_F(InheritedCancel, KeepsThemInTheNextProcess) {
+    cancel_unheard();
+    core->bequeath_cancels();
+    world().kill(node);
+    world().start(node);
+    EXPECT_EQ(traders_named(), std::set<std::string>{"ANN"});
+}
+
 }  // namespace
 }  // namespace headroom::sim

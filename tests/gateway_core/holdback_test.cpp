@@ -54,6 +54,21 @@ TEST_F(Holdbacks, OrdersLeaveUpToTheOneThatIsNamedAndNoOtherConnectionWaits) {
     EXPECT_EQ(resting_after(first.id), 4U) << "one that was let go before its approval";
 }
 
+TEST_F(Holdbacks, AnOrderHasPassedOnceItsExchangeHasItOrHasBeenSilentForAWhile) {
+    begin();
+    const auto has_passed_after = [&](const Order& next, Duration time) {
+        approve(next);
+        EXPECT_TRUE(checker().send_through(next.id));
+        const std::uint64_t release = checker().check(order(roomy, 1)).token.serial - 1;
+        run_for(time);
+        return core->passed_serial() >= release;
+    };
+    EXPECT_TRUE(has_passed_after(order(roomy, 10), 20ms));
+    world().cut(node, {Role::exchange, 0});
+    EXPECT_FALSE(has_passed_after(order(roomy, 10), 20ms));
+    EXPECT_TRUE(has_passed_after(order(roomy, 10), 150ms));
+}
+
 // Another gateway's mass cancel waits for what has not arrived.
 TEST_F(Holdbacks, AWaitingOrderIsNotToldAsArrived) {
     begin();

@@ -149,6 +149,14 @@ TEST_F(Following, FillsWhosePacksAreGoneAreNotToldAgain) {
     EXPECT_EQ(told(), "fill 4 of #1;");
 }
 
+TEST_F(Following, NoFillIsToldInPlaceOfAnEarlierOneWhosePackIsGone) {
+    approve(1, 10);
+    record(1, 5, {fill(1, 2)}).filled_before = 3;
+    EXPECT_EQ(told(), "");
+    record(1, 5, {fill(1, 3), fill(1, 2)}).filled_before.reset();
+    EXPECT_EQ(told(), "fill 3 of #1;fill 2 of #1;");
+}
+
 TEST_F(Following, ManyOrdersAndTradesAllGetTheirTurn) {
     constexpr std::size_t orders = 3 * Follower::questions_max;
     for (std::uint64_t serial = 1; serial <= orders; ++serial) {

@@ -23,6 +23,7 @@ namespace {
 constexpr std::size_t unsettled_max = 8192;
 constexpr Duration inquire_every = 50ms;
 constexpr Duration find_timeout = 5s;
+constexpr Duration proof_timeout = 20s;
 
 Inquiry inquiry_about(const OrderId& id, AccountId account) {
     return {id.connection.incarnation, id.sequence, id.connection.number, account};
@@ -273,7 +274,17 @@ private:
         }
         if (orders.follower().on_report(report, connection)) listener_.on_report(report);
     }
+    // Once an account has left the login, another gateway lets it cancel only an order that the
+    // records have shown to be its own.
+    bool awaits_proof(const Token& token) {
+        const Instant now = runtime::now();
+        if (now - refused_at_ > proof_timeout) proof_due_ = now + proof_timeout;
+        refused_at_ = now;
+        return now < proof_due_ && orders.follower().awaits_records(token) &&
+               cancels_.postpone(token);
+    }
     void on(Connection /*connection*/, const CancelRefused& message) override {
+        if (message.reason == Reason::not_permitted && awaits_proof(message.token)) return;
         cancels_.on_outcome(message.token);
         mass_cancels_.erase(message.token);
         listener_.on_cancel_refused(message.token, message.reason);
@@ -309,6 +320,8 @@ private:
     std::uint32_t find_request_ = 0;
     std::optional<std::uint32_t> found_;
     Instant inquire_at_;
+    Instant refused_at_;
+    Instant proof_due_;
 };
 
 Client::Client(const ClientOptions& options, ClientListener& listener)

@@ -9,6 +9,7 @@ namespace headroom::client {
 namespace {
 
 bool try_later() { return errno == EAGAIN || errno == EINTR; }
+bool shows_abort() { return errno == ECONNRESET || errno == ETIMEDOUT || errno == EHOSTUNREACH; }
 
 }  // namespace
 
@@ -17,12 +18,14 @@ bool Socket::receive() {
     storage_.consume(storage_.size() - input_.size());
     const ssize_t got = stream_.receive(storage_, input_bytes_max - input_.size());
     input_ = storage_.bytes();
+    is_aborted_ |= got < 0 && shows_abort();
     return got > 0 || (got < 0 && try_later());
 }
 
 bool Socket::send(Buffer& output) {
     if (output.empty()) return stream_.flush();
     const ssize_t put = stream_.send(Bytes(output).subspan(sent_));
+    is_aborted_ |= put < 0 && shows_abort();
     if (put < 0) return false;
     sent_ += put;
     // Waiting until half is sent keeps the copying for a slow reader in proportion to its traffic.

@@ -29,6 +29,8 @@ public:
     // No more than so many of the last bytes that were sent have yet to reach the peer's machine.
     // It stays right after a reset.
     [[nodiscard]] std::size_t unacknowledged() const;
+    // It has timed out, or its peer has reset it, as when a program ends with input unread.
+    [[nodiscard]] bool is_aborted() const { return is_aborted_; }
     // The kernel ends it once the peer has been out of reach for so long.
     void set_cut_max(std::chrono::nanoseconds time) const;
     // Ends it at once. A TLS peer learns that nothing was cut off.
@@ -40,6 +42,7 @@ private:
     runtime::ByteQueue storage_;
     Bytes input_;
     std::size_t sent_ = 0;
+    bool is_aborted_ = false;
 };
 
 }  // namespace headroom::client

@@ -35,19 +35,50 @@ bool is_too_long(const Incoming& message) {
 }  // namespace
 
 Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
-                 const Pulse& pulse, Lifecycle::Send send)
+                 const Pulse& pulse, Lifecycle::Send send, Notebook& notebook,
+                 journal::JournalId session)
     : switchboard_(switchboard),
       permit_(permit),
       store_(store),
       lifecycle_(store, pulse, std::move(send), switchboard.backend().holds_answers(),
                  switchboard.backend().is_shadow()),
-      orphans_(switchboard, permit, store, lifecycle_) {
+      orphans_(switchboard, permit, store, lifecycle_),
+      departures_(switchboard.backend(), store.log(), notebook, session) {
     switchboard_.name_heir(*this);
     for (Ticket* ticket : store_.tickets_at_hand()) {
         if (ticket->closed()) continue;
         if (ticket->expires_us != 0) expiries_.emplace(ticket->expires_us, ticket->number);
         open_.add(*ticket);
     }
+    for (Notebook::Note& note : notebook.take_after(session, store_.inherited_exec_id()))
+        reject_unsaved(std::move(note));
+}
+
+void Blotter::reject_unsaved(Notebook::Note note) {
+    const std::string text = text_of(Reason::gateway_down) + never_left;
+    const std::string name = note.leg.name;
+    if (note.original.empty()) {
+        note.leg.token = {};
+        Ticket& ticket = store_.add_ticket({.number = note.number,
+                                            .account = std::move(note.account),
+                                            .symbol = std::move(note.symbol),
+                                            .side = std::move(note.side),
+                                            .legs = {std::move(note.leg)},
+                                            .names = {name}});
+        return lifecycle_.reject(ticket, Reason::gateway_down, text);
+    }
+    Ticket* ticket = store_.can_find(note.number) ? store_.find(note.number) : nullptr;
+    if (ticket == nullptr) return;
+    spend_name(*ticket, name);
+    lifecycle_.owe(*ticket, cancel_reject(ticket, Change::replace, name, note.original,
+                                          Objection::other, text));
+}
+
+// For a request about the ticket that is refused.
+void Blotter::spend_name(Ticket& ticket, const std::string& name) {
+    store_.add_name(ticket, name);
+    store_.set_name_aside(ticket, name);
+    store_.save(ticket);
 }
 
 Blotter::~Blotter() {
@@ -218,9 +249,7 @@ void Blotter::on_change(const Incoming& message, Change change) {
                        ? lifecycle_.send(reject)
                        : lifecycle_.owe(store_.spend_name(name, std::move(text)), reject);
         }
-        store_.add_name(*ticket, name);
-        store_.set_name_aside(*ticket, name);
-        store_.save(*ticket);
+        spend_name(*ticket, name);
         lifecycle_.owe(*ticket, reject);
     };
     if (ticket == nullptr && store_.may_have_forgotten_any()) {
@@ -233,6 +262,7 @@ void Blotter::on_change(const Incoming& message, Change change) {
     // An earlier process may have answered it, and this request too. That needs a final rejection.
     if (ticket->status == Status::unanswered && change == Change::replace &&
         ticket->in_force().id.connection == connection_) {
+        spend_name(*ticket, name);
         return turn_away(message, Reason::invalid_order, still_in_doubt);
     }
     if (ticket->ended()) return refuse(Objection::too_late, "the order has ended");
@@ -288,6 +318,12 @@ Result<> Blotter::check_instrument(const Ticket& ticket, const Incoming& message
     const auto is_repeated = [&](const Field& each) { return first.field(each.tag) == each.value; };
     if (std::ranges::all_of(naming, is_repeated)) return {};
     naming.insert(naming.end(), ticket.naming.begin(), ticket.naming.end());
+    frontend::Backend& backend = switchboard_.backend();
+    if (ticket.has_instrument &&
+        backend.find_instrument(ticket.listed_symbol()) != ticket.instrument) {
+        auto agrees = check_listing(ticket.instrument, ticket.listed_symbol(), {naming}, backend);
+        if (!agrees) return agrees;
+    }
     const auto listed = find_symbol(message, ticket.symbol, naming);
     if (!listed) return tl::unexpected(listed.error());
     if (*listed == ticket.listed_symbol()) return {};
@@ -306,15 +342,17 @@ Reason Blotter::send_cancel(const Ticket& ticket, const Labels& labels) {
 Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
     if (ticket.status == Status::unanswered) {
         // It is sent once the order has a token.
-        store_.add_name(ticket, ticket.cancel_name = message.field(tag::cl_ord_id));
+        ticket.note_cancel(cancel_labels(message));
+        store_.add_name(ticket, ticket.cancel_name);
         store_.save(ticket);
         return {};
     }
-    const Reason reason = send_cancel(ticket, cancel_labels(message));
+    const Labels labels = cancel_labels(message);
+    const Reason reason = send_cancel(ticket, labels);
     if (reason == Reason::invalid_order) return failure("the order has ended");
     if (reason != Reason::none) return failure("{}", text_of(reason));
     store_.add_name(ticket, message.field(tag::cl_ord_id));
-    lifecycle_.begin_cancel(ticket, message.field(tag::cl_ord_id));
+    lifecycle_.begin_cancel(ticket, labels);
     return {};
 }
 
@@ -417,7 +455,7 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
         if (ticket.in_force().token != Token{} &&
             send_cancel(ticket, labels) == Reason::invalid_order)
             continue;
-        ticket.cancel_name = message.field(tag::cl_ord_id);
+        ticket.note_cancel(labels);
         store_.save(ticket);
         ++count;
     }
@@ -475,6 +513,9 @@ void Blotter::check(Ticket& ticket, Instruction& instruction) {
         store_.save(ticket);
     }
     departures_.add(order.id);
+    const Leg& last = ticket.legs.back();
+    if (last.id == order.id && last.token != Token{})
+        departures_.note(ticket, store_.last_exec_id());
 }
 
 void Blotter::on_answer(const Order& order, const Answer& answer) {
@@ -501,10 +542,11 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = {&ticket, ticket.number};
         ++live_count_;
+        departures_.note(ticket, store_.last_exec_id());
         switchboard_.set_note(answer.token, ticket.number);
         if (!ticket.replacing) pass_on(ticket, answer.token.serial, std::nullopt);
         // A cancel may have come meanwhile.
-        if (!ticket.cancel_name.empty()) send_cancel(ticket, {.cl_ord_id = ticket.cancel_name});
+        if (!ticket.cancel_name.empty()) send_cancel(ticket, ticket.labels_of_cancel());
     }
     retire_if_closed(ticket);
 }
@@ -550,7 +592,8 @@ bool Blotter::on_turn() {
     const std::size_t share =
         std::min(events_per_turn + due_.size() / backlog_per_extra_event, due_.size());
     std::size_t count = 0;
-    for (; count < share && due_.front().needs <= store_.log().saved(); ++count, due_.pop_front()) {
+    for (; count < share && due_.front().needs <= departures_.arrived();
+         ++count, due_.pop_front()) {
         apply(due_.front());
     }
     return count != 0;

@@ -18,7 +18,8 @@ namespace headroom::fix {
 class Blotter final : private Listener {
 public:
     Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, Store& store,
-            const Pulse& pulse, Lifecycle::Send send);
+            const Pulse& pulse, Lifecycle::Send send, Notebook& notebook,
+            journal::JournalId session);
     ~Blotter() override;
     Blotter(const Blotter&) = delete;
     Blotter& operator=(const Blotter&) = delete;
@@ -53,6 +54,8 @@ private:
     // amend.
     void record_denial(const Incoming& message, Reason reason, const std::string& why);
     void turn_away(const Incoming& message, Reason reason, const std::string& why);
+    void reject_unsaved(Notebook::Note note);
+    void spend_name(Ticket& ticket, const std::string& name);
     void on_new_order(const Incoming& message);
     void on_change(const Incoming& message, Change change);
     void on_status_request(const Incoming& message);
@@ -89,7 +92,7 @@ private:
     Lifecycle lifecycle_;
     Orphans orphans_;
     Past past_{store_};
-    Departures departures_{switchboard_.backend(), store_.log()};
+    Departures departures_;
     std::optional<Connection> connection_;
     bool has_joined_ = false;
     std::uint64_t sequence_ = 0;

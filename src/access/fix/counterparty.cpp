@@ -15,14 +15,16 @@ constexpr Duration logout_waits_max = 500ms;
 
 Counterparty::Counterparty(frontend::Switchboard& switchboard, frontend::Permit& permit,
                            const std::string& own_name, std::unique_ptr<Store> store,
-                           const ServiceOptions& options)
+                           const ServiceOptions& options, Notebook& notebook,
+                           journal::JournalId session)
     : name_(permit.credentials().name),
       store_(std::move(store)),
       engine_(own_name, name_, store_->outbox(), *this, [this] { return turn_wall_us_; }),
       wall_us_(options.wall_us),
       pulse_(store_->log(), options.lease_term),
-      blotter_(switchboard, permit, *store_, pulse_,
-               [this](const Letter& letter) { send(letter); }),
+      blotter_(
+          switchboard, permit, *store_, pulse_, [this](const Letter& letter) { send(letter); },
+          notebook, session),
       lacks_before_(store_->may_lack_requests() ? INT64_MAX : 0) {
     store_->outbox().set_recent_max(options.resendable_max);
     blotter_.set_questions_max(options.questions_max);
@@ -41,8 +43,9 @@ Result<> Counterparty::attach(Instant now, frontend::Session& connection, const 
     }
     begin_turn(now);
     if (auto checked = engine_.check_logon(logon); !checked) return checked;
-    count_receipts();
+    count_last_receipts();
     last_connection_ = connection_ = &connection;
+    heard_us_ = attached_us_ = turn_wall_us_;
     connection.wants_receipts = true;
     // The engine's own patience, which is shorter, decides.
     connection.cut_max =
@@ -72,7 +75,7 @@ void Counterparty::on_skipped(Sequence first) {
 
 void Counterparty::detach(const frontend::Session& connection) {
     if (last_connection_ != &connection) return;
-    count_receipts();
+    count_last_receipts();
     last_connection_ = nullptr;
     if (connection_ == nullptr) return;
     engine_.disconnect({});
@@ -109,6 +112,7 @@ bool Counterparty::catch_up() {
 }
 
 void Counterparty::receive(Instant now, const Incoming& message) {
+    heard_us_ = turn_wall_us_;
     engine_.receive(now, message);
     publish();
 }
@@ -187,6 +191,14 @@ void Counterparty::count_receipts() {
     if (last_connection_ == nullptr) return;
     engine_.on_delivered(output_bytes_ - last_connection_->output.size() -
                          last_connection_->unconfirmed);
+}
+
+// A machine takes the bytes for a program that hangs too. They are lost when that is killed.
+void Counterparty::count_last_receipts() {
+    count_receipts();
+    if (last_connection_ == nullptr || !(last_connection_->is_aborted || engine_.is_unanswered()))
+        return;
+    store_->outbox().doubt_since(std::max(attached_us_, heard_us_ - Engine::gap_seen_within / 1us));
 }
 
 void Counterparty::drop_connection() {

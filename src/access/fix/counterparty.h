@@ -12,7 +12,7 @@ class Counterparty final : private Engine::Owner {
 public:
     Counterparty(frontend::Switchboard& switchboard, frontend::Permit& permit,
                  const std::string& own_name, std::unique_ptr<Store> store,
-                 const ServiceOptions& options);
+                 const ServiceOptions& options, Notebook& notebook, journal::JournalId session);
     ~Counterparty() override;
     Counterparty(const Counterparty&) = delete;
     Counterparty& operator=(const Counterparty&) = delete;
@@ -59,6 +59,7 @@ private:
     void publish();
     [[nodiscard]] bool is_output_full() const;
     void count_receipts();
+    void count_last_receipts();
     void drop_connection();
 
     void write(const std::string& text) override;
@@ -72,6 +73,8 @@ private:
     Engine engine_;
     WallClock wall_us_;
     std::int64_t turn_wall_us_ = 0;
+    std::int64_t attached_us_ = 0;
+    std::int64_t heard_us_ = 0;
     Pulse pulse_;
     Blotter blotter_;
     // An earlier holder may have answered requests that the journal lacks, with numbers below this.

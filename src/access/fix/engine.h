@@ -59,6 +59,8 @@ public:
     // as rejecting the report of a trade would not undo the trade.
     void call(Instant now, std::chrono::seconds heartbeat, bool resets, std::vector<Field> fields);
     [[nodiscard]] bool is_logged_on() const { return state_ == State::active; }
+    // The other side has said nothing since a TestRequest, on this connection or the last.
+    [[nodiscard]] bool is_unanswered() const { return tested_; }
     [[nodiscard]] const std::optional<Resend>& resend() const { return resend_; }
     void log_out(const std::string& cause);
     void disconnect(std::string cause);

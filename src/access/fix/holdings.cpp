@@ -10,6 +10,16 @@ constexpr Duration home_goes_first_by = 2s;
 // A client may have been removed by mistake.
 constexpr Duration leftover_kept_min = 1h;
 
+Holdings::Holdings(frontend::Switchboard& switchboard, Keepers& keepers, ServiceOptions options)
+    : switchboard_(switchboard), keepers_(keepers), options_(std::move(options)) {
+    if (options_.notebook.empty()) return;
+    if (const auto opened = notebook_.open(options_.notebook); !opened) {
+        options_.log(Severity::warning,
+                     fmt::format("FIX: {}; a crash may leave a Pending New with no Rejected",
+                                 opened.error()));
+    }
+}
+
 std::filesystem::path Holdings::old_file_of(const SessionName& name) const {
     return options_.old_folder / (name.client + ".fix");
 }
@@ -151,7 +161,7 @@ void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<
     store->set_holder({options_.gateway, options_.ring_identity});
     holding.claim->counterparty = std::make_unique<Counterparty>(
         switchboard_, *holding.permit, comp_id_of(name.home, switchboard_.backend().is_shadow()),
-        std::move(store), options_);
+        std::move(store), options_, notebook_, name.journal());
 }
 
 // Another gateway's session, which nobody has asked for here, is kept only for its ExpireTimes.

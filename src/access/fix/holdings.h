@@ -14,8 +14,7 @@ public:
         std::string refusal;
     };
 
-    Holdings(frontend::Switchboard& switchboard, Keepers& keepers, ServiceOptions options)
-        : switchboard_(switchboard), keepers_(keepers), options_(std::move(options)) {}
+    Holdings(frontend::Switchboard& switchboard, Keepers& keepers, ServiceOptions options);
 
     // When it is first listed, so that its orders are followed while its client is away.
     void claim_if_begun(frontend::Permit& permit);
@@ -51,6 +50,7 @@ private:
     frontend::Switchboard& switchboard_;
     Keepers& keepers_;
     ServiceOptions options_;
+    Notebook notebook_;
     std::future<std::vector<journal::JournalId>> listed_ = keepers_.list();
     std::set<journal::JournalId> of_clients_;
     std::set<frontend::Permit*> clients_;

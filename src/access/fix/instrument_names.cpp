@@ -196,15 +196,16 @@ Result<> check_security_id(const std::string& symbol, const Listing& listing,
     return failure("SecurityID(48) is {}, but {} has {}", id, symbol, *own);
 }
 
-Result<> check_listing(const std::string& symbol, const Incoming& naming, Backend& backend) {
-    const auto instrument = backend.find_instrument(symbol);
-    if (!instrument) return {};
+}  // namespace
+
+Result<> check_listing(InstrumentId instrument, const std::string& symbol, const Incoming& naming,
+                       Backend& backend) {
     const frontend::Listings& all = backend.listings();
     const std::string& currency = naming.field(tag::currency);
     if (!currency.empty() && !frontend::is_same_currency(currency, all.currency)) {
         return failure("Currency(15) is {}, but {} is in {}", currency, symbol, all.currency);
     }
-    const Listing listing = all.of(*instrument, symbol);
+    const Listing listing = all.of(instrument, symbol);
     const std::string places = boost::trim_copy(listing.mic + " " + listing.exchange);
     for (const auto& [field, name] : {std::pair{tag::ex_destination, "ExDestination"},
                                       {tag::security_exchange, "SecurityExchange"}}) {
@@ -216,8 +217,6 @@ Result<> check_listing(const std::string& symbol, const Incoming& naming, Backen
     }
     return check_security_id(symbol, listing, naming);
 }
-
-}  // namespace
 
 std::vector<Field> naming_in(const Incoming& request) {
     std::vector<Field> naming;
@@ -232,7 +231,10 @@ Result<std::string> listed_symbol(const std::string& root, const std::vector<Fie
     if (naming.empty()) return root;
     const Incoming terms{naming};
     return find_symbol(root, terms, now_us, backend).and_then([&](const std::string& symbol) {
-        return check_listing(symbol, terms, backend).map([&] { return symbol; });
+        const auto instrument = backend.find_instrument(symbol);
+        const auto agrees =
+            instrument ? check_listing(*instrument, symbol, terms, backend) : Result<>{};
+        return agrees.map([&] { return symbol; });
     });
 }
 

@@ -23,5 +23,8 @@ std::vector<Field> naming_in(const Incoming& request);
 // the decade of a future whose symbol has one digit for its year.
 Result<std::string> listed_symbol(const std::string& root, const std::vector<Field>& naming,
                                   std::int64_t now_us, frontend::Backend& backend);
+// Only the fields that confirm an instrument. `symbol` may be one that it has had.
+Result<> check_listing(InstrumentId instrument, const std::string& symbol, const Incoming& naming,
+                       frontend::Backend& backend);
 
 }  // namespace headroom::fix

@@ -143,7 +143,7 @@ void Lifecycle::warn_of_denial(char request_type, std::string_view name, std::st
 
 void Lifecycle::announce(Ticket& ticket, ExecType type, const Particulars& particulars, News news) {
     const Letter report = report_of(ticket, type, particulars);
-    if (type == ExecType::cancelled) ticket.cancel_name.clear();
+    if (type == ExecType::cancelled) ticket.end_cancel();
     type == ExecType::accepted ? store_.save_status(ticket) : store_.save(ticket);
     tell(ticket, report, news);
     if (ticket.ended()) refuse_cancel(ticket, Objection::too_late, "the order has ended");
@@ -189,8 +189,8 @@ void Lifecycle::accept_orphan(Ticket& ticket) {
     announce(ticket, ExecType::accepted, {.exec_id = exec_id, .may_be_repeat = exec_id != 0});
 }
 
-void Lifecycle::begin_cancel(Ticket& ticket, const std::string& name) {
-    ticket.cancel_name = name;
+void Lifecycle::begin_cancel(Ticket& ticket, const Labels& labels) {
+    ticket.note_cancel(labels);
     announce(ticket, ExecType::pending_cancel);
 }
 
@@ -402,7 +402,7 @@ void Lifecycle::refuse_replace(Ticket& ticket, Objection objection, std::string 
 
 void Lifecycle::refuse_cancel(Ticket& ticket, Objection objection, std::string text) {
     if (ticket.cancel_name.empty()) return;
-    const std::string name = std::exchange(ticket.cancel_name, {});
+    const std::string name = ticket.end_cancel();
     store_.save(ticket);
     owe(ticket, cancel_reject(&ticket, Change::cancel, name, ticket.in_force().name, objection,
                               std::move(text)));

@@ -182,7 +182,7 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
     lifecycle_.reconcile(ticket, replies);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
     if (ticket.cancel_name.empty() || turn.orphan.cancel_repeated) return true;
-    turn.orphan.cancel_repeated = cancel(ticket, {.cl_ord_id = ticket.cancel_name}) == Reason::none;
+    turn.orphan.cancel_repeated = cancel(ticket, ticket.labels_of_cancel()) == Reason::none;
     return true;
 }
 

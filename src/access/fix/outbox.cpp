@@ -172,6 +172,15 @@ void Outbox::confirm_before(Sequence sequence) {
     }
 }
 
+void Outbox::doubt_since(std::int64_t sent_us) {
+    for (auto kept = recent_.rbegin();
+         kept != recent_.rend() && kept->head.sent_ms >= sent_us / 1000; ++kept) {
+        const MessageHead head = kept->head;
+        if (head.receipt == Receipt::told)
+            note({head.sequence, head.sequence + 1, Receipt::unconfirmed});
+    }
+}
+
 // No ResendRequest can reach the untold ones any more. The client may have had some after all.
 void Outbox::reset() {
     std::vector<Kept> untold;

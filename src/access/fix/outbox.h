@@ -31,6 +31,8 @@ public:
     void note_resent(Sequence sequence) override;
     void note_told(Sequence first, Sequence end) override;
     void confirm_before(Sequence sequence) override;
+    // The client may not have read those that were sent from then on.
+    void doubt_since(std::int64_t sent_us);
     void reset() override;
     [[nodiscard]] bool can_resend_from(Sequence sequence) const {
         return sequence > era_.last_in_annals || annals_.is_ready();

@@ -21,6 +21,7 @@ struct ServiceOptions {
     std::uint32_t gateway = 0;
     // Of the gateway's ring. Processes that have the same can't run at once.
     std::uint64_t ring_identity = 0;
+    std::filesystem::path notebook;    // Beside that ring.
     std::filesystem::path old_folder;  // Where earlier releases kept the sessions.
     bool has_lost_no_file = false;     // That folder is as old as the cluster.
     Duration lease_term = Settings{}.lease_term;

@@ -92,6 +92,7 @@ void Store::resume(const SessionName& name, Moment moment) {
     const std::uint64_t skipped = was_taken_over_ ? ids_skipped : 0;
     const std::uint64_t last = replayed_.empty() ? 0 : replayed_.rbegin()->first;
     const std::uint64_t wall_ns = moment.wall_ns;
+    if (was_taken_over_) inherited_exec_id_ = counters_.exec_id;
     counters_.order_id = std::max({counters_.order_id + skipped, last, wall_ns / 1000});
     counters_.exec_id = std::max(counters_.exec_id + skipped, wall_ns);
     outbox_.next_outgoing = numbers_.next_outgoing;

@@ -61,6 +61,8 @@ public:
 
     [[nodiscard]] bool is_full() const;
     Ticket& add_ticket(const std::string& name) { return tickets_.add(++counters_.order_id, name); }
+    // One that an earlier holder had numbered, but not saved.
+    Ticket& add_ticket(StoredTicket unsaved) { return tickets_.add(std::move(unsaved)); }
     void add_name(Ticket& ticket, const std::string& name) { tickets_.add_name(ticket, name); }
     // For one of its last two names, whose request has been refused. Save the ticket afterwards.
     void set_name_aside(Ticket& ticket, const std::string& name);
@@ -82,6 +84,9 @@ public:
     void save_status(Ticket& ticket);  // For one that is open.
     void save_whole(Ticket& ticket) { append(ticket, true); }
     [[nodiscard]] std::uint64_t next_exec_id() { return ++counters_.exec_id; }
+    [[nodiscard]] std::uint64_t last_exec_id() const { return counters_.exec_id; }
+    // The last that the journal had. Nothing is known of a session that this holder began.
+    [[nodiscard]] std::uint64_t inherited_exec_id() const { return inherited_exec_id_; }
     [[nodiscard]] std::int64_t clock_ns() const { return counters_.clock_ns; }
     [[nodiscard]] Duration age_of(const StoredTicket& ticket) const {
         return Duration{counters_.clock_ns - ticket.changed_ns};
@@ -157,6 +162,7 @@ private:
     OldFile old_file_ = OldFile::absent;
     bool was_taken_over_ = false;
     bool is_discarded_ = false;
+    std::uint64_t inherited_exec_id_ = UINT64_MAX;
     Numbers numbers_;
     Numbers numbers_logged_;
     Counters counters_;

@@ -3,12 +3,14 @@
 
 #include <boost/intrusive/list_hook.hpp>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/prefetch.h"
 #include "fix_codec/codec.h"
 #include "fix_codec/tags.h"
 #include "headroom/types.h"
+#include "protocol/labels.h"
 
 namespace headroom::fix {
 
@@ -76,7 +78,22 @@ struct StoredTicket {
     std::uint64_t new_exec_id = 0;
     // If not zero, it only keeps the ClOrdID of a refused request about the ticket of that number.
     std::uint64_t stands_for = 0;
+    // Those of a pending cancel, packed, if it has any but its ClOrdID. It may be sent again.
+    std::string cancel_labels;
 
+    void note_cancel(const Labels& labels) {
+        cancel_name = labels.cl_ord_id;
+        cancel_labels = labels == Labels{.cl_ord_id = cancel_name} ? "" : pack(labels);
+    }
+    // Gives its ClOrdID.
+    std::string end_cancel() {
+        cancel_labels.clear();
+        return std::exchange(cancel_name, {});
+    }
+    [[nodiscard]] Labels labels_of_cancel() const {
+        return cancel_labels.empty() ? Labels{.cl_ord_id = cancel_name}
+                                     : unpack_labels(cancel_labels);
+    }
     [[nodiscard]] const Token& resting_token() const {
         return former_token != Token{} ? former_token : in_force().token;
     }

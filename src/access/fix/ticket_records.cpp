@@ -27,9 +27,10 @@ auto usual_of(auto& ticket) {
                     ticket.new_exec_id);
 }
 
-// These come next, unless they are all empty or zero. Last is `stands_for`, unless that is zero.
+// These come next, unless they are all empty or zero. Last are `stands_for` and
+// `cancel_labels`, as far as they are needed.
 auto others_of(auto& ticket) {
-    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 29);
+    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 30);
     return std::tie(ticket.filled, ticket.value, ticket.executions, ticket.replacing,
                     ticket.cancel_name, ticket.text, ticket.listed, ticket.naming, ticket.handlings,
                     ticket.undone, ticket.undone_value, ticket.expires_us, ticket.undoing_count,
@@ -59,6 +60,7 @@ std::optional<StoredTicket> unpack_ticket(Bytes record, Unchanged& unchanged) {
     visit_each(usual_of(ticket), take);
     if (!take.rest.empty()) visit_each(others_of(ticket), take);
     if (!take.rest.empty()) take(ticket.stands_for);
+    if (!take.rest.empty()) take(ticket.cancel_labels);
     if (!take.is_sound || ticket.legs.empty()) return std::nullopt;
     return ticket;
 }
@@ -85,9 +87,11 @@ void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>&
     packer(unchanged);
     visit_each(usual_of(ticket), packer);
     const auto are_blank = [](const auto&... each) { return (is_blank(each) && ...); };
-    if (ticket.stands_for != 0 || !std::apply(are_blank, others_of(ticket)))
+    const bool has_last = ticket.stands_for != 0 || !ticket.cancel_labels.empty();
+    if (has_last || !std::apply(are_blank, others_of(ticket)))
         visit_each(others_of(ticket), packer);
-    if (ticket.stands_for != 0) packer(ticket.stands_for);
+    if (has_last) packer(ticket.stands_for);
+    if (!ticket.cancel_labels.empty()) packer(ticket.cancel_labels);
     return packer.bytes();
 }
 

@@ -46,6 +46,8 @@ public:
     virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;
     virtual std::string limit_named(const Order& /*order*/, const Answer& /*answer*/) { return {}; }
     virtual bool send_through(const OrderId& last) = 0;
+    [[nodiscard]] virtual std::uint64_t requests_made() const = 0;
+    [[nodiscard]] virtual std::uint64_t requests_passed() const = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;
     virtual std::optional<Token> cancel_all(AccountId account, InstrumentId instrument) = 0;
     virtual std::size_t poll(Listener& listener) = 0;

@@ -60,6 +60,14 @@ std::uint64_t print_of(std::string_view symbol, const Listing& row) {
     return XXH3_64bits(text.data(), text.size());
 }
 
+// Empty if they have no kind of id in common.
+std::optional<bool> is_same_security(const Listing& one, const Listing& other) {
+    for (const auto id : {&Listing::isin, &Listing::cusip, &Listing::sedol}) {
+        if (!(one.*id).empty() && !(other.*id).empty()) return one.*id == other.*id;
+    }
+    return std::nullopt;
+}
+
 bool is_minor_unit(std::string_view currency) {
     const auto is_lower = [](char letter) { return letter >= 'a' && letter <= 'z'; };
     return !currency.empty() && !is_lower(currency[currency.size() / 2]) &&
@@ -84,12 +92,22 @@ Listing Listings::of(InstrumentId id, std::string_view symbol) const {
     return listing;
 }
 
-void Listings::bind(const FindInstrument& find,
-                    const std::function<bool(InstrumentId)>& is_listed) {
+std::vector<std::string> Listings::bind(const FindInstrument& find,
+                                        const std::function<bool(InstrumentId)>& is_listed) {
     const auto first_holder_of = [&](const auto& row) -> std::optional<InstrumentId> {
         const auto first = first_holders.find(print_of(row.first, row.second));
         if (first == first_holders.end() || !is_listed || !is_listed(first->second)) return {};
         return first->second;
+    };
+    // One that has had another row shows that the file has been edited.
+    std::set<InstrumentId> with_rows;
+    for (const auto& [print, id] : first_holders) with_rows.insert(id);
+    const auto other_founder_of = [&](const auto& row) -> std::optional<InstrumentId> {
+        const auto founder = founding_holders.find(row.first);
+        if (founder == founding_holders.end() || founder->second == find(row.first) || !is_listed ||
+            !is_listed(founder->second) || with_rows.contains(founder->second))
+            return {};
+        return founder->second;
     };
     std::set<InstrumentId> named;
     const auto bind_to = [&](const auto& row, std::optional<InstrumentId> id) {
@@ -102,12 +120,23 @@ void Listings::bind(const FindInstrument& find,
     std::erase_if(by_symbol, [&](const auto& row) {
         const auto present = find(row.first);
         const auto first = first_holder_of(row);
-        return (!first || first == present) && bind_to(row, present);
+        return (first ? first == present : !other_founder_of(row)) && bind_to(row, present);
     });
     std::erase_if(by_symbol, [&](const auto& row) {
         const auto first = first_holder_of(row);
         return first && bind_to(row, named.contains(*first) ? find(row.first) : first);
     });
+    std::vector<std::string> doubtful;
+    std::erase_if(by_symbol, [&](const auto& row) {
+        const auto founder = other_founder_of(row);
+        const auto present = find(row.first);
+        if (!founder || !present) return false;
+        const auto is_founders =
+            named.contains(*founder) ? false : is_same_security(by_id[*founder], row.second);
+        if (!is_founders) doubtful.push_back(row.first);
+        return !is_founders || bind_to(row, *is_founders ? founder : present);
+    });
+    return doubtful;
 }
 
 bool is_same_currency(std::string_view one, std::string_view other) {
@@ -115,7 +144,7 @@ bool is_same_currency(std::string_view one, std::string_view other) {
 }
 
 Result<Listings> load_listings(const config::ClusterFile& file) {
-    std::optional<Result<Reference>> founding;  // It is read only if its file lists anything.
+    std::optional<Result<Reference>> founding;  // It is read only if a file lists anything.
     auto listings = load_listings(
         file.reference_folder, file.path.parent_path() / "listings.csv",
         [&](std::string_view symbol) {
@@ -139,11 +168,16 @@ Result<Listings> load_listings(const std::filesystem::path& reference_folder,
         currency.clear();
     }
     if (find_founding) listings.bind(find_founding);
+    listings.first_holders.clear();  // They are for the rows of `own_file`.
     const auto has_own = config::is_present(own_file);
     if (!has_own) return tl::unexpected(has_own.error());
     if (*has_own) {
         const auto read = read_listings(own_file, csv::Scrutiny::full, currency, listings);
         if (!read) return tl::unexpected(read.error());
+    }
+    for (const auto& [symbol, row] : listings.by_symbol) {
+        if (const auto id = find_founding ? find_founding(symbol) : std::nullopt)
+            listings.founding_holders[symbol] = *id;
     }
     if (!currency.empty()) listings.currency = currency;
     return listings;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "headroom/types.h"
@@ -40,11 +41,16 @@ struct Listings {
 
     // The instrument that each row was first bound to, by a fingerprint of all its fields.
     std::map<std::uint64_t, InstrumentId> first_holders;
+    // The instruments that had those symbols at the founding.
+    std::map<std::string, InstrumentId, std::less<>> founding_holders;
 
     [[nodiscard]] Listing of(InstrumentId id, std::string_view symbol) const;
     // A row stays with a first holder that has another symbol by now, if that `is_listed` still and
     // has no row of its own. The file has then not been edited since the rename.
-    void bind(const FindInstrument& find, const std::function<bool(InstrumentId)>& is_listed = {});
+    // With no first holder, such a row may be the founding holder's or the present one's. Unless
+    // its ids tell which, it is dropped, and its symbol is in the result.
+    std::vector<std::string> bind(const FindInstrument& find,
+                                  const std::function<bool(InstrumentId)>& is_listed = {});
 };
 
 // "usd" is USD, but GBp is pence and not GBP.

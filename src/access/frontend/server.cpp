@@ -76,6 +76,7 @@ std::size_t Server::turn(Duration wait) {
         if (peer->is_gone && !peer->backlog) peer->session->ended = true;
         const bool ended = peer->session && peer->session->ended && may_close(now, *peer);
         if (ended) {
+            peer->session->is_aborted |= peer->socket.is_aborted();
             note_end(now, peer->session->complaint);
             peer->socket.close();
         }
@@ -142,8 +143,10 @@ void Server::send(Instant now, Peer& peer) {
     if (!session.output.empty()) peer.send_at = now + send_again_after;
     if (!open) peer.is_gone = true;
     session.replayed -= std::min(session.replayed, offered - session.output.size());
-    if (session.output.size() > output_bytes_max + session.replayed)
+    if (session.output.size() > output_bytes_max + session.replayed) {
+        session.is_aborted = true;
         session.refuse("it reads too slowly");
+    }
 }
 
 // It asks the kernel for those that have come.

@@ -36,6 +36,7 @@ public:
     // The first bytes of `output` that repeat what the client missed. They are no sign of slowness.
     std::size_t replayed = 0;
     bool wants_receipts = false;
+    bool is_aborted = false;  // What has reached the client's machine may not have been read.
     // The connection ends once the client's machine has been out of reach for so long.
     static constexpr Duration usual_cut_max = 10s;
     Duration cut_max = usual_cut_max;

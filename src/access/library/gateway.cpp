@@ -320,6 +320,8 @@ void Gateway::expect(const Order& order) const { parts_->core.checker().expect(o
 bool Gateway::send_through(const OrderId& last) {
     return !parts_->is_forked() && parts_->core.checker().send_through(last);
 }
+std::uint64_t Gateway::requests_made() const { return parts_->ring.head(); }
+std::uint64_t Gateway::requests_passed() const { return parts_->core.passed_serial(); }
 bool Gateway::cancel(const Token& token, AccountId account) {
     return !parts_->is_forked() && parts_->core.checker().cancel(token, account);
 }

@@ -44,6 +44,12 @@ public:
     // then told after those.
     [[nodiscard]] bool hold_if_early(const Report& report, std::optional<Connection> from);
 
+    // The order is open, and no gateway has answered from the records about it.
+    [[nodiscard]] bool awaits_records(const Token& token) const {
+        const auto order = find(token);
+        return order != nullptr && !order->has_ended && !order->is_adopted;
+    }
+
     // Call it every `ask_every`, and ask these. An order waits while any of its tokens is
     // `unsettled`.
     std::vector<Heard> questions(Instant now, const std::function<bool(Incarnation)>& has_ended,

@@ -28,6 +28,9 @@ News news_in(const Reply& reply, const Heard& heard) {
         // Without a fill's place, it is safer to leave it out than to tell it twice.
         const bool has_place = *reply.filled_before != INT64_MAX;
         lots = has_place ? heard.lots_before + heard.lots - *reply.filled_before : INT64_MAX;
+        // One that it never heard of is in packs that were moved. Lots are counted from the first,
+        // so a later one would be told again and again in its place.
+        if (lots < 0) return {};
     }
     std::uint32_t undoings = heard.undoings;
     for (Report trade : reply.trades) {

@@ -6,6 +6,7 @@
 #include "frontend/clients.h"
 #include "lookup/lookup.h"
 #include "runtime/clock.h"
+#include "runtime/log.h"
 #include "standalone/first_holders.h"
 #include "standalone/witness.h"
 
@@ -66,8 +67,17 @@ public:
             std::exchange(bound_at_, names_version()) == names_version())
             return;
         const std::size_t unbound = listings_.by_symbol.size();
-        listings_.bind([this](std::string_view symbol) { return find_instrument(symbol); },
-                       [this](InstrumentId id) { return !kind_of(id).empty(); });
+        const std::vector<std::string> doubtful =
+            listings_.bind([this](std::string_view symbol) { return find_instrument(symbol); },
+                           [this](InstrumentId id) { return !kind_of(id).empty(); });
+        if (!doubtful.empty()) {
+            runtime::Log("clients").write(
+                Severity::alert,
+                fmt::format("{} of the rows of listings.csv, such as that of {}, may be meant for "
+                            "an instrument that has been renamed, and confirm nothing; give each "
+                            "renamed one a row too, and restart this gateway",
+                            doubtful.size(), doubtful.front()));
+        }
         if (listings_.by_symbol.size() != unbound) first_holders_->save(listings_.first_holders);
     }
     std::optional<std::chrono::sys_days> business_date() override {
@@ -114,6 +124,10 @@ public:
         return answer;
     }
     bool send_through(const OrderId& last) override { return gateway_.send_through(last); }
+    [[nodiscard]] std::uint64_t requests_made() const override { return gateway_.requests_made(); }
+    [[nodiscard]] std::uint64_t requests_passed() const override {
+        return gateway_.requests_passed();
+    }
     bool cancel(const Token& token, AccountId account) override {
         return gateway_.cancel(token, account);
     }

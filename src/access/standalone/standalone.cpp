@@ -109,6 +109,7 @@ fix::ServiceOptions fix_options(const config::ClusterFile& file, std::uint32_t i
     std::error_code ignored;
     return {.gateway = index,
             .ring_identity = identity_of(file.gateway_ring_folder(index) / "ring"),
+            .notebook = file.gateway_ring_folder(index) / "pending",
             .old_folder = file.disk_folder(NodeId{Role::gateway, index}) / "fix",
             .has_lost_no_file = std::filesystem::exists(file.founding_mark(index), ignored),
             .lease_term = file.settings.lease_term,

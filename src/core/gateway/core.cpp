@@ -67,8 +67,17 @@ void Core::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void Core::bequeath_cancels() {
-    for (const OrderRequest& cancel : life_->flow().waiting_cancels()) {
+    const std::vector<Router::Parcel> cancels = life_->flow().waiting_cancels();
+    for (const auto& [cancel, handling, labels] : cancels) {
         const Token token{Incarnation{cancel.replaces}, cancel.serial, cancel.unit_charge};
+        // No label takes the room of a cancel.
+        if (!labels.empty() && around_.ring.head() - around_.ring.tail() + cancels.size() <
+                                   around_.ring.capacity() / 2) {
+            std::ignore = checker_.label({.incarnation = token.incarnation,
+                                          .sequence = token.serial,
+                                          .entry = Entry::cancel_labels},
+                                         labels);
+        }
         if (!checker_.leave_cancel(token, cancel.account)) {
             return around_.host.log(Severity::alert,
                                     "it stops with more cancels waiting than its ring holds; some "
@@ -96,7 +105,7 @@ Instant Core::on_tick(Instant now) {
         around_.host.trace(
             make_trace(TraceKind::incarnation_ended, index_, ended, around_.ring.tail()));
         checker_.note_end(ended);
-        const std::vector<OrderRequest> cancels = life_->flow().waiting_cancels();
+        const std::vector<Router::Parcel> cancels = life_->flow().waiting_cancels();
         life_.reset();
         life_ = begin_life();
         life_->flow().inherit(cancels);

@@ -36,6 +36,7 @@ public:
     // From any thread.
     [[nodiscard]] LoginList& logins() { return logins_; }
     [[nodiscard]] std::uint64_t routed_serial() const { return around_.routed_serial.load(); }
+    [[nodiscard]] std::uint64_t passed_serial() const { return around_.passed_serial.load(); }
     [[nodiscard]] const Board& board() const { return board_; }
     [[nodiscard]] std::shared_ptr<const Reference> reference() const { return market_.reference(); }
     [[nodiscard]] bool is_latest(const Reference& kept) const { return market_.is_latest(kept); }

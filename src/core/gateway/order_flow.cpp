@@ -68,6 +68,7 @@ void OrderFlow::flush(Instant now) {
     mass_cancels_.on_tick(now);
     reject_overdue(now);
     routing_.on_tick(now);
+    routing_.publish_passed(now, next_position_);
     recorder_.flush(now, next_position_);
     if (router.is_idle()) publish(around_.routed_serial, next_position_);
 
@@ -361,10 +362,18 @@ void OrderFlow::route_foreign_cancel(const OrderRequest& cancel, bool is_awaited
                                                {Incarnation{cancel.replaces}, cancel.serial}));
 }
 
-std::vector<OrderRequest> OrderFlow::waiting_cancels() {
-    std::vector<OrderRequest> cancels = routing_.router().waiting_cancels();
-    std::ranges::copy(foreign_cancels_.postponed(), std::back_inserter(cancels));
+std::vector<Router::Parcel> OrderFlow::waiting_cancels() {
+    std::vector<Router::Parcel> cancels = routing_.router().waiting_cancels();
+    for (const OrderRequest& cancel : foreign_cancels_.postponed()) cancels.push_back({cancel});
     return cancels;
+}
+
+void OrderFlow::inherit(std::span<const Router::Parcel> cancels) {
+    if (around_.own_exchange_connection) return;
+    for (const Router::Parcel& cancel : cancels) {
+        foreign_cancels_.on_sent(cancel.request, false);
+        routing_.router().route_to_all(cancel.request, cancel.labels);
+    }
 }
 
 void OrderFlow::on_mass_cancel(std::uint64_t serial, const RingRecord& record) {

@@ -31,10 +31,8 @@ public:
     void flush(Instant now);
 
     // A cancel outlives the incarnation that took it.
-    [[nodiscard]] std::vector<OrderRequest> waiting_cancels();
-    void inherit(std::span<const OrderRequest> cancels) {
-        for (const OrderRequest& cancel : cancels) route_foreign_cancel(cancel, false);
-    }
+    [[nodiscard]] std::vector<Router::Parcel> waiting_cancels();
+    void inherit(std::span<const Router::Parcel> cancels);
 
     [[nodiscard]] bool must_end() const {
         return recorder_.sealed() || routing_.router().closed() || lost_count_;

@@ -27,6 +27,8 @@ struct Surroundings {
     Following following{own_exchange_connection};
     // For any thread: the exchanges have confirmed all that the ring asked of them up to here.
     std::atomic<std::uint64_t> routed_serial{0};
+    // The same for a caller of send_through(), but that no exchange is waited for long.
+    std::atomic<std::uint64_t> passed_serial{0};
 };
 
 }  // namespace headroom::gateway

@@ -18,6 +18,7 @@ class Holdback {
 public:
     using Parcel = Router::Parcel;
 
+    [[nodiscard]] bool is_used() const { return !lines_.empty(); }
     [[nodiscard]] bool holds(std::uint32_t connection, std::uint64_t sequence) const {
         const auto line = lines_.find(connection);
         return line != lines_.end() &&

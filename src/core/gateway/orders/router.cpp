@@ -68,19 +68,24 @@ void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId 
                          .kind = RequestKind::cancel});
 }
 
-std::vector<OrderRequest> Router::waiting_cancels() {
-    std::vector<OrderRequest> cancels;
+std::vector<Router::Parcel> Router::waiting_cancels() {
+    std::vector<Parcel> cancels;
     // One for another incarnation's order waits at every exchange.
     boost::unordered_flat_set<std::tuple<std::uint64_t, std::uint64_t, AccountId>> seen;
     for (Login& login : logins_) {
+        std::uint64_t place = login.requests.first();
+        auto labels = std::ranges::lower_bound(login.labels, place, {}, &PlacedLabels::place);
         for (OrderRequest request : login.requests.unconfirmed()) {
+            std::string_view own;
+            if (labels != login.labels.end() && labels->place == place) own = (labels++)->packed;
+            ++place;
             if (request.kind == RequestKind::cancel) {
                 request.kind = RequestKind::foreign_cancel;
                 request.replaces = raw(incarnation_);
             }
             if (request.kind == RequestKind::foreign_cancel &&
                 seen.emplace(request.replaces, request.serial, request.account).second) {
-                cancels.push_back(request);
+                cancels.push_back({request, {}, std::string(own)});
             }
         }
     }

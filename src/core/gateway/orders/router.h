@@ -63,7 +63,7 @@ public:
     void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument,
                       std::string labels);
     // The cancels of single orders that no exchange has confirmed, as another login must send them.
-    [[nodiscard]] std::vector<OrderRequest> waiting_cancels();
+    [[nodiscard]] std::vector<Parcel> waiting_cancels();
     [[nodiscard]] bool is_idle() const;
     // How many requests it has had for each exchange.
     [[nodiscard]] std::vector<std::uint64_t> ends() const;

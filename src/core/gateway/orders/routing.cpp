@@ -89,6 +89,23 @@ void Routing::on_tick(Instant now) {
     publish_routes(now);
 }
 
+void Routing::publish_passed(Instant now, std::uint64_t serial) {
+    if (!holdback_.is_used()) {
+        passages_.clear();
+        return publish(around_.passed_serial, serial);
+    }
+    if (serial > (passages_.empty() ? around_.passed_serial.load() : passages_.back().serial)) {
+        passages_.push_back({serial, now + order_age_max(around_.settings) / 4, router_.ends()});
+        for (std::uint32_t left = router_.behind(); left != 0; left &= left - 1)
+            passages_.back().ends.at(std::countr_zero(left)) = 0;
+    }
+    for (; !passages_.empty(); passages_.pop_front()) {
+        const Passage& first = passages_.front();
+        if (now < first.given_up_at && !router_.is_confirmed_to(first.ends)) return;
+        publish(around_.passed_serial, first.serial);
+    }
+}
+
 void Routing::withdraw_killed(Instant now) {
     const Router::IsStopped is_stopped = std::bind_front(&Routing::is_killed, this);
     router_.withdraw(is_stopped);

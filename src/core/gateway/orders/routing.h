@@ -28,6 +28,8 @@ public:
 
     void send(Instant now);
     void on_tick(Instant now);
+    // The ring has been read up to `serial`.
+    void publish_passed(Instant now, std::uint64_t serial);
     void prefetch() const {
         router_.prefetch();
         watch_.prefetch();
@@ -40,6 +42,12 @@ public:
     [[nodiscard]] Holdback& holdback() { return holdback_; }
 
 private:
+    struct Passage {
+        std::uint64_t serial = 0;
+        Instant given_up_at;
+        std::vector<std::uint64_t> ends;  // The router's.
+    };
+
     [[nodiscard]] bool is_killed(AccountId account, std::string_view labels) const;
     [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval,
                                           std::string_view labels) const;
@@ -52,6 +60,7 @@ private:
     ExchangeWatch watch_;
     boost::unordered_flat_map<std::uint64_t, Router::Parcel> held_;  // By serial.
     ReportBatch batch_;                                              // It is kept for its memory.
+    std::deque<Passage> passages_;
     Instant began_at_;
     Instant look_for_kills_until_;
     bool known_to_a_shard_ = false;

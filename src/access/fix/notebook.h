@@ -1,0 +1,58 @@
+// The requests that have been answered as pending, but that their sessions have yet to save.
+//
+// Only the client would know their ClOrdIDs after a crash, and it may never ask. So they are noted
+// in shared memory, beside the ring. A note is struck out before its order may leave, so the next
+// process can reject any that it finds.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/mapping.h"
+#include "base/result.h"
+#include "fix/ticket.h"
+#include "journal/placement.h"
+
+namespace headroom::fix {
+
+class Notebook {
+public:
+    // A ticket's last leg.
+    struct Note {
+        std::uint64_t number = 0;
+        Leg leg;
+        std::string original;  // The ClOrdID that it replaces, if any.
+        std::string account;
+        std::string symbol;
+        std::string side;
+    };
+    struct Place {
+        std::size_t line = 0;
+        std::uint64_t stamp = 0;
+    };
+
+    // Until then it notes nothing. Only the holder of the ring may open it.
+    Result<> open(const std::filesystem::path& file);
+
+    // A session's stamps ascend. The oldest note makes way, and one that is too long is left out.
+    Place add(journal::JournalId session, std::uint64_t stamp, const StoredTicket& ticket);
+    void strike_out(journal::JournalId session, Place place);
+    // Those that earlier processes left with a later stamp, oldest first. It gives them only once.
+    std::vector<Note> take_after(journal::JournalId session, std::uint64_t stamp);
+
+private:
+    static constexpr std::size_t lines = 8192;
+
+    struct Line {
+        std::uint64_t stamp = 0;  // Zero while it holds no note.
+        journal::JournalId session{};
+        std::array<std::uint8_t, 240> packed{};
+    };
+
+    Mapping mapping_;
+    std::size_t next_line_ = 0;
+    Buffer room_;
+    std::map<journal::JournalId, std::map<std::uint64_t, Note>> left_;
+};
+
+}  // namespace headroom::fix

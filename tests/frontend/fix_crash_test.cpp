@@ -1,0 +1,171 @@
+// What a FIX client is told, and what its venue is, when the gateway's process or its own ends.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "frontend/fix_rig.h"
+
+namespace headroom::frontend {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
+const std::string parties = "453=1|448=CAROL|447=D|452=11|";
+
+class FixCrash : public testing::Test, public FixRig {
+protected:
+    FixCrash() {
+        keeps_ring = true;
+        start(101);
+        log_on();
+        replies();
+    }
+    void place(const std::string& name) {
+        send('D', fmt::format("11={}|{}", name, terms));
+        backend->acknowledge();
+        replies();
+    }
+    void crash_and_start(std::uint64_t incarnation) {
+        crash();
+        start(incarnation);
+    }
+    void log_on_with_a_reset() {
+        sequence = 0;
+        log_on("141=Y|");
+    }
+};
+
+TEST_F(FixCrash, NewWaitsUntilTheOrderIsAtItsExchange) {
+    backend->passed = backend->requests_made() + 1;  // Its connection's first.
+    send('D', "11=a|" + terms);
+    backend->acknowledge();
+    EXPECT_THAT(replies({150}), ElementsAre("8 A"));
+    backend->passed = backend->requests_made();
+    EXPECT_THAT(replies({150}), ElementsAre("8 0"));
+}
+
+TEST_F(FixCrash, WhatWasPendingIsRejectedThoughItsClientNeverAsks) {
+    place("a");
+    keepers.holds_syncs = true;
+    send('D', "11=b|" + terms);
+    send('D', "11=c|20002=1000|" + terms);
+    backend->answer_waiting();
+    send('G', "11=g|41=a|" + terms);
+    ASSERT_THAT(replies({11, 150}), ElementsAre("8 b A", "8 g E", "8 c A"));
+    const std::string number = last[37];
+    crash_and_start(102);
+    log_on_with_a_reset();
+    std::vector<Message> told = received();
+    std::erase_if(told, [](Message& each) { return !each[58].ends_with("never left"); });
+    ASSERT_THAT(told, SizeIs(3));
+    EXPECT_EQ(told[0][11] + told[0][150] + told[1][11] + told[1][35] + told[1][41], "b8g9a");
+    EXPECT_EQ(told[2][11] + told[2][150] + told[2][38] + told[2][37], "c810" + number);
+
+    run();  // Their receipts are saved.
+    crash_and_start(103);
+    log_on_with_a_reset();
+    EXPECT_THAT(replies({11}), ElementsAre("A", "B")) << "they are rejected once";
+    send('D', "11=b|" + terms);
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+// Whether the keepers had it or not, and whether or not the gateway knew.
+TEST_F(FixCrash, EachPendingNewIsEitherRejectedOrFollowed) {
+    std::mt19937 random(1);
+    for (std::uint64_t life = 102; life < 140; ++life) {
+        std::set<std::string> saved, unsaved;
+        keepers.holds_syncs = true;
+        for (int count = random() % 4; count >= 0; --count) {
+            const std::string name = fmt::format("{}-{}", life, count);
+            send('D', fmt::format("11={}|{}", name, terms));
+            ASSERT_THAT(replies({150}), ElementsAre("8 A"));
+            unsaved.insert(name);
+            if (random() % 2 == 0) continue;
+            keepers.save();
+            saved.merge(unsaved);
+            if (random() % 2 == 0) run();
+        }
+        crash_and_start(life);
+        log_on_with_a_reset();
+        std::set<std::string> rejected;
+        for (Message& each : received()) {
+            if (each[150] == "8") rejected.insert(each[11]);
+        }
+        EXPECT_EQ(rejected, unsaved);
+        run();
+    }
+}
+
+TEST_F(FixCrash, AnOrderThatHasLeftIsNotRejectedThoughItsJournalGoesBack) {
+    const auto before = keepers.journals;
+    place("a");
+    crash();
+    keepers.journals = before;
+    start(102);
+    log_on_with_a_reset();
+    EXPECT_THAT(replies({11}), ElementsAre("A", "B"));
+}
+
+TEST_F(FixCrash, ACancelThatIsSentAgainHasItsOwnParties) {
+    place("a");
+    place("b");
+    const std::vector<Order> orders = backend->checked;
+    send('F', "11=f|41=a|" + parties);
+    send('q', "11=q|530=7|" + parties);
+    const std::vector<Labels> first = backend->cancel_labels;
+    ASSERT_THAT(first, Each(Field(&Labels::trader, "CAROL")));
+    replies();
+    crash_and_start(102);
+    for (const Order& each : orders) backend->records[each.id] = {Fate::approved, true, {}, 10};
+    log_on();
+    replies();
+    EXPECT_EQ(backend->cancel_labels, first);
+}
+
+TEST_F(FixCrash, SoHasOneThatWaitedForItsOrdersAnswer) {
+    send('D', "11=a|20002=1000|" + terms);
+    send('F', "11=f|41=a|" + parties);
+    backend->answer_waiting();
+    replies();
+    EXPECT_THAT(backend->cancel_labels, ElementsAre(Field(&Labels::trader, "CAROL")));
+}
+
+class FixHang : public FixCrash {
+protected:
+    FixHang() {
+        place("a");
+        pass(5s);
+        send('0', "");
+        backend->report(1, ReportKind::fill, 4);
+        replies();
+        run();  // Its machine has the Trade.
+    }
+    std::vector<std::string> after_a_reset() {
+        log_on_with_a_reset();
+        return replies({150, 97});
+    }
+};
+
+TEST_F(FixHang, WhatAClientHadWhenItClosedIsNotRepeated) {
+    EXPECT_THAT(after_a_reset(), ElementsAre("A"));
+}
+
+TEST_F(FixHang, WhatItMayNotHaveReadBeforeItWasKilledIs) {
+    session->is_aborted = true;
+    EXPECT_THAT(after_a_reset(), ElementsAre("A", "8 F Y"));
+}
+
+TEST_F(FixHang, SoIsWhatCameWhileItWasSilent) {
+    pass(40s);
+    pass(40s);
+    ASSERT_TRUE(session->ended);
+    EXPECT_THAT(after_a_reset(), ElementsAre("A", "8 F Y"));
+}
+
+}  // namespace
+}  // namespace headroom::frontend
