@@ -20,6 +20,12 @@ The caller's reports go to the adapter too. A trade on the drop copy is its orde
 An amend that was answered after a restart kept the old name, and reports from before the adapter's first answer were dropped. So a name alone now proves nothing: a report must also have the order's terms, and no namesake.
 All else waits for the caller's report.
 
+**Later** an outside test found that a lasting order with a fill never ended, as its Canceled was taken for Done for day, and that no fill was booked at a venue whose reports have the firm's own Account.
+Its fuzzer stopped two accounts of twelve with one restart of the adapter, which forgot former names. Each ticket now keeps its last 32 names, and a name finds its order with no Account.
+The drop copy's New gives an order its OrderID, which tells it from an outside order with all the same terms. If two could be it, only the caller's reports count.
+
+**Still open** if the drop copy shows no New, or the order has been amended. The outside order's report is then the very message that the order's own would be.
+
 **Test.** `OwnOrders.*` for the adapter's books, and `OwnConnectionLive.*` on the real programs, with amends against a kill and a credit limit.
 
-**Cost.** An adapter that restarts forgets former names, so a fill under one that is on its way then stops its account until an operator ends the order. Each approval in this mode waits for a save on the keepers. An unnamed order can't be cancelled by a kill, and after its program's end only an operator frees its charge.
+**Cost.** Each approval in this mode waits for a save on the keepers. An unnamed order can't be cancelled by a kill, and after its program's end only an operator frees its charge.

@@ -2,6 +2,8 @@
 #include "protocol/own_connection.h"
 
 #include "broker/broker_fixture.h"
+#include "fix_codec/codec.h"
+#include "fix_venue/reports.h"
 #include "support/known_issue.h"
 
 namespace headroom::broker {
@@ -11,15 +13,23 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 struct OwnOrders : BrokerTest {
-    // The fixture's own restart the adapter, which forgets former names.
-    void step(Duration time = 5ms) { restarts ? BrokerTest::step(time) : run_for(time); }
-    void ask(const OrderRequest& one) { request({one}), step(); }
-    void link(const auto& message) { tell(self, message), step(); }
-    void approve(OrderRequest request, std::uint64_t name = 0) {
+    void approve(OrderRequest request, std::uint64_t name = 0, const Handling& handling = {}) {
         request.kind = request.kind == RequestKind::order ? own::order : own::amend;
         request.venue_data = name;
-        ask(request);
+        handling.is_plain() ? ask(request) : place(request, handling);
     }
+    // An ExecutionReport on the drop copy. Of a tag's values the first counts.
+    void shows(std::vector<fix::Field> fields) {
+        fix::Incoming message{std::move(fields)};
+        for (const fix::Field& each : std::vector<fix::Field>{
+                 {35, "8"}, {11, "7"}, {37, "V7"}, {1, "A"}, {55, "S"}, {54, "1"}, {38, "10"}})
+            message.fields.push_back(each);
+        for (const Event& event : fix_venue::events_in_copy(message)) link(Reported{event});
+    }
+    void shows_new(const char* order_id) {
+        shows({{37, order_id}, {150, "0"}, {39, "0"}, {151, "10"}});
+    }
+    void shows_cancelled(const char* order_id) { shows({{37, order_id}, {150, "4"}, {39, "4"}}); }
     void say(ReportKind kind, std::uint64_t serial, std::int32_t quantity = 0) {
         ask(own::Word::as_request({{venue::login, serial}, price_near(100), quantity, kind}));
     }
@@ -64,7 +74,6 @@ struct OwnOrders : BrokerTest {
     }
     std::uint64_t open() { return control().open_orders; }
 
-    bool restarts = true;
     std::size_t told_ = 0;
 };
 
@@ -128,7 +137,6 @@ TEST_F(OwnOrders, AnOutsideTradeFreesNoChargeAndTwoOrdersMaySwapEqualFills) {
 }
 
 TEST_F(OwnOrders, ANamedOrderTakesOnlyTradesUnderItsPresentOrFormerNames) {
-    restarts = false;
     approve(order(1, 10), 501);
     trade("phone", 4, 4, 4);
     say(ReportKind::fill, 1, 4);
@@ -144,18 +152,83 @@ TEST_F(OwnOrders, ANamedOrderTakesOnlyTradesUnderItsPresentOrFormerNames) {
     EXPECT_EQ(alerts_, 0);
 }
 
-TEST_F(OwnOrders, KnownIssueAFillUnderAFormerNameFindsItsOrderAfterARestart) {
+TEST_F(OwnOrders, AFillUnderAFormerNameFindsItsOrderAfterARestart) {
     approve(order(1, 10), 501);
     say(ReportKind::fill, 1, 4);
     approve(amend(2, 1, 12), 502);
     say(ReportKind::amended, 2);
     trade("501", 4, 4);
     EXPECT_EQ(booked(), 4);
-    support::known_issue("own-connection-never-approved", booked(2), {.right = 4, .wrong = 0});
+    EXPECT_EQ(booked(2), 4);
+}
+
+TEST_F(OwnOrders, ALastingOneWithAFillOutlivesTheDayButNotItsCancel) {
+    approve(order(1, 10), 7, {.time_in_force = TimeInForce::good_till_cancelled});
+    trade("7", 3, 3);
+    close_login();
+    shows({{150, "3"}, {39, "3"}, {14, "3"}, {151, "0"}, {59, "1"}});
+    EXPECT_EQ(open(), 1U);
+    shows({{150, "4"}, {39, "4"}, {14, "3"}, {151, "0"}, {59, "1"}});
+    EXPECT_EQ(open(), 0U);
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(OwnOrders, ANamedOnesTradesMayHaveTheFirmsAccountButNoOtherSymbol) {
+    approve(order(1, 10), 7);
+    const auto fill = [&](const char* name, const char* symbol, const char* filled,
+                          const char* open) {
+        shows({{11, name},
+               {37, symbol},
+               {55, symbol},
+               {1, "FIRM"},
+               {150, "F"},
+               {39, "1"},
+               {17, filled},
+               {32, "3"},
+               {31, "100"},
+               {14, filled},
+               {151, open}});
+    };
+    fill("7", "S", "3", "7");
+    EXPECT_EQ(booked(1), 3);
+    EXPECT_EQ(alerts_, 0);
+    fill("7", "OTHER", "3", "7");
+    EXPECT_EQ(booked(), 3);
+    say(ReportKind::fill, 1, 3), say(ReportKind::fill, 1, 3);
+    approve(amend(2, 1, 12), 8);
+    say(ReportKind::amended, 2);
+    fill("7", "S", "6", "4");
+    EXPECT_EQ(booked(2), 3);
+    EXPECT_EQ(booked(), 6);
+}
+
+TEST_F(OwnOrders, AnOutsideOrderWithAllItsTermsIsToldApartByItsOrderId) {
+    shows_new("earlier");
+    approve(order(1, 10), 7);
+    shows_new("ours");
+    close_login();
+    shows_cancelled("earlier");
+    EXPECT_EQ(open(), 1U);
+    shows_cancelled("ours");
+    EXPECT_EQ(open(), 0U);
+}
+
+TEST_F(OwnOrders, OfTwoNewOrdersThatCouldBeItNeitherFreesItsCharge) {
+    approve(order(1, 10), 7);
+    shows_new("one"), shows_new("other");
+    close_login();
+    shows_cancelled("one"), shows_cancelled("other");
+    EXPECT_EQ(open(), 1U);
+}
+
+TEST_F(OwnOrders, KnownIssueTheEndOfAnUnshownOutsideOrderWithAllItsTermsFreesNothing) {
+    approve(order(1, 10), 7);
+    close_login();
+    shows_cancelled("outside");
+    support::known_issue("own-connection-never-approved", open(), {.right = 1, .wrong = 0});
 }
 
 TEST_F(OwnOrders, ANamesakesFillOrEndFreesNothing) {
-    restarts = false;
     approve(order(1, 10), 7);
     approve(order(2, 10), 7);
     say(ReportKind::cancelled, 2);

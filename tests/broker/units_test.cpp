@@ -162,6 +162,10 @@ TEST_F(Units, ATradeThatNamesAnotherMonthIsHeld) {
     expect_held("names the month 2027-04");
     trades("200=20270423|541=20270521" + call);
     expect_held("not named in full");
+    trades("200=202705|541=20270423|206=1" + call);
+    expect_held("not named in full");
+    trades("200=202705|541=20270423|206=0" + call);
+    trades("200=202705|541=20270423|54=2" + call);
     trades("200=202705|541=20270423" + call);
     EXPECT_EQ(position(raw(may)), 2);
 

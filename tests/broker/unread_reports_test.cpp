@@ -41,6 +41,35 @@ TEST_F(Unread, AnOutsideOrderThatEndsWithMoreFilledThanHasComeIsHeld) {
     EXPECT_EQ(position(), 8);
 }
 
+TEST_F(Unread, SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast) {
+    is_copy_ = true;
+    int orders = 0;
+    for (const std::string kind :
+         {"150=0|39=2", "150=0|39=1|151=2", "150=0|39=2|32=|31=", "150=5|39=1|151=2|41=b",
+          "150=D|39=2", "150=B|39=B", "150=8|39=8", "150=6|39=6|151=2", "150=E|39=E|151=2",
+          "150=4|39=4|14=", "150=F|39=2|32=0"}) {
+        SCOPED_TRACE(kind);
+        // More than all earlier trades, which a renamed order could otherwise have made.
+        const std::string terms = fmt::format("|11=c|31=100|32={0}|14={0}|37=", 1 << ++orders);
+        says(fmt::format("{}{}lacks{}", kind, terms, orders));
+        expect_held("filled more than");
+        says(fmt::format("150=F|39=1|151=2{}has{}", terms, orders));
+        says(fmt::format("{}{}has{}", kind, terms, orders));
+        EXPECT_FALSE(is_stopped());
+    }
+}
+
+TEST_F(Unread, LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast) {
+    is_copy_ = true;
+    says("11=c|37=W|150=4|39=4|32=5|31=100|14=0");
+    says("11=c|37=X|150=7|39=7|32=5|31=100|14=5|151=5");
+    says("11=c|37=Y|150=F|39=1|32=5|31=100|14=5|151=5");
+    says("11=d|37=RENAMED|150=5|39=1|32=5|31=100|14=5|151=9");
+    says("11=d|37=RENAMED|150=6|39=6|32=5|31=100|14=5|151=9");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(position(), 5);
+}
+
 TEST_F(Unread, SoIsOneThatHasNoLastQuantity) {
     is_copy_ = true;
     for (const std::string end :

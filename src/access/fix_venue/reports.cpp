@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "base/result.h"
 #include "base/units.h"
+#include "broker/own_names.h"
 #include "broker/tickets.h"
 #include "client/names.h"
 #include "fix_codec/dictionary.h"
@@ -26,6 +27,7 @@ constexpr int security_id = 48;
 constexpr int transact_time = 60;
 constexpr int symbol_sfx = 65;
 constexpr int trade_date = 75;
+constexpr int opt_attribute = 206;
 constexpr int factor = 228;
 constexpr int contract_multiplier = 231;
 constexpr int price_type = 423;
@@ -123,7 +125,10 @@ adapter::Security security_in(const fix::Incoming& message) {
     const SecurityKind right = is_put ? SecurityKind::put : SecurityKind::call;
     const SecurityKind kind = is_option ? right : SecurityKind::future;
     const std::string& date = month.size() == 8 || !is_option ? month : day;
-    const bool is_unclear = is_put == is_call || (!day.empty() && day != date);
+    // A series that has been adjusted may have the same terms, and another version.
+    const std::string& version = message.field(tag::opt_attribute);
+    const bool is_unclear =
+        is_put == is_call || (!day.empty() && day != date) || (!version.empty() && version != "0");
     const bool is_monthly = is_option && month.size() == 6;
     const std::string named = is_monthly ? month.substr(0, 4) + "-" + month.substr(4) : "";
     if (date.size() < (is_option ? 8 : 6) || (is_option && is_unclear)) {
@@ -470,6 +475,44 @@ Event event_in_unknown(const fix::Incoming& message) {
     return trade;
 }
 
+// The CumQty of a report that is no trade by its type, but has one's marks. Zero for any other.
+// Some venues put the lots that are cancelled or stopped in LastQty, and some repeat the last fill.
+Quantity count_beside_a_trade(const fix::Incoming& message, char type) {
+    const Quantity last = quantity_in(message, tag::last_qty).value_or(0);
+    const Quantity count =
+        message.field(tag::cum_qty).empty() ? last : quantity_in(message, tag::cum_qty).value_or(0);
+    if (type == 'F') return last == 0 ? count : 0;
+    const bool is_new_and_filled = type == '0' && message.field(tag::ord_status) == "2";
+    const bool has_last = last != 0 && last <= count && micros_in(message, tag::last_px) != 0;
+    return is_among(type, "0345689ABCDE") && (has_last || is_new_and_filled) ? count : 0;
+}
+
+// The books then hold it, unless they have a trade with that count.
+void add_outside_count(const fix::Incoming& message, std::vector<Event>& events) {
+    if (message.field(tag::msg_type) != "8" || message.oversized ||
+        broker::RequestName::is_signed(message.field(tag::cl_ord_id)) ||
+        is_among(letter_in(message, tag::exec_trans_type), "123")) {
+        return;
+    }
+    const Quantity count = count_beside_a_trade(message, letter_in(message, tag::exec_type));
+    if (count == 0) return;
+    const auto is_state = [](const Event& each) {
+        return each.news == News::rumour && each.trade.empty();
+    };
+    if (std::ranges::none_of(events, is_state)) {
+        events.push_back(order_in(message, News::rumour));
+        events.back().open = std::max<Quantity>(1, events.back().open);  // It tells of no end.
+    }
+    for (Event& state : events) {
+        if (!is_state(state) || state.filled != 0) continue;
+        state.filled = count;
+        state.is_lasting = is_among(letter_in(message, tag::time_in_force), "156");
+        state.may_be_repeat =
+            state.is_lasting || !is_among(letter_in(message, tag::exec_type), "04C");
+        if (state.cause == broker::shown_as_new) state.cause.clear();
+    }
+}
+
 }  // namespace
 
 std::vector<Event> events_in_copy(const fix::Incoming& message) {
@@ -480,12 +523,17 @@ std::vector<Event> events_in_copy(const fix::Incoming& message) {
         const bool is_state =
             !is_trade(event.news) && event.news != News::completed && event.news != News::missed;
         if (is_state) {
-            if (!has_changed && event.news != News::ended && event.filled == 0) continue;
+            const bool is_new = event.news == News::accepted && !has_changed && !event.id.empty() &&
+                                !broker::RequestName::parse(event.id);
+            if (!has_changed && !is_new && event.news != News::ended && event.filled == 0) continue;
+            if (is_new) event.cause = broker::shown_as_new;
+            if (event.news == News::day_ended) event.cause = broker::done_for_the_day;
             event.news = News::rumour;
         }
         event.is_latest = is_state && has_changed;
         events.push_back(std::move(event));
     }
+    add_outside_count(message, events);
     return events;
 }
 

@@ -521,7 +521,8 @@ bool Bookings::may_have_uncounted_trades(const Event& state) {
         if (trade.business_date != reference_.date() && !state.is_lasting) break;
         if (trade.account != account || trade.instrument != instrument) continue;
         if (trade.origin == Origin::outside && trade.side == state.side) lots += trade.quantity;
-        if (trade.keys[1] == 0 || (!state.replaces.empty() && lots >= state.filled)) return true;
+        const bool may_be_renamed = !state.replaces.empty() || state.is_latest;
+        if (trade.keys[1] == 0 || (may_be_renamed && lots >= state.filled)) return true;
     }
     return false;
 }

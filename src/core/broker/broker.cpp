@@ -432,6 +432,8 @@ private:
     }
 
     void on_report(Instant now, const adapter::Event& event, Price stop_price) override {
+        if (event.news == adapter::News::rumour && event.cause == shown_as_new)
+            return orders_.on_shown_as_new(event);
         const std::optional<adapter::Event> own = orders_.with_own_name(now, event);
         on_named(now, own ? *own : event, stop_price);
     }
@@ -448,8 +450,8 @@ private:
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
             return on_trade(now, event);
         }
-        bookings_.carry_count(event);
-        if (const auto lack = bookings_.lack_in(event)) on_trade(now, *lack);
+        const auto lack = bookings_.lack_in(event);
+        lack ? on_trade(now, *lack) : bookings_.carry_count(event);
         const std::uint64_t names = orders_.venue_ids_learned();
         orders_.on_event(now, event, stop_price);
         book_early_fills(now);

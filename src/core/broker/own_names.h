@@ -1,17 +1,22 @@
 // The ClOrdIDs that callers have lately given to the orders that they send themselves. Two of a
 // firm's sessions may use the same, and a fill may come under one that an amend has replaced.
 //
-// It is not saved. Without it an order has only its present names.
+// It is rebuilt from the tickets, each of which keeps its latest names.
 #pragma once
 
 #include <algorithm>
 #include <deque>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "protocol/exchange.h"
 
 namespace headroom::broker {
+
+// The causes of two rumours from a drop copy, which matter only to such orders.
+inline constexpr std::string_view shown_as_new = "new";
+inline constexpr std::string_view done_for_the_day = "done for the day";
 
 class OwnNames {
 public:
@@ -33,15 +38,26 @@ public:
         const auto [first, end] = tickets_.equal_range(key_of(order, std::move(name)));
         return std::any_of(first, end, [&](const auto& each) { return each.second != ticket; });
     }
+    // In any account and instrument. None if there are so many that the name tells nothing.
+    [[nodiscard]] std::vector<std::uint64_t> tickets_named(const std::string& name) const {
+        std::vector<std::uint64_t> numbers;
+        for (auto each = tickets_.lower_bound({name, {}, {}, {}});
+             each != tickets_.end() && std::get<0>(each->first) == name; ++each) {
+            if (numbers.size() == namesakes_max) return {};
+            numbers.push_back(each->second);
+        }
+        return numbers;
+    }
 
 private:
+    static constexpr std::size_t namesakes_max = 256;
     static constexpr std::size_t names_max = 1 << 18;
 
-    using Key = std::tuple<AccountId, InstrumentId, Side, std::string>;
+    using Key = std::tuple<std::string, AccountId, InstrumentId, Side>;
     using ByKey = std::multimap<Key, std::uint64_t>;
 
     static Key key_of(const OrderRequest& order, std::string name) {
-        return {order.account, order.instrument, order.side, std::move(name)};
+        return {std::move(name), order.account, order.instrument, order.side};
     }
 
     ByKey tickets_;

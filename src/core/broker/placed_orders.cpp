@@ -1132,6 +1132,8 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
         if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
         has_own_ = has_own_ || ticket.is_own;
+        for (const std::string& name : ticket.own_names)
+            own_names_.add(ticket.terms.request, name, ticket.number);
         proofs_.on_restored(ticket);
     }
     return open == open_orders();

@@ -66,6 +66,8 @@ public:
     [[nodiscard]] bool follows(RequestKind kind) const override;
     // The event under these books' name, if it has a caller's name for an open order.
     std::optional<adapter::Event> with_own_name(Instant now, const adapter::Event& event);
+    // For a drop copy's word that an order is new, which gives a caller's order its OrderID.
+    void on_shown_as_new(const adapter::Event& event);
     // Whether a caller may yet report this fill of no known order.
     bool may_be_own(const adapter::Event& fill);
     // Has each such fill that a caller has reported booked again, as its order's.
@@ -187,7 +189,12 @@ private:
                   std::uint64_t version);
     void wait_afresh(Instant now, Ticket& ticket);
     [[nodiscard]] bool may_claim(const Ticket& ticket, const adapter::Event& fill);
+    [[nodiscard]] bool may_be_of(const adapter::Event& event, const OrderRequest& terms);
+    std::vector<std::uint64_t> own_tickets_named_in(const adapter::Event& event);
     std::vector<Slot> own_slots_like(const adapter::Event& event);
+    // The only open order that has the event's name now, or null.
+    Ticket* own_ticket_named_in(const adapter::Event& event);
+    [[nodiscard]] bool has_other_id(const adapter::Event& event, const Ticket& ticket) const;
     // A count of the venue's, less any busted lots that it is seen to have still.
     [[nodiscard]] Quantity net_count(const Ticket& ticket, Quantity count, Quantity booked) const;
     // Empty if it stays as it is.

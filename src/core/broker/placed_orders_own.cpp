@@ -13,6 +13,8 @@ using adapter::Ask;
 using adapter::Event;
 using adapter::News;
 
+constexpr std::size_t names_kept_max = 32;
+
 // The books find a verbatim trade's order by either, and record `id` as the venue's.
 void name_as(Event& event, const Ticket& ticket, std::uint64_t version) {
     const bool keeps_id = event.is_verbatim && adapter::is_trade(event.news);
@@ -38,12 +40,8 @@ bool has_name(const Event& event, const std::string& name) {
     return !name.empty() && (name == event.id || name == event.replaces);
 }
 
-// A namesake from another of the firm's sessions must free none of its charge. Some venues give
-// each amend an OrderID of its own.
-bool agrees(const Event& event, const Ticket& ticket, const OrderRequest& terms) {
-    const bool has_other_id =
-        !ticket.venue_id.empty() && !event.venue_id.empty() && event.venue_id != ticket.venue_id;
-    if (has_other_id && ticket.terms.version == 0 && !ticket.is_amending()) return false;
+// A namesake from another of the firm's sessions must free none of its charge.
+bool agrees(const Event& event, const OrderRequest& terms) {
     if (event.news == News::fill)
         return event.filled == 0 || event.filled + event.open == terms.quantity;
     return adapter::is_trade(event.news) || event.price == Price{} || event.price == terms.price;
@@ -51,8 +49,8 @@ bool agrees(const Event& event, const Ticket& ticket, const OrderRequest& terms)
 
 // A link makes a rumour of each end on the drop copy, to have it asked about, which can't be done.
 bool is_copy_of_an_end(const Event& event, const Ticket& ticket) {
-    const bool may_be_for_the_day = ticket.terms.handling.outlives_the_day() && event.filled != 0;
-    return event.news == News::rumour && !event.is_latest && event.open == 0 && !may_be_for_the_day;
+    const bool rests = ticket.terms.handling.outlives_the_day() && event.cause == done_for_the_day;
+    return event.news == News::rumour && !event.is_latest && event.open == 0 && !rests;
 }
 
 }  // namespace
@@ -70,8 +68,13 @@ void PlacedOrders::on_request(Instant now, venue::Login& login, const OrderReque
     takes_own_ = true;
     Orders::on_request(now, login, plain, handling, labels);
     takes_own_ = false;
-    if (const Slot slot = login.find(request.serial); slot != venue::no_slot)
-        own_names_.add(request, name_of(request, labels), numbers_[slot]);
+    const Slot slot = login.find(request.serial);
+    const std::string name = name_of(request, labels);
+    if (slot == venue::no_slot || name.empty()) return;
+    own_names_.add(request, name, numbers_[slot]);
+    std::vector<std::string>& names = ticket_in(slot).own_names;
+    if (names.size() == names_kept_max) names.erase(names.begin());
+    names.push_back(name);
 }
 
 // Many venues let one of a firm's sessions cancel another's orders. With no name, or if this one
@@ -85,6 +88,7 @@ void PlacedOrders::send_own(Ask ask, const Ticket& ticket, const Terms& terms,
     if (ask != Ask::cancel) return;
     const bool is_amends = ticket.is_amending() && terms.version == ticket.amend.version;
     adapter::Request cancel = request_for(reference_, ask, ticket, terms, version);
+    cancel.venue_id.clear();  // An amend may have changed it.
     cancel.replaces = is_amends ? name_of_amend(ticket) : name_in_force(ticket);
     if (!cancel.replaces.empty()) outlet_.send(std::move(cancel), never_expires);
 }
@@ -131,17 +135,77 @@ void PlacedOrders::on_word(Instant now, const venue::Login& teller, const Report
     review(now, ticket);
 }
 
+// A venue may put the firm's own account in a report, and name a derivative by its root alone.
+bool PlacedOrders::may_be_of(const Event& event, const OrderRequest& terms) {
+    if (event.side != terms.side || !reference_.is_listed(terms.instrument) ||
+        reference_.find_account(event.account).value_or(terms.account) != terms.account) {
+        return false;
+    }
+    const InstrumentId root = reference_.contract(terms.instrument).underlying;
+    return securities_.find(event.security, terms.instrument) == terms.instrument ||
+           (root != terms.instrument && !event.security.is_stated_stock &&
+            reference_.find_instrument(event.security.symbol) == root);
+}
+
+// Open or ended.
+std::vector<std::uint64_t> PlacedOrders::own_tickets_named_in(const Event& event) {
+    std::vector<std::uint64_t> numbers;
+    for (const std::string* name : {&event.id, &event.replaces}) {
+        for (const std::uint64_t number : own_names_.tickets_named(*name)) {
+            const Ticket* ticket = std::as_const(tickets_).find(number);
+            if (ticket != nullptr && std::ranges::count(numbers, number) == 0 &&
+                may_be_of(event, ticket->terms.request))
+                numbers.push_back(number);
+        }
+    }
+    return numbers;
+}
+
 std::vector<venue::Slot> PlacedOrders::own_slots_like(const Event& event) {
     if (!has_own_ || tickets_.find(event.id).ticket != nullptr) return {};
     const auto account = reference_.find_account(event.account);
     const auto instrument = securities_.find(event.security);
-    if (!account || !instrument) return {};
-    std::vector<Slot> slots = book_.slots_in(*account, *instrument);
+    std::vector<Slot> slots;
+    if (account && instrument) slots = book_.slots_in(*account, *instrument);
     std::erase_if(slots, [&](Slot slot) {
         return book_[slot].side != event.side ||
                !std::as_const(tickets_).find(numbers_[slot])->is_own;
     });
+    for (const std::uint64_t number : own_tickets_named_in(event)) {
+        const Ticket& ticket = *std::as_const(tickets_).find(number);
+        if (ticket.is_open() && std::ranges::count(slots, slot_of(ticket)) == 0)
+            slots.push_back(slot_of(ticket));
+    }
     return slots;
+}
+
+Ticket* PlacedOrders::own_ticket_named_in(const Event& event) {
+    std::vector<Slot> slots = event.id.empty() ? std::vector<Slot>{} : own_slots_like(event);
+    std::erase_if(slots, [&](Slot slot) {
+        const Ticket& each = *std::as_const(tickets_).find(numbers_[slot]);
+        return !has_name(event, name_in_force(each)) && !has_name(event, name_of_amend(each));
+    });
+    const bool may_be_another_accounts = !slots.empty() &&
+                                         !reference_.find_account(event.account) &&
+                                         own_tickets_named_in(event).size() > 1;
+    return slots.size() != 1 || may_be_another_accounts ? nullptr : &ticket_in(slots.front());
+}
+
+// Some venues give each amend an OrderID of its own.
+bool PlacedOrders::has_other_id(const Event& event, const Ticket& ticket) const {
+    return !ticket.venue_id.empty() && !event.venue_id.empty() &&
+           event.venue_id != ticket.venue_id && ticket.terms.version == 0 && !ticket.is_amending();
+}
+
+// The caller sends an order only once it is in these books, so its own is among those that follow.
+void PlacedOrders::on_shown_as_new(const Event& event) {
+    Ticket* ticket = own_ticket_named_in(event);
+    if (ticket == nullptr || ticket->terms.version != 0 || ticket->is_amending() ||
+        !agrees(event, ticket->terms.request)) {
+        return;
+    }
+    ticket->has_namesake = ticket->has_namesake || has_other_id(event, *ticket);
+    ticket->venue_id = ticket->has_namesake ? "" : event.venue_id;
 }
 
 // A caller mostly hears of a fill before the drop copy does. So its order's trades are overdue only
@@ -160,17 +224,13 @@ std::optional<Event> PlacedOrders::with_own_name(Instant now, const Event& event
         known != nullptr && known->is_own && event.news == News::fill) {
         wait_afresh(now, *known);
     }
-    std::vector<Slot> slots = event.id.empty() ? std::vector<Slot>{} : own_slots_like(event);
-    std::erase_if(slots, [&](Slot slot) {
-        const Ticket& each = *std::as_const(tickets_).find(numbers_[slot]);
-        return !has_name(event, name_in_force(each)) && !has_name(event, name_of_amend(each));
-    });
-    if (slots.size() != 1) return std::nullopt;
-    Ticket& ticket = ticket_in(slots.front());
+    Ticket* const found = own_ticket_named_in(event);
+    if (found == nullptr) return std::nullopt;
+    Ticket& ticket = *found;
     const bool is_in_force = has_name(event, name_in_force(ticket));
     const Terms& terms = is_in_force ? ticket.terms : ticket.amend;
     const std::string name = is_in_force ? name_in_force(ticket) : name_of_amend(ticket);
-    if (!agrees(event, ticket, terms.request) ||
+    if (!agrees(event, terms.request) || has_other_id(event, ticket) || ticket.has_namesake ||
         own_names_.has_namesake(terms.request, name, ticket.number)) {
         return std::nullopt;
     }
@@ -193,16 +253,18 @@ bool PlacedOrders::may_be_own(const Event& fill) {
 // An order that has a name takes no trade that has another.
 bool PlacedOrders::may_claim(const Ticket& ticket, const Event& fill) {
     const OrderRequest& terms = ticket.terms.request;
-    if (fill.side != terms.side || fill.quantity > ticket.reported - ticket.booked() ||
-        std::ranges::count(ticket.unmatched, fill.quantity) == 0 ||
-        reference_.find_account(fill.account) != terms.account ||
+    if (fill.quantity > ticket.reported - ticket.booked() ||
+        std::ranges::count(ticket.unmatched, fill.quantity) == 0) {
+        return false;
+    }
+    if (own_names_.was_given_to(terms, fill.id, ticket.number)) return may_be_of(fill, terms);
+    if (fill.side != terms.side || reference_.find_account(fill.account) != terms.account ||
         securities_.find(fill.security) != terms.instrument) {
         return false;
     }
     const std::string name = name_in_force(ticket);
     return name.empty() || fill.id.empty() || has_name(fill, name) ||
-           has_name(fill, name_of_amend(ticket)) ||
-           own_names_.was_given_to(terms, fill.id, ticket.number);
+           has_name(fill, name_of_amend(ticket));
 }
 
 // Two orders may swap equal fills, so such a fill gives its order neither its OrderID nor its

@@ -87,6 +87,8 @@ struct Ticket {
     // As the venue last stated its terms in force. It may have changed them by itself.
     Quantity stated_total = 0;
     Price stated_price;
+    std::vector<std::string> own_names;  // The latest that its caller has given it.
+    bool has_namesake = false;           // The drop copy has shown two new orders that could be it.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }
