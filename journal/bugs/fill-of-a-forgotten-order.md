@@ -9,3 +9,5 @@
 **What a fix needs.** Any bound only moves the edge. The ledger's records have the token beside each ClOrdID, so a reader of the journals would have to join the two. That has not been built.
 
 **Test.** `KnownIssueAtAVenue.ALateFillOfAForgottenOrderReachesItsClient`, which is expected to fail.
+
+**Cost.** That client must learn of the trade from the stream or an operator. Each further order that is remembered would cost a row on the keepers, and its memory in the adapter and the standby.

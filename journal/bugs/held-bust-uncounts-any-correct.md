@@ -10,6 +10,6 @@
 
 **Still open** for a new trade that fits all of those: nothing in the command tells it from the reversal. Dismiss the bust first.
 
-**Test.** `Unread.OnlyWhatUndoesAHeldBustsTradeCountsAsItsReversal`.
+**Test.** `Unread.OnlyWhatUndoesAHeldBustsTradeCountsAsItsReversal`. `KnownIssueAtAVenue.ANewSaleThatFitsAHeldBustOfAPurchaseCounts` is expected to fail.
 
 **Cost.** None.

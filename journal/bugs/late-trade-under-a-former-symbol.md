@@ -6,8 +6,8 @@
 
 **Cause.** A load, a split and a reused account each state a cutoff. A rename stated none, and a trade was looked up by today's names.
 
-**Fix.** The adapter notes each symbol that a stock or future gives up, with the time at which it heard of that, until the next load. An outside trade under it is held unless it is surely later. That is checked at each attempt to book, so a report that waited for an import is covered. A correction may not move a trade to such a symbol. Trades that were booked before the adapter heard of both changes are listed for an operator.
+**Fix.** The adapter notes each symbol that an instrument gives up, with the time at which it heard of that, until the next load. An outside trade under it is held unless it is surely later. That is checked at each attempt to book, so a report that waited for an import is covered. A correction may not move a trade to such a symbol. Trades that were booked before the adapter heard of both changes are listed for an operator.
 
 **Test.** `SymbolChangesHands.*`.
 
-**Cost.** Outside trades in the new holder are held if the adapter was away when they were made, or if they have only that day's date. An option that is named by a symbol of its own is not covered.
+**Cost.** Outside trades in the new holder are held if the adapter was away when they were made, or if they have only that day's date. Options were left out at first, as expired ones give their places back by the thousand. Now only those are, and any change of over 1,024 options at once.

@@ -9,3 +9,5 @@
 **Why it stays.** No message tells the two apart. If it kept its sessions there, a venue that takes one connection would refuse the standby, and then neither orders nor the large side's cancels would go for as long as the cut lasted. Meanwhile `venue cancel-orders` needs no keeper.
 
 **Test.** `RowJournals.KnownIssueTheHolderStaysWhileTwoKeepersAndItsStandbyAreDown`, which is expected to fail.
+
+**Cost.** Orders can trade after a kill until a second keeper is back, or `venue cancel-orders` is run. They stay charged meanwhile, and their fills are booked afterwards.

@@ -9,3 +9,5 @@
 **Why it stays.** A hash can't be trimmed, and the exchange hears only hashes. Each kill would have to carry one for every possible padding. Cancel such orders by account.
 
 **Test.** `KnownIssueAtAVenue.ASimulatedExchangeCancelsForATraderWhoseNameWasPadded`, which is expected to fail.
+
+**Cost.** Such an order can trade after its trader's kill. It stays charged, and the trader's new orders are blocked.

@@ -8,7 +8,7 @@
 
 **Fix.** It keeps that word too, from version 8 of its books on.
 
-**Still open** if it restarts or writes a checkpoint during the silence, as its books keep no position that is over 2 s old.
+[Checkpoints](checkpoint-forgets-silent-shard.md) and [boots](restart-forgets-positions.md) needed fixes of their own.
 
 **Test.** `ReduceOnlyAtAVenue.SoItDoesAtASimulatedExchange`.
 

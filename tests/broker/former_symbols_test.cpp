@@ -1,5 +1,6 @@
 // Outside trades under a symbol that has changed hands.
 #include "broker/matrices_fixture.h"
+#include "protocol/names_in_use.h"
 
 namespace headroom::broker {
 namespace {
@@ -62,6 +63,42 @@ TEST_F(SymbolChangesHands, ATradeThatWasBookedWhileShardZeroWasUnheardIsListed) 
     step(5s);
     change_hands(/*at_once=*/true);
     expect_held("changed hands");
+}
+
+TEST_F(SymbolChangesHands, AnOptionsOwnSymbolIsNoException) {
+    const auto call = [](const char* symbol, double strike) {
+        return Instrument{symbol,
+                          "all",
+                          {.kind = InstrumentKind::call,
+                           .scan_range = 0.1,
+                           .strike = strike,
+                           .expiry_days = 30,
+                           .volatility = 0.3}};
+    };
+    list(call("C", 100));
+    const Extent before = listed_.extent();
+    ASSERT_TRUE(listed_.relabel(listed_.find_instrument("C").value(), "OLD", "all"));
+    link(Learned{listed_.since(before)});
+    list(call("C", 101));
+    says("11=|37=W|150=F|39=2|55=C|32=5|31=4" + stamp(-5));
+    expect_held("changed hands");
+    says("11=|37=W|150=F|39=2|55=C|32=3|31=4" + stamp(5));
+    EXPECT_EQ(position(raw(listed_.find_instrument("C").value())), 3);
+}
+
+TEST_F(SymbolChangesHands, AnAdapterThatHasMissedItSendsOnlyCancelsUntilItHears) {
+    const auto sent_for = [&](const OrderRequest& one) {
+        tell(venue::gateway, NamesInUse{1});
+        request({one});
+        run_for(5ms);
+        return new_requests();
+    };
+    EXPECT_EQ(sent_for(order(2, 10)), Lines{"order 2"});
+    link(ReferenceHeard{.is_current = false});
+    EXPECT_EQ(sent_for(order(3, 10)), Lines{});
+    EXPECT_EQ(sent_for(cancel(1)), Lines{"cancel 1-1 1"});
+    change_hands();
+    EXPECT_EQ(sent_for(order(4, 10)), Lines{"order 3"});
 }
 
 }  // namespace

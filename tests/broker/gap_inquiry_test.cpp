@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
+
 namespace headroom::fix_venue {
 namespace {
 
@@ -145,6 +147,22 @@ TEST_F(Inquiry, OrdersWaitForTheDaysListAndNotForEarlierDays) {
     pass(1h);
     EXPECT_THAT(news_, IsEmpty());
     EXPECT_EQ(questions_.size(), 3);
+}
+
+TEST_F(Inquiry, KnownIssueOrdersGoOnOnceTheGapsOwnTimeIsListed) {
+    find_gap();
+    list_nothing();
+    pass(2s);
+    support::known_issue("orders-wait-for-the-days-list", inquiry_->is_waiting(),
+                         {.right = false, .wrong = true});
+}
+
+TEST_F(Inquiry, KnownIssueNoOrderGoesAheadOfATradeThatWasLostInQuietHours) {
+    find_gap("20270114-17:30:00", "20270115-06:00:00");
+    says("35=AQ|748=1");
+    pass(2s);
+    support::known_issue("approval-between-gap-and-stop", inquiry_->is_waiting(),
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(Inquiry, TheSearchOutlivesACrashAndTheGapIsHeldIfItsDayIsNotListed) {

@@ -2,7 +2,9 @@
 #include "broker/matrices_fixture.h"
 #include "broker/tickets.h"
 #include "fix_venue/founding.h"
+#include "fix_venue/requests.h"
 #include "protocol/labels.h"
+#include "protocol/late_mass_cancel.h"
 #include "protocol/trader_cancel.h"
 #include "support/known_issue.h"
 
@@ -114,6 +116,45 @@ TEST_F(KnownIssueAtAVenue, ASimulatedExchangeCancelsForATraderWhoseNameWasPadded
     tell(venue::ledger, TraderCancel{{trader_key("ANN")}});
     known_issue("padded-trader-through-the-upgrade", control().open_orders,
                 {.right = 0, .wrong = 1});
+}
+
+TEST_F(KnownIssueAtAVenue, AMassCancelThatIsHeldUpOverARestartSparesLaterOrders) {
+    const auto is_spared = [&](std::uint32_t asker) {
+        OrderRequest all{
+            .serial = 1, .instrument = any_instrument, .kind = RequestKind::mass_cancel};
+        set_delay(all, 5s);
+        tell(venue::gateway, OrderBatch{make_incarnation(asker, 1, 1), 0, 0, {all}});
+        return new_requests().empty();
+    };
+    const auto restart = [&] { exchange_ = restored(now_, exchange_->save(now_)); };
+    restart();
+    says("150=4|39=4");
+    run_for(10s);
+    request({order(2, 10)});
+    new_requests();
+    ASSERT_TRUE(is_spared(1));
+    restart();
+    known_issue("late-mass-cancel", is_spared(2), {.right = true, .wrong = false});
+}
+
+TEST_F(KnownIssueAtAVenue, ATradeThatWasBookedByHandForAnEarlierGapIsNotHeldAgain) {
+    link(Reported{{.news = News::missed, .trade = "gap", .time_s = 200}});
+    ASSERT_EQ(command(VenueAction::dismiss, "1").count, 1);
+    ASSERT_FALSE(is_stopped());
+    link(Reported{{.news = News::unreadable,
+                   .trade = "booked",
+                   .account = "A",
+                   .time_s = 100,
+                   .is_listed = true}});
+    known_issue("late-trade-in-a-settled-gap", is_stopped(), {.right = false, .wrong = true});
+}
+
+TEST_F(KnownIssueAtAVenue, AMarketOrdersLimitIsTheOneThatItsClientIsTold) {
+    const fix::Outgoing sent = fix_venue::message_for(
+        {.security = {"S"}, .quantity = 1, .price = price_near(101.1), .is_market = true},
+        price_near(0.25), 0);
+    known_issue("stop-has-untold-limit", fix::Incoming{sent.fields}.field(44),
+                {.right = "101.1", .wrong = "101"});
 }
 
 }  // namespace

@@ -302,5 +302,14 @@ TEST_F(OwnOrders, AKillAsksTheVenueByTheCallersNameAndOnlyAnEndFreesTheCharge) {
     EXPECT_EQ(open(), 1U);
 }
 
+TEST_F(OwnOrders, KnownIssueAKillReachesOneWithNoName) {
+    approve(order(1, 10));
+    close_login();
+    tell(venue::ledger, MassCancel{{{.charge = money_max}}});
+    step(2s);
+    support::known_issue("own-connection-never-approved", new_requests().empty(),
+                         {.right = false, .wrong = true});
+}
+
 }  // namespace
 }  // namespace headroom::broker

@@ -236,5 +236,61 @@ TEST_F(ReduceOnlyAtAVenue, SoItDoesAtASimulatedExchangeThatRestarts) {
     EXPECT_EQ(new_reports(), Lines{"cancelled 1 x100"});
 }
 
+TEST_F(ReduceOnlyAtAVenue, AndAtOneWhoseMachineBoots) {
+    start();
+    run_for(10s);
+    hold(100);
+    sent_for(close(1, 102));
+    now_ -= 9s;
+    for (Instant saved_at : {now_ + 9s, now_}) {
+        const Buffer books = exchange_->save(saved_at);
+        exchange_ = venue::make_exchange(*this, settings_, reference_);
+        ASSERT_TRUE(exchange_->restore(now_, books));
+        request({});
+    }
+    tell({Role::tool, 1}, venue::OutsideTrade{.id = 1, .quantity = 30, .side = Side::sell});
+    run_for(5ms);
+    EXPECT_EQ(new_reports(), Lines{"cancelled 1 x100"});
+}
+
+class ReduceOnlyAfterARestart : public ReduceOnlyAtAVenue {
+protected:
+    // Another 30 of the 100 shares are sold as soon as the adapter is back.
+    ReduceOnlyAfterARestart() {
+        hold(100);
+        rest(close(1, 102));
+        for (int restart = 0; restart < 2; ++restart) {
+            run_for(1s);
+            write_rows();
+            auto successor = make_broker(*this, settings_, self, reference_, *this);
+            EXPECT_TRUE(successor->take_over(now_, rows_));
+            rows_owner_ = (exchange_ = std::move(successor)).get();
+        }
+        sell_nameless("W");
+    }
+    Lines cancels() {
+        run_for(2s);
+        Lines sent = new_requests();
+        std::erase_if(sent, [](const std::string& each) { return !each.starts_with("cancel"); });
+        return sent;
+    }
+};
+
+TEST_F(ReduceOnlyAfterARestart, ASilentShardsLastPositionStands) {
+    EXPECT_EQ(cancels().at(0), "cancel 1-1 1");
+}
+
+TEST_F(ReduceOnlyAfterARestart, ItGivesWayToAShardThatIsHeard) {
+    run_for(500ms);
+    tell(venue::ledger, DropConfirm{0, 1, 0});
+    EXPECT_EQ(cancels(), Lines{});
+}
+
+TEST_F(ReduceOnlyAfterARestart, WhoseWordCountsAtOnce) {
+    hold(100);
+    run_for(5ms);
+    EXPECT_EQ(new_requests(), Lines{"cancel 1-1 1"});
+}
+
 }  // namespace
 }  // namespace headroom::broker

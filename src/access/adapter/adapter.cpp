@@ -221,6 +221,7 @@ private:
     bool answer_gateway(Instant now, NodeId from, Frame frame) {
         const auto on_names = [&](NamesInUse used) {
             if (used.turns > broker().reference().extent().turns) has_newer_names_.insert(from);
+            broker().on_message(now, from, frame);
         };
         const auto on_ping = [&](ExchangePing ping) {
             if (has_newer_names_.erase(from) != 0 || is_stopping_ || !passes_orders(now)) return;

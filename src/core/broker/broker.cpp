@@ -6,6 +6,7 @@
 #include "broker/ticket_words.h"
 #include "broker/v1.h"
 #include "broker/v5.h"
+#include "protocol/names_in_use.h"
 
 namespace headroom::broker {
 namespace {
@@ -13,6 +14,9 @@ namespace {
 // In a shadow cluster, a trade of no known order waits this long for the copy of one, which is
 // mostly a few milliseconds behind. Once booked, it would have to be taken back and booked again.
 constexpr Duration mirror_patience = 100ms;
+// A correction may have come while the adapter was away. A shard that runs is heard by then.
+constexpr Duration inherited_positions_rest = 2 * positions_told_every;
+constexpr std::size_t renamed_options_max = 1024;
 constexpr std::size_t waiting_fills_max = 128;  // They are all written with each save.
 
 std::optional<AllSaved> decode_saved(std::uint32_t version, Bytes bytes) {
@@ -99,6 +103,7 @@ public:
         });
         host_.dispatch<RequestsEnd>(frame,
                                     [&](const auto& end) { orders_.handover().on_answer(end); });
+        host_.dispatch<NamesInUse>(frame, [&](auto used) { orders_.on_turns_in_use(used.turns); });
         Counter::on_message(now, from, frame);
         unpark(now);
     }
@@ -168,6 +173,7 @@ public:
             bookings_.trades().begin_at(books.first_trade);
             return restore(now, saved_version, std::move(books.saved)).map([&] {
                 for (const auto& list : books.lists) orders_.resume_list(list);
+                orders_.inherit_positions(now, books.positions, inherited_positions_rest);
                 books.version == saved_version ? scribe_.resume(now, rows, books.clock)
                                                : scribe_.replace(rows);
             });
@@ -620,13 +626,19 @@ private:
         }
     }
 
+    // Options are renamed one at a time. More at once have expired, and given their places back.
     [[nodiscard]] std::vector<std::string> symbols_given_up(const Additions& additions) const {
-        std::vector<std::string> symbols;
+        std::vector<std::string> symbols, options;
         for (const auto& [id, number, instrument] : additions.turns) {
-            if (!follows_v5_ && number > reference_.extent().turns && reference_.is_listed(id) &&
-                !reference_.contract(id).is_option() && reference_.symbol(id) != instrument.symbol)
-                symbols.emplace_back(reference_.symbol(id));
+            if (follows_v5_ || number <= reference_.extent().turns || !reference_.is_listed(id) ||
+                reference_.symbol(id) == instrument.symbol)
+                continue;
+            const Contract& contract = reference_.contract(id);
+            if (contract.is_option() && contract.retired != 0) continue;
+            (contract.is_option() ? options : symbols).emplace_back(reference_.symbol(id));
         }
+        if (options.size() <= renamed_options_max)
+            symbols.insert(symbols.end(), options.begin(), options.end());
         return symbols;
     }
 

@@ -1,4 +1,4 @@
-// The symbols that stocks and futures have given up since the last load. Another may have one by
+// The symbols that instruments have given up since the last load. Another may have one by
 // now, and a venue names a trade as it was called when it was made.
 #pragma once
 

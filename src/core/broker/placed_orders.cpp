@@ -73,7 +73,10 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
                             const Handling& /*handling*/) const {
-    return state_ == State::up && !circumstances_.heard.may_miss_a_split() &&
+    // One that hears shard 0 has any new name within a moment, and refuses nothing for it.
+    const bool misses_a_name =
+        !circumstances_.heard.is_current && turns_in_use_ > reference_.extent().turns;
+    return state_ == State::up && !circumstances_.heard.may_miss_a_split() && !misses_a_name &&
            !closing_.contains(login.place) && !stops_.refuses(request.account) && is_known(request);
 }
 

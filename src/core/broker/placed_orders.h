@@ -76,6 +76,8 @@ public:
                          const std::function<void(const Arrival&, const adapter::Event&)>& book);
 
     void set_state(adapter::State state);
+    // See NamesInUse.
+    void on_turns_in_use(std::uint32_t turns) { turns_in_use_ = std::max(turns_in_use_, turns); }
     [[nodiscard]] bool is_up() const { return state_ == adapter::State::up; }
     void ask_about_all(Instant now);
     void on_restart(Instant now);
@@ -255,6 +257,7 @@ private:
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
     bool has_new_close_ = false;
+    std::uint32_t turns_in_use_ = 0;
     std::uint64_t strays_ = 0;
     std::uint64_t venue_ids_learned_ = 0;
     std::set<std::uint64_t> uncounted_;

@@ -13,8 +13,12 @@ void write_touched(Part& part, TableId id, Changes& changes) {
     });
 }
 
+std::uint64_t key_of(AccountId account, InstrumentId instrument) {
+    return std::uint64_t{raw(account)} << 32 | raw(instrument);
+}
+
 void write_net(const venue::NetFill& net, Changes& changes) {
-    const std::uint64_t key = std::uint64_t{raw(net.account)} << 32 | raw(net.instrument);
+    const std::uint64_t key = key_of(net.account, net.instrument);
     net.quantity == 0 ? changes.erase(table::net_fills, key)
                       : changes.put(table::net_fills, key, net.quantity);
 }
@@ -55,6 +59,8 @@ void Scribe::resume(Instant now, const Rows& rows, Instant clock) {
         learned_room_ = learned_key_ == 0 ? std::max(size, learned_room_min) : learned_room_ - size;
         learned_key_ = key;
     }
+    for (const auto& each : books_.orders.believed_positions(now))
+        positions_[key_of(each.account, each.instrument)] = {each.less_net_fills, each.edition};
     Bookings& bookings = books_.bookings;
     for (Touched* touched : {&tickets.touched(), &bookings.trades().touched(),
                              &bookings.undoing_order().touched(), &books_.held.touched()}) {
@@ -86,6 +92,21 @@ void Scribe::write(Instant now, Changes& changes) {
     for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) write_shard(shard, changes);
     write_tickets(changes);
     write_trades(changes);
+    if (now >= positions_due_) write_positions(now, changes);
+}
+
+// The node's own fills leave them as they are.
+void Scribe::write_positions(Instant now, Changes& changes) {
+    positions_due_ = now + positions_told_every;
+    auto former = std::exchange(positions_, {});
+    for (auto each : books_.orders.believed_positions(now)) {
+        const std::uint64_t key = key_of(each.account, each.instrument);
+        const auto written = former.extract(key);
+        const auto& is = positions_[key] = {each.less_net_fills, each.edition};
+        each.read_at = {};
+        if (!written || written.mapped() != is) changes.put(table::positions, key, each);
+    }
+    for (const auto& [key, was] : former) changes.erase(table::positions, key);
 }
 
 void Scribe::write_singles(Instant now, Changes& changes) {

@@ -59,6 +59,7 @@ private:
     void write_tickets(Changes& changes);
     void write_trades(Changes& changes);
     void write_forgotten(Changes& changes);
+    void write_positions(Instant now, Changes& changes);
 
     Books books_;
     Duration clock_lead_{};  // Of the books' clock over this machine's.
@@ -77,6 +78,8 @@ private:
     // So many more bytes may be added to that table before it is written anew, as one row.
     std::int64_t learned_room_ = -1;
     std::set<Date> forgotten_dates_;
+    std::map<std::uint64_t, std::pair<Quantity, std::uint64_t>> positions_;  // With editions.
+    Instant positions_due_;
     std::vector<TableId> replaced_;
     bool is_resumed_ = false;
     bool has_written_ = false;

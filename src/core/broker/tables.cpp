@@ -24,6 +24,7 @@ public:
         for (OrderIds::Ended& ended : all_.sixth.order_ids.ended) ended.at += now_ - books_.clock;
         read_trades();
         books_.learned = list<Learned>(learned);
+        books_.positions = list<venue::KnownPositions::Saved>(positions);
         all_.first.counter = venue::Counter::encode(counter_);
         return is_sound_ ? std::optional(std::move(books_)) : std::nullopt;
     }

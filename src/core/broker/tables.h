@@ -27,6 +27,7 @@ enum Kind : TableId {
     recent_orders,
     drops,  // and these of() each shard.
     drop_names,
+    positions,  // No Tail: KnownPositions::Saved with no time, by account and instrument.
 };
 
 constexpr TableId of(Kind kind, std::uint32_t owner) { return owner << 8 | kind; }
@@ -97,6 +98,7 @@ struct Books {
     AllSaved saved;  // With no reference data.
     std::vector<Learned> learned;
     std::vector<venue::Orders::UnfinishedList> lists;
+    std::vector<venue::KnownPositions::Saved> positions;
     Trades::Number first_trade = 1;
     Instant clock;
     std::uint32_t version = saved_version;

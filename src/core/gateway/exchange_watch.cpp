@@ -31,10 +31,20 @@ void ExchangeWatch::ping(Instant now) {
     if (now < ping_due_) return;
     ping_due_ = now + age_max_ / pings_per_order_age;
     for (std::uint32_t index = 0; index < exchanges_.size(); ++index) {
-        if (turns_ != 0 && exchanges_[index].is_adapter)
-            host_.send({Role::exchange, index}, NamesInUse{turns_});
+        tell_turns(index);
         host_.send({Role::exchange, index}, ExchangePing{now});
     }
+}
+
+void ExchangeWatch::on_turns(std::uint32_t turns) {
+    if (turns <= turns_) return;
+    turns_ = turns;
+    for (std::uint32_t index = 0; index < exchanges_.size(); ++index) tell_turns(index);
+}
+
+void ExchangeWatch::tell_turns(std::uint32_t index) {
+    if (turns_ != 0 && exchanges_[index].is_adapter)
+        host_.send({Role::exchange, index}, NamesInUse{turns_});
 }
 
 void ExchangeWatch::prefetch() const {
@@ -50,7 +60,7 @@ void ExchangeWatch::on_pong(Instant now, NodeId from, const ExchangePong& pong) 
     if (from.role != Role::exchange || from.index >= exchanges_.size()) return;
     if (pong.ping.sent > now) return;  // It was for this machine's last boot.
     Exchange& exchange = exchanges_[from.index];
-    exchange.is_adapter = pong.sees_own_connections != 0;
+    if (!std::exchange(exchange.is_adapter, pong.sees_own_connections != 0)) tell_turns(from.index);
     if (seen_as_ != nullptr && *seen_as_ == 0) *seen_as_ = pong.sees_own_connections;
     if (seen_as_ != nullptr && (*seen_as_ == 0 || pong.sees_own_connections != *seen_as_)) {
         exchange.answers_until = {};

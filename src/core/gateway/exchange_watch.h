@@ -25,7 +25,7 @@ public:
     void on_behind(Instant now, NodeId from, FillsBehind behind);
     // Call it before the lease goes on the Board. `asked` is when it was requested.
     void on_lease(Instant now, std::uint32_t shard, Instant asked);
-    void on_turns(std::uint32_t turns) { turns_ = std::max(turns_, turns); }
+    void on_turns(std::uint32_t turns);
     void ping(Instant now);
     // What each turn reads of it is scattered, and cold by then.
     void prefetch() const;
@@ -62,6 +62,7 @@ private:
         std::vector<std::optional<Duration>> leads;  // By exchange, when it was requested.
     };
 
+    void tell_turns(std::uint32_t index);
     [[nodiscard]] std::optional<Duration> lead_at(const Exchange& exchange, Instant time) const;
     [[nodiscard]] Duration lead_at(Reading reading, Instant time) const;
 

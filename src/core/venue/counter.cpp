@@ -192,7 +192,13 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
     clearing_.count_executions_of(std::move(saved.counted_traders));
     if (format.second <= 3) orders().sum_all_orders_alike();
     if (format.second <= 6) orders().sum_without_marks();
-    orders().restore_positions(now, saved.positions, /*outlast_silence=*/format.second >= 8);
+    const bool has_booted = std::ranges::any_of(
+        saved.positions, [&](const KnownPositions::Saved& each) { return each.read_at > now; });
+    if (has_booted && format.second >= 8 && trades_only_while_it_runs()) {
+        orders().inherit_positions(now, saved.positions, /*rest=*/{});
+    } else {
+        orders().restore_positions(now, saved.positions, /*outlast_silence=*/format.second >= 8);
+    }
     if (orders().restore(now, saved.market, saved.handlings, saved.ages) &&
         orders().restore_former(saved.former) && orders().restore_traders(saved.traders)) {
         return {};

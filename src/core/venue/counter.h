@@ -44,6 +44,9 @@ protected:
     // Why a trade may have been made that is not booked, in words that follow the node's name.
     [[nodiscard]] virtual std::string doubt() const { return {}; }
 
+    // If so, a position from before the machine's boot is as good as any.
+    [[nodiscard]] virtual bool trades_only_while_it_runs() const { return false; }
+
     virtual void before_closing(Instant /*now*/, Login& /*login*/) {}
 
     void flush(Instant now);

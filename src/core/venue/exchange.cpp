@@ -131,6 +131,7 @@ public:
 private:
     Orders& orders() override { return market_; }
     [[nodiscard]] const Orders& orders() const override { return market_; }
+    [[nodiscard]] bool trades_only_while_it_runs() const override { return true; }
 
     bool take(const Amendments& amendments) {
         auto amended = amend(reference_, amendments);

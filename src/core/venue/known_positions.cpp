@@ -26,6 +26,7 @@ void KnownPositions::on_told(Instant now, const HeldPositions& told) {
         const Key key{account, instrument};
         Known& known = known_[key];
         if (std::tie(told.edition, told.read_at) < std::tie(known.edition, known.read_at)) continue;
+        if (std::exchange(known.rests_as_inherited, false)) known.rests_until = {};
         known.edition = told.edition;
         known.shard = told.shard;
         known.read_at = told.read_at;
@@ -71,6 +72,14 @@ void KnownPositions::rest_after_look(Instant now, const Key& key, std::size_t or
 }
 
 std::vector<KnownPositions::Saved> KnownPositions::save(Instant now) const {
+    std::vector<Saved> all = believed(now);
+    std::erase_if(all, [&](const Saved& each) {
+        return known_.at({each.account, each.instrument}).rests_as_inherited;
+    });
+    return all;
+}
+
+std::vector<KnownPositions::Saved> KnownPositions::believed(Instant now) const {
     std::vector<Saved> all;
     for (const auto& [key, known] : known_) {
         if (of(now, key))
@@ -90,6 +99,23 @@ void KnownPositions::restore(Instant now, std::span<const Saved> saved, const To
         if (topology == nullptr) continue;
         Instant& heard_at = heard_at_[known_[key].shard = topology->shard_of(each.account)];
         heard_at = std::max(heard_at, each.read_at);
+    }
+}
+
+void KnownPositions::inherit(Instant now, std::span<const Saved> saved, const Topology& topology,
+                             Duration rest) {
+    const Instant oldest = now - positions_believed_for;
+    for (const Saved& each : saved) {
+        const Key key{each.account, each.instrument};
+        const std::uint32_t shard = topology.shard_of(each.account);
+        known_[key] = {each.less_net_fills,
+                       oldest,
+                       now + rest,
+                       static_cast<std::uint32_t>(each.edition),
+                       shard,
+                       rest != Duration{}};
+        heard_at_[shard] = oldest;
+        due_.insert(key);
     }
 }
 

@@ -53,6 +53,11 @@ public:
     [[nodiscard]] std::vector<Saved> save(Instant now) const;
     // With a topology, each shard counts as silent since its last word.
     void restore(Instant now, std::span<const Saved> saved, const Topology* topology);
+    // For positions whose times are of another clock. Each stands only until its shard is heard,
+    // and judges no order for the length of `rest`. save() has only those that had none.
+    void inherit(Instant now, std::span<const Saved> saved, const Topology& topology,
+                 Duration rest);
+    [[nodiscard]] std::vector<Saved> believed(Instant now) const;
 
 private:
     struct Known {
@@ -61,6 +66,7 @@ private:
         Instant rests_until;
         std::uint32_t edition = 0;
         std::uint32_t shard = UINT32_MAX;
+        bool rests_as_inherited = false;
     };
 
     Clearing& clearing_;

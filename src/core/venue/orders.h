@@ -111,6 +111,13 @@ public:
                            bool outlast_silence) {
         positions_.restore(now, saved, outlast_silence ? &topology_ : nullptr);
     }
+    void inherit_positions(Instant now, std::span<const KnownPositions::Saved> saved,
+                           Duration rest) {
+        positions_.inherit(now, saved, topology_, rest);
+    }
+    [[nodiscard]] std::vector<KnownPositions::Saved> believed_positions(Instant now) const {
+        return positions_.believed(now);
+    }
 
     // If not, the login takes no more orders, and its ledger will ask again.
     virtual bool may_close(const Login& /*login*/) { return true; }

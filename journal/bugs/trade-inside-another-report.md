@@ -1,0 +1,21 @@
+# An outside trade inside a New, Replaced or other state was dropped
+
+**Found by** a review, which then sent 32 shapes of one trade to the real programs.
+
+**How it showed.** A report with ExecType 0, 5, 6, 8, B or D had a LastQty of 900 and that CumQty. The position stayed 0, with no alert. So it did for a Canceled with no CumQty, and for a Trade with a LastQty of 0. An option with an OptAttribute was booked as the standard series.
+
+**Cause.** An outside order's CumQty was compared with its trades only at Canceled, Expired and Done for day.
+
+**Fix.** On the drop copy it is also compared in any report that has the marks of a trade: a LastPx, and a LastQty within the CumQty. Venues repeat the last fill in such reports, and give a replaced order a new OrderID, so whatever excuses a Done for day excuses these too. An option's version other than 0 names no listed option.
+
+**Left alone,** as holding them would stop sound accounts:
+
+| Shape | Why |
+| --- | --- |
+| A status report | The list at each start has such counts ahead of the drop copy's resends. |
+| A fill whose CumQty skips lots | A drop copy of trades alone shows no change of OrderID. |
+| A trade with no Account | It is held with an alert, but stops nobody. Some drop copies give none for the cluster's own fills, which may come ahead of their answers. |
+
+**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, and `Units.*` for the option.
+
+**Cost.** Outside trades in an adjusted series need an operator, unless they have its own symbol.
