@@ -19,10 +19,11 @@ The books are now compared as they were before that settlement, for each account
 **A strike between the two prices hid it too.** The old books had a 99 call at 96, so its exercise seemed to lose three quarters of the dividend.
 Where an account's shares show that its options were decided at the close, what that came to is now explained first.
 
-**Test.** `Night.OptionsExpireBeforeThatNightsDividend`, `ADividendShowsWhateverStrikeHasDeliveredItsShares`, `ACorrectedStatementShowsItsDividendThoughTheFirstHasSettledAnExpiry`, `OptionsExpireBeforeADividendThatNobodyIsPaid`, `OptionsExpireAtALowerCloseThatTheEquitiesShow` and `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`.
+**A repeated load took the delivered shares' dividend away.** The books kept only the price of the load that had ended the option, and another clearer's had shown no dividend.
+The superseded price can't stand in for the close, as it may be an earlier night's. So a later load that night, which settles above the stated price, now replaces the final price.
+
+**Test.** `Night.OptionsExpireBeforeThatNightsDividend`, `ALoadThatIsRepeatedAfterAnothersExpiryKeepsTheDeliveredDividend`, `ADividendShowsWhateverStrikeHasDeliveredItsShares`, `ACorrectedStatementShowsItsDividendThoughTheFirstHasSettledAnExpiry`, `OptionsExpireBeforeADividendThatNobodyIsPaid`, `OptionsExpireAtALowerCloseThatTheEquitiesShow` and `AnUnmarkedOptionThatExpiresBeforeADividendMakesNoMoney`.
 
 **Cost.** Options alone show only a fall of up to 4%, so that files with stale equities don't turn a market's fall into a dividend. A load looks for no dividend under the simulated feed.
 `OptionsExpireBeforeALargeDividendThatNobodyIsPaid` is expected to fail. So is `AnOptionThatIsBookedAfterItsExpiryGetsItsSharesDividend`: a late fill or a `correct` is settled by the books, which
 keep the close but not the dividend. The next statement mends that cash.
-So is `ALoadThatIsRepeatedAfterAnothersExpiryKeepsTheDeliveredDividend`. The books keep only the price of the load that ended the option, and that one had no dividend.
-The superseded price can't stand in for the close, as it may be an earlier night's.

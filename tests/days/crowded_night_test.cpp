@@ -177,8 +177,28 @@ TEST_F(Night, ALoadThatIsRepeatedAfterAnothersExpiryKeepsTheDeliveredDividend) {
     load({next, own, held});
     const double once = cash();
     load({next, own, held});
-    support::known_issue("repeat_drops_delivered_dividend", std::round(cash() - once),
-                         {.right = 0, .wrong = -1500});
+    EXPECT_NEAR(cash(), once, 0.01);
+    EXPECT_EQ(books_->final_prices().at(id_of("P")), price_near(100));
+}
+
+TEST_F(Night, AFallThatIsNoDividendTakesNoCashOfThoseThatAre) {
+    const auto listing = [](double acme, double bolt, double cog) {
+        return fmt::format(
+            "ACME,,tech,stock,1,{},0.12\nBOLT,,tech,stock,1,{},0.12\nCOG,,tech,stock,1,{},0.12\n",
+            acme, bolt, cog);
+    };
+    const std::string held =
+        "A,ACME,3000\nA,BOLT,3000\nB,ACME,-2000\nB,BOLT,1000\nB,COG,-500\nC,ACME,2000\n"
+        "C,BOLT,1000\n";
+    found(
+        {listing(100, 60, 50), "A,d,client,500000\nB,d,client,500000\nC,d,client,500000\n", held});
+    // Only BOLT's fall has cost its holders anything.
+    const Plan plan = load(
+        {listing(98, 58.5, 49), "A,d,client,495500\nB,d,client,498500\nC,d,client,498500\n", held});
+    EXPECT_THAT(plan.objections, IsEmpty());
+    EXPECT_EQ(ours().contract(id_of("ACME")).superseded_price(), price_near(100));
+    EXPECT_EQ(ours().contract(id_of("BOLT")).superseded_price(), Price{});
+    EXPECT_EQ(ours().contract(id_of("COG")).superseded_price(), price_near(50));
 }
 
 TEST_F(Night, WhatAMorningSettlementCostsIsADailyLoss) {

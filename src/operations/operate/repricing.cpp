@@ -7,6 +7,8 @@ namespace {
 
 // Of the cash that a hidden dividend is to explain, this part may remain.
 constexpr double misfit_max = 0.2;
+// A fit that is as close as this is no accident.
+constexpr double sure_misfit_max = 0.02;
 // The price that an operator gives for a split is the close, or near it.
 constexpr double after_split_move_max = 0.04;
 
@@ -478,8 +480,16 @@ private:
                    loaded_.reference.contract(id).superseded_price() != Price{};
         };
         std::stable_partition(fallen.begin(), fallen.end(), is_known);
+        // Or a fall that is no dividend could take their cash. The least likely are dropped first.
+        std::set<InstrumentId> sure;
+        for (const InstrumentId id :
+             fitting_dividends({fallen.rbegin(), fallen.rend()}, unexplained, sure_misfit_max)) {
+            take_dividend(id, unexplained);
+            sure.insert(id);
+        }
         std::vector<InstrumentId> rest;
         for (const InstrumentId id : fallen) {
+            if (sure.contains(id)) continue;
             const std::vector<Holder>& all = after_exercises_[id];
             const auto is_paid = [&](const Holder& each) {
                 return unexplained[each.account] / each.lots > fall_of(id) / 2;
@@ -496,7 +506,7 @@ private:
                 rest.push_back(id);
             }
         }
-        for (const InstrumentId id : hidden_dividends(std::move(rest), unexplained))
+        for (const InstrumentId id : fitting_dividends(std::move(rest), unexplained, misfit_max))
             take_dividend(id, unexplained);
     }
 
@@ -529,10 +539,11 @@ private:
         }
     }
 
-    // A short's dividend can hide a long's, and a fee a small holder's. So the other falls are all
+    // A short's dividend can hide a long's, and a fee a small holder's. So these falls are all
     // taken for dividends, but for those that explain nothing, and what remains must fit closely.
-    std::vector<InstrumentId> hidden_dividends(std::vector<InstrumentId> stocks,
-                                               const std::vector<double>& unexplained) {
+    std::vector<InstrumentId> fitting_dividends(std::vector<InstrumentId> stocks,
+                                                const std::vector<double>& unexplained,
+                                                double misfit) {
         std::vector<double> left = unexplained;
         for (const InstrumentId id : stocks) explain(id, 1, left);
         const auto drop_while = [&](const auto& is_none) {
@@ -547,7 +558,7 @@ private:
             [&](InstrumentId id) { return left_after(id, -1, left) <= left_after(id, 0, left); });
         drop_while([&](InstrumentId id) {
             return left_after(id, 0, left) >=
-                   misfit_max * std::min(left_after(id, -1, left), left_after(id, 0, unexplained));
+                   misfit * std::min(left_after(id, -1, left), left_after(id, 0, unexplained));
         });
         return stocks;
     }

@@ -255,13 +255,22 @@ void Books::note_final_prices(const Revision& revision, const Reference& before)
         return contract.retired == 0 || std::ranges::binary_search(awaited, contract.underlying);
     });
     if (revision.settlements.empty()) return;
+    // The load that ended it tonight may not have shown that.
+    const auto is_before_dividend = [&](InstrumentId id, Price close) {
+        if (revision.era < Revision::Era::v5 || standing_.turnover.day_is_dated == 0) return false;
+        const Contract& option = reference_.contract(id);
+        const Contract& stock = reference_.contract(option.underlying);
+        return option.retired == 1 && final_prices_.contains(id) &&
+               stock.kind == InstrumentKind::stock && stock.superseded_price() != Price{} &&
+               close > stock.opening_price;
+    };
     for (std::uint32_t index = 0, end = reference_.extent().instruments; index < end; ++index) {
         if (reference_.contracts()[index].retired == 0) continue;
         const InstrumentId id = reference_.id_at(index);
         const bool had_ended = before.is_listed(id) && before.contract(id).retired != 0;
-        if (had_ended || !reference_.is_listed(id)) continue;
-        if (const auto price = settlement_of(revision, reference_.contract(id)))
-            final_prices_[id] = *price;
+        if (!reference_.is_listed(id)) continue;
+        const auto price = settlement_of(revision, reference_.contract(id));
+        if (price && (!had_ended || is_before_dividend(id, *price))) final_prices_[id] = *price;
     }
 }
 

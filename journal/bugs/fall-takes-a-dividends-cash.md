@@ -1,0 +1,14 @@
+# A fall that was no dividend took the cash of two that were
+
+**Found by** a seeded game of nights.
+
+**How it showed.** A statement had dividends in two stocks, and a third stock 2% under the feed's close. The load called that fall the dividend. The real ones counted twice until those stocks traded.
+
+**Cause.** Falls were tried one at a time, the largest first, and each needed only half of its cash in most holders. The same accounts held all three, so the first took the others' cash.
+
+**Fix.** A set of falls that explains its holders' cash to within 2% is taken first. The looser rules get what is left. A fit of 20%, as for hidden dividends, was not used here, as a fall can come that near by accident.
+
+**Test.** `Night.AFallThatIsNoDividendTakesNoCashOfThoseThatAre`.
+
+**Cost.** None. Two dividends that cancel to the cent in their only holder, one long and one short, still show nothing: such files are those of two falls. That account's equity stays right,
+but for the dividend of shares that its expiring options deliver.
