@@ -87,6 +87,23 @@ TEST_F(NightWithdrawal, IsJudgedAtTheClose) {
     EXPECT_TRUE(withdraws(1900));
 }
 
+// The files' price leaves 15,000 of equity, and 11,400 of margin.
+TEST_F(NightWithdrawal, LosesAFallThatTheLoadStatesOnlyOnce) {
+    buy();
+    close();
+    Contract stock = blueprint.firm.contract(alfa);
+    stock.opening_price = price_near(95);
+    command({.kind = CommandKind::revise,
+             .revision = {{.extent = blueprint.firm.extent(),
+                           .starts_day = 1,
+                           .contracts = {{alfa, 0, stock}}}}});
+    set_workers(Fault::start);
+    world().run_for(2s);
+    restart();
+    EXPECT_FALSE(withdraws(3700));
+    EXPECT_TRUE(withdraws(3500));
+}
+
 // At the close of 110, a 50% account with 1,000 shares and the bid has 1,000 to spare.
 class NightPowerCall : public NightWithdrawal {
 protected:

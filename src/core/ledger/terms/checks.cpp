@@ -123,6 +123,22 @@ double netted_doubts(const Books& books, const Marks& marks, AccountId id) {
                     BuyingPower(books, marks, id, PowerBound::least).excess() - apart.excess());
 }
 
+// A doubt from a load's price to the feed's last outlasts a restart, though that tick does not.
+std::vector<UnderlyingPrice> last_ticks_in_doubt(const Books& books, const Marks& marks,
+                                                 AccountId id) {
+    std::vector<UnderlyingPrice> ticks;
+    if (marks.doubts.has_begun() || books.standing().turnover.day_is_dated == 0) return ticks;
+    for (const Position& held : books.account(id).positions()) {
+        const InstrumentId underlying = books.reference().contract(held.instrument).underlying;
+        const auto stated =
+            static_cast<float>(to_double(books.reference().contract(underlying).opening_price));
+        const float last = marks.doubts.last(index_of(underlying));
+        if (marks.doubts.lasted(underlying) == stated && marks.doubts.is_step_to(underlying, last))
+            ticks.push_back({underlying, 0, price_near(last)});
+    }
+    return ticks;
+}
+
 // A noted volatility may be older or newer than a stated one, so the worse counts.
 double room_at_noted(const Office& office, AccountId id, const Marks& marks,
                      std::span<const UnderlyingPrice> figures) {
@@ -194,6 +210,8 @@ Result<> check_withdrawal(Instant now, const Office& office, Budgets& budgets, A
     const bool has_buying_power = books.client_terms_of(id).has_buying_power();
     if (books.awaits_price(id) || !unheard || (has_buying_power && !unheard->empty()))
         return unknown_until("its holdings have prices");
+    if (!marks.are_fresh(now))
+        std::ranges::copy(last_ticks_in_doubt(books, marks, id), std::back_inserter(*unheard));
     const bool lacks_guesses = !marks.doubts.has_begun() &&
                                !books.noted_figures().guesses.empty() &&
                                !books.account(id).positions().empty();
