@@ -13,7 +13,8 @@ is only a witness.
 
 The hour of the last opening tells the two apart, though. If that was on the eve, `open-day` asks for the date from two hours
 before that time of day. A holiday that was opened on its own eve, with no command after it, still has only the alert.
+Restricting what the clock says has expired was dropped: one leader's wrong clock would stop the closes of every option that ends that week, and no order could undo it.
 
-**Test:** `DateAlert.*`, and `Calendar.AFirmThatOpensOnTheEveIsAskedOnTheEveningOfAHoliday`.
+**Test:** `DateAlert.*`, and `Calendar.AFirmThatOpensOnTheEveIsAskedOnTheEveningOfAHoliday`. `BusinessDate.KnownIssueAnOptionEndsThoughNobodyClosesItsLastDay` is expected to fail.
 
 **Cost:** A cluster that is left open overnight gets the alert too.

@@ -3,6 +3,7 @@
 
 #include "ledger/failover/abdication.h"
 #include "scenario.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -91,6 +92,26 @@ TEST_F(Credit, TenFillsUseUpTheDayAndTheNextDayStartsAfresh) {
     command({.kind = CommandKind::close_day});
     command({.kind = CommandKind::open_day});
     expect_left(1, 50'000, Reason::daily_value_limit);
+}
+
+// The fall has left the bid 5 over the market, and only the ledger counts that.
+TEST_F(Credit, KnownIssueAnOrdersUseIsTheSameAfterItsGatewaysRestart) {
+    start();
+    set(funds(margin(150'000)));
+    rest(0, order(fund_1, 1000, acme));
+    cluster().market().move({acme}, 0.95);
+    world().run_for(200ms);
+    command({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+    world().run_for(2s);
+    const auto used = [&] {
+        return std::round(to_double(use().booked.margin + use().open.margin));
+    };
+    const double before = used();
+    cluster().apply(Fault::kill, gateway_node(0));
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(6s);
+    support::known_issue("restart-changes-credit-use", used() - before,
+                         {.right = 0, .wrong = 4250});
 }
 
 TEST_F(Credit, ACancelGivesItsValueBackAndASaleCountsAtTheMarket) {

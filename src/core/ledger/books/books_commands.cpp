@@ -27,10 +27,26 @@ std::map<std::string, InstrumentId> symbols_taken_over(const Revision& revision,
     return holders;
 }
 
+// As when a close was a mistake. Earlier releases began that date's limits again.
+bool reopens_date(const Command& command, const Standing& standing, const Reference& reference) {
+    if (command.kind != CommandKind::open_day || command.revision.empty()) return false;
+    const Revision& revision = command.revision.front();
+    return revision.era >= Revision::Era::v5 && standing.turnover.day_is_dated == 0 &&
+           revision.date != Date::unknown && revision.date == reference.date();
+}
+
+// The day's losses count on from a close until the next day, or until equities are restated.
+bool ends_losses(const Command& command) {
+    return command.kind == CommandKind::open_day ||
+           std::ranges::any_of(command.revision, &Revision::needs_closed_day);
+}
+
 }  // namespace
 
 void Books::apply(const Command& command) {
     state_.commands.add(command);
+    const bool reopens = reopens_date(command, standing_, reference_);
+    if (standing_.day_closed && !reopens && ends_losses(command)) terms_.day_starts.clear();
     const AccountId id = account_in(command);
     if (command.kind == CommandKind::transfer) {
         AccountBook& book = edit(id);
@@ -81,7 +97,7 @@ void Books::apply(const Command& command) {
     if (!names_one_account(command))
         standing_.recent.note(state_.commands.for_all.back(), reference_);
     const bool is_new_day = standing_.day != day;
-    if (is_new_day) credit_.traded.clear();
+    if (is_new_day && !reopens) credit_.traded.clear();
     if (is_new_day) standing_.trades_by_hand = {};
     if (is_new_day || !command.revision.empty() || command.kind == CommandKind::add_accounts ||
         command.kind == CommandKind::set_credit) {
@@ -187,7 +203,6 @@ void Books::apply_standing(const Command& command) {
             standing_.has_closes = false;
             forget_closing_figures();
             apply(records::TermsLapsed{Until::close});
-            terms_.day_starts.clear();
             break;
         case CommandKind::open_day:
             if (standing_.day_closed) standing_.traders.on_new_day();

@@ -186,7 +186,7 @@ Buffer TermsWatch::view_of(AccountId id) const {
     AccountTermsView view{.general = books.client_terms_of(id), .own = {own.begin(), own.end()}};
     if (own.empty() && view.general.values == ClientTerms{}.values) return {};
     const auto start = books.terms().day_starts.find(id);
-    if (start != books.terms().day_starts.end() &&
+    if (start != books.terms().day_starts.end() && !books.standing().day_closed &&
         view.general[Term::daily_loss_max] != term::unlimited)
         view.loss_today =
             loss_since(start->second, held_by(id, start->second), books, budgets_.marks(), id)
