@@ -7,6 +7,7 @@
 #include "fix_venue/sweep.h"
 #include "operate/adapters.h"
 #include "runtime/ping.h"
+#include "runtime/socket.h"
 
 namespace headroom::cli {
 namespace {
@@ -33,10 +34,11 @@ Result<int> run(Arguments arguments, const std::string& action) {
 }
 
 // A second Logon with a reset would take the session from an adapter that runs. Any key may send a
-// Ping, and its answer waits for no save.
+// Ping, and its answer waits for no save. One that stalls, or refuses this key, still listens.
 Result<> check_is_down(const config::ClusterFile& file, NodeId node) {
     auto client = cluster::connect(file);
     const bool is_up = cluster::LockHolder::find(file.lock_file(node_name(node))) ||
+                       runtime::is_listening(file.address(node)) ||
                        (client && client->ask<runtime::Pong>({node}, runtime::Ping{}, 1s));
     if (!is_up) return {};
     return failure("{} is running; use `headroom kill --cancel`, or stop it first",

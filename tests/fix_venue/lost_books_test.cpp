@@ -103,6 +103,17 @@ TEST_F(LostBooks, AreNotBegunAgain) {
     EXPECT_EQ(exit_code_of("kill firm --cancel --why lost"), 3);
 }
 
+// On another machine, nothing shows the adapter's process.
+TEST_F(LostBooks, AreNotThoseOfAnAdapterThatOnlyStalls) {
+    placed(buy(10));
+    must(live.nodes->pause("exchange:0"));
+    fs::remove(file().lock_file("exchange:0"));
+    const fs::path said = live.folder / "said";
+    EXPECT_FALSE(headroom("venue cancel-orders", said));
+    EXPECT_THAT(must(config::read_file(said)), testing::HasSubstr("exchange:0 is running"));
+    must(live.nodes->resume("exchange:0"));
+}
+
 TEST_F(LostBooks, ThatTurnUpAgainBookNothingTwice) {
     const Token resting = placed(buy(10));
     venue("fill 1");
