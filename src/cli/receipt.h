@@ -21,9 +21,8 @@ inline Result<int> report(operate::Receipt receipt) {
     fmt::print("{}\n", operate::describe(receipt));
     if (receipt.is_shadow) fmt::print("this is a SHADOW cluster, so no real order is affected\n");
     if (!receipt.state) return exit_unknown;
-    return receipt.state == CommandState::in_force && receipt.not_cancelled_at.empty()
-               ? 0
-               : exit_not_in_force;
+    const bool lacks_cancels = !receipt.not_cancelled_at.empty() && !receipt.cancels_await_start;
+    return receipt.state == CommandState::in_force && !lacks_cancels ? 0 : exit_not_in_force;
 }
 
 // For a request that could not be sent.

@@ -436,6 +436,18 @@ TEST_F(Commands, AdditionsMaxCannotBeLoweredBelowWhatWasImported) {
     EXPECT_THAT(run("account N2"), HasSubstr("900.00"));
 }
 
+TEST_F(Commands, AKillLeavesItsCancelsOnlyToExchangesThatAnOperatorHasStopped) {
+    allow_stalls();
+    ASSERT_THAT(run("up"), succeeds());
+    ASSERT_THAT(run("down --only exchange"), succeeds());
+    const std::string kill = "kill firm --cancel --why test --timeout 60";
+    EXPECT_THAT(run(kill), testing::AllOf(HasSubstr("may still be live"), succeeds()));
+    ASSERT_THAT(run("up --only exchange:0"), succeeds());
+    const auto holder = LockHolder::find(file().lock_file("exchange:0"));
+    ASSERT_TRUE(holder && holder->signal(SIGKILL) && holder->wait_ended(60s));
+    EXPECT_THAT(run(kill), testing::EndsWith("status 3"));
+}
+
 TEST_F(Commands, StatusFailsWhenAShardHasNoLeader) {
     ASSERT_THAT(run("up"), succeeds());
     ASSERT_THAT(run("down --only ledger"), succeeds());

@@ -252,12 +252,15 @@ Result<std::size_t> down(const config::ClusterFile& file, const Selection& selec
         if (is_chosen({"gateway"}, name)) gateways.push_back(name);
         if (is_chosen({"exchange", "standby"}, name)) adapters.push_back(name);
     }
+    std::erase_if(adapters,
+                  [&](const auto& name) { return !LockHolder::find(file.lock_file(name)); });
     std::size_t count = 0;
     for (const Names& group : {gateways, adapters, *rest}) {
         const auto stopped = stop_together(file, group);
         if (!stopped) return tl::unexpected(stopped.error());
         count += *stopped;
     }
+    for (const std::string& name : adapters) note_stop(file.lock_file(name));
     return count;
 }
 

@@ -23,11 +23,22 @@ Result<Descriptor> take_node_lock(const std::filesystem::path& path) {
     struct flock lock {
         .l_type = F_WRLCK
     };
-    if (file && fcntl(file.get(), F_SETLK, &lock) == 0) return file;
+    if (file && fcntl(file.get(), F_SETLK, &lock) == 0 && ftruncate(file.get(), 0) == 0)
+        return file;
     const std::string cause = last_error();
     if (const auto holder = holder_of(file))
         return failure("it is already running, as process {}", *holder);
     return failure("{}: {}", path.string(), cause);
+}
+
+void note_stop(const std::filesystem::path& path) {
+    std::error_code ignored;
+    std::filesystem::resize_file(path, 1, ignored);
+}
+
+bool was_stopped(const std::filesystem::path& path) {
+    std::error_code error;
+    return std::filesystem::file_size(path, error) == 1 && !LockHolder::find(path);
 }
 
 std::optional<LockHolder> LockHolder::find(const std::filesystem::path& path) {

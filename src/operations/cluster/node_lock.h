@@ -15,6 +15,10 @@ namespace headroom::cluster {
 // Keep the descriptor for the process's life, and never open the file again in it.
 Result<Descriptor> take_node_lock(const std::filesystem::path& path);
 
+// The file keeps this note from an operator's stop until the node next takes the lock.
+void note_stop(const std::filesystem::path& path);
+bool was_stopped(const std::filesystem::path& path);
+
 class LockHolder {
 public:
     static std::optional<LockHolder> find(const std::filesystem::path& path);

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cluster/node_lock.h"
 #include "config/files.h"
 #include "config/refusals.h"
 #include "ledger/books/account_book.h"
@@ -138,6 +139,15 @@ std::optional<NodeId> adapter_without_books(const config::ClusterFile& file) {
         }
     }
     return std::nullopt;
+}
+
+bool are_exchanges_stopped(const config::ClusterFile& file) {
+    const auto is_stopped = [&](NodeId node) {
+        return cluster::was_stopped(file.lock_file(node_name(node))) &&
+               config::is_present(file.disk_folder(node)).value_or(false);
+    };
+    return file.nodes(Role::standby).empty() &&
+           std::ranges::all_of(file.nodes(Role::exchange), is_stopped);
 }
 
 Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout) {

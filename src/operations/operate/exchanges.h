@@ -13,6 +13,10 @@ std::string who_has_not_cancelled(Session& session, const Command& kill);
 // orders.
 std::optional<NodeId> adapter_without_books(const config::ClusterFile& file);
 
+// An operator has stopped every exchange node on this machine, and their folders are there. So
+// nobody could confirm a cancel, and each takes them as it starts.
+bool are_exchanges_stopped(const config::ClusterFile& file);
+
 // A kill's cancels are repeated only until its revive.
 Result<> wait_for_killed_orders(Session& session, const Command& revive, Duration timeout);
 

@@ -363,6 +363,7 @@ void check_cancels(Session& session, const Command& command, Receipt& receipt) {
     if (!receipt.not_cancelled_at.empty()) {
         const std::optional<NodeId> adapter = adapter_without_books(session.file());
         receipt.cancels_are_lost = adapter.has_value();
+        receipt.cancels_await_start = !adapter && are_exchanges_stopped(session.file());
         if (adapter) receipt.not_cancelled_at = node_name(*adapter);
     }
 }

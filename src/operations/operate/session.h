@@ -32,12 +32,13 @@ struct Receipt {
     std::vector<std::uint32_t> shards_waiting;  // Where a saved command is not yet in force.
     std::set<std::uint32_t> shards_stopped;     // Where a stopgap is in force.
     Duration elapsed{};  // Whoever shows it makes it the whole time since the operator asked.
-    std::string still_stopped_by;    // After an undo: a wider stop that covers the same orders.
-    std::vector<std::string> notes;  // Such as the closed accounts that an import replaces.
-    std::string not_cancelled_at;    // After a kill that cancels: an exchange that isn't done.
-    bool cancels_are_lost = false;   // That is an adapter which can't use its books.
-    bool changed_nothing = false;    // On any shard.
-    bool is_overtaken = false;       // See CommandReply.
+    std::string still_stopped_by;      // After an undo: a wider stop that covers the same orders.
+    std::vector<std::string> notes;    // Such as the closed accounts that an import replaces.
+    std::string not_cancelled_at;      // After a kill that cancels: an exchange that isn't done.
+    bool cancels_are_lost = false;     // That is an adapter which can't use its books.
+    bool cancels_await_start = false;  // Or an operator has stopped every exchange node.
+    bool changed_nothing = false;      // On any shard.
+    bool is_overtaken = false;         // See CommandReply.
     std::set<std::uint32_t> shards_keeping;  // Their ledgers keep a kill that may not be saved.
     bool is_shadow = false;
     bool may_be_mistyped = false;  // No gateway has said that it has the killed login.
