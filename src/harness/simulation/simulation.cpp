@@ -31,7 +31,11 @@ bool is_varied(std::uint64_t seed) { return seed % 2 == 1; }
 std::uint32_t archivers_of(std::uint64_t seed) { return seed % 3 != 0 ? 0 : seed % 9 == 0 ? 2 : 1; }
 bool has_lenders(std::uint64_t seed) { return seed % 7 < 4; }
 bool imports_late(std::uint64_t seed) { return seed % 5 == 0; }
-bool tells_only_holders(std::uint64_t seed) { return seed % 29 >= 20; }
+// Lower seeds, some of which tests name, never have this beside five copies, sites or lost keepers.
+bool tells_only_holders(std::uint64_t seed) {
+    const bool mixes = seed >= 32'000'000 && seed < first_storage_seed;
+    return mixes ? seed % 71 < 22 : seed % 29 >= 20;
+}
 bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
 bool shakes_volatilities(std::uint64_t seed) { return seed % 17 < 6; }
 bool misprints(std::uint64_t seed) { return seed % 19 < 8; }
