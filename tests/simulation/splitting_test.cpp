@@ -1,6 +1,7 @@
 // How the ledger and the gateways share one small limit, and what they say when it runs out.
 #include "protocol/budget.h"
 #include "scenario.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -186,6 +187,17 @@ TEST_F(Splitting, BudgetStandsStillWhenOrdersStop) {
     ask(2, order(tight, 20));
     world().run_for(4s);
     EXPECT_EQ(entries_during([&] { world().run_for(5s); }), 0U);
+}
+
+// The three orders need 1,200 in all.
+TEST_F(Splitting, KnownIssueAnOrderJustBeyondTheLastRoomComesToBeBlocked) {
+    const AccountId account = add_account(blueprint.firm, 1190);
+    start();
+    ASSERT_TRUE(insist(1, order(account, 60), 1s));
+    ASSERT_TRUE(insist(2, order(account, 30), 1s));
+    ASSERT_FALSE(insist(0, order(account, 10), 2s));
+    support::known_issue("last-room-is-never-blocked", name_of(reason(0, order(account, 10))),
+                         {.right = "no_headroom", .wrong = "budget_elsewhere"});
 }
 
 }  // namespace
