@@ -33,6 +33,9 @@ TEST(Seed, ACapCancelsNoOrderTooMany) { EXPECT_EQ(simulate(4002975).problem, "")
 // An account with many options is within a few dollars of its limit after two cancels.
 TEST(Seed, OptionsThatAreValuedLowCancelNoOrder) { EXPECT_EQ(simulate(4418).problem, ""); }
 
+// A withdrawal's account is imported while its rejection waits for slow disks.
+TEST(Seed, NoCopyOfARejectedCommandIsCarriedOut) { EXPECT_EQ(simulate(32'000'940).problem, ""); }
+
 TEST(Seed, NodesWithoutPricesBreakNoPromiseAndEveryDeficitIsTrue) {
     for (std::uint64_t seed = first_blinding_seed; seed < first_blinding_seed + 40; ++seed) {
         EXPECT_EQ(simulate(seed).problem, "") << seed;

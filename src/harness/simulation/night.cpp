@@ -95,8 +95,9 @@ public:
             }
             if (held == right.held && std::abs(to_double(detail.row.cash) - right.cash) < rounding)
                 continue;
-            return failure("wrong_books: {} has other cash or positions than the night leaves it",
-                           morning_.account(detail.row.account).name);
+            return failure("wrong_books: the night leaves {} {:.2f} and {} positions, not {:.2f}",
+                           morning_.account(detail.row.account).name, to_double(detail.row.cash),
+                           held == right.held ? "the right" : "wrong", right.cash);
         }
         return {};
     }

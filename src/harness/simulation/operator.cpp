@@ -72,8 +72,10 @@ void Operator::send(const Command& command, bool is_repeat) {
         if (goes_to_one_shard(command) && shard != topology_.shard_of(AccountId{command.target})) {
             continue;
         }
+        const bool decides = shard == 0 || goes_to_one_shard(command);
         post({CommandReply::type, shard, command.id}, replicas_of(shard),
-             CommandRequest{shard, command});
+             CommandRequest{
+                 .shard = shard, .command = command, .attempt = decides ? ++attempts_ : 0});
     }
     if (command.kind != CommandKind::kill) return;
     keeping_.erase(command.id);
@@ -209,7 +211,9 @@ void Operator::on_message(Instant /*now*/, NodeId from, Frame frame) {
             if (each.command.id != reply.id || !requests_.contains(key)) continue;
             if (!repeated_.contains(reply.id)) each.finished_at = world_.now();
             each.is_rejected = reply.state == CommandState::rejected;
-            if (each.is_rejected) errors_[reply.id] = reply.error;
+            if (!each.is_rejected) continue;
+            errors_[reply.id] = reply.error;
+            world_.narrate("command {} is rejected: {}", reply.id, reply.error);
         }
     });
     requests_.erase(key);

@@ -96,6 +96,7 @@ private:
     Buffer view_;                                   // The last one that was waited for.
     std::optional<Key> awaited_;
     std::uint64_t next_id_ = 1;
+    std::uint64_t attempts_ = 1'000'000;  // Tests give lower numbers to requests of their own.
     Instant repeat_at_;
 };
 
