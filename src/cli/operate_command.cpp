@@ -381,7 +381,7 @@ void add_actions(Builder& builder) {
                        "--allow-closing", "Let reduce-only orders pass");
     builder.add_action("unrestrict", "Allow a symbol again", {{"symbol", "The symbol"}});
     CLI::App& confirm = builder.add_action("confirm-prices", "Say that a sudden move is real", {});
-    builder.add_field(confirm, "symbol", "With its options; none for all");
+    builder.add_field(confirm, "symbol", "With its options, unless --at is given; none for all");
     builder.add_field(confirm, "--at", "The price that you saw; no other is confirmed");
     builder.add_action("retire-exchange", "Stop waiting for an exchange that is gone for good",
                        {{"exchange", "Such as exchange:1"}});

@@ -455,6 +455,23 @@ TEST_F(DailyLoss, CountsFromAGapThatProvesTrueThroughAFailover) {
     EXPECT_NEAR(loss(), 120, 1);
 }
 
+TEST_F(DailyLoss, CountsFromAGapThatHasLastedThoughFurtherStepsAreInDoubt) {
+    blueprint.settings.gain_wait = 2s;
+    start();
+    set({{daily_loss_max, 1500 * term::one}});
+    pass(0, filling(buy(1000)));
+    give(CommandKind::close_day);
+    move(acme, 0.95);
+    give(CommandKind::open_day);
+    for (int step = 0; step < 4; ++step) {
+        world().run_for(1s);
+        move(acme, 0.95);
+    }
+    EXPECT_TRUE(is_close_only());
+    give(CommandKind::confirm_prices);
+    EXPECT_NEAR(loss(), 95'000 * (1 - std::pow(0.95, 4)), 1);
+}
+
 TEST_F(DailyLoss, IsNotMadeByAFalsePrintAtTheOpen) {
     open_with_gap(1.2);
     move(alfa, 0.99);

@@ -170,6 +170,21 @@ TEST_F(SmallPrint, IsConfirmedOnlyByAWordThatNamesItsPrice) {
     EXPECT_TRUE(comes_to_spend(geared));
 }
 
+TEST_F(SmallPrint, OfAVolatilityIsNotConfirmedByAWordThatNamesItsStocksPrice) {
+    const InstrumentId put = add_far_put();
+    start();
+    print(alfa, 96, 0s);
+    print(put, 0.02, 1s);
+    Command word{.kind = CommandKind::confirm_prices, .scope = Scope::instrument};
+    word.target = raw(alfa);
+    set_confirmed_price(word, price_near(96));
+    command(word);
+    world().run_for(100ms);
+    const double in_doubt = charge(sale(roomy, 1, put), 0.01);
+    confirm();
+    EXPECT_LT(charge(sale(roomy, 1, put), 0.01), 0.9 * in_doubt);
+}
+
 TEST_F(SmallPrint, IsNotConfirmedByAWordThatWasGivenBeforeIt) {
     const AccountId account = add_account(blueprint.firm, 500, {{alfa, 0, 1000}});
     start();

@@ -88,13 +88,15 @@ void DoubtWatch::confirm(std::optional<InstrumentId> id, std::int64_t given_wall
     const bool is_elsewhere =
         id && price && !doubts.is_about(index_of(*id), static_cast<float>(to_double(*price)));
     const auto is_meant = [&](InstrumentId each) {
-        if (is_elsewhere || (price && each == id)) return !is_elsewhere;
+        if (id && price) return !is_elsewhere;
         return Duration{doubts.arrived_wall_ns(index_of(each)) - given_wall_ns} <= clock_lag_max &&
                !doubts.has_just_leapt(index_of(each), given_wall_ns);
     };
     doubts.for_each_heard([&](InstrumentId each) {
-        const bool is_named = id ? each == *id || reference.contract(each).underlying == *id
-                                 : !office_.books.is_awaited(each);
+        // A price says nothing of its options' volatilities.
+        const bool is_named =
+            id ? each == *id || (!price && reference.contract(each).underlying == *id)
+               : !office_.books.is_awaited(each);
         if (!is_named) return;
         if (is_meant(each)) {
             doubts.confirm(index_of(each));

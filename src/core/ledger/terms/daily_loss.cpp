@@ -135,7 +135,8 @@ bool price_start(records::StartingEquity& start, const Books& books, const Marks
         const Contract contract = books.reference().contract(id);
         const bool has_price = !is_note(lots) && !books.is_awaited(contract.underlying);
         const auto [least, most] = has_price ? lot_worth(id, books.reference(), marks) : LotWorth{};
-        if (has_price && least == most) {
+        // A later step does not prolong the doubt that they began in.
+        if (has_price && true_worth(lots, least) == true_worth(lots, most)) {
             priced += static_cast<double>(lots.quantity) * true_worth(lots, most);
             has_changed = true;
             continue;
