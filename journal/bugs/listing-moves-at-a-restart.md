@@ -14,4 +14,4 @@ So a gateway with no note asks who had the symbol at the founding. If that instr
 
 **Test.** `FixRequests.ARowThatIsNotEditedStaysWithItsInstrumentThroughARestart`, `FixRequests.ANewGatewayTakesNoStaleListingForTheSymbolsNewHolder`.
 
-**Cost.** One small file. A sound row under a freed symbol may need a row for the renamed instrument beside it. If the symbol's former holder was itself imported, a gateway with no note still takes the stale row at its word: the books keep no former symbols.
+**Cost.** One small file. A sound row under a freed symbol may need a row for the renamed instrument beside it. If the symbol's former holder was itself imported, a gateway with no note still takes the stale row at its word: the books keep no former symbols. `KnownIssue.ANewGatewayTakesNoStaleListingOfAnImportForTheSymbolsNewHolder` shows that.

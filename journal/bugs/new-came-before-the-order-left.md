@@ -10,6 +10,6 @@ Each of those was told Canceled after the restart, so nothing was lost or untold
 **Fix.** The agent publishes how far the exchanges have confirmed the ring's requests, and New waits for that. An exchange that is silent holds it up for
 an eighth of a lease term at most, and not at all once it counts as out of reach.
 
-**Test.** `FixCrash.NewWaitsUntilTheOrderIsAtItsExchange`, `Holdbacks.AnOrderHasPassedOnceItsExchangeHasItOrHasBeenSilentForAWhile`.
+**Test.** `FixCrash.NewWaitsUntilTheOrderIsAtItsExchange`, `FixCrash.NoReportWaitsForThat`, `Holdbacks.AnOrderHasPassedOnceItsExchangeHasItOrHasBeenSilentForAWhile`.
 
-**Cost.** New comes a round trip to the exchange node later, and so do the session's reports that queue behind it. No order leaves later. Beside a silent exchange, New can still be followed by Canceled.
+**Cost.** New comes a round trip to the exchange node later. No order leaves later, and no report waits: one brings its order's New with it. Beside a silent exchange, New can still be followed by Canceled.

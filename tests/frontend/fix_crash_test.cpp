@@ -49,6 +49,17 @@ TEST_F(FixCrash, NewWaitsUntilTheOrderIsAtItsExchange) {
     EXPECT_THAT(replies({150}), ElementsAre("8 0"));
 }
 
+TEST_F(FixCrash, NoReportWaitsForThat) {
+    backend->passed = backend->requests_made() + 1;
+    send('D', "11=a|" + terms);
+    send('D', "11=b|" + terms);
+    backend->acknowledge();
+    backend->report(2, ReportKind::fill, 10);
+    EXPECT_THAT(replies({11, 150}), ElementsAre("8 a A", "8 b A", "8 b 0", "8 b F"));
+    backend->passed.reset();
+    EXPECT_THAT(replies({11, 150}), ElementsAre("8 a 0"));
+}
+
 TEST_F(FixCrash, WhatWasPendingIsRejectedThoughItsClientNeverAsks) {
     place("a");
     keepers.holds_syncs = true;

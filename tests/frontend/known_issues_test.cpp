@@ -85,6 +85,16 @@ TEST_F(KnownIssue, AClOrdIdOfASessionWhoseFileIsLostNeverTradesAgain) {
                          {.right = 0, .wrong = 1});
 }
 
+// No instrument had the symbol at the founding.
+TEST_F(KnownIssue, ANewGatewayTakesNoStaleListingOfAnImportForTheSymbolsNewHolder) {
+    backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
+    backend->listed = {.by_symbol = {{"XYZ", {.isin = "GB1"}}}};
+    backend->listed.bind([&](std::string_view symbol) { return backend->find_instrument(symbol); },
+                         [](InstrumentId) { return true; });
+    send('D', "11=a|1=A0|54=1|40=1|38=1|55=XYZ|48=GB1|22=4|");
+    support::known_issue("listing-moves-at-a-restart", exec_types(), {.right = "8", .wrong = "A"});
+}
+
 TEST_F(KnownIssue, ACancelBesideAnUnansweredAmendEndsWhileItsGatewayIsOutOfReach) {
     const Token first{Incarnation{7}, 1};
     const Token amend{first.incarnation, 2};

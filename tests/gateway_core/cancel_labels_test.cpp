@@ -28,6 +28,34 @@ TEST_F(CancelLabels, GoWithTheirMassCancelAndWithNoLaterOne) {
     EXPECT_EQ(traders.begin()->second, "ANN");
 }
 
+TEST_F(CancelLabels, GoWithEachRepeatOfOneThatHasOvertakenItsOrder) {
+    start();
+    std::set<std::uint64_t> cancels;
+    std::set<std::uint64_t> labelled;
+    const auto note = [&](const OrderBatch& batch) {
+        for (std::size_t at = 0; at < batch.requests.size(); ++at) cancels.insert(batch.first + at);
+    };
+    world().on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (from != node || to != NodeId{Role::exchange, 0}) return true;
+        if (frame.type == OrderBatch::type) note(wire::decode<OrderBatch>(frame.body).value());
+        if (frame.type != LabelledBatch::type) return true;
+        const LabelledBatch sent = wire::decode<LabelledBatch>(frame.body).value();
+        note(sent.batch);
+        for (const PlacedLabels& each : sent.labels) labelled.insert(each.place);
+        return true;
+    };
+    const Token token{Incarnation{raw(connection.incarnation) + 1}, 1000};
+    ASSERT_TRUE(checker().label({.incarnation = token.incarnation,
+                                 .sequence = token.serial,
+                                 .entry = gateway::Entry::cancel_labels},
+                                pack(Labels{.trader = "ANN"})));
+    ASSERT_TRUE(checker().cancel(token, roomy));
+    run_for(200ms);
+    world().on_send = {};
+    EXPECT_GT(cancels.size(), 1);
+    EXPECT_EQ(labelled, cancels);
+}
+
 struct InheritedCancel : Guest {
     void cancel_unheard() {
         start();

@@ -157,6 +157,12 @@ TEST_F(Following, NoFillIsToldInPlaceOfAnEarlierOneWhosePackIsGone) {
     EXPECT_EQ(told(), "fill 3 of #1;fill 2 of #1;");
 }
 
+TEST_F(Following, AnAmendIsNotTakenInSilenceWithoutItsOrder) {
+    EXPECT_THROW(follower.resume({.id = {{life, 1}, 2}, .quantity = 10, .replaces = {token(1)}},
+                                 {.verdict = Verdict::approve, .token = token(2)}, {}),
+                 std::runtime_error);
+}
+
 TEST_F(Following, ManyOrdersAndTradesAllGetTheirTurn) {
     constexpr std::size_t orders = 3 * Follower::questions_max;
     for (std::uint64_t serial = 1; serial <= orders; ++serial) {

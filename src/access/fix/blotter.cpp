@@ -589,32 +589,40 @@ void Blotter::pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<
 // share grows with the backlog, so it keeps up with any flow.
 bool Blotter::on_turn() {
     departures_.let_saved_leave();
-    const std::size_t share =
-        std::min(events_per_turn + due_.size() / backlog_per_extra_event, due_.size());
-    std::size_t count = 0;
-    for (; count < share && due_.front().needs <= departures_.arrived();
-         ++count, due_.pop_front()) {
-        apply(due_.front());
-    }
-    return count != 0;
+    const auto take = [](std::deque<Event>& events, SessionLog::Position up_to, const auto& act) {
+        const std::size_t share =
+            std::min(events_per_turn + events.size() / backlog_per_extra_event, events.size());
+        std::size_t count = 0;
+        for (; count < share && events.front().needs <= up_to; ++count, events.pop_front()) {
+            fetch_ahead(events);
+            act(events.front());
+        }
+        return count != 0;
+    };
+    const bool worked = take(due_, store_.log().saved(), [this](const Event& event) {
+        event.report ? apply(event, *event.report) : arriving_.push_back(event);
+    });
+    const bool accepted = take(arriving_, departures_.arrived(), [this](const Event& event) {
+        if (event.ticket->number == event.number) lifecycle_.accept(*event.ticket);
+    });
+    return worked || accepted;
 }
 
-void Blotter::apply(const Event& event) {
-    fetch_ahead(due_);
-    if (event.report && event.report->continues != 0) [[unlikely]]
-        return corrections_[event.number].push_back(*event.report);
+void Blotter::apply(const Event& event, const Report& report) {
+    if (report.continues != 0) [[unlikely]]
+        return corrections_[event.number].push_back(report);
     std::vector<Report> first_parts;
-    if (event.report && !corrections_.empty()) [[unlikely]] {
+    if (!corrections_.empty()) [[unlikely]] {
         if (auto parts = corrections_.extract(event.number))
             first_parts = std::move(parts.mapped());
     }
     Ticket* found = event.ticket->number == event.number ? event.ticket : store_.find(event.number);
     if (found == nullptr) return;  // A fill came just as its ended order was forgotten.
     Ticket& ticket = *found;
-    if (!event.report) return lifecycle_.accept(ticket);
+    lifecycle_.accept(ticket);
     for (const Report& part : first_parts) lifecycle_.apply(ticket, part);
-    lifecycle_.apply(ticket, *event.report);
-    if (event.report->kind == ReportKind::amend_rejected) retire(event.serial);
+    lifecycle_.apply(ticket, report);
+    if (report.kind == ReportKind::amend_rejected) retire(event.serial);
     retire_if_closed(ticket);
 }
 
@@ -642,6 +650,7 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
     live_count_ = 0;
     held_.clear();
     due_.clear();
+    arriving_.clear();
     corrections_.clear();
     orphans_.adopt_all();
 }

@@ -76,7 +76,7 @@ private:
     void leave();
     void check(Ticket& ticket, Instruction& instruction);
     void pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<Report>& report);
-    void apply(const Event& event);
+    void apply(const Event& event, const Report& report);
     bool names_renamed(const Ticket& ticket, const Incoming& message);
     void retire(std::uint64_t serial);
     void retire_if_closed(const Ticket& ticket);
@@ -106,6 +106,9 @@ private:
     // waits for another.
     std::vector<Event> held_;
     std::deque<Event> due_;
+    // Approvals that were due, until their orders have arrived. A report of one doesn't wait for
+    // that.
+    std::deque<Event> arriving_;
     // The first parts of corrections, by ticket. A ticket is never left with half of one.
     std::map<std::uint64_t, std::vector<Report>> corrections_;
     OpenTickets open_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <stdexcept>
 #include <utility>
 
 namespace headroom::lookup {
@@ -46,6 +47,8 @@ void Follower::on_approved(const Order& order, const Answer& answer) {
 
 void Follower::resume(const Order& order, const Answer& answer, std::span<const Report> heard) {
     if (answer.verdict != Verdict::approve || find(answer.token) != nullptr) return;
+    if (order.replaces.token != Token{} && find(order.replaces.token) == nullptr)
+        throw std::runtime_error("follow the order that this amend replaces first");
     on_approved(order, answer);
     if (const auto followed = find(answer.token)) followed->may_lack_amends = true;
     for (const Report& report : heard) {

@@ -30,7 +30,8 @@ public:
     explicit Follower(std::size_t ended_kept = ended_max) : ended_kept_(ended_kept) {}
 
     void on_approved(const Order& order, const Answer& answer);
-    // The same for one whose reports so far have come by another way.
+    // The same for one whose reports so far have come by another way. Throws std::runtime_error for
+    // an amend of an order that it doesn't have, as that may never have taken effect.
     void resume(const Order& order, const Answer& answer, std::span<const Report> heard);
     // The approval was handed back.
     void on_lost(const Token& token);

@@ -64,7 +64,8 @@ void OrderFlow::on_message(Instant now, NodeId from, Frame frame) {
 
 void OrderFlow::flush(Instant now) {
     Router& router = routing_.router();
-    for (const OrderRequest& cancel : foreign_cancels_.take_due(now)) router.route_to_all(cancel);
+    for (const OrderRequest& cancel : foreign_cancels_.take_due(now))
+        router.route_to_all(cancel, foreign_cancels_.labels_of(cancel));
     mass_cancels_.on_tick(now);
     reject_overdue(now);
     routing_.on_tick(now);
@@ -357,21 +358,23 @@ void OrderFlow::take_reports() {
 
 void OrderFlow::route_foreign_cancel(const OrderRequest& cancel, bool is_awaited) {
     if (around_.own_exchange_connection) return;
-    foreign_cancels_.on_sent(cancel, is_awaited);
-    routing_.router().route_to_all(cancel, recorder_.take_venue_labels_of_cancel(
-                                               {Incarnation{cancel.replaces}, cancel.serial}));
+    const std::string labels =
+        recorder_.take_venue_labels_of_cancel({Incarnation{cancel.replaces}, cancel.serial});
+    foreign_cancels_.on_sent(cancel, is_awaited, labels);
+    routing_.router().route_to_all(cancel, labels);
 }
 
 std::vector<Router::Parcel> OrderFlow::waiting_cancels() {
     std::vector<Router::Parcel> cancels = routing_.router().waiting_cancels();
-    for (const OrderRequest& cancel : foreign_cancels_.postponed()) cancels.push_back({cancel});
+    for (const OrderRequest& cancel : foreign_cancels_.postponed())
+        cancels.push_back({cancel, {}, foreign_cancels_.labels_of(cancel)});
     return cancels;
 }
 
 void OrderFlow::inherit(std::span<const Router::Parcel> cancels) {
     if (around_.own_exchange_connection) return;
     for (const Router::Parcel& cancel : cancels) {
-        foreign_cancels_.on_sent(cancel.request, false);
+        foreign_cancels_.on_sent(cancel.request, false, cancel.labels);
         routing_.router().route_to_all(cancel.request, cancel.labels);
     }
 }

@@ -18,6 +18,10 @@ void add_requests(const Token& token, const auto& accounts, std::vector<OrderReq
     }
 }
 
+Token token_of(const OrderRequest& cancel) {
+    return {Incarnation{cancel.replaces}, cancel.serial, cancel.unit_charge};
+}
+
 }  // namespace
 
 ForeignCancels::ForeignCancels(const Settings& settings)
@@ -26,12 +30,19 @@ ForeignCancels::ForeignCancels(const Settings& settings)
           order_age_max(settings) + settings.lease_margin +
           (settings.answer_when == AnswerWhen::recorded ? Duration{} : settings.answer_deadline)) {}
 
-void ForeignCancels::on_sent(const OrderRequest& cancel, bool is_awaited) {
-    Asked& asked = asked_[{Incarnation{cancel.replaces}, cancel.serial, cancel.unit_charge}];
+void ForeignCancels::on_sent(const OrderRequest& cancel, bool is_awaited,
+                             const std::string& labels) {
+    Asked& asked = asked_[token_of(cancel)];
+    if (asked.labels.empty()) asked.labels = labels;
     if (std::ranges::count(asked.accounts, cancel.account) == 0)
         asked.accounts.push_back(cancel.account);
     asked.answers_left += exchanges_;
     asked.is_awaited = asked.is_awaited || is_awaited;
+}
+
+std::string ForeignCancels::labels_of(const OrderRequest& cancel) const {
+    const auto found = asked_.find(token_of(cancel));
+    return found != asked_.end() ? found->second.labels : "";
 }
 
 std::optional<Report> ForeignCancels::claim(const Token& token, const Accounts& accounts) {

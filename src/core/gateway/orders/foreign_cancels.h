@@ -19,7 +19,9 @@ public:
     explicit ForeignCancels(const Settings& settings);
 
     // The caller must send `cancel` to every exchange. Only one that `is_awaited` gets an outcome.
-    void on_sent(const OrderRequest& cancel, bool is_awaited);
+    void on_sent(const OrderRequest& cancel, bool is_awaited, const std::string& labels);
+    // The first that a cancel of its order came with.
+    [[nodiscard]] std::string labels_of(const OrderRequest& cancel) const;
     // The outcome, if this is it: a cancellation, or the last rejection if there was none. If one
     // that nobody awaited has ended the order, its repeat gets that cancellation.
     std::optional<Report> on_report(const Report& report);
@@ -33,6 +35,7 @@ private:
     using Accounts = boost::container::small_vector<AccountId, 1>;
     struct Asked {
         Accounts accounts;
+        std::string labels;
         std::size_t answers_left = 0;
         Instant last_at = Instant::max();  // A repeat from then on is the last.
         bool is_last = false;
