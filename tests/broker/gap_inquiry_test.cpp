@@ -56,6 +56,19 @@ TEST(QuietHours, ASpanHasTwoDifferentEndsOfOneKind) {
     }
 }
 
+// The venue answers the first Logon with its 10 and 11, which the adapter does not live to read.
+TEST(KnownIssueAtALogon, ACrashBeforeItsAnswerLeavesNoGap) {
+    Gaps killed({});
+    killed.on_call(50, /*has_missed_reset=*/false);
+    Gaps next(killed.notes());
+    next.on_call(60, /*has_missed_reset=*/false);
+    next.on_message({{{35, "A"}, {34, "12"}}}, 10);
+    next.on_message({{{35, "2"}, {34, "13"}, {7, "40"}}}, 10);
+    next.on_skipped(10, 14);
+    support::known_issue("crash-in-a-logon", next.judge(61, 0).value_or(Gap{}).count,
+                         {.right = 0, .wrong = 2});
+}
+
 class Inquiry : public testing::Test, GapInquiry::Owner {
 protected:
     Inquiry() { restart(); }

@@ -2,8 +2,10 @@
 #include "protocol/own_connection.h"
 
 #include "broker/broker_fixture.h"
+#include "broker/unclaimed_fills.h"
 #include "fix_codec/codec.h"
 #include "fix_venue/reports.h"
+#include "protocol/positions.h"
 #include "support/known_issue.h"
 
 namespace headroom::broker {
@@ -25,6 +27,10 @@ struct OwnOrders : BrokerTest {
                  {35, "8"}, {11, "7"}, {37, "V7"}, {1, "A"}, {55, "S"}, {54, "1"}, {38, "10"}})
             message.fields.push_back(each);
         for (const Event& event : fix_venue::events_in_copy(message)) link(Reported{event});
+    }
+    void open_day(const char* date) {
+        listed_.take({listed_.edition() + 1, parse_date(date).value()});
+        link(Learned{listed_.since(listed_.extent()), listed_.revised_since(0)});
     }
     void shows_new(const char* order_id) {
         shows({{37, order_id}, {150, "0"}, {39, "0"}, {151, "10"}});
@@ -171,6 +177,75 @@ TEST_F(OwnOrders, ALastingOneWithAFillOutlivesTheDayButNotItsCancel) {
     shows({{150, "4"}, {39, "4"}, {14, "3"}, {151, "0"}, {59, "1"}});
     EXPECT_EQ(open(), 0U);
     EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(OwnOrders, ItsCountIsKnownAfterItsEndOnALaterDayAndUnderANewOrderId) {
+    for (const std::uint64_t serial : {1, 2}) {
+        const std::string name = std::to_string(serial);
+        approve(order(serial, 10), serial, {.time_in_force = TimeInForce::good_till_cancelled});
+        trade(name, 2 + serial, 2 + serial);
+        open_day(serial == 1 ? "2027-01-22" : "2027-01-25");
+        say(ReportKind::cancelled, serial);
+        shows({{11, "9"},
+               {41, serial == 1 ? "" : name},
+               {37, serial == 1 ? "V1" : "new"},
+               {150, "4"},
+               {39, "4"},
+               {14, std::to_string(2 + serial)},
+               {32, "1"},
+               {59, "1"}});
+    }
+    EXPECT_EQ(alerts_, 0);
+}
+
+TEST_F(OwnOrders, AnEndThatItsCallerDoesNotLiveToReportCountsOnceThatIsGone) {
+    approve(order(1, 10), 7);
+    shows_cancelled("V7");
+    EXPECT_EQ(open(), 1U);
+    close_login(), step();
+    EXPECT_EQ(open(), 0U);
+}
+
+TEST_F(OwnOrders, UnlessAnAmendHasBeenTakenSince) {
+    approve(order(1, 10), 7);
+    shows_cancelled("V7");
+    approve(amend(2, 1, 12), 8);
+    say(ReportKind::amended, 2);
+    close_login(), step();
+    EXPECT_EQ(open(), 1U);
+}
+
+TEST_F(OwnOrders, NeitherARefusedTryNorAnEarlierDaysOrderIsItsNamesake) {
+    approve(order(1, 10), 7);
+    say(ReportKind::cancelled, 1);
+    open_day("2027-01-22");
+    approve(order(2, 10), 7);
+    say(ReportKind::rejected, 2);
+    approve(order(3, 10), 7);
+    close_login();
+    shows_cancelled("V7");
+    EXPECT_EQ(open(), 0U);
+}
+
+TEST_F(OwnOrders, ItsNamelessFillCancelsNoReduceOnlyOrderButAnOutsideOneSoonDoes) {
+    OrderRequest close = order(1, 10);
+    close.flags = OrderRequest::reduce_only;
+    approve(close, 7'000'000'007);
+    tell(venue::ledger, HeldPositions{0, now_, 0, {{{}, {}, -10}}});
+    const auto fill = [&](const char* id) {
+        shows({{11, ""}, {37, id}, {150, "F"}, {39, "1"}, {17, id}, {32, "3"}, {31, "100"}});
+    };
+    fill("V7");
+    step(100ms);
+    say(ReportKind::fill, 1, 3);
+    step(OvertakingFill::wait_max);
+    EXPECT_THAT(new_requests(), IsEmpty());
+    EXPECT_EQ(booked(1), 3);
+    EXPECT_EQ(booked(), 3);
+    fill("outside");
+    step(OvertakingFill::wait_max + 200ms);
+    EXPECT_THAT(new_requests(), ElementsAre(testing::StartsWith("cancel")));
+    EXPECT_EQ(booked(), 6);
 }
 
 TEST_F(OwnOrders, ANamedOnesTradesMayHaveTheFirmsAccountButNoOtherSymbol) {

@@ -180,6 +180,21 @@ TEST_F(VenueSession, SendsItsCancelsWhileNothingIsSavedButNoUnsavedNumber) {
     EXPECT_EQ(fix::sequence_in(next("F"), tag::msg_seq_num), end);
 }
 
+TEST_F(VenueSession, TakesAGapFillThatHasAPrivateTag) {
+    get_in_step();
+    say(52, {'4', {{tag::gap_fill_flag, "Y"}, {tag::new_seq_no, "60"}, {5979, "1"}}});
+    say(60, {'8'});
+    EXPECT_TRUE(poll_until([&] { return reports_ == 1; }));
+}
+
+TEST_F(VenueSession, SoonAsksForTheRestOfAResendThatTheVenueHasCutShort) {
+    get_in_step();
+    say(54, {'8'});
+    EXPECT_EQ(next("2").field(tag::begin_seq_no), "52");
+    say(52, {'8'});
+    EXPECT_EQ(next("2").field(tag::begin_seq_no), "53");
+}
+
 TEST_F(VenueSession, ReadsALongReportWhole) {
     get_in_step();
     say(52, {'8', {{tag::text, std::string(9000, 'x')}, {tag::strike_price, "75"}}});

@@ -165,6 +165,8 @@ TEST_F(VenueTest, AnOldOrEmptyDiskLosesNothing) {
     venue("fill 3");
     must(live.nodes->start("exchange:0"));
     expect_story(resting, "fill3");
+    expect_agreement();  // A kill in the middle of a Logon may leave a gap, as this venue lists
+                         // none.
     must(live.nodes->wipe("exchange:0"));
     venue("fill 1");
     must(live.nodes->start("exchange:0"));

@@ -6,6 +6,9 @@
 namespace headroom::fix {
 namespace {
 
+// Some venues resend only so many messages for each request.
+constexpr Duration resend_pause_max = 1s;
+
 void advance(Sequence& next) { next += next < std::numeric_limits<Sequence>::max() ? 1 : 0; }
 
 bool is_set(const Incoming& message, int tag) {
@@ -22,8 +25,17 @@ Engine::Engine(std::string own_name, std::string peer_name, Numbering& store, Ow
       owner_(owner),
       wall_us_(std::move(wall_us)) {}
 
+// Venues add tags of their own to session messages, and would never get past a Reject of those.
+std::optional<Flaw> Engine::flaw_in(const Incoming& message) const {
+    auto flaw = find_flaw(message);
+    const bool is_stray = flaw && (flaw->defect == Defect::invalid_tag ||
+                                   flaw->defect == Defect::tag_of_another_type ||
+                                   flaw->defect == Defect::misplaced_tag);
+    return initiates_ && is_stray ? std::nullopt : flaw;
+}
+
 Result<> Engine::check_logon(const Incoming& logon) const {
-    if (const auto flaw = find_flaw(logon)) {
+    if (const auto flaw = flaw_in(logon)) {
         return failure("{}: tag {}", flaw->text(), flaw->tag.value_or(tag::msg_type));
     }
     if (logon.field(tag::begin_string) != begin_string) {
@@ -207,10 +219,10 @@ void Engine::receive(Instant now, const Incoming& message) {
     if (type == "A" && is_set(message, tag::reset_seq_num_flag) && check_logon(message)) {
         return log_on(now, message);
     }
-    if (type == "4" && !is_set(message, tag::gap_fill_flag) && !find_flaw(message)) {
+    if (type == "4" && !is_set(message, tag::gap_fill_flag) && !flaw_in(message)) {
         return on_sequence_reset(message, store_.next_incoming);
     }
-    if (type == "2" && !find_flaw(message)) {
+    if (type == "2" && !flaw_in(message)) {
         if (sequence < store_.next_incoming && is_set(message, tag::poss_dup_flag)) return;
         on_resend_request(message);
         return count_in(sequence);
@@ -240,7 +252,7 @@ void Engine::on_next(const Incoming& message) {
     if (type == "0" || type == "3") owner_.on_session(message);
     if (initiates_ && !is_session_type(type)) {
         owner_.on_application(message);
-    } else if (const auto flaw = find_flaw(message)) {
+    } else if (const auto flaw = flaw_in(message)) {
         reject(message, *flaw);
     } else if (type == "1") {
         send({'0', {{tag::test_req_id, message.field(tag::test_req_id)}}});
@@ -282,6 +294,7 @@ void Engine::count_in(Sequence sequence) {
 }
 
 void Engine::ask_for_resend() {
+    asked_from_ = store_.next_incoming;
     gap_moved_at_ = now_;
     send(
         {'2', {{tag::begin_seq_no, std::to_string(store_.next_incoming)}, {tag::end_seq_no, "0"}}});
@@ -297,7 +310,9 @@ void Engine::tick(Instant now) {
         send({'1', {{tag::test_req_id, "TEST"}}});
     }
     // The request or its answer may have been garbled, and a cancel may be waiting behind the gap.
-    if (!early_.empty() && now - gap_moved_at_ >= patience) ask_for_resend();
+    const bool has_had_part = initiates_ && store_.next_incoming > asked_from_;
+    if (!early_.empty() && now - gap_moved_at_ >= (has_had_part ? resend_pause_max : patience))
+        ask_for_resend();
     if (now - sent_at_ >= heartbeat_ && !tested_) send({'0'});
 }
 

@@ -94,6 +94,7 @@ private:
     [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;
     void begin(Instant now, Duration heartbeat);
     void on_answer(const Incoming& logon, Sequence sequence);
+    [[nodiscard]] std::optional<Flaw> flaw_in(const Incoming& message) const;
     void on_late(const Incoming& message, Sequence sequence);
     void on_early(Sequence sequence, std::optional<Incoming> message);
     void on_next(const Incoming& message);
@@ -122,6 +123,7 @@ private:
     // By sequence. An empty one was acted on when it came, and has only to be counted.
     std::map<Sequence, std::optional<Incoming>> early_;
     Sequence asked_through_ = 0;  // A ResendRequest of ours covers the numbers below this.
+    Sequence asked_from_ = 0;
     Instant gap_moved_at_;
     std::optional<Resend> resend_;
     std::vector<std::pair<Sequence, std::string>> held_;  // New messages, which follow the resend.

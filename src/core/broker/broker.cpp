@@ -116,6 +116,7 @@ public:
         unpark(now);
         orders_.claim_own_fills(now, unclaimed_,
                                 std::bind_front(&VenueBroker::book_as_own, this, now));
+        orders_.end_shown_own(now);
         orders_.on_tick(now);
         book_early_fills(now);
         book_overtaking_fills(now);
@@ -456,7 +457,8 @@ private:
         if (adapter::is_trade(event.news) || event.news == adapter::News::missed) {
             return on_trade(now, event);
         }
-        const auto lack = bookings_.lack_in(event);
+        auto lack = bookings_.lack_in(event);
+        if (lack && orders_.is_count_of_own(event)) lack.reset();
         lack ? on_trade(now, *lack) : bookings_.carry_count(event);
         const std::uint64_t names = orders_.venue_ids_learned();
         orders_.on_event(now, event, stop_price);
@@ -509,13 +511,16 @@ private:
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
         } else if (!waits_for_its_order(now, arrival) && !waits_for_a_cutoff(now, arrival) &&
-                   !waits_for_an_answer(now, arrival)) {
+                   !waits_for_its_caller(now, arrival) && !waits_for_an_answer(now, arrival)) {
             book(now, arrival);
         }
     }
 
     // The end of its order may yet come under the OrderID, and must find its count.
     void book_as_own(Instant now, const Arrival& claimed, adapter::Event as_it_came) {
+        std::erase_if(overtaking_fills_, [&](const OvertakingFill& each) {
+            return each.ticket == 0 && is_retold(each.arrival.event, as_it_came);
+        });
         book(now, claimed);
         as_it_came.news = adapter::News::rumour;
         as_it_came.is_latest = true;
@@ -565,9 +570,21 @@ private:
         return true;
     }
 
+    bool waits_for_its_caller(Instant now, const Arrival& arrival) {
+        if (overtaking_fills_.size() >= waiting_fills_max ||
+            !orders_.may_be_own_beside_a_close(arrival.event)) {
+            return false;
+        }
+        overtaking_fills_.push_back({arrival, 0, now});
+        return true;
+    }
+
     bool still_waits(Instant now, const OvertakingFill& fill) {
         // A time from before the last boot may be any.
         const Duration waited = fill.since <= now ? now - fill.since : Duration::max();
+        if (fill.ticket == 0 && waited < OvertakingFill::wait_max &&
+            orders_.may_be_own_beside_a_close(fill.arrival.event))
+            return true;
         if (fill.ticket == 0)
             return waited < (late_.expects_cutoff() ? reference_silence_max
                              : settings_.shadow     ? mirror_patience

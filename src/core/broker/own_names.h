@@ -27,16 +27,14 @@ public:
         tickets_.erase(by_age_.front());
         by_age_.pop_front();
     }
+    // Whether a ticket with that name, account, instrument and side passes the test.
+    [[nodiscard]] bool has(const OrderRequest& order, std::string name, const auto& test) const {
+        const auto [first, end] = tickets_.equal_range(key_of(order, std::move(name)));
+        return std::any_of(first, end, [&](const auto& each) { return test(each.second); });
+    }
     [[nodiscard]] bool was_given_to(const OrderRequest& order, std::string name,
                                     std::uint64_t ticket) const {
-        const auto [first, end] = tickets_.equal_range(key_of(order, std::move(name)));
-        return std::any_of(first, end, [&](const auto& each) { return each.second == ticket; });
-    }
-    // In the same account, instrument and side.
-    [[nodiscard]] bool has_namesake(const OrderRequest& order, std::string name,
-                                    std::uint64_t ticket) const {
-        const auto [first, end] = tickets_.equal_range(key_of(order, std::move(name)));
-        return std::any_of(first, end, [&](const auto& each) { return each.second != ticket; });
+        return has(order, std::move(name), [&](std::uint64_t each) { return each == ticket; });
     }
     // In any account and instrument. None if there are so many that the name tells nothing.
     [[nodiscard]] std::vector<std::uint64_t> tickets_named(const std::string& name) const {

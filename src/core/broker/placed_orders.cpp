@@ -1135,6 +1135,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
         if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
         has_own_ = has_own_ || ticket.is_own;
+        if (ticket.count_at_shown_end >= 0) shown_ends_.insert(ticket.number);
         for (const std::string& name : ticket.own_names)
             own_names_.add(ticket.terms.request, name, ticket.number);
         proofs_.on_restored(ticket);

@@ -70,6 +70,13 @@ public:
     void on_shown_as_new(const adapter::Event& event);
     // Whether a caller may yet report this fill of no known order.
     bool may_be_own(const adapter::Event& fill);
+    // And whether it could, as an outside trade, cancel a reduce-only order meanwhile.
+    bool may_be_own_beside_a_close(const adapter::Event& fill);
+    // Whether a caller's order, open or ended, has the name and the count of this state.
+    bool is_count_of_own(const adapter::Event& state);
+    // Ends those that the drop copy has shown to be over, once their callers are gone or a cancel
+    // waits.
+    void end_shown_own(Instant now);
     // Has each such fill that a caller has reported booked again, as its order's.
     // `book` is also given the fill as it came.
     void claim_own_fills(Instant now, UnclaimedFills& unclaimed,
@@ -102,7 +109,7 @@ public:
     [[nodiscard]] std::uint64_t venue_ids_learned() const { return venue_ids_learned_; }
     // See OvertakingFill.
     bool overtakes_an_answer(const adapter::Event& fill);
-    void on_new_day() { tickets_.on_new_day(); }
+    void on_new_day() { tickets_.on_new_day(), forget_ended_own_names(); }
     void on_load() { proofs_.on_load(); }
     // False if each fill of it that is still to come is later than every cutoff.
     [[nodiscard]] bool may_owe_old_fills(const Ticket& ticket) const;
@@ -192,6 +199,10 @@ private:
     void wait_afresh(Instant now, Ticket& ticket);
     [[nodiscard]] bool may_claim(const Ticket& ticket, const adapter::Event& fill);
     [[nodiscard]] bool may_be_of(const adapter::Event& event, const OrderRequest& terms);
+    void forget_ended_own_names();
+    // Null unless a report may still come under its caller's names.
+    [[nodiscard]] const Ticket* bearer(std::uint64_t number) const;
+    [[nodiscard]] bool has_namesake(const Ticket& ticket, const std::string& name) const;
     std::vector<std::uint64_t> own_tickets_named_in(const adapter::Event& event);
     std::vector<Slot> own_slots_like(const adapter::Event& event);
     // The only open order that has the event's name now, or null.
@@ -271,8 +282,9 @@ private:
     std::set<std::uint64_t> abandoned_;  // An operator ended these while no cancel could be sent.
     std::set<std::uint64_t> kept_;       // A cancel of these was refused. It is not saved.
     OwnNames own_names_;
-    bool has_own_ = false;    // Some ticket is, or has been.
-    bool takes_own_ = false;  // During on_request().
+    std::set<std::uint64_t> shown_ends_;  // See Ticket::count_at_shown_end.
+    bool has_own_ = false;                // Some ticket is, or has been.
+    bool takes_own_ = false;              // During on_request().
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;

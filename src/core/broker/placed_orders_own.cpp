@@ -117,6 +117,7 @@ void PlacedOrders::on_word(Instant now, const venue::Login& teller, const Report
     const bool is_amends = ticket.is_amending() && word.token.serial == ticket.amend.request.serial;
     // An amend that has outlived its login leaves the order its former terms, but not its name.
     if (is_amends && !refuses) ticket.terms.request.venue_data = ticket.amend.request.venue_data;
+    if (is_amends && !refuses) ticket.count_at_shown_end = -1;
     if (is_amends) settle_amend(now, ticket, !refuses), wait_afresh(now, ticket);
     const bool is_rejected =
         word.kind == ReportKind::rejected && word.token.serial == ticket.terms.request.serial;
@@ -147,12 +148,35 @@ bool PlacedOrders::may_be_of(const Event& event, const OrderRequest& terms) {
             reference_.find_instrument(event.security.symbol) == root);
 }
 
+// Programs begin their names again each day.
+void PlacedOrders::forget_ended_own_names() {
+    if (!has_own_) return;
+    for (const Ticket& ticket : tickets_.all()) {
+        if (!ticket.is_open() && ticket.stage != Stage::stray && !ticket.own_names.empty())
+            tickets_.at(ticket.number).own_names.clear();
+    }
+}
+
+// An order that was refused is often asked for again under its name.
+const Ticket* PlacedOrders::bearer(std::uint64_t number) const {
+    const Ticket* ticket = tickets_.find(number);
+    return ticket == nullptr || ticket->stage == Stage::rejected || ticket->own_names.empty()
+               ? nullptr
+               : ticket;
+}
+
+bool PlacedOrders::has_namesake(const Ticket& ticket, const std::string& name) const {
+    return own_names_.has(ticket.terms.request, name, [&](std::uint64_t other) {
+        return other != ticket.number && bearer(other) != nullptr;
+    });
+}
+
 // Open or ended.
 std::vector<std::uint64_t> PlacedOrders::own_tickets_named_in(const Event& event) {
     std::vector<std::uint64_t> numbers;
     for (const std::string* name : {&event.id, &event.replaces}) {
         for (const std::uint64_t number : own_names_.tickets_named(*name)) {
-            const Ticket* ticket = std::as_const(tickets_).find(number);
+            const Ticket* ticket = bearer(number);
             if (ticket != nullptr && std::ranges::count(numbers, number) == 0 &&
                 may_be_of(event, ticket->terms.request))
                 numbers.push_back(number);
@@ -231,18 +255,59 @@ std::optional<Event> PlacedOrders::with_own_name(Instant now, const Event& event
     const Terms& terms = is_in_force ? ticket.terms : ticket.amend;
     const std::string name = is_in_force ? name_in_force(ticket) : name_of_amend(ticket);
     if (!agrees(event, terms.request) || has_other_id(event, ticket) || ticket.has_namesake ||
-        own_names_.has_namesake(terms.request, name, ticket.number)) {
+        has_namesake(ticket, name)) {
         return std::nullopt;
     }
     Event named = event;
     name_as(named, ticket, terms.version);
     if (event.news == News::fill) wait_afresh(now, ticket);
-    // A caller that lives reports the end itself. Some venues tell of one for the terms that an
-    // amend replaces.
-    const bool needs_end = !logins_[ticket.login].session || ticket.wants_cancel;
-    if (needs_end && is_copy_of_an_end(event, ticket) && !(is_in_force && ticket.is_amending()))
-        named.news = News::ended;
+    if (event.news == News::fill || (event.news == News::rumour && event.is_latest))
+        tickets_.set_venue_id(ticket, event.venue_id);
+    // Some venues tell of an end for the terms that an amend replaces.
+    if (is_copy_of_an_end(event, ticket) && !(is_in_force && ticket.is_amending())) {
+        ticket.count_at_shown_end = std::max<Quantity>(0, event.quantity + ticket.undone);
+        shown_ends_.insert(ticket.number);
+    }
     return named;
+}
+
+// A caller that lives reports the end itself.
+void PlacedOrders::end_shown_own(Instant now) {
+    for (const std::uint64_t number : std::exchange(shown_ends_, {})) {
+        const Ticket* ticket = std::as_const(tickets_).find(number);
+        if (ticket == nullptr || !ticket->is_open() || ticket->count_at_shown_end < 0) continue;
+        if (logins_[ticket->login].session && !ticket->wants_cancel) {
+            shown_ends_.insert(number);
+            continue;
+        }
+        const Quantity count = std::exchange(tickets_.at(number).count_at_shown_end, -1);
+        const Event end{.news = News::ended,
+                        .id = Tickets::id_of(*ticket, ticket->terms.version),
+                        .quantity = std::max(count - ticket->undone, ticket->reported)};
+        on_event(now, end, no_stop);
+    }
+}
+
+bool PlacedOrders::is_count_of_own(const Event& state) {
+    return has_own_ && std::ranges::any_of(own_tickets_named_in(state), [&](std::uint64_t number) {
+               return bearer(number)->booked() == state.filled;
+           });
+}
+
+bool PlacedOrders::may_be_own_beside_a_close(const Event& fill) {
+    if (!has_own_ || fill.news != News::fill || attribution_.find(fill).ticket != nullptr)
+        return false;
+    const std::vector<Slot> own = own_slots_like(fill);
+    const auto may_have_it = [&](Slot slot) {
+        const Ticket& ticket = *std::as_const(tickets_).find(numbers_[slot]);
+        return fill.id.empty() || name_in_force(ticket).empty() ||
+               own_names_.was_given_to(ticket.terms.request, fill.id, ticket.number);
+    };
+    const auto first = std::ranges::find_if(own, may_have_it);
+    if (first == own.end()) return false;
+    return std::ranges::any_of(
+        book_.slots_in(book_[*first].account, book_[*first].instrument),
+        [&](Slot slot) { return book_[slot].reduce_only != 0 && book_[slot].side == fill.side; });
 }
 
 bool PlacedOrders::may_be_own(const Event& fill) {
@@ -282,7 +347,7 @@ void PlacedOrders::claim_own_fills(Instant now, UnclaimedFills& unclaimed,
         const auto is_told = [&](const EarlyFill& each) {
             const Event& fill = each.arrival.event;
             return number <= each.last_ticket && may_claim(ticket, fill) &&
-                   !(has_no_name && own_names_.has_namesake(ticket.terms.request, fill.id, number));
+                   !(has_no_name && has_namesake(ticket, fill.id));
         };
         while (const std::optional<Arrival> fill = unclaimed.take_first(is_told)) {
             Arrival claimed = *fill;
