@@ -65,6 +65,24 @@ protected:
         return call("/api/v1/commands/" + action, token(access), body.dump());
     }
 
+    // As Ann. It gives the id, also of a command that needs no second operator.
+    std::string propose(const std::string& action, json body) {
+        body["why"] = "a drill";
+        const std::string ann = must(token_of_login(cluster_->file(), "ann"));
+        return json::parse(call("/api/v1/commands/" + action, ann, body.dump()).body)
+            .at("id")
+            .get<std::string>();
+    }
+    // As Bob. It gives the first digit of the status.
+    int approve(const std::string& id) {
+        const std::string bob = must(token_of_login(cluster_->file(), "bob"));
+        int status = 0;
+        EXPECT_TRUE(eventually([&] {
+            return (status = call("/api/v1/proposals/" + id + "/approve", bob, "{}").status) < 500;
+        }));
+        return status / 100;
+    }
+
     Descriptor send_raw(const std::string& bytes) {
         const sockaddr_in address = must(runtime::resolve(cluster_->file().console_address()));
         Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
@@ -419,30 +437,16 @@ TEST_F(Console, ItsKillReachesAShardThatAnAddedLedgerLeads) {
 
 TEST_F(Console, AProposalDoesNotOutliveItsDayOrItsNames) {
     start(4, {.etcd_members = 0, .second_operator = true});
-    const std::string ann = must(token_of_login(cluster_->file(), "ann"));
-    const std::string bob = must(token_of_login(cluster_->file(), "bob"));
-    const auto give = [&](const std::string& action, json body) {
-        body["why"] = "a drill";
-        return json::parse(call("/api/v1/commands/" + action, ann, body.dump()).body)
-            .at("id")
-            .get<std::string>();
-    };
-    const auto approve = [&](const std::string& id) {
-        int status = 0;
-        EXPECT_TRUE(eventually([&] {
-            return (status = call("/api/v1/proposals/" + id + "/approve", bob, "{}").status) < 500;
-        }));
-        return status / 100;
-    };
-    give("cap", {{"account", "A001"}, {"amount", 5}});
+    propose("cap", {{"account", "A001"}, {"amount", 5}});
     const std::array stale{
-        give("cap", {{"account", "A001"}, {"amount", 900}, {"until", "close"}}),
-        give("locate", {{"account", "A001"}, {"symbol", "ACME"}, {"shares", 50}}),
-        give("correct", {{"account", "A001"}, {"symbol", "BOLT"}, {"quantity", 1}, {"price", 42}})};
-    const std::string deposit = give("deposit", {{"account", "A001"}, {"amount", 5}});
-    give("close-day", {});
-    ASSERT_EQ(approve(give("rename", {{"symbol", "BOLT"}, {"new_symbol", "OLD"}})), 2);
-    ASSERT_EQ(approve(give("rename", {{"symbol", "EMBR"}, {"new_symbol", "BOLT"}})), 2);
+        propose("cap", {{"account", "A001"}, {"amount", 900}, {"until", "close"}}),
+        propose("locate", {{"account", "A001"}, {"symbol", "ACME"}, {"shares", 50}}),
+        propose("correct",
+                {{"account", "A001"}, {"symbol", "BOLT"}, {"quantity", 1}, {"price", 42}})};
+    const std::string deposit = propose("deposit", {{"account", "A001"}, {"amount", 5}});
+    propose("close-day", {});
+    ASSERT_EQ(approve(propose("rename", {{"symbol", "BOLT"}, {"new_symbol", "OLD"}})), 2);
+    ASSERT_EQ(approve(propose("rename", {{"symbol", "EMBR"}, {"new_symbol", "BOLT"}})), 2);
     for (const std::string& id : stale) EXPECT_EQ(approve(id), 4);
     EXPECT_EQ(approve(deposit), 2);
 }
@@ -648,6 +652,23 @@ TEST_F(Console, AProposalRestsOnWhatItsFilesNameAndOnTheLastLoad) {
     ASSERT_EQ(run("snapshot " + statement, ">/dev/null"), 0);
     EXPECT_EQ(ends("load " + statement + " --date 2027-03-19 --apply --confirm"),
               "correct deposit ");
+}
+
+TEST_F(Console, AProposalIsAboutThePricesAndSharesThatItShowed) {
+    start(25, {.etcd_members = 0, .second_operator = true});
+    const std::array stale{
+        propose("unrestrict", {{"symbol", "ACME"}}),
+        propose("set-terms", {{"account", "A001"}, {"symbol", "ACME"}, {"position_max", 1000}})};
+    const std::string word = propose("confirm-prices", json::object());
+    const std::int64_t proposed_by = runtime::wall_ns();
+    EXPECT_EQ(approve(word), 2);
+    operate::Session session = must(operate::Session::open(cluster_->file()));
+    must(session.refresh(30s));
+    EXPECT_LT(session.shared_actions().at(0)->wall_ns, proposed_by);
+
+    propose("close-day", json::object());
+    ASSERT_EQ(approve(propose("split", {{"symbol", "ACME"}, {"ratio", "2:1"}, {"price", 100}})), 2);
+    for (const std::string& id : stale) EXPECT_EQ(approve(id), 4);
 }
 
 TEST_F(Console, AnotherMachineMakesNoLoginAndSignsWhatIsTypedThere) {

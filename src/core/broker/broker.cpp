@@ -687,7 +687,7 @@ private:
     VenueAnswer carry_out(Instant now, const VenueCommand& command) {
         VenueAnswer answer{command.id};
         if (command.action == VenueAction::list) {
-            held_.list(answer);
+            held_.list(answer, command.target);
             orders_.list(answer.orders);
             return answer;
         }

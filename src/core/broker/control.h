@@ -10,7 +10,7 @@
 namespace headroom::broker {
 
 enum class VenueAction : std::uint8_t {
-    list,
+    list,             // target: none, or the only account whose held reports are wanted.
     end_order,        // target: the id of any request about it.
     dismiss,          // target: the number of a held report.
     dismiss_account,  // target: the account that held reports name.
@@ -43,7 +43,7 @@ struct VenueAnswer {
     static constexpr std::size_t lines_max = 1000;  // Of each list.
     std::uint64_t id = 0;
     std::string error;
-    std::uint64_t count = 0;  // For a list, of all held reports. Otherwise of what was changed.
+    std::uint64_t count = 0;  // For a list, of those held reports. Otherwise of what was changed.
     std::vector<std::string> held;
     std::vector<std::string> orders;
     std::vector<HeldReversal> reversals;

@@ -299,17 +299,21 @@ std::size_t HeldReports::dismiss(Instant now, const VenueCommand& command) {
 }
 
 // Those that stop an account come first.
-void HeldReports::list(VenueAnswer& answer) const {
-    answer.count = held_.size();
+void HeldReports::list(VenueAnswer& answer, std::string_view only_account) const {
+    const auto is_wanted = [&](const auto& each) {
+        return only_account.empty() || each.second.arrival.event.account == only_account;
+    };
+    answer.count = std::ranges::count_if(held_, is_wanted);
     for (const auto& [number, held] : held_) {
         if (held.arrival.event.undoes.empty()) continue;
         for (const AccountId account : held.stopped)
             answer.reversals.push_back(bookings_.reversal_in(held.arrival.event, account));
     }
     for (const bool stops : {true, false}) {
-        for (const auto& [number, held] : held_) {
+        for (const auto& each : held_) {
             if (answer.held.size() == VenueAnswer::lines_max) return;
-            if (held.stopped.empty() != stops) answer.held.push_back(text_of(held));
+            if (is_wanted(each) && each.second.stopped.empty() != stops)
+                answer.held.push_back(text_of(each.second));
         }
     }
 }

@@ -36,7 +36,7 @@ public:
     [[nodiscard]] std::string doubt() const;
     // Gives how many.
     std::size_t dismiss(Instant now, const VenueCommand& command);
-    void list(VenueAnswer& answer) const;
+    void list(VenueAnswer& answer, std::string_view only_account) const;
 
     [[nodiscard]] const std::map<std::uint64_t, Held>& all() const { return held_; }
     [[nodiscard]] std::uint64_t last_number() const { return last_number_; }

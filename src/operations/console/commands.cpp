@@ -73,8 +73,7 @@ Result<> check_footing(operate::Session& session, const Proposal& proposal) {
                        : session.has_taken(proposal.id, command_timeout, shard);
         })
         .and_then([](bool stands) {
-            return stands ? Result<>{}
-                          : failure("it would no longer do what was shown; propose it again");
+            return stands ? Result<>{} : failure("{}", operate::outdated_refusal);
         });
 }
 

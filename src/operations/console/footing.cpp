@@ -2,7 +2,7 @@
 
 #include "base/trimmed.h"
 #include "csv/reader.h"
-#include "operate/changes.h"
+#include "operate/adapters.h"
 #include "operate/terms_words.h"
 
 namespace headroom::console {
@@ -49,6 +49,7 @@ bool books_a_difference(const std::string& action) {
 
 Result<Buffer> footing_of(operate::Session& session, const operate::Request& request,
                           Duration timeout) {
+    if (operate::is_for_adapter(request.action)) return Buffer{};  // It compares its own lines.
     const Command command = request.proposed ? *request.proposed : Command{};
     if (command.kind == CommandKind::revive && names_one_account(command)) {
         return session.details(session.deciding_shard(command), {account_in(command)}, timeout)
@@ -56,29 +57,36 @@ Result<Buffer> footing_of(operate::Session& session, const operate::Request& req
     }
     const bool locates = command.kind == CommandKind::locate;
     const auto until = request.fields.find("until");
-    const bool ends_at_close =
-        locates || (until != request.fields.end() &&
-                    operate::parse_until(trimmed(until->second), 0) == Until::close);
-    const bool is_change = operate::is_change(request.action);
+    // These two also say that a price is real, and a close with it.
+    const bool lifts = request.action == "unrestrict";
+    const bool confirms = lifts || command.kind == CommandKind::confirm_prices;
+    const bool ends_at_close = locates || confirms ||
+                               (until != request.fields.end() &&
+                                operate::parse_until(trimmed(until->second), 0) == Until::close);
     const bool ends_at_load = books_a_difference(request.action);
-    if (!ends_at_close && !is_change && !ends_at_load) return Buffer{};
-    const std::uint32_t shard = session.deciding_shard(command);
-    return session.look({.shard = shard, .brief = 1, .with_recent = ends_at_load}, timeout)
-        .map([&](const auto& reply) {
-            Buffer footing;
-            if (ends_at_close) {
-                wire::put(footing, reply.message.day + reply.message.day_closed);
-            }
-            if (is_change) put_names(footing, *session.reference(), request);
-            const Recent& recent = reply.message.recent;
-            if (ends_at_load)
-                wire::put(footing, recent.loaded_tonight.size() + recent.traded_since.size());
-            if (!locates) return footing;
-            using Rows = std::vector<LocateRow>;
-            for (const LocateRow& row : wire::decode<Rows>(command.body).value_or(Rows{}))
-                put_instrument(footing, *session.reference(), row.instrument);
-            return footing;
-        });
+    const ShardQuery query{.shard = session.deciding_shard(command),
+                           .brief = 1,
+                           .with_recent = ends_at_load,
+                           .with_marks = lifts};
+    return session.look(query, timeout).map([&](const auto& reply) {
+        Buffer footing;
+        if (ends_at_close) {
+            wire::put(footing, reply.message.day + reply.message.day_closed);
+        }
+        put_names(footing, *session.reference(), request);
+        if (lifts) {
+            wire::put(footing,
+                      std::ranges::count(reply.message.in_doubt, InstrumentId{command.target}));
+        }
+        const Recent& recent = reply.message.recent;
+        if (ends_at_load)
+            wire::put(footing, recent.loaded_tonight.size() + recent.traded_since.size());
+        if (!locates) return footing;
+        using Rows = std::vector<LocateRow>;
+        for (const LocateRow& row : wire::decode<Rows>(command.body).value_or(Rows{}))
+            put_instrument(footing, *session.reference(), row.instrument);
+        return footing;
+    });
 }
 
 }  // namespace headroom::console

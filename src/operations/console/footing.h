@@ -6,8 +6,7 @@
 namespace headroom::console {
 
 // The holders of its names and its files', the shares that its lots are in, the close or the load
-// that would end it, and the held fills that it would drop. The ledger is asked only for those that
-// the request has.
+// that would end it, the jump that it would believe, and the held fills that it would drop.
 Result<Buffer> footing_of(operate::Session& session, const operate::Request& request,
                           Duration timeout);
 

@@ -32,6 +32,17 @@ void list(NodeId node, const VenueAnswer& answer, std::vector<std::string>& line
     for (const std::string& line : answer.orders) lines.push_back("  order " + line);
 }
 
+// Two operators dismiss only those that both have seen.
+Result<std::vector<std::string>> held_for(runtime::Client& client, NodeId node,
+                                          const VenueCommand& dismissal) {
+    const VenueCommand query{.id = client.loop().random(), .target = dismissal.target};
+    const auto reply = client.ask<VenueAnswer>({node}, query, 10s);
+    if (!reply) return failure("{} does not answer", node_name(node));
+    if (reply->message.count > VenueAnswer::lines_max)
+        return failure("over {} reports are held; dismiss some by number", VenueAnswer::lines_max);
+    return reply->message.held;
+}
+
 // The adapter's books keep no action, so shard 0 gets a note of it.
 void record(const config::ClusterFile& file, Command note, std::string what, ChangeReport& report) {
     note.kind = CommandKind::note;
@@ -77,12 +88,23 @@ Result<ChangeReport> ask_adapters(const config::ClusterFile& file, runtime::Clie
                         .receipt = {.id = notes.id, .state = CommandState::in_force}};
     const std::string name = fields.has("node") ? fields.text("node") : "";
     if (auto read = fields.finish(); !read) return tl::unexpected(read.error());
-    if (!lists && file.second_operator && !request.seconded) {
-        return ChangeReport{Stage::unseconded, report.what, {report.what}, {.id = notes.id}};
-    }
+    const bool is_proposed = !lists && file.second_operator && !request.seconded;
+    const bool shows_held = command.action == VenueAction::dismiss_account && file.second_operator;
+    ChangeReport proposal{Stage::unseconded, report.what, {report.what}, {.id = notes.id}};
+    if (is_proposed && !shows_held) return proposal;
     const auto nodes = find_adapters(file, name);
     if (!nodes) return tl::unexpected(nodes.error());
     if (!lists && nodes->size() > 1) return failure("say which adapter, with --node");
+    if (shows_held) {
+        const auto held = held_for(client, nodes->front(), command);
+        if (!held) return tl::unexpected(held.error());
+        proposal.lines.insert(proposal.lines.end(), held->begin(), held->end());
+        if (is_proposed) return proposal;
+        const auto is_seen = [&](const std::string& line) {
+            return request.lines_seen && std::ranges::count(*request.lines_seen, line) != 0;
+        };
+        if (!std::ranges::all_of(*held, is_seen)) return failure("{}", outdated_refusal);
+    }
     for (const NodeId node : *nodes) {
         const auto reply = client.ask<VenueAnswer>({node}, command, 10s);
         if (!reply && lists) return failure("{} does not answer", node_name(node));

@@ -312,11 +312,15 @@ Result<> check_is_as_proposed(Session& session, const Command& proposed, Command
     const auto meaning_of = [](const Command& each) {
         return std::tuple(each.target, each.until, each.body, describe(each.controls));
     };
+    // Its time decides which prices it is about.
+    if (command.kind == CommandKind::confirm_prices) {
+        command.why += fmt::format(" (approved at {})", time_text(command.wall_ns));
+        command.wall_ns = proposed.wall_ns;
+    }
     if (meaning_of(command) == meaning_of(proposed)) return {};
     return session.has_taken(proposed.id, timeout, session.deciding_shard(proposed))
         .and_then([&](bool is_repeat) -> Result<> {
-            if (!is_repeat)
-                return failure("it would no longer do what was shown; propose it again");
+            if (!is_repeat) return failure("{}", outdated_refusal);
             command = proposed;
             return {};
         });

@@ -24,6 +24,8 @@ struct Request {
 
 inline constexpr std::string_view unseconded_refusal =
     "this needs a second operator: propose it in the console";
+inline constexpr std::string_view outdated_refusal =
+    "it would no longer do what was shown; propose it again";
 
 // For Command::amount.
 Money digest_of(std::string_view text);
