@@ -346,6 +346,27 @@ TEST_F(FixTakeover, AfterALossTheSkippedRequestsAreUnknownAndNotVoid) {
     EXPECT_THAT(replies({148}), ElementsAre("A", "2", "B unknown from 2"));
 }
 
+TEST_F(FixTakeover, NoNumberIsUsedAgainAfterALoss) {
+    for (const auto& kept : {keepers.journals, decltype(keepers.journals){}}) {
+        for (int crashes = 0; crashes < 3; ++crashes) {
+            lose_the_machine();
+            log_on();
+            replies();
+        }
+        const std::int64_t used = std::stoll(last[34]);
+        const auto whole = keepers.journals;
+        crash();
+        keepers.journals = kept;
+        keepers.follows_accepted_loss = true;
+        start(200);
+        log_on();
+        EXPECT_GT(std::stoll(received().at(0)[34]), used);
+        crash();
+        keepers.journals = whole;
+        keepers.follows_accepted_loss = false;
+    }
+}
+
 TEST_F(FixTakeover, ARemovedClientsJournalIsDroppedOnceItsOrdersAreForgotten) {
     send('D', "11=a|" + terms);
     const OrderId id = backend->checked.at(0).id;

@@ -51,6 +51,7 @@ Result<> Counterparty::attach(Instant now, frontend::Session& connection, const 
     connection.cut_max =
         std::max<Duration>(connection.cut_max, 3s * number_in(logon, tag::heart_bt_int));
     output_bytes_ = 0;
+    store_->before_logon(sequence_in(logon, tag::msg_seq_num));
     store_->outbox().prove_tenure();  // The client may have been at another gateway meanwhile.
     engine_.log_on(now, logon);
     publish();

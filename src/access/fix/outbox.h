@@ -43,6 +43,8 @@ public:
     // No later message leaves until a save has shown that the session is still this gateway's. One
     // that is cut off from the keepers can't tell that it has been taken over.
     void prove_tenure();
+    // Leaves out more numbers than records that are lost can have given out.
+    void skip_lost_numbers() { counted_from_ = next_outgoing += 10'000'000; }
     // For a gateway that stops in good order, so that its client meets no gap.
     void give_back_numbers();
 

@@ -50,6 +50,8 @@ Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
         store->numbers_.loss_ns = store->counters_.clock_ns;
     }
     store->resume(name, moment);
+    if (follows_loss && store->was_taken_over_) store->outbox_.skip_lost_numbers();
+    store->may_be_wholly_lost_ = follows_loss && !store->was_taken_over_;
     return store;
 }
 

@@ -49,6 +49,11 @@ public:
     // An earlier release's file may have been lost, damaged or an older copy. So an order that the
     // store doesn't know may be live.
     [[nodiscard]] bool may_have_forgotten_any() const { return !expired(numbers_.loss_ns); }
+    // Before a Logon is answered. A client that is past its first number may have had a session
+    // that is wholly lost.
+    void before_logon(Sequence sequence) {
+        if (std::exchange(may_be_wholly_lost_, false) && sequence > 1) outbox_.skip_lost_numbers();
+    }
     void on_logon();
     // For a successor: a client may get answers, from now on, to requests that are not saved.
     void set_may_lack_requests(bool may) { numbers_.may_lack_requests = may ? 1 : 0; }
@@ -161,6 +166,7 @@ private:
     Holder holder_;
     OldFile old_file_ = OldFile::absent;
     bool was_taken_over_ = false;
+    bool may_be_wholly_lost_ = false;
     bool is_discarded_ = false;
     std::uint64_t inherited_exec_id_ = UINT64_MAX;
     Numbers numbers_;
