@@ -656,9 +656,6 @@ TEST_F(Console, AProposalRestsOnWhatItsFilesNameAndOnTheLastLoad) {
 
 TEST_F(Console, AProposalIsAboutThePricesAndSharesThatItShowed) {
     start(25, {.etcd_members = 0, .second_operator = true});
-    const std::array stale{
-        propose("unrestrict", {{"symbol", "ACME"}}),
-        propose("set-terms", {{"account", "A001"}, {"symbol", "ACME"}, {"position_max", 1000}})};
     const std::string word = propose("confirm-prices", json::object());
     const std::int64_t proposed_by = runtime::wall_ns();
     EXPECT_EQ(approve(word), 2);
@@ -667,6 +664,11 @@ TEST_F(Console, AProposalIsAboutThePricesAndSharesThatItShowed) {
     EXPECT_LT(session.shared_actions().at(0)->wall_ns, proposed_by);
 
     propose("close-day", json::object());
+    propose("controls", {{"account", "A001"}, {"symbol", "ACME"}, {"position_max", 10}});
+    const std::array stale{
+        propose("unrestrict", {{"symbol", "ACME"}}),
+        propose("controls", {{"account", "A001"}, {"symbol", "ACME"}, {"position_max", 1000}})};
+    for (const std::string& id : stale) EXPECT_EQ(get("/api/v1/proposals/" + id).status, 200);
     ASSERT_EQ(approve(propose("split", {{"symbol", "ACME"}, {"ratio", "2:1"}, {"price", 100}})), 2);
     for (const std::string& id : stale) EXPECT_EQ(approve(id), 4);
 }
