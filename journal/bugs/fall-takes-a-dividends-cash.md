@@ -11,4 +11,4 @@
 **Test.** `Night.AFallThatIsNoDividendTakesNoCashOfThoseThatAre`.
 
 **Cost.** None. Two dividends that cancel to the cent in their only holder, one long and one short, still show nothing: such files are those of two falls. That account's equity stays right,
-but for the dividend of shares that its expiring options deliver.
+but for the dividend of shares that its expiring options deliver. `KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `NightPowerCall`.
 
-**Cost.** None. If a close is unknown or was in doubt, the check still waits for prices.
+**Cost.** None. If a close is unknown or was in doubt, the check still waits for prices, as nothing says what the bid needed then. `KnownIssueLetsNoMorningsFallCancelItAfterACloseInDoubt` is expected to fail.

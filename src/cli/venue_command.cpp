@@ -4,6 +4,7 @@
 #include "cli/receipt.h"
 #include "cli/signature.h"
 #include "cluster/node_lock.h"
+#include "config/node_keys.h"
 #include "fix_venue/sweep.h"
 #include "operate/adapters.h"
 #include "runtime/ping.h"
@@ -25,7 +26,7 @@ Result<int> run(Arguments arguments, const std::string& action) {
     std::erase_if(arguments.fields, [](const auto& each) { return each.second.empty(); });
     arguments.fields["who"] = signature(*file, arguments.fields["who"]);
     const auto done = operate::ask_adapters(*file, *client, {action, arguments.fields});
-    if (!done) return tl::unexpected(done.error());
+    if (!done) return tl::unexpected(config::with_lack_of_rights(*file, done.error()));
     if (done->stage == operate::ChangeReport::Stage::unseconded) {
         return failure("{}", operate::unseconded_refusal);
     }

@@ -359,6 +359,30 @@ TEST_F(Commands, SettingsSecretProtocolAndLedgersChangeOneNodeAtATime) {
     EXPECT_THAT(run("order sell A001 EMBR 5 --closes"), succeeds());
 }
 
+TEST_F(Commands, AStreamOutlivesTheSecretThatItBeganWith) {
+    allow_stalls();
+    config::ClusterFile edited = file();
+    edited.etcd_members = edited.consoles = 0;
+    edited.settings.topology = {
+        .gateways = 1, .ledgers = 1, .risk_workers = 1, .exchanges = 1, .shards = 1};
+    must(config::save(edited, edited.path));
+    ASSERT_THAT(run("up"), succeeds());
+    const config::Path lines = home_ / "stream.json";
+    Child stream = must(Child::start({{own_program().parent_path() / "headroom", "stream", "--to",
+                                       lines, "--cluster", edited.path},
+                                      folder_ / "stream.log"}));
+    const auto comes_to_have = [&](const std::string& text) {
+        const auto has = [&] {
+            return config::read_file(lines).value_or("").find(text) != text.npos;
+        };
+        return eventually([&] { return has() || stream.ending(); }) && has();
+    };
+    ASSERT_TRUE(comes_to_have("cursor"));
+    for (const char* step : {"secret change", "restart", "secret finish", "order buy A002 EMBR 1"})
+        ASSERT_TRUE(eventually([&] { return run(step).ends_with("status 0"); })) << step;
+    EXPECT_TRUE(comes_to_have("A002")) << must(config::read_file(folder_ / "stream.log"));
+}
+
 TEST_F(Commands, AnEmbeddedGatewayTradesWithOnlyItsOwnKeyUntilThatIsRevoked) {
     allow_stalls();
     ASSERT_THAT(run("up --except gateway:1,etcd"), succeeds());
@@ -372,8 +396,10 @@ TEST_F(Commands, AnEmbeddedGatewayTradesWithOnlyItsOwnKeyUntilThatIsRevoked) {
     {
         const Gateway gateway(options);
         ASSERT_TRUE(gateway.wait_until_ready(60s));
-        EXPECT_THAT(run("deposit A001 5 --why test --cluster edge.toml"),
-                    HasSubstr("the key of gateway:1 allows no command"));
+        for (const std::string words : {"deposit A001 5 --why test", "venue list"}) {
+            EXPECT_THAT(run(words + " --cluster edge.toml"),
+                        HasSubstr("the key of gateway:1 allows no command"));
+        }
         EXPECT_THAT(run("key issue ledger:0 --cluster edge.toml"),
                     HasSubstr("needs the cluster's secret"));
         ASSERT_THAT(run("key revoke gateway:1"), succeeds());

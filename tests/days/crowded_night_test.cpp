@@ -181,6 +181,16 @@ TEST_F(Night, ALoadThatIsRepeatedAfterAnothersExpiryKeepsTheDeliveredDividend) {
     EXPECT_EQ(books_->final_prices().at(id_of("P")), price_near(100));
 }
 
+TEST_F(Night, KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen) {
+    const std::string held = "A,ACME,1000\nA,BOLT,-2000\n";
+    found({.instruments = acme + "BOLT,,tech,stock,1,50,0.12\n", .positions = held});
+    load({.instruments = "ACME,,tech,stock,1,98,0.12\nBOLT,,tech,stock,1,49,0.12\n",
+          .positions = held});
+    support::known_issue("fall-takes-a-dividends-cash",
+                         to_double(ours().contract({}).superseded_price()),
+                         {.right = 100, .wrong = 0});
+}
+
 TEST_F(Night, AFallThatIsNoDividendTakesNoCashOfThoseThatAre) {
     const auto listing = [](double acme, double bolt, double cog) {
         return fmt::format(

@@ -56,6 +56,17 @@ TEST_F(BusinessDate, KeepsItsLossWhenItIsOpenedAgain) {
     EXPECT_EQ(reason(0, order(investor, 1), 200ms), Reason::none);
 }
 
+// Five shares for four look like a fall of 20%.
+TEST_F(BusinessDate, KnownIssueASmallSplitThatNobodyEntersCostsNoEquity) {
+    start();
+    const Money before = detail(investor).row.equity;
+    open(today, 1);
+    print(alfa, 80, gain_wait + 3s);
+    support::known_issue("splits-that-look-like-moves",
+                         std::round(to_double(detail(investor).row.equity - before)),
+                         {.right = 0, .wrong = -20'000});
+}
+
 // The day before yesterday was opened on its eve, and was the option's last.
 TEST_F(BusinessDate, KnownIssueAnOptionEndsThoughNobodyClosesItsLastDay) {
     start();

@@ -2,6 +2,7 @@
 #include "bad_print.h"
 #include "protocol/client_terms.h"
 #include "simulation/late_import.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -119,6 +120,7 @@ protected:
         bid.price = price_near(100);
         bid.handling.time_in_force = TimeInForce::good_till_cancelled;
         EXPECT_TRUE(insist(0, bid, 2s));
+        if (has_print_at_close) print(alfa, 200, 100ms);
         close();
         restart();
         command({.kind = CommandKind::transfer,
@@ -129,13 +131,21 @@ protected:
         cluster().market().set(alfa, price_near(107));
         cluster().apply(Fault::resume, feed);
         world().run_for(3s);
-        EXPECT_EQ(open_orders(), at_night);
-        return at_night;
+        EXPECT_EQ(at_night, has_print_at_close ? 1 : open_orders());
+        return open_orders();
     }
+
+    bool has_print_at_close = false;
 };
 
 TEST_F(NightPowerCall, LetsNoMorningsFallCancelABidThatFittedAtTheClose) {
     EXPECT_EQ(orders_after_withdrawing(100), 1);
+}
+
+TEST_F(NightPowerCall, KnownIssueLetsNoMorningsFallCancelItAfterACloseInDoubt) {
+    has_print_at_close = true;
+    support::known_issue("night-restart-defers-a-power-call", orders_after_withdrawing(100),
+                         {.right = 1, .wrong = 0});
 }
 
 TEST_F(NightPowerCall, CancelsOneThatDidNot) { EXPECT_EQ(orders_after_withdrawing(2000), 0); }

@@ -6,6 +6,7 @@
 
 #include "archive/archiver.h"
 #include "client/names.h"
+#include "config/node_keys.h"
 #include "journal/lineage.h"
 #include "lookup/aftermath.h"
 #include "operate/approvals.h"
@@ -362,8 +363,12 @@ Result<> trim_behind_archivers(Session& session) {
 }  // namespace
 
 Result<> trim(Session& session) {
-    if (session.file().settings.archivers != 0) return trim_behind_archivers(session);
-    return failure("the cluster has no archiver; use `archive FOLDER --delete` on a closed day");
+    if (session.file().settings.archivers == 0)
+        return failure(
+            "the cluster has no archiver; use `archive FOLDER --delete` on a closed day");
+    return trim_behind_archivers(session).map_error([&](const std::string& cause) {
+        return config::with_lack_of_rights(session.file(), cause);
+    });
 }
 
 Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,

@@ -8,6 +8,7 @@
 #include "base/parse.h"
 #include "base/system_failure.h"
 #include "config/founding.h"
+#include "config/node_keys.h"
 #include "operate/stream_text.h"
 #include "runtime/clock.h"
 
@@ -17,6 +18,7 @@ namespace {
 constexpr Duration turn_wait = 5ms;
 constexpr Duration gather_for = 20ms;  // Each page costs its reader a cursor to save.
 constexpr Duration stuck_max = 15s;
+constexpr Duration refused_max = 1s;
 constexpr Duration quiet_page_every = 5s;
 constexpr std::size_t entry_bytes_per_turn = 64 << 10;
 constexpr std::size_t page_bytes_enough = 4 << 20;
@@ -101,6 +103,14 @@ bool Stream::is_at(const Options& options) const {
            selection_in(options, own) == own && runtime::now() - paged_at_ < 1s;
 }
 
+std::string Stream::refusal() {
+    for (const NodeId keeper : session_.file().nodes(Role::keeper)) {
+        std::string cause = client_.loop().refusal(keeper);
+        if (cause.ends_with("our key is revoked")) return cause;
+    }
+    return {};
+}
+
 // Silence must not pass for a quiet market.
 Result<> Stream::turn(stream::Sink& sink) {
     const auto taken = merger_.take(sink, entry_bytes_per_turn);
@@ -109,7 +119,10 @@ Result<> Stream::turn(stream::Sink& sink) {
     client_.loop().turn(merger_, *taken != 0 ? Instant{} : began + turn_wait);
     const bool is_well = *taken != 0 || (merger_.has_caught_up() && !merger_.awaits_listing());
     stuck_for_ = is_well ? Duration{} : stuck_for_ + std::min(runtime::now() - began, turn_wait);
-    if (std::max(stuck_for_, merger_.stalled_for()) < stuck_max) return {};
+    const Duration stuck = std::max(stuck_for_, merger_.stalled_for());
+    if (const std::string cause = stuck < refused_max ? "" : refusal(); !cause.empty())
+        return failure("{}; go on from the last cursor with a new key", cause);
+    if (stuck < stuck_max) return {};
     return failure("too few keepers or archivers answer; go on from the last cursor");
 }
 
@@ -149,9 +162,6 @@ Result<> copy_stream(Session session, Stream::Options options, const config::Pat
         if (!cursor) return tl::unexpected(cursor.error());
         if (!cursor->empty()) options["from"] = *cursor;
     }
-    const auto opened = Stream::open(std::move(session), options);
-    if (!opened) return tl::unexpected(opened.error());
-    Stream& stream = **opened;
     // After a power cut, a cursor on the disk must have all of its page ahead of it.
     const auto put = [&](std::string_view page) -> Result<> {
         if (!own) return write_all(STDOUT_FILENO, page);
@@ -161,12 +171,28 @@ Result<> copy_stream(Session session, Stream::Options options, const config::Pat
         return write_all(own.get(), page.substr(cursor_at));
     };
     const bool ends = following == Following::to_the_present;
-    Result<> done = stream.first_page().and_then(put);
-    for (bool is_last = false; done && !is_last;) {
-        done = stream.next_page(ends ? Duration{} : quiet_page_every).and_then(put);
-        is_last = ends && stream.has_caught_up();
+    const config::ClusterFile cluster = session.file();
+    const auto authority = [&] {
+        return config::key_for(cluster, {Role::tool}).map([](const runtime::NodeKey& key) {
+            return key.certificate.authority;
+        });
+    };
+    for (Result<Session> next = std::move(session); next; next = Session::open(cluster)) {
+        const auto began_with = authority();
+        const auto opened = Stream::open(std::move(*next), options);
+        if (!opened) return tl::unexpected(opened.error());
+        Stream& stream = **opened;
+        Result<std::string> page = stream.first_page();
+        for (bool is_first = true; page; is_first = false) {
+            if (auto written = put(*page); !written) return written;
+            if (ends && !is_first && stream.has_caught_up()) return {};
+            options["from"] = stream.cursor();
+            page = stream.next_page(ends ? Duration{} : quiet_page_every);
+        }
+        // After a change of secret, this machine has another key than the one that it began with.
+        if (authority() == began_with) return tl::unexpected(page.error());
     }
-    return done;
+    return failure("the secret has changed; go on from the last cursor");
 }
 
 }  // namespace headroom::operate

@@ -24,8 +24,11 @@ public:
     Result<std::string> next_page(Duration patience);
     // Its last page has just ended where these options begin.
     [[nodiscard]] bool is_at(const Options& options) const;
+    [[nodiscard]] const std::string& cursor() const { return cursor_; }  // Of the last page.
     [[nodiscard]] bool is_of_another_history() const { return merger_.is_of_another_history(); }
     [[nodiscard]] bool has_caught_up() const { return merger_.has_caught_up(); }
+    // A keeper's words, if it takes this stream's key no longer.
+    [[nodiscard]] std::string refusal();
     Session& session() { return session_; }
 
 private:

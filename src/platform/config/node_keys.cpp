@@ -176,4 +176,9 @@ Result<> check_may_command(const ClusterFile& file) {
                    holder_name(kept->key.certificate.holder));
 }
 
+std::string with_lack_of_rights(const ClusterFile& file, const std::string& cause) {
+    const Result<> allowed = check_may_command(file);
+    return allowed ? cause : fmt::format("{}; {}", cause, allowed.error());
+}
+
 }  // namespace headroom::config

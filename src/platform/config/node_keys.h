@@ -40,5 +40,7 @@ Result<std::optional<KeyFile>> own_key_file(const ClusterFile& file);
 Result<runtime::NodeKey> key_for(const ClusterFile& file, NodeId self);
 // It only makes the error prompt and plain: the ledgers would refuse the command too.
 Result<> check_may_command(const ClusterFile& file);
+// Adds that to the cause of a failure, as a node is silent to what a key does not allow.
+std::string with_lack_of_rights(const ClusterFile& file, const std::string& cause);
 
 }  // namespace headroom::config
