@@ -695,6 +695,28 @@ TEST_F(DailyLoss, IsNotMadeByAStepThatTheAccountSatOut) {
 }
 
 // The fall is a sudden step for DELTA alone, whose scan range is the smaller.
+TEST_F(DailyLoss, IsNotHiddenByLotsThatAreBoughtAfterAFall) {
+    begin();
+    move(acme, 0.92);
+    pass(0, filling(order(client, 1000, acme)));
+    world().run_for(200ms);
+    EXPECT_NEAR(loss(), 0, 1);
+    move(alfa, 0.99);
+    pass(0, filling(sale(client, 400, acme)));
+    world().run_for(200ms);
+    EXPECT_NEAR(loss(), 1000, 1);
+    move(alfa, 0.99);
+    EXPECT_TRUE(is_close_only());
+}
+
+TEST_F(DailyLoss, IsNotHiddenByLotsThatAreSoldShortAfterARise) {
+    begin();
+    move(acme, 1.08);
+    pass(0, filling(sale(client, 1100, acme)));
+    move(alfa, 0.975);
+    EXPECT_TRUE(is_close_only());
+}
+
 TEST_F(DailyLoss, IsNotMadeByAFallOfBothLegsOfAHedge) {
     begin();
     pass(0, filling(sale(client, 1400, delta)));

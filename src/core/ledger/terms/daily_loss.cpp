@@ -72,6 +72,23 @@ Quantity lots_before_step(const Holding& holding, const Contract& contract, cons
     return marks.doubts.is_step_to(contract.underlying, price) ? 0 : holding.in_run;
 }
 
+void add_trade(HeldLots& held, Quantity lots, double cost) {
+    const Quantity had = std::exchange(held.traded, held.traded + lots);
+    if (had != 0 && (had > 0) == (lots > 0)) {
+        held.cost +=
+            (cost - held.cost) * static_cast<double>(lots) / static_cast<double>(held.traded);
+    } else if (std::abs(lots) > std::abs(had)) {
+        held.cost = cost;
+    }
+}
+
+// Lots that were bought after a fall have not gained by the price before it, nor those sold after a
+// rise.
+double gain_by_going_back(const HeldLots& held, double shown, double before) {
+    const double worth = held.traded > 0 ? std::max(held.cost, shown) : std::min(held.cost, shown);
+    return std::max(0.0, static_cast<double>(held.traded) * (before - worth));
+}
+
 // What the lots seem to have gained by their doubts. A move of the market may be a sudden step for
 // only one leg of a hedge, so such a gain is believed as far as the other leg has lost by it.
 double doubted_gain(const HeldThrough& held, const Reference& reference, const Marks& marks) {
@@ -93,9 +110,9 @@ double doubted_gain(const HeldThrough& held, const Reference& reference, const M
                 std::max(lots * (each.calm_worth - most), lots * (left.lot_value() - most));
             continue;
         }
-        const double own =
-            lots * ((lots > 0 ? most : least) - before_doubt(left, doubt).lot_value());
-        gain += own;
+        const double before = before_doubt(left, doubt).lot_value();
+        const double own = lots * ((lots > 0 ? most : least) - before);
+        gain += own + gain_by_going_back(each, left.lot_value(), std::clamp(before, least, most));
         if (doubt.grade() == Grade::sudden) way.sudden_gain += own;
     }
     for (std::size_t each = 0; each < ways.size(); ++each)
@@ -174,9 +191,13 @@ HeldThrough held_through(const HeldThrough* before, const records::StartingEquit
             const HeldLots had =
                 found != before->end() ? found->second : HeldLots{0, now.calm_worth};
             now.calm_worth = had.calm_worth;
-            if (is_doubted(each)) now.lots = within(now.lots, had.lots);
+            if (is_doubted(each)) {
+                now.lots = within(each.quantity, had.lots);
+                now.traded = within(each.quantity, had.traded);
+                now.cost = had.cost;
+            }
         }
-        if (now.lots != 0) held.emplace_hint(held.end(), each.instrument, now);
+        if (now.lots != 0 || now.traded != 0) held.emplace_hint(held.end(), each.instrument, now);
     }
     return held;
 }
@@ -187,14 +208,16 @@ void add_fill(HeldThrough& held, const DropEvent& fill, const Reference& referen
     const Quote now = Quote::of(id, reference.contract(id), marks.ticks());
     const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::sudden);
     if (doubt.grade() == Grade::none) return;
+    const Quantity lots = signed_quantity(fill.side, fill.quantity);
+    const double cost = to_double(fill.price) * now.contract.multiplier;
+    HeldLots& own = held.try_emplace(id, HeldLots{0, now.lot_value()}).first->second;
+    add_trade(own, lots, cost);
     const auto [least, most] = lot_worth(id, reference, marks);
     const double best = fill.side == Side::buy ? most : least;
     const double whole_gain = best - before_doubt(now, doubt).lot_value();
     if (whole_gain * sign_of(fill.side) <= 1e-6 * std::abs(best)) return;
-    const double part = (best - to_double(fill.price) * now.contract.multiplier) / whole_gain;
-    const auto lots = static_cast<double>(signed_quantity(fill.side, fill.quantity));
-    held.try_emplace(id, HeldLots{0, now.lot_value()}).first->second.lots +=
-        std::llround(lots * std::clamp(part, 0.0, 1.0));
+    own.lots +=
+        std::llround(static_cast<double>(lots) * std::clamp((best - cost) / whole_gain, 0.0, 1.0));
 }
 
 bool note_held(records::StartingEquity& start, const HeldThrough& held, const Books& books,

@@ -20,6 +20,8 @@ bool price_start(records::StartingEquity& start, const Books& books, const Marks
 struct HeldLots {
     Quantity lots = 0;      // Their present doubt, if any, counts for these in full.
     double calm_worth = 0;  // Of one, when none of its holdings was last in doubt.
+    Quantity traded = 0;    // Net, during their present doubt,
+    double cost = 0;        // and what one of those has cost on average.
 };
 using HeldThrough = boost::container::flat_map<InstrumentId, HeldLots>;
 // `before` is what the last look gave, or null if there was none. It leaves out unpriced lots.
