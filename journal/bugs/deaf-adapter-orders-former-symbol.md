@@ -9,8 +9,10 @@
 **Fix.** Refusing whenever shard 0 is silent would stop every venue at each of its failovers. So a gateway says ahead of each ping how many changes of names it knows, and an adapter that knows fewer gives no answer.
 
 That left the half lease term in which the last answer holds, and a new gateway's first. So the gateway also says it as soon as it learns of a change, or that the node is an adapter. An adapter that is behind, and does not hear shard 0, rejects orders and amends.
-One that does hear it rejects none, as it has the name within 0.1 s. Nor does one whose cut is under 0.5 s old, which is too short for a rename and an import.
+One whose cut is under 0.5 s old does not, which is too short for a rename and an import.
 
-**Test.** `AfterARename.EachPingOfAnAdapterFollowsTheGatewaysTurns` has the gateway's side, and `SymbolChangesHands.AnAdapterThatHasMissedItSendsOnlyCancelsUntilItHears` the adapter's.
+**Then** an outside test showed that, with no fault, orders went under the former symbol for up to 0.1 s, until the adapter's next question. To reject those would fail sound orders in every other name. So it asks at once, and keeps gateways' requests back until the answer, for up to 0.2 s.
 
-**Cost.** One more small message with each ping of an adapter, once any symbol has changed.
+**Test.** `AfterARename.EachPingOfAnAdapterFollowsTheGatewaysTurns` has the gateway's side, and `SymbolChangesHands.AnAdapterThatHasMissedItSendsOnlyCancelsUntilItHears` the adapter's, with `NameWait.*`.
+
+**Cost.** One more small message with each ping of an adapter, once any symbol has changed. A cancel can wait 0.2 s at a rename.

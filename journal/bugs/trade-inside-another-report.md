@@ -6,7 +6,7 @@
 
 **Cause.** An outside order's CumQty was compared with its trades only at Canceled, Expired and Done for day.
 
-**Fix.** On the drop copy it is also compared in any report that has the marks of a trade: a LastPx, and a LastQty within the CumQty. Venues repeat the last fill in such reports, and give a replaced order a new OrderID, so whatever excuses a Done for day excuses these too. An option's version other than 0 names no listed option.
+**Fix.** On the drop copy it is also compared in any report that has the marks of a trade: a LastPx, and a LastQty within the CumQty. Venues repeat the last fill in such reports, and give a replaced order a new OrderID, so whatever excuses a Done for day excuses these too. A shadow cluster's mirror hides its orders' counts from the books, so it compares them itself. An option's version other than 0 names no listed option.
 
 **Left alone,** as holding them would stop sound accounts:
 
@@ -16,6 +16,6 @@
 | A fill whose CumQty skips lots | A drop copy of trades alone shows no change of OrderID. |
 | A trade with no Account | It is held with an alert, but stops nobody. Some drop copies give none for the cluster's own fills, which may come ahead of their answers. |
 
-**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, and `Units.*` for the option.
+**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, `Mirrored.AFillInsideItsEndIsHeld`, and `Units.*` for the option.
 
 **Cost.** Outside trades in an adjusted series need an operator, unless they have its own symbol.

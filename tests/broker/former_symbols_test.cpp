@@ -1,5 +1,6 @@
 // Outside trades under a symbol that has changed hands.
 #include "broker/matrices_fixture.h"
+#include "broker/name_wait.h"
 #include "protocol/names_in_use.h"
 
 namespace headroom::broker {
@@ -99,6 +100,28 @@ TEST_F(SymbolChangesHands, AnAdapterThatHasMissedItSendsOnlyCancelsUntilItHears)
     EXPECT_EQ(sent_for(cancel(1)), Lines{"cancel 1-1 1"});
     change_hands();
     EXPECT_EQ(sent_for(order(4, 10)), Lines{"order 3"});
+}
+
+TEST(NameWait, RequestsKeepTheirOrderUntilTheNameComesOrAMomentHasPassed) {
+    NameWait wait;
+    Instant now{1s};
+    std::vector<MessageType> given;
+    const auto turn = [&](std::uint32_t known, MessageType type, NodeId from = venue::gateway) {
+        if (!wait.keep(now, known, from, {type, {}})) given.push_back(type);
+        wait.release(now, known, [&](NodeId, Frame frame) { given.push_back(frame.type); });
+        return std::exchange(given, {});
+    };
+    EXPECT_FALSE(wait.on_turns_in_use(now, 1, 1));
+    EXPECT_THAT(turn(1, 1), ElementsAre(1));
+    EXPECT_TRUE(wait.on_turns_in_use(now, 2, 1));
+    EXPECT_THAT(turn(1, 2), ElementsAre());
+    EXPECT_THAT(turn(1, 3, venue::ledger), ElementsAre(3));
+    EXPECT_THAT(turn(2, 4), ElementsAre(2, 4));
+    EXPECT_TRUE(wait.on_turns_in_use(now, 3, 2));
+    EXPECT_THAT(turn(2, 5), ElementsAre());
+    now += NameWait::wait_max;
+    EXPECT_FALSE(wait.on_turns_in_use(now, 3, 2));
+    EXPECT_THAT(turn(2, 6), ElementsAre(5, 6));
 }
 
 }  // namespace

@@ -85,6 +85,19 @@ TEST_F(Mirrored, AnOrderIsChargedForAsLongAsTheRealOneRests) {
     EXPECT_EQ(new_drops(), Lines{"fill 1 x4"});
 }
 
+TEST_F(Mirrored, AFillInsideItsEndIsHeld) {
+    copy(order(1, 10));
+    venue_fills(1, 4, "a");
+    venue_says(News::ended, 1, {.quantity = 4, .filled = 4});
+    pass(200ms);
+    EXPECT_EQ(alerts_, 0);
+    copy(order(2, 10));
+    venue_says(News::ended, 2, {.quantity = 4, .filled = 4});
+    pass(200ms);
+    EXPECT_THAT(new_drops(), Contains("doubted 0 x0"));
+    EXPECT_EQ(position(), 4);
+}
+
 TEST_F(Mirrored, WhatTheFirmNeverSentIsFreedOnceTheDropCopyProvesThat) {
     is_in_step_ = false;
     copy(order(1, 10));

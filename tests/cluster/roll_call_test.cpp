@@ -105,6 +105,7 @@ TEST(PendingChanges, IncludeAnEditedVenueFile) {
         const std::string changes =
             runtime::differences(config::reported_terms(file, {role, 0}), running);
         EXPECT_EQ(changes.starts_with("the venue file is"), role != Role::ledger) << changes;
+        EXPECT_EQ(config::objections(config::reported_terms(file, {role, 0}), running), "");
     }
 }
 

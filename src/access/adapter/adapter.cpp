@@ -10,6 +10,7 @@
 #include "base/or_throw.h"
 #include "base/system_failure.h"
 #include "broker/mirror.h"
+#include "broker/name_wait.h"
 #include "config/founding.h"
 #include "directory/member.h"
 #include "protocol/editions.h"
@@ -175,7 +176,8 @@ public:
             !loop().dispatch<runtime::AdapterView>(frame, on_sibling) &&
             !(frame.type == EditionPart::type &&
               editions_.on_message(loop(), from, frame, broker().reference(), on_edition)) &&
-            !loop().dispatch<ShardView>(frame, on_view)) {
+            !loop().dispatch<ShardView>(frame, on_view) &&
+            !name_wait_.keep(now, known_turns(), from, frame)) {
             give(std::max(now, ticked_at_), from, frame);
         }
         // Or a backlog of orders would leave the venue's answers unread until it stopped reading
@@ -188,6 +190,7 @@ public:
         ticked_at_ = now;
         if (is_stopping_ && now >= relied_on_until_) loop().stop();
         books_.poll();
+        name_wait_.release(now, known_turns(), std::bind_front(&Parts::give, this, now));
         depart();
         const bool is_due = is_readable_ || quick_ == nullptr || now - polled_at_ >= poll_interval;
         if (is_due && !broker().awaits_gateways(now)) {
@@ -213,6 +216,8 @@ public:
 private:
     runtime::Loop& loop() { return member_->loop(); }
 
+    std::uint32_t known_turns() { return broker().reference().extent().turns; }
+
     bool passes_orders(Instant now) {
         return state_ == State::up && !gate().is_stalled(now) && broker().lets_orders_resume(now);
     }
@@ -220,7 +225,8 @@ private:
     // False for any other message.
     bool answer_gateway(Instant now, NodeId from, Frame frame) {
         const auto on_names = [&](NamesInUse used) {
-            if (used.turns > broker().reference().extent().turns) has_newer_names_.insert(from);
+            if (used.turns > known_turns()) has_newer_names_.insert(from);
+            if (name_wait_.on_turns_in_use(now, used.turns, known_turns())) ask_around(now);
             broker().on_message(now, from, frame);
         };
         const auto on_ping = [&](ExchangePing ping) {
@@ -405,6 +411,7 @@ private:
     broker::Siblings siblings_;  // By the cluster file.
     std::optional<std::uint32_t> retired_;
     std::set<NodeId> has_newer_names_;  // Gateways, until their next ping.
+    broker::NameWait name_wait_;
     EditionFollower editions_;
     Cutoffs next_cutoffs_;  // They go with the edition that is being fetched.
     bool is_standby_ = file_.acts_as != self_;

@@ -541,6 +541,11 @@ std::vector<Event> events_in_shadow_copy(const fix::Incoming& message) {
     std::vector<Event> events = events_in(message);
     if (events.empty() && message.field(tag::msg_type) == "8")
         events.push_back(order_in(message, News::listed));
+    if (std::ranges::none_of(events, &Event::filled)) {
+        std::vector<Event> counts;
+        add_outside_count(message, counts);
+        events.insert(events.begin(), counts.begin(), counts.end());
+    }
     return events;
 }
 

@@ -1,5 +1,7 @@
 #include "broker/mirror.h"
 
+#include <fmt/format.h>
+
 #include "broker/ticket_words.h"
 
 namespace headroom::broker {
@@ -58,6 +60,8 @@ void Mirror::on_request(Instant now, const Request& request, bool is_in_step) {
     }
     if (request.ask == Ask::status) return is_in_step ? answer_status(request) : void();
     follow(request, /*is_answered=*/false);
+    if (Order* order = order_of(request); order != nullptr && request.ask == Ask::order)
+        order->lots_shown = 0;
     take_early(request);
 }
 
@@ -106,8 +110,9 @@ Mirror::Order* Mirror::order_of(const Event& event) {
 
 void Mirror::on_copy(Instant now, const Event& event) {
     if (event.news == News::missed || event.news == News::found) return tell_(event);
-    if (Order* order = order_of(event)) return apply(*order, event);
+    if (Order* order = order_of(event)) return check_count(*order, event), apply(*order, event);
     if (is_trade(event.news)) tell_(without_counts(event));
+    if (event.news == News::rumour && event.filled != 0) tell_(event);
     if (event.news == News::ended) {
         // After a restart only the broker knows the order, by its OrderID.
         Event end = event;
@@ -120,7 +125,24 @@ void Mirror::on_copy(Instant now, const Event& event) {
     early_.push_back({now, event});
 }
 
+// The books get no counts of such an order, so they can't see a trade inside another report.
+void Mirror::check_count(Order& order, const Event& event) {
+    if (!order.lots_shown || is_trade(event.news) || !event.trade.empty() || event.may_be_repeat ||
+        event.filled <= *order.lots_shown) {
+        return;
+    }
+    const Quantity lots = event.filled - std::exchange(*order.lots_shown, event.filled);
+    tell_({.news = News::unreadable,
+           .quantity = lots,
+           .trade = fmt::format("{}/filled/{}", event.venue_id, event.filled),
+           .account = order.terms.account,
+           .security = order.terms.security,
+           .side = order.terms.side,
+           .cause = "its order has filled more than the trades that have been shown"});
+}
+
 void Mirror::apply(Order& order, Event event) {
+    if (order.lots_shown && is_trade(event.news)) *order.lots_shown += event.quantity;
     const bool ends = event.news == News::ended ||
                       (event.news == News::day_ended && !order.terms.handling.outlives_the_day());
     const bool stands = ends || is_open(event.news) || is_trade(event.news);

@@ -46,6 +46,8 @@ private:
         // What the drop copy has last said under each name, unless that has settled a request.
         std::map<std::string, adapter::News> shown;
         std::vector<std::string> keys;  // In `named_`.
+        // By all its trades and their repeats. Empty if it is older than this process.
+        std::optional<Quantity> lots_shown;
     };
     struct Early {
         Instant came;
@@ -57,6 +59,7 @@ private:
     Order* order_of(const adapter::Request& request);
     Order* order_of(const adapter::Event& event);
     void apply(Order& order, adapter::Event event);
+    void check_count(Order& order, const adapter::Event& event);
     void drop_pending(Order& order);
     // It may end the order, and is then false.
     bool settle(Order& order, const std::string& venue_id);

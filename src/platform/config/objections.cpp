@@ -25,6 +25,9 @@ constexpr auto rolling_terms = std::to_array<std::string_view>({
     "gain_wait",
     // Who leads a shard rests on the keepers' fence, and not on who stands by or when they bid.
     "ledgers",
+    // Each adapter has its own, and states them only for `status`.
+    "the venue file",
+    "listings.csv",
     // These only within the reliances below.
     "leader_heartbeat",
     "leader_timeout",
