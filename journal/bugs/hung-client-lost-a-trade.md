@@ -13,4 +13,4 @@ Counting only what a later message of the client's confirms would need no such s
 
 **Test.** `FixHang.*`, `Receipts.AClientThatEndsWithInputUnreadHasAborted`.
 
-**Cost.** More messages come again with PossResend after such an end. A client whose heartbeats go on while its reader hangs shows no sign, and nor does one whose gateway stops first. Those must keep their numbers.
+**Cost.** More messages come again with PossResend after such an end. A client whose heartbeats go on while its reader hangs shows no sign, and nor does one whose gateway stops first. Those must keep their numbers: `KnownIssue.ATradeThatAHungClientsMachineTookComesAgainThoughItsGatewayStoppedFirst`.

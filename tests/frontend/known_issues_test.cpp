@@ -85,6 +85,19 @@ TEST_F(KnownIssue, AClOrdIdOfASessionWhoseFileIsLostNeverTradesAgain) {
                          {.right = 0, .wrong = 1});
 }
 
+TEST_F(KnownIssue, ATradeThatAHungClientsMachineTookComesAgainThoughItsGatewayStoppedFirst) {
+    place();
+    backend->acknowledge();
+    replies();
+    pass(5s);
+    send('0', "");
+    backend->report(1, ReportKind::fill, 4);
+    replies();  // Only its machine has this.
+    start(102);
+    log_on_with_a_reset();
+    support::known_issue("hung-client-lost-a-trade", exec_types(), {.right = "F", .wrong = ""});
+}
+
 // No instrument had the symbol at the founding.
 TEST_F(KnownIssue, ANewGatewayTakesNoStaleListingOfAnImportForTheSymbolsNewHolder) {
     backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
