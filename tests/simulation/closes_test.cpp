@@ -1,5 +1,6 @@
 // What a ledger takes for a split when its books have no closing prices, and which it doubts.
 #include "bad_print.h"
+#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -64,6 +65,54 @@ TEST_F(DoubtedClose, StaysSoThroughAFailoverUntilItHasLasted) {
     world().run_for(gain_wait);
     EXPECT_TRUE(doubted().empty());
     command({.kind = CommandKind::open_day});
+}
+
+// A step of one to two scan ranges holds up no night, so only its return shows a print.
+class WideClose : public BadPrint {
+protected:
+    void close_at(double price) {
+        start();
+        print(alfa, price, 100ms);
+        command({.kind = CommandKind::close_day});
+        world().run_for(100ms);
+    }
+    double close_after(double price) {
+        print(alfa, price, 100ms);
+        const ShardView view = cluster().tool().shard(0, {.with_market = 1}).value_or(ShardView{});
+        command({.kind = CommandKind::open_day});
+        return to_double(price_among(view.closes, alfa).value_or(Price{}));
+    }
+};
+
+TEST_F(WideClose, GivesWayIfThePriceComesBack) {
+    close_at(115);
+    EXPECT_EQ(close_after(100.5), 100.5);
+}
+
+TEST_F(WideClose, StandsIfThePriceGoesElsewhere) {
+    close_at(85);
+    EXPECT_EQ(close_after(94), 85);
+}
+
+TEST_F(WideClose, StandsOnceItIsConfirmed) {
+    close_at(115);
+    confirm(100ms);
+    EXPECT_EQ(close_after(100), 115);
+}
+
+TEST_F(WideClose, StandsWhateverAStoppedFeedBringsInTheMorning) {
+    close_at(115);
+    cluster().apply(Fault::pause, Market::feed);
+    world().run_for(2 * gain_wait);
+    cluster().apply(Fault::resume, Market::feed);
+    world().run_for(500ms);
+    EXPECT_EQ(close_after(100), 115);
+}
+
+TEST_F(WideClose, KnownIssueOneWithinARangeGivesWayIfThePriceComesBack) {
+    close_at(108);
+    support::known_issue("small-print-is-the-close", close_after(100),
+                         {.right = 100, .wrong = 108});
 }
 
 class ClosingFigures : public BadPrint {

@@ -15,6 +15,12 @@ bool is_about(Price one, Price other) {
     return to_double(std::max(one, other)) <= 1.05 * to_double(std::min(one, other));
 }
 
+// The record has all closes, or none yet.
+void mend(records::ClosesNoted& record, const Standing& standing, InstrumentId id, Price price) {
+    if (record.closes.empty()) record.closes = standing.closes;
+    std::ranges::lower_bound(record.closes, id, {}, &UnderlyingPrice::underlying)->price = price;
+}
+
 }  // namespace
 
 bool NightWatch::on_tick(Instant now) {
@@ -36,8 +42,9 @@ bool NightWatch::on_tick(Instant now) {
     follow_superseded(record);
     if (!record.prices.empty() || !record.outlived.empty()) office_.commit(record);
     if (standing.day_closed && !standing.has_closes && standing.turnover.day_is_dated == 0) {
-        note_closes();
+        note_closes(now);
     }
+    mend_wide_closes(now);
     mend_closes();
     settle_doubted_closes();
     return has_changed;
@@ -129,7 +136,7 @@ void NightWatch::list_stocks(bool is_fresh) {
     seen_.reset();
 }
 
-void NightWatch::note_closes() {
+void NightWatch::note_closes(Instant now) {
     const Reference& reference = office_.books.reference();
     records::ClosesNoted record;
     for (const InstrumentId id : reference.underlyings()) {
@@ -141,12 +148,44 @@ void NightWatch::note_closes() {
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
     office_.commit(record);
     records::ClosesDoubted doubted;
+    closes_noted_at_ = now;
+    wide_closes_.clear();
     for (const auto& [id, padding, close] : record.closes) {
-        if (doubts_.is_jump_to(id, close) && !office_.books.awaits_stated_price(id))
+        if (office_.books.awaits_stated_price(id)) continue;
+        if (doubts_.is_jump_to(id, close)) {
             doubted.underlyings.push_back(id);
+        } else if (!is_near_lasted(id, close, model::wide_ranges)) {
+            wide_closes_.push_back({id, 0, close});
+        }
     }
     if (doubted.underlyings != office_.books.noted_figures().doubted_closes)
         office_.commit(doubted);
+}
+
+bool NightWatch::is_near_lasted(InstrumentId id, Price price, float ranges) const {
+    return model::Scale::of(office_.books.reference().contract(id))
+        .is_near(doubts_.lasted(id), static_cast<float>(to_double(price)), ranges);
+}
+
+// A step of over a range that is no jump holds up no night. But it was a bad print if the price is
+// back before it has lasted.
+void NightWatch::mend_wide_closes(Instant now) {
+    const Books& books = office_.books;
+    if (!books.standing().day_closed || now > closes_noted_at_ + office_.settings.gain_wait)
+        wide_closes_.clear();
+    records::ClosesNoted mended;
+    std::erase_if(wide_closes_, [&](const UnderlyingPrice& close) {
+        const InstrumentId id = close.underlying;
+        if (!books.reference().is_listed(id) || books.is_awaited(id) ||
+            books.close_of(id) != close.price ||
+            is_near_lasted(id, close.price, model::wide_ranges))
+            return true;
+        const Price price = market_.prices()[index_of(id)];
+        if (!is_near_lasted(id, price, model::sudden_ranges)) return false;
+        mend(mended, books.standing(), id, price);
+        return true;
+    });
+    if (!mended.closes.empty()) office_.commit(mended);
 }
 
 // A close that may be a bad print stands once it is believed, or once a price is that has not
@@ -169,9 +208,7 @@ void NightWatch::settle_doubted_closes() {
         const auto from = [&](double other) { return std::abs(to_double(price) - other); };
         const double before = before_close_.try_emplace(id, to_double(price)).first->second;
         if (from(to_double(books.close_of(id))) < from(before)) continue;
-        if (mended.closes.empty()) mended.closes = standing.closes;
-        std::ranges::lower_bound(mended.closes, id, {}, &UnderlyingPrice::underlying)->price =
-            price;
+        mend(mended, standing, id, price);
     }
     if (!mended.closes.empty()) office_.commit(mended);
     if (doubted.underlyings.empty()) before_close_.clear();
@@ -187,9 +224,7 @@ void NightWatch::mend_closes() {
         const Price price = market_.prices()[index_of(each.underlying)];
         const auto close = price_among(standing.closes, each.underlying);
         if (!each.is_met_by(price) || !close || each.is_met_by(*close)) continue;
-        if (record.closes.empty()) record.closes = standing.closes;
-        std::ranges::lower_bound(record.closes, each.underlying, {}, &UnderlyingPrice::underlying)
-            ->price = price;
+        mend(record, standing, each.underlying, price);
     }
     if (!record.closes.empty()) office_.commit(record);
 }

@@ -31,9 +31,11 @@ private:
     void list_stocks(bool is_fresh);
     bool follow_stocks(records::StocksFollowed& record, bool only_moved);
     void follow_superseded(records::StocksFollowed& record);
-    void note_closes();
+    void note_closes(Instant now);
+    void mend_wide_closes(Instant now);
     void mend_closes();
     void settle_doubted_closes();
+    [[nodiscard]] bool is_near_lasted(InstrumentId id, Price price, float ranges) const;
     bool doubts(InstrumentId stock, Price last, bool is_early);
 
     Office& office_;
@@ -47,6 +49,8 @@ private:
     std::vector<UnderlyingPrice> superseded_;      // Stocks that have yet to leave such a price,
     std::uint32_t superseded_in_ = 0;              // in this edition.
     std::map<InstrumentId, double> before_close_;  // What was believed, if the close is doubted.
+    std::vector<UnderlyingPrice> wide_closes_;     // See mend_wide_closes().
+    Instant closes_noted_at_;
 };
 
 }  // namespace headroom::ledger

@@ -1,0 +1,17 @@
+# A print of under two ranges settled an expiry
+
+**Found by** an outside test, on real processes.
+
+**How it showed.** A stock at 100 printed 115 for 0.4 s, as the day was closed. Calls at 105 delivered 10,000 shares.
+
+**Cause.** Only a jump, of over two scan ranges, made a close doubtful.
+
+**Fix.** A close that was a step of over one range gives way if the price is back, to within a quarter of a range, in `gain_wait`.
+Treating it as a jump was considered. But a feed that stops at the close proves nothing, so each real move of that size would need an operator before the morning.
+
+**Test.** `WideClose.GivesWayIfThePriceComesBack`. Three more show which closes stand.
+
+**Cost.** A real move of that size, which is wholly undone in the minute after the close, counts as a print.
+
+**Left open.** A smaller print is the same input as a closing auction whose move is undone after hours. A wide one stands if the feed stops on it, or if the leader changes or the day opens before it ends.
+A `load` with the true price settles by that. `WideClose.KnownIssueOneWithinARangeGivesWayIfThePriceComesBack` is expected to fail.
