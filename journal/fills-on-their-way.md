@@ -29,7 +29,8 @@ The books know only sums, so later fills of the same account and gateway made up
 | Add no fill to the booked sum while the drop copy's ids have a gap | Built. One late fill counts all of the shard's later ones twice, which refused orders that had room. It also changes what stored records mean. |
 | Take a report as booked only once the gaps that there were then have closed, and keep the rise as long | Chosen. |
 
-Between the booking of an overtaking fill and its gateway's report, the sums still hide the late one's loss beyond its charge.
+Between the booking of an overtaking fill and its gateway's report, the sums still hide the late one's loss beyond its charge. With that gateway cut off from the exchange,
+1,600 lots were approved on room for 1,158, as `KnownIssueOfAnOvertakenFill` shows. An adapter never sends fills out of order.
 
 ## What an order had lost while it rested
 

@@ -16,6 +16,6 @@
 | A fill whose CumQty skips lots | A drop copy of trades alone shows no change of OrderID. |
 | A trade with no Account | It is held with an alert, but stops nobody. Some drop copies give none for the cluster's own fills, which may come ahead of their answers. |
 
-**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, `Mirrored.AFillInsideItsEndIsHeld`, and `Units.*` for the option.
+**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, `Mirrored.AFillInsideItsEndIsHeld`, and `Units.*` for the option. `KnownIssueAtAVenue.AnOutside*` has the last two shapes, and is expected to fail.
 
 **Cost.** Outside trades in an adjusted series need an operator, unless they have its own symbol.

@@ -1,5 +1,6 @@
 // Games in which the drop copy loses nothing.
 #include "broker/model_game.h"
+#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -25,6 +26,11 @@ TEST(ModelVenue, OnlyTheVenueSettlesAnAmendThatCrossesABust) {
 TEST(ModelVenue, TheSameHoldsThroughTakeoversOfAnAdapterThatSendsAhead) {
     const auto play = [](auto seed) { return needs_an_operator(seed, /*sends_ahead=*/true); };
     EXPECT_EQ(play_games(play).value_or(1), 1);
+}
+
+TEST(ModelVenue, KnownIssueReportsThatAResetLosesNeedNoOperator) {
+    support::known_issue("seeded-venue", needs_an_operator(360, /*sends_ahead=*/true),
+                         {.right = false, .wrong = true});
 }
 
 // A fill that lagged had the total of a later amend, by itself or with the lots of a later bust.

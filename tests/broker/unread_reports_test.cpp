@@ -70,6 +70,14 @@ TEST_F(Unread, LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast) {
     EXPECT_EQ(position(), 5);
 }
 
+TEST_F(Unread, NorIsThatOfOurOwnOrderWhoseNewOrderIdTheDropCopyHasFirst) {
+    says("150=F|39=1|32=4|31=100|14=4|151=6");
+    ask(amend(2, 1, 12));
+    is_copy_ = true;
+    says("11=|37=RENAMED|150=5|39=1|32=4|31=100|14=4|151=8");
+    EXPECT_EQ(alerts_, 0);
+}
+
 TEST_F(Unread, SoIsOneThatHasNoLastQuantity) {
     is_copy_ = true;
     for (const std::string end :

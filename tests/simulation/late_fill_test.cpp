@@ -1,5 +1,6 @@
 // Fills that come after their order's end, on the gateway's reports and the drop copy alike.
 #include "scenario.h"
+#include "support/known_issue.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -188,6 +189,30 @@ TEST_F(OvertakenFill, IsStillAllowedForInAFall) {
     cluster().market().move({alfa}, 0.85, 100ms);
     world().run_for(150ms);
     overtake_and_expect_no_room();
+}
+
+class KnownIssueOfAnOvertakenFill : public OvertakenFill {
+    void TearDown() override {}  // The audit finds it too.
+};
+
+// After a fall of 20% it needs 8,880, which leaves room for 1,158 more.
+TEST_F(KnownIssueOfAnOvertakenFill, ItCountsThoughItsGatewayHasNotHeardOfTheLaterOnes) {
+    start();
+    delay_fills(1);
+    ASSERT_TRUE(insist(0, filling(order(buyer, 300)), 100ms));
+    world().run_for(50ms);
+    delay_fills(0);
+    cluster().market().move({alfa}, 0.8, 100ms);
+    world().run_for(150ms);
+    for (Order each : {order(buyer, 190), sale(buyer, 190)}) {
+        each.venue_data = venue::fill_after(100'000, 190);
+        ASSERT_TRUE(insist(0, each, 100ms));
+    }
+    world().run_for(20ms);
+    world().cut({Role::exchange, 0}, gateway_node(0));
+    world().run_for(120ms);
+    support::known_issue("fills-on-their-way", insist(1, order(buyer, 1300), 200ms) != nullptr,
+                         {.right = false, .wrong = true});
 }
 
 TEST_F(OvertakenFill, KeepsWhatItHadLostWhileItsOrderRested) {

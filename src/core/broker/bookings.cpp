@@ -520,7 +520,9 @@ bool Bookings::may_have_uncounted_trades(const Event& state) {
         const Trade& trade = trades[number];
         if (trade.business_date != reference_.date() && !state.is_lasting) break;
         if (trade.account != account || trade.instrument != instrument) continue;
-        if (trade.origin == Origin::outside && trade.side == state.side) lots += trade.quantity;
+        // A replaced order may be ours, if the drop copy is ahead of the amend's answer.
+        if ((trade.origin == Origin::outside || state.is_latest) && trade.side == state.side)
+            lots += trade.quantity;
         const bool may_be_renamed = !state.replaces.empty() || state.is_latest;
         if (trade.keys[1] == 0 || (may_be_renamed && lots >= state.filled)) return true;
     }
