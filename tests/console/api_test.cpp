@@ -634,8 +634,9 @@ TEST_F(Console, AProposalRestsOnWhatItsFilesNameAndOnTheLastLoad) {
     must(config::replace_file(file, "symbol,scan_range\nBOLT,0.02\n", config::Readers::owner));
     const std::array requests{operate::Request{.action = "risk-terms", .paths = {{"file", file}}},
                               operate::Request{"correct", {{"account", "A001"}}},
-                              operate::Request{"deposit", {{"account", "A001"}}}};
-    std::array<Buffer, 3> footings;
+                              operate::Request{"deposit", {{"account", "A001"}}},
+                              operate::Request{"load"}};
+    std::array<Buffer, 4> footings;
     const auto ends = [&](const std::string& command) {
         EXPECT_EQ(run(command + " --why test --timeout 30", ">/dev/null"), 0) << command;
         std::string ended;
@@ -647,11 +648,12 @@ TEST_F(Console, AProposalRestsOnWhatItsFilesNameAndOnTheLastLoad) {
     };
     ends("close-day");
     EXPECT_EQ(ends("rename ACME ACMEX"), "");
+    EXPECT_EQ(ends("risk-terms " + file.string() + " --confirm"), "risk-terms ");
     EXPECT_EQ(ends("rename BOLT BOLTX"), "risk-terms ");
     const std::string statement = (folder_ / "statement").string();
     ASSERT_EQ(run("snapshot " + statement, ">/dev/null"), 0);
     EXPECT_EQ(ends("load " + statement + " --date 2027-03-19 --apply --confirm"),
-              "correct deposit ");
+              "correct deposit load ");
 }
 
 TEST_F(Console, AProposalIsAboutThePricesAndSharesThatItShowed) {

@@ -8,11 +8,15 @@
 namespace headroom::console {
 namespace {
 
-// Only a split or a load states a price anew.
+// Only a split, a load or `risk-terms` states these anew.
 void put_instrument(Buffer& footing, const Reference& reference, InstrumentId id) {
     wire::put(footing, id);
-    if (reference.is_listed(id))
-        wire::put(footing, reference.contract(reference.contract(id).underlying).opening_price);
+    if (!reference.is_listed(id)) return;
+    const Contract& contract = reference.contract(id);
+    const Contract& underlying = reference.contract(contract.underlying);
+    wire::put(footing, underlying.opening_price);
+    wire::put(footing, underlying.scan_range);
+    wire::put(footing, contract.volatility);
 }
 
 void put_name(Buffer& footing, const Reference& reference, std::string_view field,
@@ -42,7 +46,7 @@ void put_names(Buffer& footing, const Reference& reference, const operate::Reque
 // A statement may have booked the same meanwhile.
 bool books_a_difference(const std::string& action) {
     return action == "deposit" || action == "correct" || action == "move-position" ||
-           action == "exercise";
+           action == "exercise" || action == "load";
 }
 
 }  // namespace
