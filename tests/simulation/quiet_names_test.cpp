@@ -129,16 +129,62 @@ TEST_P(DoubtedEstimate, OutlastsItsLeader) {
 
 INSTANTIATE_TEST_SUITE_P(Prints, DoubtedEstimate, testing::Values(96, 104, 115, 130));
 
-TEST_F(DoubtedEstimate, KnownIssueIsNotInventedByANewLeader) {
-    cluster().market().move(banks, 0.9, 4s);
-    for (int tick = 0; tick < 60; ++tick, world().run_for(100ms))
-        cluster().market().set(quiet_bank, price_near(100 + 0.01 * (tick % 2)));
+// The name trades on at 100 while its sector falls by a tenth, and only then stops.
+class NameThatStayedPut : public DoubtedEstimate {
+protected:
+    void SetUp() override {
+        DoubtedEstimate::SetUp();
+        cluster().market().move(banks, 0.9, 4s);
+        for (int tick = 0; tick < 60; ++tick, world().run_for(100ms))
+            cluster().market().set(quiet_bank, price_near(100 + 0.01 * (tick % 2)));
+    }
+    void fail_over(Duration then = 6s) {
+        const NodeId leader = cluster().leader(0);
+        cluster().apply(Fault::kill, leader);
+        cluster().apply(Fault::start, leader);
+        world().run_for(then);
+    }
+};
+
+TEST_F(NameThatStayedPut, GetsNoEstimateFromNewLeaders) {
+    world().run_for(4s);
+    fail_over(2s);
+    fail_over();
+    expect_room(19'000);
+}
+
+TEST_F(NameThatStayedPut, FollowsAFallDuringWhichTheLeaderIsLost) {
+    world().run_for(4s);
+    cluster().market().move(banks, 0.9, 1s);
+    world().run_for(1s);
+    fail_over();
+    expect_room(10'000);
+}
+
+TEST_F(NameThatStayedPut, KeepsASmallLagThroughAChangeOfLeader) {
+    fall_by(0.98);
+    fail_over();
+    fall_by(0.97);
+    expect_room(14'550);
+}
+
+TEST_F(NameThatStayedPut, KnownIssueGetsNoEstimateIfItStopsJustAsTheLeaderIsLost) {
+    fail_over();
+    support::known_issue("new-leader-invents-estimate", spends(18'400),
+                         {.right = true, .wrong = false});
+}
+
+// By the opening prices, it has made some of its sector's fall already.
+TEST_F(DoubtedEstimate, ComesFromANewLeaderForANameThatHadFallenAlone) {
+    cluster().market().move({{quiet_bank}}, 0.98, 1s);
+    world().run_for(6s);
+    cluster().market().move(banks, 0.9, 1s);
+    world().run_for(1s);
     const NodeId leader = cluster().leader(0);
     cluster().apply(Fault::kill, leader);
     cluster().apply(Fault::start, leader);
     world().run_for(6s);
-    support::known_issue("new-leader-invents-estimate", spends(18'400),
-                         {.right = true, .wrong = false});
+    expect_room(8380);
 }
 
 TEST_F(DoubtedEstimate, ComesThoughTheLeaderIsLostAsTheMarketFalls) {

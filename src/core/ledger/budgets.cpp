@@ -498,6 +498,9 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
             marks_.guesses.follow(now, office_.books.reference(), marks_.underlyings(),
                                   marks_.ticks(), office_.books.noted_figures(), marks_.doubts);
         if (!record.guesses.empty()) office_.commit(record);
+        const records::AnchorsNoted anchors = marks_.guesses.take_anchors(
+            now, office_.books.reference(), marks_.ticks(), office_.books.noted_figures());
+        if (!anchors.anchors.empty()) office_.commit(anchors);
     }
     if (unswept_ > 0) sweep(now);
     // No gateway has an update from this leader before its first sweep is done.

@@ -129,8 +129,31 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
     }
 }
 
+std::vector<QuietNames::Anchor> QuietNames::anchors() const {
+    QuietNames next(age_max_);
+    next.sectors_.resize(sectors_.size());
+    next.states_.resize(names_.size());
+    next.names_.reserve(names_.size());
+    std::vector<float> prices(names_.size());
+    std::ranges::transform(names_, prices.begin(), &Name::price);
+    for (const Name& name : names_)
+        next.names_.push_back({name.sector, name.stated, name.scan_range, name.stated});
+    next.on_tick(swept_at_, prices);
+    std::vector<Anchor> all(names_.size());
+    for (std::size_t slot = 0; slot < names_.size(); ++slot) {
+        const Name& name = names_[slot];
+        const float behind = sectors_[name.sector].level - name.followed;
+        const float level = next.sectors_[name.sector].level - behind;
+        all[slot] = {name.price, level,
+                     name.changed_at != swept_at_ &&
+                         std::abs(level - next.names_[slot].followed) > anchor_error_max};
+    }
+    return all;
+}
+
 // The market may have gone on since, which shows only if the name lags by more than that guess.
 void QuietNames::take_inherited(Instant now) {
+    for (const auto& [slot, level] : std::exchange(anchored_, {})) names_[slot].followed = level;
     for (const auto [slot, move] : std::exchange(inherited_, {})) {
         Name& name = names_[slot];
         const float level = sectors_[name.sector].level;
@@ -143,6 +166,7 @@ void QuietNames::take_inherited(Instant now) {
 std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<const float> prices) {
     changed_.clear();
     if (now < due_) return changed_;
+    swept_at_ = now;
     due_ = now + age_max_ / sweeps_per_age;
     follow_markets(now, prices);
     for (std::size_t slot = 0; slot < names_.size(); ++slot) {

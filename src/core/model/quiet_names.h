@@ -26,6 +26,21 @@ public:
     void revise(Slot slot, const Contract& contract);
     // Before the first sweep: another node had guessed this at the price that the name still has.
     void inherit(Slot slot, float move) { inherited_.push_back({slot, move}); }
+    // A node that starts sees each name's whole way from its stated price as one step, and can't
+    // tell how much of its market's way came after its last tick. So the node before it says where
+    // that market was then, as a new node measures it. No later move changes that.
+    struct Anchor {
+        float price = 0;  // The name's.
+        float level = 0;
+        bool is_needed = false;  // The name has stopped ticking, and a new node would be far off.
+    };
+    // By slot, as of the last sweep. It costs about as much as one.
+    [[nodiscard]] std::vector<Anchor> anchors() const;
+    // Before the first sweep, for a name that still has the price that it had then.
+    void anchor(Slot slot, float level) { anchored_.emplace_back(slot, level); }
+    // In scan ranges.
+    static constexpr float anchor_error_max = 0.05;
+
     // True if the name had a guess, which is then void.
     bool on_price(Slot slot) {
         return std::exchange(states_[slot], State::ticked) == State::guessed;
@@ -90,10 +105,12 @@ private:
     std::vector<std::uint32_t> sector_ids_;
     std::vector<Group> sectors_;
     Group market_;
+    Instant swept_at_;
     Instant due_;
     bool awaits_opening_ = false;
     std::vector<Guess> changed_;
     std::vector<Guess> inherited_;
+    std::vector<std::pair<Slot, float>> anchored_;
 };
 
 }  // namespace headroom::model

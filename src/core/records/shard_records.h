@@ -276,6 +276,16 @@ struct Guess {
 struct GuessesNoted {
     std::vector<Guess> guesses;
 };
+// See model::QuietNames::Anchor. It holds while the name has this price. A price of zero ends it.
+struct Anchor {
+    InstrumentId underlying{};
+    float level = 0;
+    Price price;
+};
+struct AnchorsNoted {
+    std::uint32_t edition = 0;  // Of the contracts. Another one ends all that were noted.
+    std::vector<Anchor> anchors;
+};
 
 // Ends the client terms and caps of any time up to this one.
 struct TermsLapsed {
@@ -335,16 +345,15 @@ struct LossLifted {
     AccountId account{};
 };
 
-using ShardRecord =
-    std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
-                 RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
-                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
-                 PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
-                 PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
-                 SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
-                 CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed, CreditCounted,
-                 CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
-                 LossesReached, AttemptRejected, DropsSkipped, WatchNoted, LossLifted>;
+using ShardRecord = std::variant<
+    AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted, RunCompleted,
+    LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent, FillsReported,
+    EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided, PriceDoubted, ClosesNoted,
+    LeftoversSettled, FillsRisen, VolatilitiesNoted, PricesArrived, HaltKept, LeftOutHeld,
+    BeliefsNoted, StocksFollowed, ClosesDoubted, SlackEarmarked, ClosingFiguresNoted, GuessesNoted,
+    InterimsNoted, SuspicionNoted, CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed,
+    CreditCounted, CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
+    LossesReached, AttemptRejected, DropsSkipped, WatchNoted, LossLifted, AnchorsNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

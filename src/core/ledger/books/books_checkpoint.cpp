@@ -99,6 +99,7 @@ struct Since5 {
     Rejections rejections;
     TradesByHand trades_by_hand;
     Watches::Stored watches;
+    records::AnchorsNoted anchors;
 };
 
 // As far as the log goes back. If commands are gone, the day may have been closed by one of them.
@@ -226,8 +227,9 @@ bool Books::checkpoint_part(std::size_t part, Buffer& out) const {
                           standing_.retired_exchanges,
                           absentees_});
     wire::put(out, terms_.stored());
-    wire::put(out, Since5{standing_.recent, standing_.doubtful_renames, rejections_,
-                          standing_.trades_by_hand, watches_.stored()});
+    wire::put(out,
+              Since5{standing_.recent, standing_.doubtful_renames, rejections_,
+                     standing_.trades_by_hand, watches_.stored(), noted_figures_.all_anchors()});
     return true;
 }
 
@@ -272,6 +274,7 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
                       {doubts.interims.begin(), doubts.interims.end()},
                       {doubts.suspects.begin(), doubts.suspects.end()}};
     noted_figures_.take(since_4.courses);
+    noted_figures_.take(since_5.anchors);
     unconfirmed_growth_ = last.unconfirmed_growth;
     cash_beyond_ = {rest.cash_beyond.begin(), rest.cash_beyond.end()};
     noted_marks_ = rest.noted_marks;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "records/figure_courses.h"
 #include "records/shard_records.h"
@@ -24,7 +25,25 @@ struct NotedFigures {
     std::map<std::uint32_t, records::Course> courses;
     std::map<InstrumentId, records::Discount> discounts;
     std::uint64_t feed_life = 0;
+    std::map<InstrumentId, records::Anchor> anchors;
+    std::uint32_t anchors_edition = 0;
 
+    void take(const records::AnchorsNoted& record) {
+        if (std::exchange(anchors_edition, record.edition) != record.edition) anchors.clear();
+        for (const records::Anchor& each : record.anchors) {
+            anchors[each.underlying] = each;
+            if (each.price == Price{}) anchors.erase(each.underlying);
+        }
+    }
+    [[nodiscard]] records::AnchorsNoted all_anchors() const {
+        records::AnchorsNoted record{anchors_edition};
+        for (const auto& [id, anchor] : anchors) record.anchors.push_back(anchor);
+        return record;
+    }
+    [[nodiscard]] const records::Anchor* anchor_of(InstrumentId id, std::uint32_t edition) const {
+        const auto found = anchors.find(id);
+        return edition == anchors_edition && found != anchors.end() ? &found->second : nullptr;
+    }
     void take(const records::CoursesNoted& record) {
         feed_life = record.feed_life;
         for (const records::Course& each : record.courses)

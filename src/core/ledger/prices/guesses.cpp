@@ -53,6 +53,11 @@ void Guesses::take_in(const Reference& reference, const model::Underlyings& unde
 void Guesses::inherit(const Reference& reference, const model::Underlyings& underlyings,
                       std::span<const Price> ticks, const NotedFigures& noted,
                       records::GuessesNoted& record) {
+    for (const auto& [id, each] : noted.anchors) {
+        if (noted.anchors_edition == edition_ && reference.is_listed(id) &&
+            ticks[index_of(id)] == each.price)
+            names_.anchor(underlyings.slot_of(id), each.level);
+    }
     for (const auto& [id, each] : noted.guesses) {
         if (!reference.is_listed(id)) {
             record.guesses.push_back({id});
@@ -114,7 +119,10 @@ records::GuessesNoted Guesses::follow(Instant now, const Reference& reference,
     const bool is_first = by_slot_.empty();
     if (extent_ != reference.extent() || edition_ != reference.edition())
         take_in(reference, underlyings);
-    if (is_first) inherit(reference, underlyings, ticks, noted, record);
+    if (is_first) {
+        inherit(reference, underlyings, ticks, noted, record);
+        anchors_due_ = now + quiet_after / 2;  // Between two sweeps.
+    }
     const std::span<const float> prices = underlyings.snapshot();
     // One that was noted far from the price that has lasted is from before a split.
     std::erase_if(outlasting_, [&](const auto& each) {
@@ -149,6 +157,34 @@ records::GuessesNoted Guesses::follow(Instant now, const Reference& reference,
     for (const Slot slot : changed) {
         estimate(slot);
         note(slot, ticks[index_of(by_slot_[slot].id)], noted, record);
+    }
+    return record;
+}
+
+records::AnchorsNoted Guesses::take_anchors(Instant now, const Reference& reference,
+                                            std::span<const Price> ticks,
+                                            const NotedFigures& noted) {
+    records::AnchorsNoted record{edition_};
+    if (now < anchors_due_ || edition_ != reference.edition() || extent_ != reference.extent())
+        return record;
+    anchors_due_ = now + quiet_after * static_cast<int>(1 + by_slot_.size() / names_per_look);
+    const std::vector<model::QuietNames::Anchor> all = names_.anchors();
+    for (std::size_t left = all.size(); left > 0 && record.anchors.size() < anchors_per_record;
+         --left) {
+        const std::size_t slot = next_anchor_++ % all.size();
+        const auto [swept, level, is_needed] = all[slot];
+        const InstrumentId id = by_slot_[slot].id;
+        const Price price = ticks[index_of(id)];
+        const records::Anchor* before = noted.anchor_of(id, edition_);
+        const bool is_swept = swept == static_cast<float>(to_double(price));
+        if (is_swept && before != nullptr && before->price == price) {
+            if (std::abs(before->level - level) > model::QuietNames::anchor_error_max)
+                record.anchors.push_back({id, level, price});
+        } else if (is_swept && is_needed && price != Price{}) {
+            record.anchors.push_back({id, level, price});
+        } else if (before != nullptr) {
+            record.anchors.push_back({id});
+        }
     }
     return record;
 }

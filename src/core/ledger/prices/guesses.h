@@ -23,6 +23,11 @@ public:
                                                std::span<const Price> ticks,
                                                const NotedFigures& noted, const Doubts& doubts);
 
+    // Call it after follow(). It gives those that a successor would have wrong.
+    [[nodiscard]] records::AnchorsNoted take_anchors(Instant now, const Reference& reference,
+                                                     std::span<const Price> ticks,
+                                                     const NotedFigures& noted);
+
     // In place of follow(), for a night's closes.
     void recall(const Reference& reference, const model::Underlyings& underlyings,
                 std::span<const Price> ticks, const NotedFigures& noted);
@@ -43,6 +48,9 @@ private:
     static constexpr Duration quiet_after = 2s;
     static constexpr float scan_ranges_ignored = 0.25;
     static constexpr float part_unnoted = 0.2;  // Of what is ignored.
+    // With more names than these, the anchors are looked at less often.
+    static constexpr std::size_t names_per_look = 20'000;
+    static constexpr std::size_t anchors_per_record = 2048;
 
     struct Name {
         InstrumentId id{};
@@ -67,6 +75,8 @@ private:
     std::uint32_t edition_ = 0;
     std::vector<Name> by_slot_;
     std::map<Slot, float> outlasting_;  // Where each was taken to be, before its `move`.
+    Instant anchors_due_ = Instant::max();
+    std::size_t next_anchor_ = 0;
     std::size_t count_ = 0;
     std::uint64_t version_ = 0;
 };
