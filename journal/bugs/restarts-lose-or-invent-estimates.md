@@ -12,8 +12,10 @@
 
 **Fix.** A night's withdrawal is judged with the noted estimates. A subscriber adds a new feed's guess to the one that it had, unless the feed's first guess is large enough to be its own measure of that move. Deciding this at every guess counted the move twice once the market turned.
 
-**Still open.** A new leader invents such estimates. Measuring from the prices that the last one had noted was built, and taken out: a failover within 2 s of a fall then lost a true estimate, and 49,680 was approved on 6,000. It needs each quiet name's lag noted together with those prices.
+**A new leader** was first made to measure from the prices that the last one had noted. That was taken out: a failover within 2 s of a fall then lost a true estimate, and 49,680 was approved on 6,000. Now it measures from the opening prices as before, and the last leader tells it where each quiet name's market was, by that measure, at the name's last tick. No later fall changes that figure, so there is no race with one.
 
-**Test.** `DoubtedEstimate.BindsAWithdrawalAfterANightsRestart`, `QuietNames.ARestartedFeedAddsToWhatANameWasBehind` and `ARestartedFeedThatFindsTheSameMoveDoesNotDoubleIt`. `DoubtedEstimate.KnownIssueIsNotInventedByANewLeader` is expected to fail.
+**Still open.** A name that stops ticking under about 3 s before the failover has no such note yet.
 
-**Cost.** A restarted feed still measures from the opening prices, so it can overcharge orders in a quiet name until that trades. A gateway that starts after it has only the new guess.
+**Test.** `DoubtedEstimate.BindsAWithdrawalAfterANightsRestart`, `QuietNames.ARestartedFeedAddsToWhatANameWasBehind` and `ARestartedFeedThatFindsTheSameMoveDoesNotDoubleIt`. For a new leader, `NameThatStayedPut`, whose last test is expected to fail.
+
+**Cost.** A new record of a shard, with at most 2,048 names, and one more sweep of all names, every 2 s. A restarted feed still measures from the opening prices, so it can overcharge orders in a quiet name until that trades. A gateway that starts after it has only the new guess.

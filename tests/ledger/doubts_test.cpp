@@ -19,11 +19,13 @@ protected:
     // As a new leader, from what has been noted.
     void lead() {
         doubts = {};
+        doubts.set_wall_clock(nanos(now));
         doubts.add(stock, reference.contract(stock), 0);
         doubts.inherit(noted);
         doubts.begin(reference, std::array{price_near(shown)}, feed_life);
     }
     void show(float figure, Duration then = 100ms, bool is_fresh = true) {
+        doubts.set_wall_clock(nanos(now));
         doubts.on_feed(feed_life);
         doubts.on_figure(0, shown = figure);
         for (const Instant end = now + then; now < end; now += 10ms) {
@@ -83,11 +85,53 @@ TEST_F(Course, ARestartedFeedsFirstValueEndsNoDoubtInWhicheverBatchItComes) {
 }
 
 TEST_F(Course, AStepBackEndsOnlyWhatCameAfter) {
-    for (const float figure : {70.F, 700.F, 40.F}) show(figure);
+    show(70, 1s);
+    for (const float figure : {700.F, 40.F}) show(figure);
     EXPECT_EQ(doubt(), std::tuple(Grade::jump, 40.F, 700.F));
     show(71);
     EXPECT_EQ(doubt(), std::tuple(Grade::jump, 70.F, 100.F));
     EXPECT_EQ(told.back().span.high, 100);
+}
+
+TEST_F(Course, APrintThatComesAgainEndsNoDoubtOfWhatCameBetween) {
+    show(130, 300ms);
+    show(90, 4s);
+    show(130);
+    EXPECT_EQ(doubt(), std::tuple(Grade::jump, 90.F, 130.F));
+    lead();
+    EXPECT_EQ(doubt(), std::tuple(Grade::jump, 90.F, 130.F));
+    show(100);
+    EXPECT_EQ(grade(), Grade::none);
+}
+
+TEST_F(Course, TwoFiguresThatTakeTurnsBothStayInDoubt) {
+    show(108, 1s);
+    for (int turn = 0; turn < 50; ++turn) {
+        for (const float figure : {92.F, 108.F}) {
+            show(figure, turn % 2 == 0 ? 20ms : 40ms);
+            if (turn < 12) continue;  // Until then 92 passes for a stray print.
+            EXPECT_EQ(doubt(), std::tuple(Grade::wide, 92.F, 108.F));
+        }
+    }
+    EXPECT_EQ(noted.courses.at(0).stays.size(), 3);
+}
+
+TEST_F(Course, APrintThatFlickersIsNotTrustedForHavingComeFirst) {
+    for (int turn = 0; turn < 15; ++turn) {
+        show(106, 30ms);
+        EXPECT_NE(grade(), Grade::none) << turn;
+        show(96, 1s);
+    }
+    EXPECT_EQ(grade(), Grade::none);
+}
+
+TEST_F(Course, StrayPrintsDuringARealMoveAreEachOverAtOnce) {
+    show(90, 5s);
+    for (int print = 0; print < 5; ++print) {
+        show(1, 200ms);
+        show(90, 20ms);
+        EXPECT_EQ(doubt(), std::tuple(Grade::sudden, 90.F, 100.F));
+    }
 }
 
 TEST_F(Course, NothingLastsWhileItLeapsAboutOrIsStale) {

@@ -17,6 +17,9 @@ constexpr std::size_t courses_per_record = 4096;
 // An operator needs so long to read a figure, and may take so long to confirm it.
 constexpr Duration reading_time = 500ms;
 constexpr Duration typing_time = 5s;
+// Of two figures in doubt, the one that showed for so much less time was the false one.
+constexpr int stray_print_one_in = 4;
+constexpr Duration stood_if_trusted = 100'000h;
 
 }  // namespace
 
@@ -96,7 +99,8 @@ void Doubts::inherit(std::uint32_t index, const NotedFigures& noted) {
     }
     past_.erase(index);
     for (const records::Stay& stay : std::span(course->stays).first(course->stays.size() - 1)) {
-        past_[index].push_back({stay});
+        std::vector<LeftStay>& past = past_[index];
+        past.push_back({.stay = stay, .stood = past.empty() ? stood_if_trusted : Duration{}});
     }
     figure.stay = course->stays.back();
     figure.arrived_wall_ns = wall_ns_;
@@ -148,11 +152,22 @@ void Doubts::step(std::uint32_t index, float value) {
     const auto earlier = std::ranges::find_if(past, [&](const LeftStay& each) {
         return figure.scale.is_near(each.stay.first, value, sudden_ranges);
     });
+    const Duration stood =
+        std::exchange(figure.stood, {}) + Duration{wall_ns_ - figure.arrived_wall_ns};
+    const LeftStay left{.stay = figure.stay, .stood = past.empty() ? stood_if_trusted : stood};
     if (earlier != past.end() && !is_restart) {
         figure.stay = {earlier->stay.first, value};
-        past.erase(earlier, past.end());
+        Duration away = left.stood;
+        for (const LeftStay& each : std::span(earlier + 1, past.end())) away += each.stood;
+        if (away <= earlier->stood / stray_print_one_in) {
+            figure.stood = earlier->stood - stray_print_one_in * away;
+            past.erase(earlier, past.end());
+        } else {
+            past.erase(earlier);
+            past.push_back(left);
+        }
     } else {
-        past.push_back({figure.stay});
+        past.push_back(left);
         figure.stay = {value, value};
         figure.spans_restart = figure.spans_restart || is_restart;
     }
@@ -264,7 +279,7 @@ void Doubts::on_stays_changed(std::uint32_t index) {
     } else {
         figure.left_from = found->second.front().stay.last;
         figure.left = FigureSpan::at(found->second.front().stay.first).with(figure.stay.first);
-        for (const auto& [stay, left_at] : found->second) {
+        for (const auto& [stay, left_at, stood] : found->second) {
             figure.left = figure.left.with(stay.first).with(stay.last);
         }
     }

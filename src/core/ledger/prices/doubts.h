@@ -2,9 +2,10 @@
 //
 // Until it has lasted, a false print looks like a real move. So a figure's course is kept as a list
 // of stays: it begins a new one with each sudden step, and may truly be at any that it has left in
-// the last `gain_wait`. A step back to one of those ends all that came after it.
-// It may also be where a second feed has it, for as long as that one says so.
-// See journal/one-rule-for-doubt.md.
+// the last `gain_wait`. A step back to the first of those ends all that came after it. The others
+// are in doubt themselves, so a step back to one of them ends only what was far briefer than it. It
+// may also be where a second feed has it, for as long as that one says so. See
+// journal/one-rule-for-doubt.md.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -172,6 +173,7 @@ private:
         float told = 0;
         Instant since = unstamped;  // In doubt: since it left its first stay.
         std::int64_t arrived_wall_ns = 0;
+        Duration stood{};  // In this stay, before it last arrived.
         std::int64_t shown_until_wall_ns = 0;
         float shown = 0;  // The last in doubt that stood long enough to be read.
         std::uint32_t sector = 0;
@@ -188,6 +190,7 @@ private:
     struct LeftStay {
         records::Stay stay;
         Instant left_at = unstamped;
+        Duration stood{};  // As far as this leader has seen.
     };
 
     struct Sector {
