@@ -6,8 +6,8 @@
 
 **Cause.** A step back to any earlier stay ended all that had come since, though that stay was in doubt itself.
 
-**Fix.** Only a stay that was left while nothing was in doubt has that power. Keeping all the rest would stop each holder for a minute after one stray tick during a real move. So a return to a doubted stay still ends what was at least four times briefer than it, and each such excursion uses up that much of its time.
+**Fix.** Only a stay that was left while nothing was in doubt has that power. Keeping all the rest would stop each holder for a minute after one stray tick during a real move. So a return to a doubted stay still ends what was at least four times briefer than it, or lasted under half a second and at most twice as long. Each such excursion uses up four times its length, so two figures that take turns soon both stay.
 
 **Test.** `Course.APrintThatComesAgainEndsNoDoubtOfWhatCameBetween`, `APrintThatFlickersIsNotTrustedForHavingComeFirst`, `TwoFiguresThatTakeTurnsBothStayInDoubt` and `StrayPrintsDuringARealMoveAreEachOverAtOnce`.
 
-**Cost.** A print that lasts over a quarter as long as the real move before it stays in doubt for `gain_wait` after it ends, or until a confirmation. A true price that shows four times more briefly than a false one around it is still dropped.
+**Cost.** A print that lasts over half a second, and over a quarter as long as the real move before it, stays in doubt for `gain_wait` after it ends, or until a confirmation. A true price that shows that briefly between two false ones is still dropped.

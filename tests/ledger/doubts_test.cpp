@@ -85,8 +85,7 @@ TEST_F(Course, ARestartedFeedsFirstValueEndsNoDoubtInWhicheverBatchItComes) {
 }
 
 TEST_F(Course, AStepBackEndsOnlyWhatCameAfter) {
-    show(70, 1s);
-    for (const float figure : {700.F, 40.F}) show(figure);
+    for (const float figure : {70.F, 700.F, 40.F}) show(figure);
     EXPECT_EQ(doubt(), std::tuple(Grade::jump, 40.F, 700.F));
     show(71);
     EXPECT_EQ(doubt(), std::tuple(Grade::jump, 70.F, 100.F));

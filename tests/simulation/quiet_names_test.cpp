@@ -176,7 +176,7 @@ TEST_F(NameThatStayedPut, KnownIssueGetsNoEstimateIfItStopsJustAsTheLeaderIsLost
 
 // By the opening prices, it has made some of its sector's fall already.
 TEST_F(DoubtedEstimate, ComesFromANewLeaderForANameThatHadFallenAlone) {
-    cluster().market().move({{quiet_bank}}, 0.98, 1s);
+    cluster().market().move(Market::Underlyings{quiet_bank}, 0.98, 1s);
     world().run_for(6s);
     cluster().market().move(banks, 0.9, 1s);
     world().run_for(1s);

@@ -240,8 +240,7 @@ bool Books::restore_current(Bytes bytes, std::uint8_t format) {
     OlderState older{bytes, is_v2};
     const bool is_older = format <= older_state_format_max;
     if (!(is_older ? older.take_fields(state_) : wire::take(bytes, state_))) return false;
-    if (!wire::take(bytes, rest)) return false;
-    if (!is_v2 && !wire::take(bytes, sequel)) return false;
+    if (!wire::take(bytes, rest) || (!is_v2 && !wire::take(bytes, sequel))) return false;
     // Earlier checkpoints end here.
     std::uint8_t may_lack = 0;
     may_lack_old_fills_ = wire::take(bytes, may_lack) ? may_lack != 0 : has_unbooked_fills();

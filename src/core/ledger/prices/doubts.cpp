@@ -21,6 +21,11 @@ constexpr Duration typing_time = 5s;
 constexpr int stray_print_one_in = 4;
 constexpr Duration stood_if_trusted = 100'000h;
 
+// Whether what showed for a while was false, beside a figure in doubt that had stood before it.
+bool is_stray(Duration away, Duration stood) {
+    return away <= stood / stray_print_one_in || away <= std::min(2 * stood, reading_time);
+}
+
 }  // namespace
 
 Doubts::Figure Doubts::unticked(std::uint32_t index) const {
@@ -159,7 +164,7 @@ void Doubts::step(std::uint32_t index, float value) {
         figure.stay = {earlier->stay.first, value};
         Duration away = left.stood;
         for (const LeftStay& each : std::span(earlier + 1, past.end())) away += each.stood;
-        if (away <= earlier->stood / stray_print_one_in) {
+        if (is_stray(away, earlier->stood)) {
             figure.stood = earlier->stood - stray_print_one_in * away;
             past.erase(earlier, past.end());
         } else {

@@ -3,7 +3,7 @@
 // Until it has lasted, a false print looks like a real move. So a figure's course is kept as a list
 // of stays: it begins a new one with each sudden step, and may truly be at any that it has left in
 // the last `gain_wait`. A step back to the first of those ends all that came after it. The others
-// are in doubt themselves, so a step back to one of them ends only what was far briefer than it. It
+// are in doubt themselves, so a step back to one of them ends only what was brief beside it. It
 // may also be where a second feed has it, for as long as that one says so. See
 // journal/one-rule-for-doubt.md.
 #pragma once
