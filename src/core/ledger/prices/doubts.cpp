@@ -22,8 +22,10 @@ constexpr int stray_print_one_in = 4;
 constexpr Duration stood_if_trusted = 100'000h;
 
 // Whether what showed for a while was false, beside a figure in doubt that had stood before it.
-bool is_stray(Duration away, Duration stood) {
-    return away <= stood / stray_print_one_in || away <= std::min(2 * stood, reading_time);
+// Once two have taken turns, neither passes for a blip.
+bool is_stray(Duration away, Duration stood, bool takes_turns) {
+    return away <= stood / stray_print_one_in ||
+           (!takes_turns && away <= std::min(2 * stood, reading_time));
 }
 
 }  // namespace
@@ -157,17 +159,19 @@ void Doubts::step(std::uint32_t index, float value) {
     const auto earlier = std::ranges::find_if(past, [&](const LeftStay& each) {
         return figure.scale.is_near(each.stay.first, value, sudden_ranges);
     });
-    const Duration stood =
-        std::exchange(figure.stood, {}) + Duration{wall_ns_ - figure.arrived_wall_ns};
+    const Duration visit{wall_ns_ - figure.arrived_wall_ns};
+    const Duration stood = std::exchange(figure.stood, {}) + visit;
     const LeftStay left{.stay = figure.stay, .stood = past.empty() ? stood_if_trusted : stood};
     if (earlier != past.end() && !is_restart) {
         figure.stay = {earlier->stay.first, value};
-        Duration away = left.stood;
-        for (const LeftStay& each : std::span(earlier + 1, past.end())) away += each.stood;
-        if (is_stray(away, earlier->stood)) {
+        Duration away = std::max(visit, left.stood);
+        for (const LeftStay& each : std::span(earlier + 1, past.end()))
+            away += std::max(each.stood, Duration{});
+        if (is_stray(away, earlier->stood, figure.takes_turns)) {
             figure.stood = earlier->stood - stray_print_one_in * away;
             past.erase(earlier, past.end());
         } else {
+            figure.takes_turns = true;
             past.erase(earlier);
             past.push_back(left);
         }
@@ -278,7 +282,7 @@ void Doubts::on_stays_changed(std::uint32_t index) {
     if (found == past_.end() || found->second.empty()) {
         past_.erase(index);
         figure.left = FigureSpan::at(figure.stay.first);
-        figure.spans_restart = false;
+        figure.spans_restart = figure.takes_turns = false;
         if (!figure.is_disputed) return set_grade(figure, Grade::none);
         figure.left_from = figure.stay.last;
     } else {

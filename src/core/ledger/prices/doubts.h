@@ -181,6 +181,7 @@ private:
         bool spans_restart = false;  // These two are as in records::Course.
         bool is_restated = false;
         bool is_disputed = false;
+        bool takes_turns = false;    // In this doubt, a step back has ended nothing.
         bool awaits_feed = false;    // A feed has started since it was last given.
         bool is_superseded = false;  // It has not changed since another was stated.
         bool is_noted = false;       // Ever.
