@@ -62,6 +62,19 @@ TEST_F(Course, IsGradedByItsWidth) {
     }
 }
 
+TEST_F(Course, IsGradedAgainByANewScanRange) {
+    show(110);
+    Contract contract = reference.contract(stock);
+    for (const auto& [range, expected] :
+         {std::pair{0.08, Grade::wide}, {0.04, Grade::jump}, {0.2, Grade::sudden}}) {
+        contract.scan_range = range;
+        doubts.revise(stock, contract, price_near(shown));
+        EXPECT_EQ(grade(), expected);
+        EXPECT_TRUE(doubts.has_any(expected));
+        EXPECT_EQ(doubts.has_any(Grade::wide), expected != Grade::sudden);
+    }
+}
+
 TEST_F(Course, ManySmallStepsAreAJumpButASlowDriftIsNothing) {
     for (int figure = 99; figure >= 70; --figure) show(static_cast<float>(figure));
     EXPECT_EQ(doubt(), std::tuple(Grade::jump, 70.F, 100.F));

@@ -75,6 +75,8 @@ void Doubts::revise(InstrumentId id, const Contract& contract, Price tick) {
     count_in_sector(figure, -1);
     figure.sector = contract.sector;
     count_in_sector(figure, 1);
+    if (figure.grade != Grade::none)
+        set_grade(figure, grade_of(figure, figure.left.with(figure.stay.last)));
     if (std::exchange(figure.stated, stated) == stated) return;
     figure.noted = figure.told = stated;
     restart_at(index, stated);
