@@ -11,6 +11,8 @@ A step of under one scan range is believed as far as undoubted lots that face th
 
 **A new leader lacked that list,** and went by the last run. If that had seen the print, its gain hid a new loss. Now the leader notes the held lots beside the day's start, but only once a run would tell otherwise.
 
+**Shares that `exercise` delivered** during a false print were on no such list, so their whole gain hid a loss. They now take the place of their options there (`IsHiddenByNoFalseGainOfSharesThatAnExerciseDelivers`).
+
 **Not changed.** A real fall makes no loss while it is in doubt, as nothing tells it from a bad print. Counting it would make an account close-only, with an alert, for every stray print.
 
 **Test.** `DailyLoss`, in the simulator, with `IsHiddenFromANewLeaderByNoFalseGainThatARunHasSeen`.

@@ -10,4 +10,4 @@
 
 **Test.** `Course.APrintThatComesAgainEndsNoDoubtOfWhatCameBetween`, `APrintThatFlickersIsNotTrustedForHavingComeFirst`, `TwoFiguresThatTakeTurnsBothStayInDoubt` and `StrayPrintsDuringARealMoveAreEachOverAtOnce`.
 
-**Cost.** A print that lasts over half a second, and over a quarter as long as the real move before it, stays in doubt for `gain_wait` after it ends, or until a confirmation. A true price that shows that briefly between two false ones is still dropped.
+**Cost.** A print that lasts over half a second, and over a quarter as long as the real move before it, stays in doubt for `gain_wait` after it ends, or until a confirmation. A true price that shows that briefly between two false ones is still dropped, as `KnownIssueATruePriceThatShowsBrieflyBetweenTwoPrintsIsKept` shows.

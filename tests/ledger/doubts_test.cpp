@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -144,6 +146,15 @@ TEST_F(Course, StrayPrintsDuringARealMoveAreEachOverAtOnce) {
         show(90, 20ms);
         EXPECT_EQ(doubt(), std::tuple(Grade::sudden, 90.F, 100.F));
     }
+}
+
+// The same input as a stray print during a real rise.
+TEST_F(Course, KnownIssueATruePriceThatShowsBrieflyBetweenTwoPrintsIsKept) {
+    show(130, 4s);
+    show(90, 800ms);
+    show(130);
+    support::known_issue("brief-true-price-is-forgotten", std::get<1>(doubt()),
+                         {.right = 90.F, .wrong = 100.F});
 }
 
 TEST_F(Course, NothingLastsWhileItLeapsAboutOrIsStale) {

@@ -799,7 +799,18 @@ TEST_F(DailyLossWithACorrection, IsHiddenByNoFalseGainOfSharesThatAnExerciseDeli
              .flag = books_an_outcome,
              .revision = {{.extent = blueprint.firm.extent(), .adjustments = {delivery}}}});
     move(alfa, 0.98);
-    support::known_issue("delivered_shares_gain_by_print", is_close_only(),
+    EXPECT_TRUE(is_close_only());
+    EXPECT_NEAR(loss(), 2000, 1);
+    command({.kind = CommandKind::confirm_prices, .scope = Scope::firm});
+    world().run_for(500ms);
+    EXPECT_FALSE(is_close_only());
+}
+
+// Nothing tells that fall from a bad print. See journal/bugs/doubted-gain-latches-daily-loss.md.
+TEST_F(DailyLoss, KnownIssueCountsARealFallThatIsStillInDoubt) {
+    begin();
+    move(alfa, 0.95);
+    support::known_issue("doubted-fall-is-no-daily-loss", is_close_only(),
                          {.right = true, .wrong = false});
 }
 

@@ -9,6 +9,7 @@
 #include "ledger/traders.h"
 #include "ledger/tuning.h"
 #include "protocol/confirmation.h"
+#include "protocol/past.h"
 #include "protocol/trader_cancel.h"
 
 namespace headroom::ledger {
@@ -501,6 +502,7 @@ void Commands::carry_out(Instant now, Command command) {
         // What an expired option delivers must be there to be split.
         if (!revision.splits.empty()) settle_leftovers();
         for (const Reassignment& each : revision.reassignments) alert_dropped(each);
+        if (command.flag == books_an_outcome) terms_.on_outcome(revision);
     }
     const Halt before = is_halt(command) ? office_.books.halt_named_by(command) : Halt::none;
     office_.commit(command);

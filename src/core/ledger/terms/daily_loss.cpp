@@ -220,6 +220,28 @@ void add_fill(HeldThrough& held, const DropEvent& fill, const Reference& referen
         std::llround(static_cast<double>(lots) * std::clamp((best - cost) / whole_gain, 0.0, 1.0));
 }
 
+void add_delivery(HeldThrough& held, const Adjustment& delivery, const Reference& reference,
+                  const Marks& marks) {
+    const auto is_option = [&](const Position& each) {
+        return reference.contract(each.instrument).is_option();
+    };
+    double part = 1;
+    for (const Position& each : delivery.positions) {
+        if (!is_option(each) || each.quantity == 0) continue;
+        const auto found = held.find(each.instrument);
+        const Quantity had = found != held.end() ? found->second.lots : 0;
+        part =
+            static_cast<double>(within(-each.quantity, had)) / static_cast<double>(-each.quantity);
+    }
+    for (const Position& each : delivery.positions) {
+        const InstrumentId id = each.instrument;
+        if (is_option(each) || grade_of(id, reference, marks) == Grade::none) continue;
+        const double worth = Quote::of(id, reference.contract(id), marks.ticks()).lot_value();
+        held.try_emplace(id, HeldLots{0, worth}).first->second.lots +=
+            std::llround(part * static_cast<double>(each.quantity));
+    }
+}
+
 bool note_held(records::StartingEquity& start, const HeldThrough& held, const Books& books,
                const Marks& marks, AccountId id) {
     if (!marks.doubts.has_any(Grade::sudden)) return std::erase_if(start.unpriced, is_note) != 0;

@@ -30,6 +30,9 @@ HeldThrough held_through(const HeldThrough* before, const records::StartingEquit
 // Lots that trade during a doubt gain by it as far as their price is not the one that shows.
 void add_fill(HeldThrough& held, const DropEvent& fill, const Reference& reference,
               const Marks& marks);
+// Shares that an exercise delivers gain by a doubt as far as its options were held through that.
+void add_delivery(HeldThrough& held, const Adjustment& delivery, const Reference& reference,
+                  const Marks& marks);
 // Keeps in `start` what a successor could not tell of that. True if it has changed anything.
 bool note_held(records::StartingEquity& start, const HeldThrough& held, const Books& books,
                const Marks& marks, AccountId id);

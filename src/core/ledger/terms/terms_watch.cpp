@@ -78,6 +78,14 @@ void TermsWatch::on_booked(std::span<const DropEvent> events) {
     }
 }
 
+void TermsWatch::on_outcome(const Revision& revision) {
+    if (!revision.is_correction() || !budgets_.marks().doubts.has_any(Grade::sudden)) return;
+    for (const Adjustment& each : revision.adjustments) {
+        if (const auto held = held_.find(each.account); held != held_.end())
+            add_delivery(held->second, each, office_.books.reference(), budgets_.marks());
+    }
+}
+
 // Nothing judges the doubt of a loss any more once its limit has been taken away.
 void TermsWatch::lift_unlimited() {
     const Books& books = office_.books;

@@ -15,6 +15,8 @@ public:
     // Call it at once after anything that may have changed the terms.
     void on_changed(Instant now);
     void on_booked(std::span<const DropEvent> events);
+    // Call it before the books have an exercise.
+    void on_outcome(const Revision& revision);
     // Every gateway goes by the present terms, of all accounts or of this one.
     [[nodiscard]] bool are_in_force(std::optional<AccountId> id) const;
     // An AccountTermsView, or nothing if no terms bind it.
