@@ -122,6 +122,29 @@ TEST_F(FixCrash, AnOrderThatHasLeftIsNotRejectedThoughItsJournalGoesBack) {
     EXPECT_THAT(replies({11}), ElementsAre("A", "B"));
 }
 
+class FixLoss : public FixCrash, public testing::WithParamInterface<bool> {};
+
+TEST_P(FixLoss, AClOrdIdThatTheJournalHasLostDoesNotTradeAgain) {
+    place("order-1");
+    const auto kept = GetParam() ? keepers.journals : decltype(keepers.journals){};
+    place("order-2");
+    crash_and_start(102);
+    log_on();
+    place("order-9");
+    crash();
+    keepers.journals = kept;
+    for (const bool follows_loss : {true, false}) {
+        keepers.follows_accepted_loss = follows_loss;
+        start(follows_loss ? 103 : 104);
+        log_on_with_a_reset();
+        for (const char* name : {"order-1", "order-2", "order-9"}) place(name);
+        EXPECT_THAT(backend->checked, IsEmpty());
+        place(follows_loss ? "order-4" : "order-5");
+        EXPECT_THAT(backend->checked, SizeIs(1));
+    }
+}
+INSTANTIATE_TEST_SUITE_P(InPartOrWholly, FixLoss, testing::Bool());
+
 TEST_F(FixCrash, ACancelThatIsSentAgainHasItsOwnParties) {
     place("a");
     place("b");

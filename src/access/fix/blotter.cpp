@@ -23,6 +23,10 @@ const char* const long_ended =
 
 const char* const never_left = "; it may be from before a restart, and never left";
 
+const char* why_unknown(const Store& store) {
+    return store.may_have_forgotten_any() ? maybe_forgotten : long_ended;
+}
+
 // These are kept with the ticket, even if the order is rejected.
 bool is_too_long(const Incoming& message) {
     constexpr std::size_t bytes_max = 256;
@@ -139,7 +143,7 @@ bool Blotter::answer_if_seen(const Incoming& message, std::optional<Change> chan
     if (ticket == nullptr) {
         // A cancel does no harm if it comes twice.
         if (change != Change::cancel && store_.may_have_had(name)) {
-            turn_away(message, Reason::id_too_old, long_ended);
+            turn_away(message, Reason::id_too_old, why_unknown(store_));
             return true;
         }
         if (is_repeat(message)) store_.outbox().prove_tenure();
@@ -389,7 +393,7 @@ void Blotter::on_status_request(const Incoming& message) {
     const std::string& name = message.field(tag::cl_ord_id);
     Ticket* ticket = store_.find(name);
     if (ticket == nullptr && store_.may_have_had(name)) {
-        return lifecycle_.send(business_reject(message, long_ended));
+        return lifecycle_.send(business_reject(message, why_unknown(store_)));
     }
     if (ticket == nullptr) store_.outbox().prove_tenure();
     if (ticket != nullptr ? ticket->status == Status::unanswered
@@ -507,6 +511,7 @@ void Blotter::check(Ticket& ticket, Instruction& instruction) {
     open_.add(ticket);
     if (ticket.expires_us != 0) expiries_.emplace(ticket.expires_us, ticket.number);
     if (instruction.wants_room) wanting_room_.insert(sequence_);
+    departures_.note_name(ticket.legs.back().name, store_.last_exec_id());
     switchboard_.submit(permit_, order, instruction.patience, &instruction.labels);
     if (std::exchange(checking_, nullptr) != nullptr) {
         unanswered_[sequence_] = ticket.number;

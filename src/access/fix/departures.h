@@ -19,6 +19,10 @@ public:
 
     // Before the connection's first order. False if the gateway's queue is full.
     [[nodiscard]] bool begin(Connection connection) { return backend_.send_through({connection}); }
+    // Before its check.
+    void note_name(std::string_view name, std::uint64_t stamp) {
+        notebook_.add_name(session_, stamp, name);
+    }
     // Its ticket has been appended. It may be approved before it is saved, or after.
     void add(const OrderId& id) { unsaved_.push_back({id, log_.appended()}); }
     // For a ticket whose last leg has been added and approved, before its client hears of that.

@@ -114,12 +114,15 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
         holding.taken_at = now;
         std::optional<Beginning> beginning;
         if (is_home) beginning = {old_file_of(name), options_.has_lost_no_file};
+        std::vector<Notebook::Name> used;
+        if (holding.journal->follows_accepted_loss()) used = notebook_.names_of(name.journal());
         holding.store = std::async(options_.reading, Store::open, name, std::move(holding.journal),
                                    beginning, Moment{now, options_.wall_us() * 1000},
                                    Annals::Options{[&keepers = keepers_, name] {
                                                        return keepers.take(name.annals(), true);
                                                    },
-                                                   options_.reading, options_.ended_orders_max});
+                                                   options_.reading, options_.ended_orders_max},
+                                   std::move(used));
     }
     if (!holding.read) {
         if (holding.store.wait_for(0s) == std::future_status::timeout) return {};

@@ -15,6 +15,10 @@ NameSpan NameSpan::of(std::string_view name) {
     return {fingerprint_of(name.substr(0, stem_bytes)) | 1, ending, ending};
 }
 
+NameSpan NameSpan::of_only(std::string_view name) {
+    return {XXH3_64bits_withSeed(name.data(), name.size(), 1) | 1};
+}
+
 NameSpans::Row& NameSpans::row_of(std::uint64_t stem) {
     if (const std::uint32_t* place = places_.find(stem)) return rows_[*place];
     return rows_[places_[stem] = rows_.add({stem})];
@@ -27,8 +31,7 @@ void NameSpans::widen(const NameSpan& span, Range Row::*part, std::int64_t until
              std::max<std::uint32_t>(range.until_s, until_ns / 1'000'000'000 + 1)};
 }
 
-bool NameSpans::holds(std::string_view name, Range Row::*part) const {
-    const NameSpan span = NameSpan::of(name);
+bool NameSpans::holds(const NameSpan& span, Range Row::*part) const {
     const std::uint32_t* place = places_.find(span.stem);
     if (place == nullptr) return false;
     const Range& range = rows_[*place].*part;

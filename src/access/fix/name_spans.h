@@ -19,6 +19,7 @@ struct NameSpan {
     std::uint32_t high = 0;
 
     static NameSpan of(std::string_view name);
+    static NameSpan of_only(std::string_view name);  // No other name shares it.
 };
 
 class NameSpans {
@@ -31,9 +32,11 @@ public:
     void forget(const NameSpan& span, std::int64_t until_ns) {
         widen(span, &Row::forgotten, until_ns);
     }
-    [[nodiscard]] bool may_have(std::string_view name) const { return holds(name, &Row::used); }
-    [[nodiscard]] bool may_have_forgotten(std::string_view name) const {
-        return holds(name, &Row::forgotten);
+    [[nodiscard]] bool may_have(std::string_view name) const {
+        return holds(NameSpan::of(name), &Row::used);
+    }
+    [[nodiscard]] bool may_have_forgotten(const NameSpan& span) const {
+        return holds(span, &Row::forgotten);
     }
     [[nodiscard]] std::size_t size() const { return rows_.size(); }
 
@@ -55,7 +58,7 @@ private:
 
     Row& row_of(std::uint64_t stem);
     void widen(const NameSpan& span, Range Row::*part, std::int64_t until_ns);
-    [[nodiscard]] bool holds(std::string_view name, Range Row::*part) const;
+    [[nodiscard]] bool holds(const NameSpan& span, Range Row::*part) const;
     [[nodiscard]] bool has_lapsed(const Range& range) const {
         return range.until_s <= clock_ns_ / 1'000'000'000;
     }

@@ -10,7 +10,7 @@
 namespace headroom::fix {
 
 Result<> Notebook::open(const std::filesystem::path& file) {
-    constexpr std::size_t bytes = lines * sizeof(Line);
+    constexpr std::size_t bytes = sizeof(Pages);
     const Descriptor descriptor(
         ::open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
     if (!descriptor) return failure("can't open {}: {}", file.string(), last_error());
@@ -18,7 +18,7 @@ Result<> Notebook::open(const std::filesystem::path& file) {
         return failure("can't make room for {}: {}", file.string(), std::strerror(error));
     mapping_ = Mapping(descriptor, bytes, PROT_READ | PROT_WRITE, MAP_POPULATE);
     if (!mapping_) return failure("can't map {}: {}", file.string(), last_error());
-    for (const Line& line : std::span(mapping_.as<Line>(), lines)) {
+    for (const Line& line : pages().pending) {
         if (line.stamp == 0) continue;
         Unpacker take{line.packed};
         Note note;
@@ -39,7 +39,7 @@ Notebook::Place Notebook::add(journal::JournalId session, std::uint64_t stamp,
     put(ticket.account);
     put(ticket.symbol);
     put(ticket.side);
-    Line& line = mapping_.as<Line>()[next_line_];
+    Line& line = pages().pending[next_line_];
     if (put.bytes().size() > line.packed.size()) return {};
     // The process may end between any two stores.
     line.stamp = 0;
@@ -53,7 +53,7 @@ Notebook::Place Notebook::add(journal::JournalId session, std::uint64_t stamp,
 
 void Notebook::strike_out(journal::JournalId session, Place place) {
     if (place.stamp == 0) return;
-    Line& line = mapping_.as<Line>()[place.line];
+    Line& line = pages().pending[place.line];
     if (line.stamp == place.stamp && line.session == session) line.stamp = 0;
 }
 
@@ -64,6 +64,20 @@ std::vector<Notebook::Note> Notebook::take_after(journal::JournalId session, std
     for (auto next = left.mapped().upper_bound(stamp); next != left.mapped().end(); ++next)
         notes.push_back(std::move(next->second));
     return notes;
+}
+
+void Notebook::add_name(journal::JournalId session, std::uint64_t stamp, std::string_view name) {
+    if (!mapping_) return;
+    auto& names = pages().names;
+    names[pages().names_added++ % names.size()] = {stamp, session, NameSpan::of_only(name)};
+}
+
+std::vector<Notebook::Name> Notebook::names_of(journal::JournalId session) const {
+    std::vector<Name> own;
+    if (!mapping_) return own;
+    std::ranges::copy_if(pages().names, std::back_inserter(own),
+                         [&](const Name& name) { return name.session == session; });
+    return own;
 }
 
 }  // namespace headroom::fix

@@ -3,6 +3,8 @@
 // Only the client would know their ClOrdIDs after a crash, and it may never ask. So they are noted
 // in shared memory, beside the ring. A note is struck out before its order may leave, so the next
 // process can reject any that it finds.
+//
+// It also has the ClOrdIDs that were checked last, for a session whose journal loses them.
 #pragma once
 
 #include <filesystem>
@@ -10,6 +12,7 @@
 
 #include "base/mapping.h"
 #include "base/result.h"
+#include "fix/name_spans.h"
 #include "fix/ticket.h"
 #include "journal/placement.h"
 
@@ -31,6 +34,12 @@ public:
         std::uint64_t stamp = 0;
     };
 
+    struct Name {
+        std::uint64_t stamp = 0;
+        journal::JournalId session{};
+        NameSpan span;
+    };
+
     // Until then it notes nothing. Only the holder of the ring may open it.
     Result<> open(const std::filesystem::path& file);
 
@@ -40,6 +49,9 @@ public:
     // Those that earlier processes left with a later stamp, oldest first. It gives them only once.
     std::vector<Note> take_after(journal::JournalId session, std::uint64_t stamp);
 
+    void add_name(journal::JournalId session, std::uint64_t stamp, std::string_view name);
+    [[nodiscard]] std::vector<Name> names_of(journal::JournalId session) const;
+
 private:
     static constexpr std::size_t lines = 8192;
 
@@ -48,6 +60,14 @@ private:
         journal::JournalId session{};
         std::array<std::uint8_t, 240> packed{};
     };
+
+    struct Pages {
+        std::array<Line, lines> pending;
+        std::array<Name, 1 << 16> names;
+        std::uint64_t names_added = 0;
+    };
+
+    [[nodiscard]] Pages& pages() const { return *mapping_.as<Pages>(); }
 
     Mapping mapping_;
     std::size_t next_line_ = 0;

@@ -24,7 +24,8 @@ constexpr std::uint64_t ids_skipped = 1ULL << 32;
 Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
                                            std::unique_ptr<SessionJournal> journal,
                                            const std::optional<Beginning>& beginning, Moment moment,
-                                           Annals::Options annals) {
+                                           Annals::Options annals,
+                                           const std::vector<Notebook::Name>& used) {
     std::vector<Buffer> entries = journal->take_earlier();
     const bool follows_loss = journal->follows_accepted_loss();
     std::unique_ptr<Store> store(new Store(std::move(journal), std::move(annals)));
@@ -48,6 +49,10 @@ Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
     if (follows_loss) {
         store->numbers_.unsure = 1;
         store->numbers_.loss_ns = store->counters_.clock_ns;
+        for (const Notebook::Name& each : used) {
+            if (each.stamp >= store->counters_.exec_id)
+                store->names_.forget(each.span, store->counters_.clock_ns + memory.count());
+        }
     }
     store->resume(name, moment);
     if (follows_loss && store->was_taken_over_) store->outbox_.skip_lost_numbers();
@@ -187,7 +192,9 @@ bool Store::can_find(const std::string& name) const {
 }
 
 bool Store::may_have_had(const std::string& name) const {
-    return names_.may_have_forgotten(name) || (annals_.has_gaps() && names_.may_have(name));
+    return names_.may_have_forgotten(NameSpan::of(name)) ||
+           (annals_.has_gaps() && names_.may_have(name)) ||
+           (may_have_forgotten_any() && names_.may_have_forgotten(NameSpan::of_only(name)));
 }
 
 std::vector<Ticket*> Store::tickets_at_hand() {

@@ -7,6 +7,7 @@
 // one holder's last write until the next takes over.
 #pragma once
 
+#include "fix/notebook.h"
 #include "fix/old_file.h"
 #include "fix/outbox.h"
 #include "fix/ticket_records.h"
@@ -34,11 +35,13 @@ struct Holder {
 class Store {
 public:
     // Reads a journal that is held. Any thread may do it.
-    // Only a session's own gateway has a beginning for it.
+    // Only a session's own gateway has a beginning for it. After a loss, `used` are the ClOrdIDs
+    // that this gateway has noted.
     static Result<std::unique_ptr<Store>> open(const SessionName& name,
                                                std::unique_ptr<SessionJournal> journal,
                                                const std::optional<Beginning>& beginning,
-                                               Moment moment, Annals::Options annals);
+                                               Moment moment, Annals::Options annals,
+                                               const std::vector<Notebook::Name>& used);
     [[nodiscard]] bool is_lost() const { return log_.is_lost() || annals_.is_lost(); }
     // It is the last one until set_holder().
     [[nodiscard]] Holder holder() const { return holder_; }
@@ -79,7 +82,8 @@ public:
     // False while find() would need the annals, and they are still being read.
     [[nodiscard]] bool can_find(std::uint64_t number) const;
     [[nodiscard]] bool can_find(const std::string& name) const;
-    // For one that isn't found: an order may have had it that ended millions of orders ago.
+    // For one that isn't found: an order may have had it that ended millions of orders ago, or
+    // that the journal has lost.
     [[nodiscard]] bool may_have_had(const std::string& name) const;
     // By number. The other closed ones are in the annals.
     [[nodiscard]] std::vector<Ticket*> tickets_at_hand();
