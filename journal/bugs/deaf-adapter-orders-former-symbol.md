@@ -12,7 +12,8 @@ That left the half lease term in which the last answer holds, and a new gateway'
 One whose cut is under 0.5 s old does not, which is too short for a rename and an import.
 
 **Then** an outside test showed that, with no fault, orders went under the former symbol for up to 0.1 s, until the adapter's next question. To reject those would fail sound orders in every other name. So it asks at once, and keeps gateways' requests back until the answer, for up to 0.2 s.
+In the same window after an import, it rejected the new account's orders, so they wait likewise. An account's place that is used again is not covered.
 
 **Test.** `AfterARename.EachPingOfAnAdapterFollowsTheGatewaysTurns` has the gateway's side, and `SymbolChangesHands.AnAdapterThatHasMissedItSendsOnlyCancelsUntilItHears` the adapter's, with `NameWait.*`.
 
-**Cost.** One more small message with each ping of an adapter, once any symbol has changed. A cancel can wait 0.2 s at a rename.
+**Cost.** One more small message with each ping of an adapter, once any symbol has changed. A cancel can wait 0.2 s at a rename or an import.

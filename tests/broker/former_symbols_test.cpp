@@ -111,16 +111,16 @@ TEST(NameWait, RequestsKeepTheirOrderUntilTheNameComesOrAMomentHasPassed) {
         wait.release(now, known, [&](NodeId, Frame frame) { given.push_back(frame.type); });
         return std::exchange(given, {});
     };
-    EXPECT_FALSE(wait.on_turns_in_use(now, 1, 1));
+    EXPECT_FALSE(wait.on_in_use(now, 1, 1));
     EXPECT_THAT(turn(1, 1), ElementsAre(1));
-    EXPECT_TRUE(wait.on_turns_in_use(now, 2, 1));
+    EXPECT_TRUE(wait.on_in_use(now, 2, 1));
     EXPECT_THAT(turn(1, 2), ElementsAre());
     EXPECT_THAT(turn(1, 3, venue::ledger), ElementsAre(3));
     EXPECT_THAT(turn(2, 4), ElementsAre(2, 4));
-    EXPECT_TRUE(wait.on_turns_in_use(now, 3, 2));
+    EXPECT_TRUE(wait.on_in_use(now, 3, 2));
     EXPECT_THAT(turn(2, 5), ElementsAre());
     now += NameWait::wait_max;
-    EXPECT_FALSE(wait.on_turns_in_use(now, 3, 2));
+    EXPECT_FALSE(wait.on_in_use(now, 3, 2));
     EXPECT_THAT(turn(2, 6), ElementsAre(5, 6));
 }
 

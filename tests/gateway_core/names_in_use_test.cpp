@@ -30,5 +30,21 @@ TEST_F(AfterARename, EachPingOfAnAdapterFollowsTheGatewaysTurns) {
     EXPECT_EQ(before_pings, std::set{1U});
 }
 
+TEST_F(AfterARename, AnAdapterIsToldOfAnImportToo) {
+    start(/*own_exchange_connection=*/true);
+    std::uint32_t said = 0;
+    world().on_send = [&, pose = world().on_send](NodeId from, NodeId to, Frame frame) {
+        if (from == node && frame.type == NamesInUse::type)
+            said = wire::decode<NamesInUse>(frame.body).value().changes;
+        return pose(from, to, frame);
+    };
+    const Extent before = cluster->firm().extent();
+    cluster->tool().command({.kind = CommandKind::add_accounts,
+                             .target = before.accounts,
+                             .accounts = {{.name = "N", .desk = "D"}}});
+    run_for(300ms);
+    EXPECT_EQ(said, NamesInUse::changes_in(before) + 1);
+}
+
 }  // namespace
 }  // namespace headroom::sim

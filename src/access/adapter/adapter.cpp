@@ -177,7 +177,7 @@ public:
             !(frame.type == EditionPart::type &&
               editions_.on_message(loop(), from, frame, broker().reference(), on_edition)) &&
             !loop().dispatch<ShardView>(frame, on_view) &&
-            !name_wait_.keep(now, known_turns(), from, frame)) {
+            !name_wait_.keep(now, known_changes(), from, frame)) {
             give(std::max(now, ticked_at_), from, frame);
         }
         // Or a backlog of orders would leave the venue's answers unread until it stopped reading
@@ -190,7 +190,7 @@ public:
         ticked_at_ = now;
         if (is_stopping_ && now >= relied_on_until_) loop().stop();
         books_.poll();
-        name_wait_.release(now, known_turns(), std::bind_front(&Parts::give, this, now));
+        name_wait_.release(now, known_changes(), std::bind_front(&Parts::give, this, now));
         depart();
         const bool is_due = is_readable_ || quick_ == nullptr || now - polled_at_ >= poll_interval;
         if (is_due && !broker().awaits_gateways(now)) {
@@ -216,7 +216,7 @@ public:
 private:
     runtime::Loop& loop() { return member_->loop(); }
 
-    std::uint32_t known_turns() { return broker().reference().extent().turns; }
+    std::uint32_t known_changes() { return NamesInUse::changes_in(broker().reference().extent()); }
 
     bool passes_orders(Instant now) {
         return state_ == State::up && !gate().is_stalled(now) && broker().lets_orders_resume(now);
@@ -225,8 +225,8 @@ private:
     // False for any other message.
     bool answer_gateway(Instant now, NodeId from, Frame frame) {
         const auto on_names = [&](NamesInUse used) {
-            if (used.turns > known_turns()) has_newer_names_.insert(from);
-            if (name_wait_.on_turns_in_use(now, used.turns, known_turns())) ask_around(now);
+            if (used.turns > broker().reference().extent().turns) has_newer_names_.insert(from);
+            if (name_wait_.on_in_use(now, used.changes, known_changes())) ask_around(now);
             broker().on_message(now, from, frame);
         };
         const auto on_ping = [&](ExchangePing ping) {

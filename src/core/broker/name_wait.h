@@ -1,5 +1,5 @@
-// A gateway may hear of a rename before the adapter does. Its requests then wait a moment for the
-// adapter to fetch the name, as they might on the network, and keep their order.
+// A gateway may hear of a rename or an import before the adapter does. Its requests then wait a
+// moment for the adapter to fetch the names, as they might on the network, and keep their order.
 #pragma once
 
 #include <vector>
@@ -14,9 +14,9 @@ public:
     static constexpr Duration wait_max = 200ms;
 
     // See NamesInUse. True if the adapter is to ask for the names now.
-    bool on_turns_in_use(Instant now, std::uint32_t turns, std::uint32_t known) {
-        if (turns <= std::max(wanted_, known)) return false;
-        wanted_ = turns;
+    bool on_in_use(Instant now, std::uint32_t changes, std::uint32_t known) {
+        if (changes <= std::max(wanted_, known)) return false;
+        wanted_ = changes;
         if (kept_.empty()) until_ = now + wait_max;
         return true;
     }

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/prefetch.h"
-#include "protocol/names_in_use.h"
 
 namespace headroom::gateway {
 namespace {
@@ -31,20 +30,20 @@ void ExchangeWatch::ping(Instant now) {
     if (now < ping_due_) return;
     ping_due_ = now + age_max_ / pings_per_order_age;
     for (std::uint32_t index = 0; index < exchanges_.size(); ++index) {
-        tell_turns(index);
+        if (names_.turns != 0) tell_names(index);
         host_.send({Role::exchange, index}, ExchangePing{now});
     }
 }
 
-void ExchangeWatch::on_turns(std::uint32_t turns) {
-    if (turns <= turns_) return;
-    turns_ = turns;
-    for (std::uint32_t index = 0; index < exchanges_.size(); ++index) tell_turns(index);
+void ExchangeWatch::on_extent(Extent extent) {
+    if (NamesInUse::changes_in(extent) <= names_.changes) return;
+    names_ = {std::max(names_.turns, extent.turns), NamesInUse::changes_in(extent)};
+    for (std::uint32_t index = 0; index < exchanges_.size(); ++index) tell_names(index);
 }
 
-void ExchangeWatch::tell_turns(std::uint32_t index) {
-    if (turns_ != 0 && exchanges_[index].is_adapter)
-        host_.send({Role::exchange, index}, NamesInUse{turns_});
+void ExchangeWatch::tell_names(std::uint32_t index) {
+    if (names_.changes != 0 && exchanges_[index].is_adapter)
+        host_.send({Role::exchange, index}, names_);
 }
 
 void ExchangeWatch::prefetch() const {
@@ -60,7 +59,7 @@ void ExchangeWatch::on_pong(Instant now, NodeId from, const ExchangePong& pong) 
     if (from.role != Role::exchange || from.index >= exchanges_.size()) return;
     if (pong.ping.sent > now) return;  // It was for this machine's last boot.
     Exchange& exchange = exchanges_[from.index];
-    if (!std::exchange(exchange.is_adapter, pong.sees_own_connections != 0)) tell_turns(from.index);
+    if (!std::exchange(exchange.is_adapter, pong.sees_own_connections != 0)) tell_names(from.index);
     if (seen_as_ != nullptr && *seen_as_ == 0) *seen_as_ = pong.sees_own_connections;
     if (seen_as_ != nullptr && (*seen_as_ == 0 || pong.sees_own_connections != *seen_as_)) {
         exchange.answers_until = {};

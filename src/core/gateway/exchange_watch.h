@@ -11,6 +11,7 @@
 
 #include "protocol/exchange.h"
 #include "protocol/fills_behind.h"
+#include "protocol/names_in_use.h"
 #include "protocol/settings.h"
 
 namespace headroom::gateway {
@@ -25,7 +26,7 @@ public:
     void on_behind(Instant now, NodeId from, FillsBehind behind);
     // Call it before the lease goes on the Board. `asked` is when it was requested.
     void on_lease(Instant now, std::uint32_t shard, Instant asked);
-    void on_turns(std::uint32_t turns);
+    void on_extent(Extent extent);
     void ping(Instant now);
     // What each turn reads of it is scattered, and cold by then.
     void prefetch() const;
@@ -62,7 +63,7 @@ private:
         std::vector<std::optional<Duration>> leads;  // By exchange, when it was requested.
     };
 
-    void tell_turns(std::uint32_t index);
+    void tell_names(std::uint32_t index);
     [[nodiscard]] std::optional<Duration> lead_at(const Exchange& exchange, Instant time) const;
     [[nodiscard]] Duration lead_at(Reading reading, Instant time) const;
 
@@ -74,7 +75,7 @@ private:
     std::vector<Exchange> exchanges_;
     std::vector<std::deque<Lease>> leases_;  // By shard, oldest first.
     Instant ping_due_;
-    std::uint32_t turns_ = 0;
+    NamesInUse names_;
 };
 
 }  // namespace headroom::gateway

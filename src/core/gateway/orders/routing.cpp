@@ -39,7 +39,7 @@ std::span<const Report> Routing::on_message(Instant now, NodeId from, Frame fram
 void Routing::on_update(Instant now, const BudgetUpdate& update) {
     known_to_a_shard_ = true;
     for (const Rules& rules : update.rules) {
-        watch_.on_turns(rules.additions.end().turns);
+        watch_.on_extent(rules.additions.end());
         if (std::ranges::any_of(rules.traders, &TraderRule::killed)) withdraw_killed(now);
     }
     if (update.lease_renewed == Instant{}) return;
