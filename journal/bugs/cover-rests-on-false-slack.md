@@ -8,6 +8,8 @@
 
 **Fix.** While the open orders in the group don't fit, only a close gets cover, and only if it would without them. An order must also be free at each corner of its group's doubts.
 
-**Test.** `Cover.SpendsNoSlackOfAnAdoptedOrderThatNoLongerFits`, `Cover.RestsOnNoSlackThatASmallPrintMakes`.
+At first only the holdings were moved to those corners. A seeded game then had two feeds at 87 and 96, and an offer of calls that was free at 87 went 7,633 over at 96. Now what the orders would lose more there comes off the slack too.
+
+**Test.** Seed 31171 of `MisprintGames`, `Cover.LetsAHolderCloseInAFallThatIsInDoubt`, `Cover.SpendsNoSlackOfAnAdoptedOrderThatNoLongerFits`, `Cover.RestsOnNoSlackThatASmallPrintMakes`.
 
 **Cost.** In a doubt, a request for cover values its group ten times, and not twice.

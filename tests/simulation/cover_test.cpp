@@ -223,6 +223,18 @@ TEST_P(Cover, RestsOnNoSlackThatASmallPrintMakes) {
     EXPECT_FALSE(ask(0, at(100, order(client, 5000)), 500ms).approved());
 }
 
+TEST_P(Cover, LetsAHolderCloseInAFallThatIsInDoubt) {
+    blueprint.settings.gain_wait = 10s;
+    start_with(100, {{alfa, 0, 1000}, {delta, 0, -1000}});
+    cluster().market().set(alfa, price_near(95));
+    cluster().market().set(delta, price_near(71));
+    world().run_for(2s);
+    EXPECT_TRUE(passes(0, at(95, closing(client, 1000))));
+    Order back = at(71, order(client, 1000, delta));
+    back.closes = true;
+    EXPECT_TRUE(passes(0, back));
+}
+
 TEST_P(Cover, IsNotGivenAtAJump) {
     blueprint.settings.gain_wait = 10s;
     start_with(1000, {{alfa, 0, 1000}});

@@ -434,7 +434,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MisprintGames,
 // 1967: an order that also lacked credit was blocked by a charge that rested on a dispute.
 // The others are in journal/bugs/misprint-games-that-fail.md.
 INSTANTIATE_TEST_SUITE_P(Found, MisprintGames,
-                         testing::Values(1967, 6504, 6608, 6855, 8759, 10737, 11480, 12236, 15180));
+                         testing::Values(1967, 6504, 6608, 6855, 8759, 10737, 11480, 12236, 15180,
+                                         31171));
 
 TEST(MisprintGame, ComesToEveryKindOfVerdict) {
     Tally tally;

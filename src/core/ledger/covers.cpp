@@ -37,19 +37,24 @@ std::optional<AccountBook> group_book(const AccountBook& book, InstrumentId id,
     return part;
 }
 
-// A group's outcome at each corner of its holdings' doubts. Only the slack differs, by what the
-// holdings would lose there.
-std::vector<model::Outcome> doubted_outcomes(const AccountBook& group, const Reference& reference,
+// What open lots lose in a cell if they trade at the market.
+double open_loss(const model::CellLosses& values, int cell) {
+    return std::max(0.0, values[model::cell_of({})] - values[cell]);
+}
+
+// A group's outcome at each corner of its doubts. Only the slack differs, by what the holdings
+// would lose there, and by what its orders would lose more. Those include so many `more` of the
+// key's.
+std::vector<model::Outcome> doubted_outcomes(const AccountBook& group, const ClosingKey& key,
+                                             Quantity more, const Reference& reference,
                                              const Marks& marks) {
     if (group.outcome.source != model::Source::groups || !marks.doubts.has_any(Grade::sudden))
         return {};
     std::vector<model::Group> corners;
-    for (const Holding& holding : group.holdings) {
-        const InstrumentId id = holding.instrument;
+    const auto take = [&](InstrumentId id, double lots, auto lost_in) {
         const Quote now = Quote::of(id, reference.contract(id), marks.ticks());
         const auto doubt = QuoteDoubt::of(id, now, marks.doubts, Grade::sudden);
-        if (doubt.grade() == Grade::none) continue;
-        const auto lots = static_cast<double>(holding.quantity);
+        if (doubt.grade() == Grade::none) return;
         model::CellLosses present{};
         model::value_by_cell(now.contract, now.price, lots, present);
         std::size_t corner = 0;
@@ -60,8 +65,28 @@ std::vector<model::Outcome> doubted_outcomes(const AccountBook& group, const Ref
             model::value_by_cell(quote.contract, quote.price, lots, there);
             auto& slack = corners[corner++].slack;
             for (int cell = 0; cell < model::cell_count; ++cell)
-                slack[cell] -= static_cast<float>(present[cell] - there[cell]);
+                slack[cell] -= static_cast<float>(lost_in(cell, present, there));
         });
+    };
+    for (const Holding& holding : group.holdings) {
+        take(holding.instrument, static_cast<double>(holding.quantity),
+             [](int cell, const auto& present, const auto& there) {
+                 return present[cell] - there[cell];
+             });
+    }
+    std::map<std::pair<InstrumentId, Side>, Quantity> orders{{{key.instrument, key.side}, more}};
+    for (const ClosingStake& stake : group.closings) {
+        if (stake.key.right == Right::cover && stake.held() > 0)
+            orders[{stake.key.instrument, stake.key.side}] += stake.held();
+    }
+    for (const Lot& lot : group.resting) {
+        if (lot.seat == adopted_seat) orders[{lot.instrument, lot.side}] += lot.quantity;
+    }
+    for (const auto& [side, lots] : orders) {
+        take(side.first, static_cast<double>(signed_quantity(side.second, lots)),
+             [](int cell, const auto& present, const auto& there) {
+                 return std::max(0.0, open_loss(there, cell) - open_loss(present, cell));
+             });
     }
     std::vector<model::Outcome> outcomes(corners.size(), {.source = group.outcome.source});
     for (std::size_t each = 0; each < corners.size(); ++each)
@@ -228,15 +253,21 @@ bool Covers::is_free(const ClosingUsage& usage, Incarnation incarnation, Quantit
         const Room after = room_with(*book, lots, bid);
         const double rounding = 1e-4 + 1e-13 * std::abs(before.prospect());
         others_take_room = before.by_run().least < before.by_run().least_without_adopted - rounding;
-        const auto holds_by = [&](const model::Outcome& outcome) {
+        const auto prospects_with = [&](Quantity more, Bid each) {
+            std::vector<double> all;
             AccountBook there = *book;
-            there.outcome = outcome;
-            return room_with(there, lots, bid).prospect() >=
-                   room_with(there, -unspent, book->bid_of(key, incarnation)).prospect() - rounding;
+            for (const auto& outcome : doubted_outcomes(*book, key, more, reference, marks_)) {
+                there.outcome = outcome;
+                all.push_back(room_with(there, more, each).prospect());
+            }
+            return all;
         };
         return after.by_run().least >= before.by_run().least - rounding &&
                after.prospect() >= before.prospect() - rounding &&
-               std::ranges::all_of(doubted_outcomes(*book, reference, marks_), holds_by);
+               std::ranges::equal(
+                   prospects_with(lots, bid),
+                   prospects_with(-unspent, book->bid_of(key, incarnation)),
+                   [&](double with, double without) { return with >= without - rounding; });
     };
     if (!takes_no_room()) return false;
     if (!others_take_room || states_[office_.books.place_of(key.account)].safety.fit.capacity >= 0)

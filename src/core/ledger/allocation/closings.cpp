@@ -221,7 +221,9 @@ void Closings::answer_by_power(Instant now, Session& session, const ClosingUsage
     const Quantity added_min = usage.wanted_min - usage.for_cost_min;
     if (std::max<Quantity>(by_bound, 0) < added_min) return void(answer(session, usage));
 
-    const bool has_prices = marks_.are_fresh(now) && !books.awaits_price(key.account);
+    if (!powers.has_prices)
+        powers.has_prices = marks_.are_fresh(now) && !books.awaits_price(key.account);
+    const bool has_prices = *powers.has_prices;
     Session::Cost unpriced;
     std::optional<Bid>& bid = (is_priced(key) ? session.costs[key] : unpriced).bid;
     const std::optional<Bid> before = bid;

@@ -44,6 +44,7 @@ private:
     struct Powers {
         std::optional<GrantedPower> granted;
         std::optional<BuyingPower> resting;
+        std::optional<bool> has_prices;
     };
 
     [[nodiscard]] ClientTerms terms_of(const ClosingKey& key) const;
