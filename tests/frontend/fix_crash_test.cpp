@@ -122,6 +122,21 @@ TEST_F(FixCrash, AnOrderThatHasLeftIsNotRejectedThoughItsJournalGoesBack) {
     EXPECT_THAT(replies({11}), ElementsAre("A", "B"));
 }
 
+TEST_F(FixCrash, AReplacementUnderWhichOnlyABustCameHasTakenEffect) {
+    place("a");
+    backend->report(1, ReportKind::fill, 4);
+    send('G', "11=g|41=a|" + terms);
+    replies();
+    const std::vector<Order> orders = backend->checked;
+    const Report bust{backend->token(2), Price{100'000'000}, 4, ReportKind::busted};
+    start(102);
+    backend->records[orders[0].id] = {.fate = Fate::approved, .reclaimed = true, .filled = 4};
+    backend->records[orders[1].id] = {Fate::approved, true, {.token = bust.token}};
+    backend->trades[orders[1].id] = {bust};
+    log_on();
+    EXPECT_THAT(replies({150, 14}), ElementsAre("A", "8 5 4", "8 H 0", "8 4 0"));
+}
+
 class FixLoss : public FixCrash, public testing::WithParamInterface<bool> {};
 
 TEST_P(FixLoss, AClOrdIdThatTheJournalHasLostDoesNotTradeAgain) {

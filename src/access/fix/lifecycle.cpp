@@ -255,8 +255,8 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
     const Outcome& last = legs.back().outcome;
     const lookup::LateAnswer late = legs.back().late_answer;
     if (ticket.replacing &&
-        (last.resting > 0 || last.filled > 0 || late == lookup::LateAnswer::amended ||
-         late == lookup::LateAnswer::was_in_force)) {
+        (last.resting > 0 || last.filled > 0 || !legs.back().trades.empty() ||
+         late == lookup::LateAnswer::amended || late == lookup::LateAnswer::was_in_force)) {
         if (late == lookup::LateAnswer::amended) ticket.former_token = ticket.in_force().token;
         // The crash may have come between the replacement's check and the storing of its token.
         if (std::exchange(ticket.legs.back().token, last.answer.token) == Token{}) {
