@@ -24,13 +24,14 @@ All else waits for the caller's report.
 Its fuzzer stopped two accounts of twelve with one restart of the adapter, which forgot former names. Each ticket now keeps its last 32 names, and a name finds its order with no Account.
 The drop copy's New gives an order its OrderID, which tells it from an outside order with all the same terms. If two could be it, only the caller's reports count.
 
-The next test found four more, all in plain use:
+The next test found more, all in plain use:
 
 | Fault | Fix |
 | --- | --- |
 | A lasting order's Canceled on a later day was held as an outside order's that lacked trades. | An order keeps its OrderID overnight, and its name explains its count after its end. |
 | An end that the drop copy showed was dropped while the program's login was open, though the program had died. | The ticket keeps it until the login closes or a cancel waits. |
 | An order was the namesake of its own refused try, and of earlier days' orders. | Neither counts. |
+| An order that a bust had put back stopped its account for good if it filled again. So did a market order stay charged whose limit its program had rounded. | Reports find such an order by its name too, and a market order's limit may be any within its collar. |
 | A nameless fill, booked as an outside trade until it was reported, cancelled the rest of its reduce-only order. | Beside a reduce-only order it waits up to 0.5 s for the report. So a real outside trade with no ClOrdID cancels such an order that much later. |
 
 **Still open** if the drop copy shows no New, or the order has been amended. The outside order's report is then the very message that the order's own would be.

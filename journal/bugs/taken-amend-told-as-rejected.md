@@ -8,8 +8,10 @@
 
 **Fix.** An adapter puts each amend that its venue takes on the shard's drop copy, and both kinds of client go by that.
 
-**Still open** at a simulated exchange, where a record of each amend would cost the ledgers too much at full load. The fills and the position are right.
+At a simulated exchange a record of each amend would cost the ledgers too much at full load. So it records, as it closes a login, only those whose answers the gateway has not confirmed.
 
-**Test.** `VenueNames.OneThatIsTakenInTimeIsOnRecordToo`, `Inquests.AnAmendThatTheVenueTookInTimeWasInForceThoughItsOrderHasEnded`, `Fix.AReplacementThatTookEffectIsToldThoughItsOrderEndedBeforeTheRestart`.
+**Still open** there if the gateway confirmed the answer, and died before its client had it. The fills and the position are right.
+
+**Test.** `AnAmendWhoseAnswerItsGatewayNeverConfirmedIsOnRecordAtTheClose`, `VenueNames.OneThatIsTakenInTimeIsOnRecordToo`, `Inquests.AnAmendThatTheVenueTookInTimeWasInForceThoughItsOrderHasEnded`, `Fix.AReplacementThatTookEffectIsToldThoughItsOrderEndedBeforeTheRestart`.
 
 **Cost.** One more event in the shard's journal for each amend at a real venue.

@@ -114,6 +114,7 @@ TEST_F(KnownIssueAtAVenue, AnAmendThatASimulatedExchangeTookIsOnRecordAfterItsGa
     request({order(1, 10), amend(2, 1, 6), cancel(2)});
     run_for(5ms);
     ASSERT_EQ(reports_.at(0).kind, ReportKind::amended);
+    request({});  // It confirms that report.
     tell(venue::ledger, CloseLogin{0, venue::login, 100});
     run_for(5ms);
     ASSERT_EQ(std::ranges::count(drops_[0], DropKind::login_closed, &DropEvent::kind), 1);

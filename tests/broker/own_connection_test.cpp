@@ -248,6 +248,44 @@ TEST_F(OwnOrders, ItsNamelessFillCancelsNoReduceOnlyOrderButAnOutsideOneSoonDoes
     EXPECT_EQ(booked(), 6);
 }
 
+TEST_F(OwnOrders, OneThatABustPutsBackStopsItsAccountOnlyUntilItHasFilledAgain) {
+    approve(order(1, 10), 7'000'000'007);
+    const auto shows_trade = [&](const char* type, const char* id, const char* undone,
+                                 bool is_full) {
+        shows({{11, "7000000007"},
+               {150, type},
+               {17, id},
+               {19, undone},
+               {32, "10"},
+               {31, "100"},
+               {39, is_full ? "2" : "0"},
+               {14, is_full ? "10" : "0"},
+               {151, is_full ? "0" : "10"}});
+    };
+    const auto stops = [&] {
+        return std::ranges::count(drops_[0], DropKind::doubted, &DropEvent::kind) -
+               std::ranges::count(drops_[0], DropKind::cleared, &DropEvent::kind);
+    };
+    shows_trade("F", "a", "", true);
+    shows_trade("H", "b", "a", false);
+    EXPECT_EQ(stops(), 1);
+    shows_trade("F", "c", "", true);
+    step(2s);
+    EXPECT_EQ(stops(), 0);
+    EXPECT_EQ(booked(), 10);
+}
+
+TEST_F(OwnOrders, AMarketOrdersLimitMayHaveBeenRoundedInwards) {
+    OrderRequest market = order(1, 10);
+    market.flags = OrderRequest::market;
+    approve(market, 7);
+    close_login();
+    shows({{150, "4"}, {39, "4"}, {44, "100.25"}});
+    EXPECT_EQ(open(), 1U);
+    shows({{150, "4"}, {39, "4"}, {44, "99.75"}});
+    EXPECT_EQ(open(), 0U);
+}
+
 TEST_F(OwnOrders, ANamedOnesTradesMayHaveTheFirmsAccountButNoOtherSymbol) {
     approve(order(1, 10), 7);
     const auto fill = [&](const char* name, const char* symbol, const char* filled,

@@ -240,5 +240,17 @@ TEST_F(DropCopies, UnfitSavedStateIsRefused) {
     EXPECT_THAT(error(saved), testing::HasSubstr("has 2 shards"));
 }
 
+TEST_F(DropCopies, AnAmendWhoseAnswerItsGatewayNeverConfirmedIsOnRecordAtTheClose) {
+    request({order(1, 10), amend(2, 1, 6), amend(3, 1, 7), cancel(2)});
+    run_for(5ms);
+    for (const std::uint32_t shard : {1, 0, 0}) tell(ledger, CloseLogin{shard, login, 100});
+    run_for(5ms);
+    ASSERT_EQ(drops_[0].size(), 2U);
+    EXPECT_EQ(drops_[0][0].kind, DropKind::amended);
+    EXPECT_EQ(drops_[0][0].token.serial, 2U);
+    EXPECT_EQ(drops_[0][0].connection, DropEvent::ordinary);
+    EXPECT_EQ(new_drops(1), Lines{"login_closed 0 x0"});
+}
+
 }  // namespace
 }  // namespace headroom::venue

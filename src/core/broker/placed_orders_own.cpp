@@ -44,7 +44,11 @@ bool has_name(const Event& event, const std::string& name) {
 bool agrees(const Event& event, const OrderRequest& terms) {
     if (event.news == News::fill)
         return event.filled == 0 || event.filled + event.open == terms.quantity;
-    return adapter::is_trade(event.news) || event.price == Price{} || event.price == terms.price;
+    // A caller may round a market order's limit to its venue's grid.
+    const bool is_inwards = (terms.flags & OrderRequest::market) != 0 &&
+                            (terms.side == Side::buy) == (event.price < terms.price);
+    return adapter::is_trade(event.news) || event.price == Price{} || event.price == terms.price ||
+           is_inwards;
 }
 
 // A link makes a rumour of each end on the drop copy, to have it asked about, which can't be done.
@@ -209,6 +213,13 @@ Ticket* PlacedOrders::own_ticket_named_in(const Event& event) {
         const Ticket& each = *std::as_const(tickets_).find(numbers_[slot]);
         return !has_name(event, name_in_force(each)) && !has_name(event, name_of_amend(each));
     });
+    // One that has come back after its end is no longer in the book.
+    if (slots.empty() && strays_ != 0 && has_own_) {
+        const std::vector<std::uint64_t> numbers = own_tickets_named_in(event);
+        const Ticket* only = numbers.size() == 1 ? bearer(numbers.front()) : nullptr;
+        if (only != nullptr && only->stage == Stage::stray && has_name(event, name_in_force(*only)))
+            return tickets_.find(only->number);
+    }
     const bool may_be_another_accounts = !slots.empty() &&
                                          !reference_.find_account(event.account) &&
                                          own_tickets_named_in(event).size() > 1;
@@ -265,6 +276,7 @@ std::optional<Event> PlacedOrders::with_own_name(Instant now, const Event& event
         tickets_.set_venue_id(ticket, event.venue_id);
     // Some venues tell of an end for the terms that an amend replaces.
     if (is_copy_of_an_end(event, ticket) && !(is_in_force && ticket.is_amending())) {
+        if (ticket.stage == Stage::stray) return named.news = News::ended, named;
         ticket.count_at_shown_end = std::max<Quantity>(0, event.quantity + ticket.undone);
         shown_ends_.insert(ticket.number);
     }

@@ -133,6 +133,26 @@ private:
     [[nodiscard]] const Orders& orders() const override { return market_; }
     [[nodiscard]] bool trades_only_while_it_runs() const override { return true; }
 
+    // An amend's order may end with nothing under its token, and its client would then take it for
+    // rejected. A record of each would cost the ledgers too much.
+    void before_closing(Instant /*now*/, Login& login) override {
+        if (follows_v7_) return;
+        std::set<std::uint64_t> unheard;
+        for (const Report& report : login.session->reports.unconfirmed()) {
+            // One that still rests is in the login's list.
+            if (report.kind == ReportKind::amended && login.find(report.token.serial) == no_slot)
+                unheard.insert(report.token.serial);
+        }
+        if (unheard.empty()) return;
+        login.recent->visit_unsaved(login.id, *unheard.begin() - 1, [&](DropEvent amend) {
+            if (!unheard.contains(amend.token.serial)) return;
+            amend.kind = DropKind::amended;
+            amend.connection = DropEvent::ordinary;
+            amend.id = amend.replaces = 0;
+            clearing_.drop_copy(settings_.topology.shard_of(amend.account)).push(amend);
+        });
+    }
+
     bool take(const Amendments& amendments) {
         auto amended = amend(reference_, amendments);
         if (!amended) return false;
