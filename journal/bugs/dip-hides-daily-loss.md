@@ -11,3 +11,4 @@
 **Test.** `DailyLoss.IsNotHiddenByLotsThatAreBoughtAfterAFall`, `IsNotHiddenByLotsThatAreSoldShortAfterARise`.
 
 **Cost.** Two numbers for each holding in the leader's memory. A new leader lacks them, so until that doubt ends such lots count as before. Taking them from the last run was dropped, as lots that were bought just before a false print would then make a loss.
+`KnownIssueIsNotHiddenFromANewLeaderByLotsThatWereBoughtAfterAFall` is expected to fail.

@@ -709,6 +709,15 @@ TEST_F(DailyLoss, IsNotHiddenByLotsThatAreBoughtAfterAFall) {
     EXPECT_TRUE(is_close_only());
 }
 
+TEST_F(DailyLoss, KnownIssueIsNotHiddenFromANewLeaderByLotsThatWereBoughtAfterAFall) {
+    begin();
+    move(acme, 0.92);
+    pass(0, filling(order(client, 1000, acme)));
+    lose_leader();
+    world().run_for(3s);
+    support::known_issue("dip-hides-daily-loss", std::round(loss()), {.right = 0, .wrong = -8000});
+}
+
 TEST_F(DailyLoss, IsNotHiddenByLotsThatAreSoldShortAfterARise) {
     begin();
     move(acme, 1.08);
