@@ -85,6 +85,29 @@ TEST_F(FixCrash, WhatWasPendingIsRejectedThoughItsClientNeverAsks) {
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
+TEST_F(FixCrash, OneThatWasSavedWhileItWaitedForItsAnswerIsRejectedOnce) {
+    place("a");
+    keepers.holds_syncs = true;
+    send('D', "11=b|20002=1000|" + terms);
+    send('G', "11=g|41=a|20002=1000|" + terms);
+    std::vector<std::size_t> sent;
+    for (const auto& [id, journal] : keepers.journals) sent.push_back(journal.entries.size());
+    backend->answer_waiting();
+    ASSERT_THAT(replies({11, 150}), ElementsAre("8 b A", "8 g E"));
+    const std::vector<Order> orders = backend->checked;
+    crash();
+    for (auto size = sent.begin(); auto& [id, journal] : keepers.journals) journal.saved = *size++;
+    start(102);
+    for (const Order& each : orders) backend->records[each.id] = {Fate::absent, true};
+    backend->records[orders[0].id] = {Fate::approved, true, {}, 10};
+    log_on_with_a_reset();
+    std::vector<std::string> told = replies({11, 150});
+    EXPECT_EQ(std::ranges::count(told, "8 b 8"), 1);
+    EXPECT_EQ(std::ranges::count(told, "9 g"), 1);
+    send('H', "11=b|55=XYZ|54=1|");
+    EXPECT_THAT(replies({150, 39}), ElementsAre("8 I 8"));
+}
+
 // Whether the keepers had it or not, and whether or not the gateway knew.
 TEST_F(FixCrash, EachPendingNewIsEitherRejectedOrFollowed) {
     std::mt19937 random(1);

@@ -61,6 +61,8 @@ Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, S
 void Blotter::reject_unsaved(Notebook::Note note) {
     const std::string text = text_of(Reason::gateway_down) + never_left;
     const std::string name = note.leg.name;
+    // One that waited for its answer may have been saved without it. The records settle that.
+    if (store_.can_find(name) && store_.find(name) != nullptr) return;
     if (note.original.empty()) {
         note.leg.token = {};
         Ticket& ticket = store_.add_ticket({.number = note.number,
