@@ -86,12 +86,14 @@ TEST_F(Backups, TheArchiveAndTheWholeClusterComeBackFromCopiesMadeAroundTrading)
     expect_every_approval();
     const std::array before{exported("positions"), exported("fills")};
     const std::size_t saved_before = saved_.size();
+    ASSERT_EQ(run("archive older").exit_code, 0);
     stop_all();
     fs::copy(data, folder_ / "backup", fs::copy_options::recursive);
     restart();
     act("open-day");
     start_trading();
     stop_trading();
+    ASSERT_EQ(run("archive newer").exit_code, 0);
 
     stop_all();
     remove_all(data);
@@ -105,6 +107,8 @@ TEST_F(Backups, TheArchiveAndTheWholeClusterComeBackFromCopiesMadeAroundTrading)
     start_trading();
     stop_trading();
     expect_every_approval();
+    EXPECT_EQ(run("archive older").exit_code, 0);
+    EXPECT_THAT(run("archive newer").output, HasSubstr("archive into a new one"));
 }
 
 }  // namespace

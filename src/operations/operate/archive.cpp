@@ -274,6 +274,7 @@ Result<std::uint64_t> copy_late_stretch(Session& session, std::uint32_t shard,
         if (late->follows_loss) resumed = read.first;
         wanted.first = late->is_cut_short ? read.last + 1 : wanted.last + 1;
         read.last = late->last_timed.index;
+        folder.note_witness(journal, late->last_timed);
         if (late->reports.empty() && late->names.empty() &&
             read.last < read.first + entries_worth_a_file)
             continue;
@@ -313,8 +314,8 @@ Result<> check_history(Session& session, const ArchiveFolder& folder) {
         if (!is_ours) return tl::unexpected(is_ours.error());
         if (*is_ours) continue;
         return failure(
-            "the folder has records of another cluster, or from after the backup that this one was "
-            "restored from; archive into a new one");
+            "the folder has records of another cluster, from after the backup that this one was "
+            "restored from, or that `accept-loss` gave up; archive into a new one");
     }
     return {};
 }
@@ -394,6 +395,8 @@ Result<std::uint64_t> archive_to(Session& session, const config::Path& folder,
         if (!rows) return rows;
         records += *rows;
     }
+    if (auto listed = opened->keep_list(archive_columns()); !listed)
+        return tl::unexpected(listed.error());
     for (const journal::JournalInfo& info : *journals) {
         const auto reply = session.look({.brief = 1}, ledger_patience);
         if (!reply) return tl::unexpected(reply.error());

@@ -17,6 +17,7 @@ namespace {
 constexpr std::string_view draft_ending = "-new.csv.zst";
 constexpr std::string_view first_mark = "-from-";
 constexpr std::string_view digest_mark = "-of-";
+constexpr std::string_view read_mark = "-read-";
 constexpr std::string_view list_name = ".written.csv.zst";
 constexpr std::string_view skipped_frame = "P*M\x18";  // Its size follows, in four bytes.
 
@@ -86,7 +87,14 @@ Result<> ArchiveFolder::read_list() {
     std::istringstream lines(text->substr(frame + 8));
     for (std::string name; std::getline(lines, name);) {
         std::string_view rest = name;
-        if (present.contains(journal::JournalId{take_number(rest, 16)})) continue;
+        const journal::JournalId journal{take_number(rest, 16)};
+        if (take(rest, read_mark)) {
+            const journal::Index last = take_number(rest, 10);
+            if (take(rest, digest_mark))
+                note_witness(journal, {last, static_cast<std::uint32_t>(take_number(rest, 16))});
+            continue;
+        }
+        if (present.contains(journal)) continue;
         note(name);
         listed_.insert(name);
     }
@@ -99,6 +107,10 @@ Result<> ArchiveFolder::keep_list(const Header& header) const {
     for (const std::string& name : listed_) names += name + "\n";
     for (const auto& [journal, files] : paths_) {
         for (const config::Path& file : files) names += file.filename().string() + "\n";
+    }
+    for (const auto& [journal, last] : witnesses_) {
+        names += fmt::format("{}{}{}{}{:08x}\n", id_text(raw(journal)), read_mark, last.index,
+                             digest_mark, last.digest);
     }
     const config::Path table = draft({});
     return write_table(table, header, [](Table&) { return Result<>{}; })
@@ -118,8 +130,13 @@ void ArchiveFolder::note(const std::string& name) {
     if (last == 0) return;
     if (name.ends_with(".csv.zst")) paths_[journal].insert(path_ / name);
     files_[journal][last] = take(rest, first_mark) ? take_number(rest, 10) : 0;
-    if (take(rest, digest_mark) && last > witnesses_[journal].index)
-        witnesses_[journal] = {last, static_cast<std::uint32_t>(take_number(rest, 16))};
+    if (take(rest, digest_mark))
+        note_witness(journal, {last, static_cast<std::uint32_t>(take_number(rest, 16))});
+}
+
+void ArchiveFolder::note_witness(journal::JournalId journal, Witness witness) const {
+    if (witness.index > this->witness(journal).value_or(Witness{}).index)
+        witnesses_[journal] = witness;
 }
 
 std::optional<Witness> ArchiveFolder::witness(journal::JournalId journal) const {

@@ -8,7 +8,8 @@
 //
 // Old files may be moved away, even all of a journal's. So a hidden file lists each name that the
 // folder has had. To whoever reads every file, it is a table with no rows: the list follows that
-// in a frame which zstd skips.
+// in a frame which zstd skips. As many runs write no shard's file, it also has
+// SHARD-read-LAST-of-DIGEST.
 #pragma once
 
 #include <map>
@@ -29,7 +30,7 @@ struct Stretch {
     friend bool operator==(Stretch, Stretch) = default;
 };
 
-// The last entry that the folder has of a shard's journal.
+// The last entry that the folder has, or that a run has read, of a shard's journal.
 struct Witness {
     journal::Index index = 0;
     std::uint32_t digest = 0;
@@ -50,6 +51,7 @@ public:
     // Gives the draft its name for good. `follows` is whether nothing is lacking just before it.
     Result<> keep_draft(journal::JournalId journal, Stretch entries, bool follows,
                         std::optional<std::uint32_t> digest = {}) const;
+    void note_witness(journal::JournalId journal, Witness witness) const;
     // Brings the hidden list up to date.
     Result<> keep_list(const Header& header) const;
 
@@ -61,7 +63,7 @@ private:
     Descriptor lock_;
     // Each file's first entry, or zero if it follows on, by its last.
     std::map<journal::JournalId, std::map<journal::Index, journal::Index>> files_;
-    std::map<journal::JournalId, Witness> witnesses_;
+    mutable std::map<journal::JournalId, Witness> witnesses_;
     std::set<std::string> listed_;
     mutable std::map<journal::JournalId, std::set<config::Path>> paths_;  // Kept drafts too.
 };
