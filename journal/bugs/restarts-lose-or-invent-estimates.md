@@ -12,7 +12,7 @@
 
 **Fix.** A night's withdrawal is judged with the noted estimates. A subscriber adds a new feed's guess to the one that it had, unless the feed's first guess is large enough to be its own measure of that move. Deciding this at every guess counted the move twice once the market turned.
 
-**A new leader** was first made to measure from the prices that the last one had noted. That was taken out: a failover within 2 s of a fall then lost a true estimate, and 49,680 was approved on 6,000. Now it measures from the opening prices as before, and the last leader tells it where each quiet name's market was, by that measure, at the name's last tick. No later fall changes that figure, so there is no race with one.
+**A new leader** was first made to measure from the prices that the last one had noted. That was taken out: a failover within 2 s of a fall then lost a true estimate, and 49,680 was approved on 6,000. Now it measures from the opening prices as before, and the last leader tells it where each quiet name's market was, by that measure, at the name's last tick. No later fall changes that figure, so there is no race with one. At first that measure took a feed's stale ticks, in old shares after a load, for a move of the market. An outside test then got estimates of -50% after a night's restart. Such names now count at their stated prices.
 
 **Still open.** A name that stops ticking under about 3 s before the failover has no such note yet.
 

@@ -73,5 +73,15 @@ TEST_F(DriftedNames, AreNotMovedBySplits) {
     }
 }
 
+// A node that starts has the stated prices until its feed gives others.
+TEST_F(FirstTicks, InOldSharesAreNoMarketToAnchorANameTo) {
+    for (float& price : prices_) price = 100;
+    pass_a_second();
+    for (QuietNames::Slot slot = 0; slot < 5; ++slot)
+        names_.revise(slot, {.scan_range = 0.1, .opening_price = price_near(50)});
+    pass_a_second();
+    for (const auto& [price, level, is_needed] : names_.anchors()) EXPECT_NEAR(level, 0, 0.01);
+}
+
 }  // namespace
 }  // namespace headroom::model

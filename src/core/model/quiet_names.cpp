@@ -25,6 +25,7 @@ void QuietNames::Name::move_to(float to) {
         return from > 0 && to > 0 ? static_cast<float>(std::log(double{to} / from)) / scan_range
                                   : 0;
     };
+    is_superseded = is_superseded && to == price;
     step = step_from(std::exchange(price, to));
     if (awaits_stated && std::abs(step_from(stated)) <= std::abs(step)) {
         step = step_from(stated);
@@ -95,7 +96,8 @@ void QuietNames::revise(Slot slot, const Contract& contract) {
     Name& name = names_[slot];
     name.scan_range = static_cast<float>(contract.scan_range);
     const auto stated = static_cast<float>(to_double(contract.opening_price));
-    if (std::exchange(name.stated, stated) != stated) name.awaits_stated = stated != name.price;
+    if (std::exchange(name.stated, stated) != stated)
+        name.is_superseded = name.awaits_stated = stated != name.price;
 }
 
 void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
@@ -135,7 +137,9 @@ std::vector<QuietNames::Anchor> QuietNames::anchors() const {
     next.states_.resize(names_.size());
     next.names_.reserve(names_.size());
     std::vector<float> prices(names_.size());
-    std::ranges::transform(names_, prices.begin(), &Name::price);
+    std::ranges::transform(names_, prices.begin(), [](const Name& name) {
+        return name.is_superseded ? name.stated : name.price;
+    });
     for (const Name& name : names_)
         next.names_.push_back({name.sector, name.stated, name.scan_range, name.stated});
     next.on_tick(swept_at_, prices);

@@ -77,6 +77,7 @@ private:
         Instant changed_at;
         bool has_ticked = false;
         bool awaits_stated = false;
+        bool is_superseded = false;  // Its price is from before the stated one.
 
         void move_to(float to);
     };
