@@ -124,7 +124,7 @@ TEST_P(DoubtedEstimate, OutlastsItsLeader) {
     cluster().apply(Fault::kill, leader);
     cluster().apply(Fault::start, leader);
     world().run_for(3s);
-    EXPECT_FALSE(spends(6550));
+    expect_room(5950);
 }
 
 INSTANTIATE_TEST_SUITE_P(Prints, DoubtedEstimate, testing::Values(96, 104, 115, 130));
@@ -194,7 +194,7 @@ TEST_F(DoubtedEstimate, ComesThoughTheLeaderIsLostAsTheMarketFalls) {
     cluster().apply(Fault::kill, leader);
     cluster().apply(Fault::start, leader);
     world().run_for(6s);
-    EXPECT_FALSE(spends(10'600));
+    expect_room(10'000);
 }
 
 TEST_F(QuietNames, ARestartedFeedThatFindsTheSameMoveDoesNotDoubleIt) {
