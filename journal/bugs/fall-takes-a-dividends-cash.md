@@ -10,5 +10,5 @@
 
 **Test.** `Night.AFallThatIsNoDividendTakesNoCashOfThoseThatAre`.
 
-**Cost.** None. Two dividends that cancel to the cent in their only holder, one long and one short, still show nothing: such files are those of two falls. That account's equity stays right,
+**Cost.** None. Two dividends that cancel to the cent in one account, a long's and a short's, still show nothing unless most holders of each are others. With no others, such files are those of two falls. That account's equity stays right,
 but for the dividend of shares that its expiring options deliver. `KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen` is expected to fail.

@@ -15,6 +15,7 @@
 #include "rights/rights.h"
 #include "runtime/keyring.h"
 #include "runtime/rig.h"
+#include "support/known_issue.h"
 #include "support/temporary_folder.h"
 
 namespace headroom::config {
@@ -123,6 +124,7 @@ protected:
         nodes.erase(self);
         runtime::LoopOptions options = must(loop_options(file, self));
         options.addresses = ports.options(self).addresses;
+        options.addresses.insert(more_addresses.begin(), more_addresses.end());
         options.revoked_folder = folder / node_name(self);
         if (key) options.key = std::make_shared<runtime::NodeKey>(*key);
         return *(nodes[self].loop = must(runtime::Loop::open(options)));
@@ -152,6 +154,7 @@ protected:
     support::TemporaryFolder folder;
     ClusterFile file{.data_folder = folder / "data", .base_port = 7000};
     runtime::Rig ports;
+    std::map<NodeId, runtime::Address> more_addresses;
     std::map<NodeId, Listener> nodes;
 };
 
@@ -205,6 +208,20 @@ TEST_F(Keys, ARevocationSpreadsOutlastsARestartAndSparesTheNextKey) {
     EXPECT_THAT(refusal_of(start(gateway), keeper), HasSubstr("says that our key is revoked"));
     EXPECT_TRUE(is_heard(start(other_gateway), keeper));
     EXPECT_TRUE(is_heard(start(gateway, runtime::issue_key(secret(), gateway, 1)), keeper));
+}
+
+TEST_F(Keys, KnownIssueANodeOnAnEmptyDiskTakesNoRevokedKey) {
+    constexpr NodeId relay{Role::prices, 0};
+    more_addresses[relay] = ports.left_port.address();
+    must(runtime::save_revocation(folder / node_name(relay),
+                                  runtime::revoke_key(secret(), gateway, 0)));
+    start(relay);
+    ASSERT_THAT(refusal_of(start(gateway), relay), HasSubstr("our key is revoked"));
+    nodes.clear();
+    for (const NodeId node : {gateway, relay}) remove_all(folder / node_name(node));
+    start(relay);
+    support::known_issue("node-keys", is_heard(start(gateway), relay),
+                         {.right = false, .wrong = true});
 }
 
 TEST_F(Keys, OnlyTheSecretRevokes) {
