@@ -98,6 +98,20 @@ TEST_F(Mirrored, AFillInsideItsEndIsHeld) {
     EXPECT_EQ(position(), 4);
 }
 
+TEST_F(Mirrored, ButNoCountIsThatFollowsItsFillAheadOfTheCopy) {
+    std::uint64_t serial = 0;
+    for (const News state : {News::ended, News::rumour}) {
+        const int name = static_cast<int>(++serial);
+        venue_fills(name, 4, fmt::format("a{}", name));
+        venue_says(state, name, {.quantity = 4, .filled = 4});
+        if (state != News::ended) venue_fills(name, 6, "last"), venue_says(News::ended, name);
+        copy(order(serial, 10));
+        pass(200ms);
+    }
+    EXPECT_EQ(alerts_, 0);
+    EXPECT_EQ(position(), 14);
+}
+
 TEST_F(Mirrored, WhatTheFirmNeverSentIsFreedOnceTheDropCopyProvesThat) {
     is_in_step_ = false;
     copy(order(1, 10));

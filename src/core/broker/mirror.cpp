@@ -108,15 +108,28 @@ Mirror::Order* Mirror::order_of(const Event& event) {
     return nullptr;
 }
 
+bool Mirror::has_early_trade(const Event& state) const {
+    return std::ranges::any_of(keys_of(state), [&](const std::string& key) {
+        const auto [first, last] = early_named_.equal_range(key);
+        return std::any_of(first, last, [&](const auto& each) {
+            const std::optional<Event>& early = early_[each.second - early_first_].event;
+            return early && is_trade(early->news);
+        });
+    });
+}
+
 void Mirror::on_copy(Instant now, const Event& event) {
     if (event.news == News::missed || event.news == News::found) return tell_(event);
     if (Order* order = order_of(event)) return check_count(*order, event), apply(*order, event);
     if (is_trade(event.news)) tell_(without_counts(event));
-    if (event.news == News::rumour && event.filled != 0) tell_(event);
+    // Trades that their order's copy takes over leave no count for the books to compare.
+    const bool has_count = !is_trade(event.news) && event.filled != 0 && !has_early_trade(event);
+    if (event.news == News::rumour && has_count) tell_(event);
     if (event.news == News::ended) {
         // After a restart only the broker knows the order, by its OrderID.
         Event end = event;
         end.quantity = 0;
+        if (!has_count) end.filled = 0;
         tell_(end);
     }
     forget_early(now);

@@ -59,6 +59,7 @@ private:
     Order* order_of(const adapter::Request& request);
     Order* order_of(const adapter::Event& event);
     void apply(Order& order, adapter::Event event);
+    [[nodiscard]] bool has_early_trade(const adapter::Event& state) const;
     void check_count(Order& order, const adapter::Event& event);
     void drop_pending(Order& order);
     // It may end the order, and is then false.
