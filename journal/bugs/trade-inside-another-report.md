@@ -8,7 +8,7 @@
 
 **Fix.** On the drop copy it is also compared in any report that has the marks of a trade: a LastPx, and a LastQty within the CumQty. Venues repeat the last fill in such reports, and give a replaced order a new OrderID, so whatever excuses a Done for day excuses these too. A shadow cluster's mirror hides its orders' counts from the books, so it compares them itself. An option's version other than 0 names no listed option.
 
-**Then** an outside test found false holds in a shadow cluster, in 73 of 447 orders. A fill and a count that both overtook their order's copy were compared after the fill had gone to that order. The mirror now passes on no count of an order whose trade it has kept.
+**Then** an outside test found false holds in a shadow cluster, in 73 of 447 orders. A fill and a count that both overtook their order's copy were compared after the fill had gone to that order. The mirror now passes on no count of an order whose trade it has kept. A count may also follow the copy's end under a new OrderID, so there any of the day's trades may explain one of no known order.
 
 **Left alone,** as holding them would stop sound accounts:
 
@@ -18,6 +18,6 @@
 | A fill whose CumQty skips lots | A drop copy of trades alone shows no change of OrderID. |
 | A trade with no Account | It is held with an alert, but stops nobody. Some drop copies give none for the cluster's own fills, which may come ahead of their answers. |
 
-**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, `Mirrored.AFillInsideItsEndIsHeld` and the one after it, and `Units.*` for the option. `KnownIssueAtAVenue.AnOutside*` has the last two shapes, and is expected to fail.
+**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, `Mirrored.AFillInsideItsEndIsHeld` and the two after it, and `Units.*` for the option. `KnownIssueAtAVenue.AnOutside*` has the last two shapes, and is expected to fail.
 
 **Cost.** Outside trades in an adjusted series need an operator, unless they have its own symbol.

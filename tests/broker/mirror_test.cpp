@@ -112,6 +112,19 @@ TEST_F(Mirrored, ButNoCountIsThatFollowsItsFillAheadOfTheCopy) {
     EXPECT_EQ(position(), 14);
 }
 
+TEST_F(Mirrored, NorOneThatFollowsTheCopysEndUnderANewOrderId) {
+    copy(order(1, 10));
+    venue_fills(1, 4, "a");
+    request({cancel(1)});
+    pass();
+    venue_says(News::ended, 2, {.quantity = 4, .replaces = "1", .filled = 4});
+    pass(200ms);
+    venue_fills(1, 3, "b");
+    venue_says(News::ended, 4, {.quantity = 7, .replaces = "3", .filled = 7});
+    pass(200ms);
+    EXPECT_EQ(alerts_, 0);
+}
+
 TEST_F(Mirrored, WhatTheFirmNeverSentIsFreedOnceTheDropCopyProvesThat) {
     is_in_step_ = false;
     copy(order(1, 10));

@@ -195,6 +195,9 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     if (event.news == News::missed) return tl::unexpected(event.cause);
     const Tickets::Named order = attribution_.find(event);
     if (event.cause == lacks_trades && (order.ticket != nullptr || has_count(event))) return {};
+    // There its order's trades may have been waiting for their copy when it came.
+    if (event.cause == lacks_trades && has_late_orders_ && may_have_uncounted_trades(event))
+        return {};
     name_fills_after(event, order.ticket);
     if (order.ticket == nullptr) {
         const Result<bool> is_theirs = is_for_sibling(event);
@@ -520,10 +523,11 @@ bool Bookings::may_have_uncounted_trades(const Event& state) {
         const Trade& trade = trades[number];
         if (trade.business_date != reference_.date() && !state.is_lasting) break;
         if (trade.account != account || trade.instrument != instrument) continue;
-        // A replaced order may be ours, if the drop copy is ahead of the amend's answer.
-        if ((trade.origin == Origin::outside || state.is_latest) && trade.side == state.side)
+        // It may be ours if the drop copy is ahead of an amend's answer, or behind a copy's end.
+        const bool may_be_ours = state.is_latest || has_late_orders_;
+        if ((trade.origin == Origin::outside || may_be_ours) && trade.side == state.side)
             lots += trade.quantity;
-        const bool may_be_renamed = !state.replaces.empty() || state.is_latest;
+        const bool may_be_renamed = !state.replaces.empty() || may_be_ours;
         if (trade.keys[1] == 0 || (may_be_renamed && lots >= state.filled)) return true;
     }
     return false;
