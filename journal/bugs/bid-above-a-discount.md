@@ -8,6 +8,8 @@
 
 **Fix.** A bid pays for all that it is above the quoted price, and holds that while it is open. As the quote may be false, that part proves no block. A reduce-only bid is spared, since a short counts at the model's value.
 
-**Test.** `BadPrint.ABidPaysForAllThatItIsAboveADiscountedPrice`.
+A second outside test found that each amend paid the discount again, and that a restarted feed ended it at the gateways but not at the ledger. Both are mended.
 
-**Cost.** Four bytes for each instrument in a gateway. A market order for such an option pays the discount too. An order that was open already takes it in only at its next mark, and an adopted one not at all.
+**Test.** `BadPrint.ABidPaysForAllThatItIsAboveADiscountedPrice`, `DiscountedBid`.
+
+**Cost.** Four bytes for each instrument in a gateway. A market order for such an option pays the discount too. An order that was open already takes it in only at its next mark, and an adopted one not at all. A gateway that starts after the feed has restarted lacks it until the next quote.

@@ -119,5 +119,38 @@ TEST_F(BadPrint, ABidPaysForAllThatItIsAboveADiscountedPrice) {
     EXPECT_EQ(reason(0, order(bidder, 100, alfa_call), 200ms), Reason::price_move);
 }
 
+class DiscountedBid : public BadPrint {
+protected:
+    void remark(prices::Remark remark) {
+        cluster().market().set(alfa_call, price_near(blueprint.firm.contract(alfa_call).volatility),
+                               remark);
+        world().run_for(100ms);
+    }
+};
+
+TEST_F(DiscountedBid, PaysTheDiscountOnlyOnceThroughAnAmend) {
+    start();
+    remark(prices::Remark::of(/*is_confirmed=*/false, 1));
+    Order bid = order(roomy, 10, alfa_call);
+    const Ticket& open = ask(0, bid, 200ms);
+    world().run_for(100ms);
+    bid.price = price_near(to_double(bid.price) + 0.01);
+    const Ticket& raised = cluster().gateway(0).amend(open, bid, 200ms);
+    world().run_for(300ms);
+    ASSERT_TRUE(raised.approved());
+    EXPECT_NEAR(to_double(raised.answer.value_or(Answer{}).charge), 1, 0.01);
+}
+
+TEST_F(DiscountedBid, PaysItUntilANewFeedHasQuotedTheOption) {
+    start();
+    const Order bid = order(roomy, 1, alfa_call);
+    const double plain = charge(bid, to_double(bid.price));
+    remark(prices::Remark::of(/*is_confirmed=*/false, 1));
+    remark({prices::Remark::inherited_bit});
+    EXPECT_NEAR(charge(bid, to_double(bid.price)), plain + 10, 0.01);
+    remark({});
+    EXPECT_NEAR(charge(bid, to_double(bid.price)), plain, 0.01);
+}
+
 }  // namespace
 }  // namespace headroom::sim

@@ -226,8 +226,10 @@ std::optional<Money> Judge::price_amend(const Order& order, Answer& answer) {
 
     // By scenario, an option holds only what it needs now.
     Priced unused;
-    const model::LotQuote quote =
+    model::LotQuote quote =
         is_sure_ ? priced_by_ : quote_at(instrument, basis_.mark, order.side, unused);
+    if (!is_sure_ && bears_discount(instrument.specification(), order.side, order.closes))
+        quote.value -= board_.spans.discount(index_of(order.instrument));
     const bool is_known =
         replaced_.worst_price != market_price && !(order.closes && order.handling.is_stop());
     const Price old_price = is_known ? replaced_.worst_price : price_near(quote.value);

@@ -41,8 +41,11 @@ bool Market::on_message(Instant now, NodeId from, Frame frame) {
 PriceGuard::Moved Market::on_tick(Instant now) {
     client_.on_tick(now);
     client_.take_changed(changed_);
-    for (const InstrumentId id : client_.new_remarks())
-        guard_.on_discount(id, client_.remark_on(id).discount(), client_.place());
+    for (const InstrumentId id : client_.new_remarks()) {
+        // A feed that has yet to quote the option knows nothing of its discount.
+        if (const prices::Remark remark = client_.remark_on(id); !remark.is_inherited())
+            guard_.on_discount(id, remark.discount(), client_.place());
+    }
     const PriceGuard::Moved moved = guard_.on_prices(prices(), changed_, client_.place());
     guard_.on_guesses(client_.new_guesses());
     guard_.on_tick(now);
