@@ -59,6 +59,37 @@ TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpFreesNoAdoptedOrder) {
     wrongly("small-print-frees-adopted-order", passes);
 }
 
+// The confirmed fall leaves 1,200, and the order needs 4,200.
+TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoLossInAnotherNameBeforeTheNextRun) {
+    const AccountId holder =
+        add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {corn, 0, -1000}});
+    start();
+    apply_to(Role::risk, Fault::kill);
+    print(alfa, 90, 100ms);
+    confirm(500ms);
+    const Order more = order(holder, 700, bravo);
+    ASSERT_FALSE(insist(0, more, 1s));
+    print(corn, 18.6, 100ms);
+    const bool passes = insist(0, more, 3s) != nullptr;
+    apply_to(Role::risk, Fault::start);
+    wrongly("small-print-hides-other-loss", passes);
+}
+
+// The bid needs about 15,600, and 10,000 more at the quote.
+TEST_F(KnownIssueOfRoom, AnAdoptedBidCountsItsOptionsDiscount) {
+    const AccountId bidder = add_account(blueprint.firm, 27'000);
+    start();
+    cluster().market().set(alfa_call, price_near(blueprint.firm.contract(alfa_call).volatility),
+                           prices::Remark::of(/*is_confirmed=*/false, 1));
+    world().run_for(100ms);
+    ASSERT_TRUE(ask(1, order(bidder, 1000, alfa_call), 200ms).approved());
+    cluster().apply(Fault::kill, gateway_node(1));
+    world().run_for(3s);
+    const bool passes = insist(0, order(bidder, 500), 3s) != nullptr;
+    cluster().apply(Fault::start, gateway_node(1));
+    wrongly("adopted-bid-lacks-discount", passes);
+}
+
 TEST_F(KnownIssueOfRoom, AGapBehindStalledRelaysCountsWithinFiveMilliseconds) {
     start();
     ASSERT_TRUE(insist(0, order(geared, 1), 1s));
