@@ -32,6 +32,7 @@ The next test found more, all in plain use:
 | An end that the drop copy showed was dropped while the program's login was open, though the program had died. | The ticket keeps it until the login closes or a cancel waits. |
 | An order was the namesake of its own refused try, and of earlier days' orders. | Neither counts. |
 | An order that a bust had put back stopped its account for good if it filled again. So did a market order stay charged whose limit its program had rounded. | Reports find such an order by its name too, and a market order's limit may be any within its collar. |
+| Each New on the drop copy passed over all of its account's orders in that instrument: 9.5 s of the adapter's time for 10,000 bids. | A name is looked up in its index alone. |
 | A nameless fill, booked as an outside trade until it was reported, cancelled the rest of its reduce-only order. | Beside a reduce-only order it waits up to 0.5 s for the report. So a real outside trade with no ClOrdID cancels such an order that much later. |
 
 **Still open** if the drop copy shows no New, or the order has been amended. The outside order's report is then the very message that the order's own would be.

@@ -14,6 +14,7 @@ using adapter::Event;
 using adapter::News;
 
 constexpr std::size_t names_kept_max = 32;
+constexpr std::size_t namesakes_max = 16;  // With more, a name tells nothing.
 
 // The books find a verbatim trade's order by either, and record `id` as the venue's.
 void name_as(Event& event, const Ticket& ticket, std::uint64_t version) {
@@ -178,13 +179,22 @@ bool PlacedOrders::has_namesake(const Ticket& ticket, const std::string& name) c
 // Open or ended.
 std::vector<std::uint64_t> PlacedOrders::own_tickets_named_in(const Event& event) {
     std::vector<std::uint64_t> numbers;
+    const auto add = [&](std::uint64_t number) {
+        const Ticket* ticket = bearer(number);
+        if (ticket != nullptr && std::ranges::count(numbers, number) == 0 &&
+            may_be_of(event, ticket->terms.request))
+            numbers.push_back(number);
+        return numbers.size() > namesakes_max;
+    };
+    const auto account = reference_.find_account(event.account);
+    const auto instrument = securities_.find(event.security);
     for (const std::string* name : {&event.id, &event.replaces}) {
-        for (const std::uint64_t number : own_names_.tickets_named(*name)) {
-            const Ticket* ticket = bearer(number);
-            if (ticket != nullptr && std::ranges::count(numbers, number) == 0 &&
-                may_be_of(event, ticket->terms.request))
-                numbers.push_back(number);
-        }
+        std::ranges::for_each(own_names_.tickets_named(*name), add);
+        // Very many accounts may have one name.
+        if (account && instrument &&
+            own_names_.has({.account = *account, .instrument = *instrument, .side = event.side},
+                           *name, add))
+            return {};
     }
     return numbers;
 }
@@ -207,23 +217,19 @@ std::vector<venue::Slot> PlacedOrders::own_slots_like(const Event& event) {
     return slots;
 }
 
+// Or one that has come back after its end. Any order's New comes here, so it passes over no others.
 Ticket* PlacedOrders::own_ticket_named_in(const Event& event) {
-    std::vector<Slot> slots = event.id.empty() ? std::vector<Slot>{} : own_slots_like(event);
-    std::erase_if(slots, [&](Slot slot) {
-        const Ticket& each = *std::as_const(tickets_).find(numbers_[slot]);
-        return !has_name(event, name_in_force(each)) && !has_name(event, name_of_amend(each));
+    if (!has_own_ || event.id.empty() || tickets_.find(event.id).ticket != nullptr) return nullptr;
+    std::vector<std::uint64_t> numbers = own_tickets_named_in(event);
+    const bool has_others = numbers.size() > 1;
+    if (has_others && !reference_.find_account(event.account)) return nullptr;
+    std::erase_if(numbers, [&](std::uint64_t number) {
+        const Ticket& each = *bearer(number);
+        if (each.stage == Stage::stray) return has_others || !has_name(event, name_in_force(each));
+        return !each.is_open() ||
+               (!has_name(event, name_in_force(each)) && !has_name(event, name_of_amend(each)));
     });
-    // One that has come back after its end is no longer in the book.
-    if (slots.empty() && strays_ != 0 && has_own_) {
-        const std::vector<std::uint64_t> numbers = own_tickets_named_in(event);
-        const Ticket* only = numbers.size() == 1 ? bearer(numbers.front()) : nullptr;
-        if (only != nullptr && only->stage == Stage::stray && has_name(event, name_in_force(*only)))
-            return tickets_.find(only->number);
-    }
-    const bool may_be_another_accounts = !slots.empty() &&
-                                         !reference_.find_account(event.account) &&
-                                         own_tickets_named_in(event).size() > 1;
-    return slots.size() != 1 || may_be_another_accounts ? nullptr : &ticket_in(slots.front());
+    return numbers.size() == 1 ? tickets_.find(numbers.front()) : nullptr;
 }
 
 // Some venues give each amend an OrderID of its own.
