@@ -35,6 +35,15 @@ TEST_F(KnownIssueAtAVenue, AnOutsideFillWhoseCountSkipsLotsIsHeld) {
     known_issue("trade-inside-another-report", is_stopped(), {.right = true, .wrong = false});
 }
 
+TEST_F(KnownIssueAtAVenue, AnOutsideOrdersBustUnderItsNewOrderIdIsBooked) {
+    is_copy_ = true;
+    says("11=a|37=W|150=F|39=1|17=T|32=5|31=100|14=5|151=5");
+    says("11=b|41=a|37=X|150=5|39=1|14=5|151=7");
+    says("11=b|37=X|150=H|39=0|19=T|32=5|31=100|14=0|151=12");
+    ASSERT_TRUE(is_stopped());
+    known_issue("outside-bust-under-a-new-order-id", position(), {.right = 0, .wrong = 5});
+}
+
 TEST_F(KnownIssueAtAVenue, ALostTradeThatTheStatementLacksThoughItIsOlderIsHeld) {
     says("150=4|39=4");
     load();
