@@ -7,8 +7,8 @@ former symbol passed with a price in pence, or with the ISIN of that symbol's ne
 
 **Cause.** The first refusal did not use up the ClOrdID. The second request was compared with whatever had the symbol by then, or with nothing.
 
-**Fix.** The ClOrdID is spent as by any other refusal, and the request must agree with its order's own listing.
+**Fix.** The ClOrdID is spent as by any other refusal, and the request must agree with its order's own listing, and with no other: an outside test found a cancel with the true ISIN refused for the new holder's.
 
-**Test.** `FixRequests.AReplaceThatCameBeforeItsOrdersAnswerDoesNotActWhenItIsRepeated`, `FixRequests.AReplaceUnderAFormerSymbolMustAgreeWithItsOrdersListing`.
+**Test.** `FixRequests.AReplaceThatCameBeforeItsOrdersAnswerDoesNotActWhenItIsRepeated`, `FixRequests.AReplaceUnderAFormerSymbolMustAgreeWithItsOrdersListing`, `FixRequests.ACancelUnderAFormerSymbolMayHaveItsOrdersOwnIsin`.
 
 **Cost.** Such a replace must be sent again under a new ClOrdID.

@@ -218,6 +218,15 @@ TEST_F(FixRequests, AReplaceUnderAFormerSymbolMustAgreeWithItsOrdersListing) {
     EXPECT_THAT(replies({11, 150}), ElementsAre("8 i E"));
 }
 
+TEST_F(FixRequests, ACancelUnderAFormerSymbolMayHaveItsOrdersOwnIsin) {
+    backend->listed = {
+        .by_id = {{InstrumentId{0}, {.isin = "GB1"}}, {InstrumentId{1}, {.isin = "GB2"}}}};
+    backend->instruments = {{"NEW", "stock"}, {"XYZ", "stock"}};
+    send('F', "11=f|41=a|55=XYZ|48=GB1|22=4|167=FUT|");
+    send('F', "11=g|41=a|55=XYZ|48=GB1|22=4|");
+    EXPECT_THAT(replies({11, 150}), ElementsAre("9 f", "8 g 6"));
+}
+
 TEST_F(FixRequests, AReplaceThatCameBeforeItsOrdersAnswerDoesNotActWhenItIsRepeated) {
     send('D', "11=b|1=A0|20002=1000|" + terms);
     send('G', "11=g|41=b|1=A0|" + terms);

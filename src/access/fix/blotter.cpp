@@ -15,6 +15,9 @@ constexpr std::size_t legs_max = 256;
 constexpr std::size_t events_per_turn = 24;
 constexpr std::size_t backlog_per_extra_event = 16;
 
+constexpr TagSet is_confirming_tag{tag::currency, tag::security_id, tag::security_id_source,
+                                   tag::security_exchange, tag::ex_destination};
+
 const char* const still_in_doubt = "the order's outcome is not known yet, and will follow";
 const char* const maybe_forgotten =
     "this gateway lost records of the session and can't tell whether it has seen this order";
@@ -328,7 +331,9 @@ Result<> Blotter::check_instrument(const Ticket& ticket, const Incoming& message
     if (ticket.has_instrument &&
         backend.find_instrument(ticket.listed_symbol()) != ticket.instrument) {
         auto agrees = check_listing(ticket.instrument, ticket.listed_symbol(), {naming}, backend);
-        if (!agrees) return agrees;
+        // The symbol's new holder has no say in those fields.
+        std::erase_if(naming, [](const Field& each) { return is_confirming_tag(each.tag); });
+        if (!agrees || std::ranges::all_of(naming, is_repeated)) return agrees;
     }
     const auto listed = find_symbol(message, ticket.symbol, naming);
     if (!listed) return tl::unexpected(listed.error());
