@@ -139,6 +139,19 @@ TEST_F(Course, APrintThatFlickersIsNotTrustedForHavingComeFirst) {
     EXPECT_EQ(grade(), Grade::none);
 }
 
+TEST_F(Course, APrintThatHasEndedNeverCountsAsTheFigureThatLasted) {
+    show(96, 3s);
+    show(88, 1s);
+    for (int second = 4; second < 13; ++second) {
+        show(96, 1s);
+        EXPECT_GE(doubts.lasted(stock), 96) << second;
+        EXPECT_GE(doubts.of(stock, shown).left_from, 96) << second;
+        EXPECT_EQ(std::get<1>(doubt()), 88) << second;
+    }
+    show(96, 2s);
+    EXPECT_EQ(grade(), Grade::none);
+}
+
 TEST_F(Course, StrayPrintsDuringARealMoveAreEachOverAtOnce) {
     show(90, 5s);
     for (int print = 0; print < 5; ++print) {

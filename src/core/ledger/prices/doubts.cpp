@@ -288,8 +288,16 @@ void Doubts::on_stays_changed(std::uint32_t index) {
         if (!figure.is_disputed) return set_grade(figure, Grade::none);
         figure.left_from = figure.stay.last;
     } else {
-        figure.left_from = found->second.front().stay.last;
-        figure.left = FigureSpan::at(found->second.front().stay.first).with(figure.stay.first);
+        // Among stays that have taken turns, the oldest in the list may be a print that has ended.
+        const LeftStay present{.stay = figure.stay,
+                               .stood = Duration{wall_ns_ - figure.arrived_wall_ns}};
+        const LeftStay* from = &found->second.front();
+        if (figure.takes_turns) {
+            from = &*std::ranges::max_element(found->second, {}, &LeftStay::stood);
+            if (present.stood > std::max(from->stood, Duration{})) from = &present;
+        }
+        figure.left_from = from->stay.last;
+        figure.left = FigureSpan::at(from->stay.first).with(figure.stay.first);
         for (const auto& [stay, left_at, stood] : found->second) {
             figure.left = figure.left.with(stay.first).with(stay.last);
         }
