@@ -9,6 +9,8 @@
 **Fix.** Only the best case latches. A loss that needs a gain to be false holds the account until that doubt ends, through a change of leader too. The watch itself notes which lots were held through a step.
 A step of under one scan range is believed as far as undoubted lots that face the other way have lost. Going by their size was tried first, and a second outside test hid a loss of 80,000 behind a worthless put.
 
+A second move that put the other leg in doubt too made that leg's earlier loss offset nothing, as a third outside test showed. It now still does (`IsNotMadeByASecondFallThatPutsTheOtherLegInDoubtToo`).
+
 **A new leader lacked that list,** and went by the last run. If that had seen the print, its gain hid a new loss. Now the leader notes the held lots beside the day's start, but only once a run would tell otherwise.
 
 **Shares that `exercise` delivered** during a false print were on no such list, so their whole gain hid a loss. They now take the place of their options there (`IsHiddenByNoFalseGainOfSharesThatAnExerciseDelivers`).

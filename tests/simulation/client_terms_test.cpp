@@ -735,6 +735,17 @@ TEST_F(DailyLoss, IsNotMadeByAFallOfBothLegsOfAHedge) {
     EXPECT_FALSE(is_close_only());
 }
 
+TEST_F(DailyLoss, IsNotMadeByASecondFallThatPutsTheOtherLegInDoubtToo) {
+    begin();
+    pass(0, filling(sale(client, 1400, delta)));
+    world().run_for(3s);
+    for (int step = 0; step < 2; ++step) {
+        cluster().market().move({alfa, delta}, 0.972);
+        world().run_for(1s);
+    }
+    EXPECT_FALSE(is_close_only());
+}
+
 TEST_F(DailyLoss, IsHiddenByNoFalseGainBesideAShortThatHasNotMoved) {
     begin();
     pass(0, filling(sale(client, 200, delta)));

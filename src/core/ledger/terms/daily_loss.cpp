@@ -113,7 +113,10 @@ double doubted_gain(const HeldThrough& held, const Reference& reference, const M
         const double before = before_doubt(left, doubt).lot_value();
         const double own = lots * ((lots > 0 ? most : least) - before);
         gain += own + gain_by_going_back(each, left.lot_value(), std::clamp(before, least, most));
-        if (doubt.grade() == Grade::sudden) way.sudden_gain += own;
+        if (doubt.grade() != Grade::sudden) continue;
+        way.sudden_gain += own;
+        // What it lost before its own doubt began is as sure as it was.
+        way.undoubted_loss += std::max(0.0, lots * (each.calm_worth - before));
     }
     for (std::size_t each = 0; each < ways.size(); ++each)
         gain -= std::max(0.0, std::min(ways[each].sudden_gain, ways[1 - each].undoubted_loss));
