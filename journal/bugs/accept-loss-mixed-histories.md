@@ -4,7 +4,7 @@
 
 **How it showed.** Keepers stopped again, a shard did not open, or a standby ended on a record that did not fit its books.
 
-**Cause.** There were six. The numbers are seeds beyond the first storage seed.
+**Cause.** There were seven. The numbers are seeds beyond the first storage seed.
 
 | Seed | Cause | Fix |
 | --- | --- | --- |
@@ -14,13 +14,10 @@
 | 149, 358 | An archive had more of a gateway's journal than the keepers sealed, and called it foreign or never trimmed it. | It is cut at the seal. |
 | 745 | Expiry took a block for void whose end alone was cut, and deleted it with no checkpoint. | It goes by the last entry that is left. |
 | 1422 | An archiver would not serve a hole of the last keeper until it had compared an entry that only a leader could save. | The keepers' lineage proves it too. |
+| 17295 | Both packs with the mark were lost. The entries that it had voided counted again, and the other archiver copied them, so the stream lacked a fill. | Every later pack repeats the mark, with the epochs that it voided. It acts once, and only on those. |
 
 **Fix.** See the table.
 
-**Test.** `StorageSeeds.*`.
+**Test.** `StorageSeeds.*`, `AcceptedLoss.WhatWasGivenUpStaysVoidWithoutThePacksOfThatTime`.
 
-**Cost.** The command waits for one more pack. With more keepers than copies, such a gateway still needs a second consent if the keepers have restarted meanwhile.
-
-**Still open.** Two of 10,000 later seeds fail, each with damaged packs after `accept-loss`. In 17295 the stream lacks a fill. One archiver had lost both packs from the
-time of the cut, and the other was then replaced, so entries that were given up have probably come back. In 18142 an archiver can't mend a pack from the time of the loss,
-probably as only it had those entries. Neither is traced further.
+**Cost.** The command waits for one more pack, and every later pack has 40 more bytes for each epoch that a shard gave up. With more keepers than copies, such a gateway still needs a second consent if the keepers have restarted meanwhile.

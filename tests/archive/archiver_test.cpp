@@ -716,6 +716,30 @@ TEST_F(AcceptedLoss, AStreamThatRunsThroughItSkipsNoFillSilently) {
         << given.error();
 }
 
+TEST_F(AcceptedLoss, WhatWasGivenUpStaysVoidWithoutThePacksOfThatTime) {
+    blueprint.settings.archivers = 2;
+    blueprint.archiver_sizes.pack_age_max = 200ms;
+    start();
+    trade(1s);
+    journal::MemoryDisk::Snapshot earlier;
+    lose([&] {
+        trade(3s);
+        world().run_for(1s);
+        earlier = packs();
+    });
+    auto of_that_time = packs_without(earlier);
+    std::erase_if(of_that_time, [](const auto& file) { return !archive::pack_number(file.first); });
+    ASSERT_GE(of_that_time.size(), 2);
+    trade(3s);
+    world().run_for(3s);
+    restart(archiver, packs_without(of_that_time));
+    ASSERT_TRUE(becomes_whole(archiver));
+    restart(second_archiver, {});
+    ASSERT_TRUE(becomes_whole(second_archiver));
+    const auto given = StreamWatch(cluster(), 1h).check(false);
+    EXPECT_TRUE(given) << given.error();
+}
+
 TEST_F(AcceptedLoss, FillsThatFollowedALostRevisionAreHeld) {
     start();
     trade(1s);

@@ -202,7 +202,7 @@ private:
                       fmt::format("An operator has given up the entries of shard {} after {}",
                                   shard, last));
             cut(now, journal, last + 1);
-            cuts_to_repeat_[journal] = last + 1;
+            owes_pack_ = true;
         }
         if (rewind.is_decided == 0 || (is_done && !has_copies_ && !writes_copies_))
             host_.send(from, answer);
@@ -435,8 +435,7 @@ private:
         writes_copies_ = std::exchange(has_copies_, false);
         shelves_.write_pack();
         // Or damage to one pack would bring back the history that was given up.
-        for (const auto& [journal, first] : std::exchange(cuts_to_repeat_, {}))
-            cut(now, journal, first);
+        if (std::exchange(owes_pack_, false)) note_copy(now);
     }
 
     void note_safe(Instant now) {
@@ -473,7 +472,7 @@ private:
     Bases bases_;
     Trimmer trimmer_;
     std::map<JournalId, Source> sources_;
-    std::map<JournalId, Index> cuts_to_repeat_;
+    bool owes_pack_ = false;  // A second one, after a cut.
     JournalId served_last_{};
     bool loaded_ = false;
     std::optional<Instant> listed_at_;  // By the first keeper that had caught up.

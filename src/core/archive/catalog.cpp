@@ -184,6 +184,21 @@ Epoch Catalog::epoch_at(Index index) const {
         ->epoch;
 }
 
+std::set<Epoch> Catalog::epochs_from(Index index) const {
+    std::set<Epoch> epochs{epoch_at(index)};
+    for (const Block& block : blocks_) {
+        if (block.end() > index) epochs.insert(block.epoch);
+    }
+    for (const Stretch& stretch : stretches_) {
+        if (stretch.first > index) epochs.insert(epoch_at(stretch.first));
+        for (const journal::Term& term : stretch.terms) {
+            if (term.first > index) epochs.insert(epoch_at(term.first));
+        }
+    }
+    epochs.erase(0);
+    return epochs;
+}
+
 const Stretch* Catalog::stretch_from(Index index) const {
     const auto found = std::ranges::upper_bound(stretches_, index, {}, &Stretch::end);
     return found == stretches_.end() ? nullptr : &*found;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "archive/pack.h"
 
@@ -49,6 +50,7 @@ public:
     [[nodiscard]] Index last_missing(Index last) const;
     // Zero unless the entry is here.
     [[nodiscard]] Epoch epoch_at(Index index) const;
+    [[nodiscard]] std::set<Epoch> epochs_from(Index index) const;
     // These two give the first that has this entry or a later one. The second leaves out chapters.
     [[nodiscard]] const Stretch* stretch_from(Index index) const;
     [[nodiscard]] std::optional<Block> block_from(Index index) const;

@@ -71,8 +71,8 @@ Share PackWriter::add(JournalId journal, Draft& draft) {
     return {{block}, std::move(marks)};
 }
 
-Share PackWriter::add_cut(JournalId journal, Index first) {
-    return {{shares_[journal].blocks.emplace_back(Block{.first = first})}};
+Share PackWriter::add_cut(JournalId journal, Index first, Epoch voided) {
+    return {{shares_[journal].blocks.emplace_back(Block{.first = first, .epoch = voided})}};
 }
 
 Buffer PackWriter::finish(std::uint64_t cluster) {

@@ -4,7 +4,8 @@
 //
 // All but the last are records (journal/record.h). A pair of marks and entries is a block:
 // consecutive entries of one journal and one epoch, compressed with zstd. A block of no entries is
-// only in the contents, and voids what earlier packs have from there on, after `accept-loss`.
+// only in the contents, and voids what earlier packs have from there on, after `accept-loss`. Every
+// later pack repeats it for each epoch that it voided, as any pack may be lost.
 #pragma once
 
 #include <map>
@@ -73,7 +74,7 @@ public:
 
     // Empties the draft into a new block, which it returns with its marks.
     Share add(JournalId journal, Draft& draft);
-    Share add_cut(JournalId journal, Index first);
+    Share add_cut(JournalId journal, Index first, Epoch voided = 0);
     [[nodiscard]] std::uint32_t number() const { return number_; }
     [[nodiscard]] Bytes bytes() const { return bytes_; }
     // Gives the whole file, and goes on to the next number.

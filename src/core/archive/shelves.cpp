@@ -39,6 +39,7 @@ bool Shelves::load(Instant now) {
                               foreign_.size()));
     }
     remove_unused_chapters();
+    repeat_cuts();
     return true;
 }
 
@@ -70,10 +71,36 @@ bool Shelves::take_in(Instant now, std::optional<PackEnd>& end) {
     if (is_ours != true) return is_ours.has_value();
     for (auto& [journal, share] : end->contents) {
         for (Block& block : share.blocks) block.pack = static_cast<std::uint32_t>(packs_read_);
+        take_repeated_cuts(journal, share);
         enter(journal, share);
         close_chapter(journal);
     }
     return true;
+}
+
+// Each counts only once, since entries are sound again if the keepers' folders are put back.
+void Shelves::take_repeated_cuts(JournalId journal, Share& share) {
+    const auto is_repeated = [](const Block& each) { return each.count == 0 && each.epoch != 0; };
+    Catalog& catalog = catalogs_[journal];
+    for (const Block& cut : share.blocks) {
+        if (!is_repeated(cut) || !given_up_.emplace(journal, cut.first, cut.epoch).second) continue;
+        const Catalog::Stretch* next = catalog.stretch_from(cut.first);
+        if (next != nullptr && catalog.epoch_at(std::max(next->first, cut.first)) == cut.epoch)
+            catalog.add({{cut}});
+    }
+    std::erase_if(share.blocks, is_repeated);
+}
+
+void Shelves::repeat_cuts() {
+    for (const auto& [journal, first, epoch] : given_up_) open_.add_cut(journal, first, epoch);
+}
+
+// A gateway's journal needs no repeats: every listing tells of its seal.
+void Shelves::cut(JournalId journal, Index first) {
+    for (const Epoch epoch : catalog(journal).epochs_from(first)) {
+        if (journal::is_shard(journal)) given_up_.emplace(journal, first, epoch);
+    }
+    catalogs_[journal].add(open_.add_cut(journal, first));
 }
 
 void Shelves::enter(JournalId journal, const Share& share) {
@@ -169,6 +196,7 @@ void Shelves::write_pack() {
                   .file = std::move(file),
                   .data = open_.finish(disk_.cluster())});
     sizes_.push_back(write_.data().size());
+    repeat_cuts();
     for (const JournalId journal : std::exchange(in_open_pack_, {})) close_chapter(journal);
 }
 

@@ -38,9 +38,7 @@ public:
     // Readers can have the block at once, but it is safe only once its pack is written.
     void add(JournalId journal, Draft& draft);
     // Voids the entries from this one on, likewise. Their packs stay.
-    void cut(JournalId journal, Index first) {
-        catalogs_[journal].add(open_.add_cut(journal, first));
-    }
+    void cut(JournalId journal, Index first);
     [[nodiscard]] std::size_t unpacked_bytes() const { return open_.bytes().size(); }
 
     [[nodiscard]] bool is_writing() const { return write_.busy(); }
@@ -75,6 +73,8 @@ private:
     // False until it is known whose the pack is.
     bool take_in(Instant now, std::optional<PackEnd>& end);
     void enter(JournalId journal, const Share& share);
+    void take_repeated_cuts(JournalId journal, Share& share);
+    void repeat_cuts();
     void close_chapter(JournalId journal);
     void remove_unused_chapters();
 
@@ -87,6 +87,7 @@ private:
     Chapters chapters_{host_, disk_, numbers_};
     std::set<JournalId> in_open_pack_;
     PackWriter open_{0};
+    std::set<std::tuple<JournalId, Index, Epoch>> given_up_;
     journal::StubbornJob write_;
 
     journal::Job listing_;
