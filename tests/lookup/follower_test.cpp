@@ -163,6 +163,14 @@ TEST_F(Following, AnAmendIsNotTakenInSilenceWithoutItsOrder) {
                  std::runtime_error);
 }
 
+TEST_F(Following, CancelsUnderTwoTokensEndAnOrderOnce) {
+    approve(1, 10);
+    approve(2, 8, 1);
+    ASSERT_TRUE(follower.on_report(report(2, ReportKind::amended, 8)));
+    EXPECT_TRUE(follower.on_report(report(1, ReportKind::cancelled, 8), Connection{}));
+    EXPECT_FALSE(follower.on_report(report(2, ReportKind::cancelled, 8), Connection{}));
+}
+
 TEST_F(Following, ManyOrdersAndTradesAllGetTheirTurn) {
     constexpr std::size_t orders = 3 * Follower::questions_max;
     for (std::uint64_t serial = 1; serial <= orders; ++serial) {

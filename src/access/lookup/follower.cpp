@@ -122,6 +122,7 @@ void Follower::count(const std::shared_ptr<Followed>& order, const Report& repor
         legs.erase(legs.begin(), leg);
         order->lots_before += std::exchange(order->lots, 0);
         order->undoings = 0;
+        order->is_cancelled = false;
         order->next_leg = 0;
         if (order->lots_before >= legs.front().quantity) order->has_ended = true;
     } else if (report.kind == ReportKind::amend_rejected && is_amend) {
@@ -129,6 +130,7 @@ void Follower::count(const std::shared_ptr<Followed>& order, const Report& repor
         order->next_leg = 0;
     } else if (report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected) {
         order->has_ended = true;
+        order->is_cancelled = report.kind == ReportKind::cancelled;
     }
 }
 
@@ -151,8 +153,11 @@ bool Follower::on_report(const Report& report, std::optional<Connection> from) {
     const bool ends = report.kind == ReportKind::cancelled || report.kind == ReportKind::rejected;
     const bool is_adopted = order->is_adopted || is_cut_off(*order);
     if ((is_adopted && (!ends || order->has_ended)) || hold_if_early(report, from)) return false;
+    // Another gateway answers a cancel under each of the order's tokens.
+    const bool is_own = !from || from == order->first_id.connection;
+    if (ends && order->is_cancelled && !is_own) return false;
     count(order, report);
-    if (!is_adopted && (!from || from == order->first_id.connection)) note_heard_out(order);
+    if (!is_adopted && is_own) note_heard_out(order);
     return true;
 }
 

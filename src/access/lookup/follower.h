@@ -88,7 +88,8 @@ private:
         std::optional<std::int32_t> cancelled_lots;
         CancelCause cause = CancelCause::unrecorded;
         bool has_ended = false;
-        bool is_adopted = false;  // The records have spoken, and its gateway no longer may.
+        bool is_cancelled = false;  // Since its last amend.
+        bool is_adopted = false;    // The records have spoken, and its gateway no longer may.
         bool is_heard_out = false;
         bool may_lack_amends = false;  // Its process may have ended before it could note one.
         std::uint32_t amends_from = 0;
