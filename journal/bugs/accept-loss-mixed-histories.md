@@ -4,7 +4,7 @@
 
 **How it showed.** Keepers stopped again, a shard did not open, or a standby ended on a record that did not fit its books.
 
-**Cause.** There were seven. The numbers are seeds beyond the first storage seed.
+**Cause.** There were eight. The numbers are seeds beyond the first storage seed.
 
 | Seed | Cause | Fix |
 | --- | --- | --- |
@@ -15,6 +15,7 @@
 | 745 | Expiry took a block for void whose end alone was cut, and deleted it with no checkpoint. | It goes by the last entry that is left. |
 | 1422 | An archiver would not serve a hole of the last keeper until it had compared an entry that only a leader could save. | The keepers' lineage proves it too. |
 | 17295 | Both packs with the mark were lost. The entries that it had voided counted again, and the other archiver copied them, so the stream lacked a fill. | Every later pack repeats the mark, with the epochs that it voided. It acts once, and only on those. |
+| 18142 | One archive had a gateway's seal that the keepers lost, and made again at the same place. Once that block was damaged nobody had its epoch, so the archiver stayed `not ready`. | Any seal at that place mends it, as seals are empty. |
 
 **Fix.** See the table.
 

@@ -35,6 +35,8 @@ TEST(StorageSeeds, NoConsentIsGivenAfterWhichAShardWouldNotOpen) {
 
 TEST(StorageSeeds, KeepersFillAHoleThatOnlyTheArchiveHas) { EXPECT_EQ(problem_of(7846), ""); }
 
+TEST(StorageSeeds, ADamagedSealOfTheLostHistoryIsMended) { EXPECT_EQ(problem_of(18142), ""); }
+
 TEST(StorageSeeds, ArchivesFollowTheNewHistory) {
     for (const std::uint64_t seed : {85, 149, 358, 745, 1422, 17295})
         EXPECT_EQ(problem_of(seed), "") << seed;

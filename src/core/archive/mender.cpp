@@ -6,7 +6,16 @@ namespace headroom::archive {
 
 namespace {
 constexpr Duration pause_after_failure = 1s;
+
+// After `accept-loss` a gateway's journal may be sealed again at the same place. Seals are empty,
+// so one is as good as another.
+bool replaces(JournalId journal, const Block& block, const journal::Cursor::Item& item) {
+    if (item.stamp.epoch == block.epoch) return true;
+    return journal::has_one_writer(journal) && block.count == 1 && block.has_records == 0 &&
+           item.bytes.empty() && std::min(block.epoch, item.stamp.epoch) > journal::first_epoch;
 }
+
+}  // namespace
 
 bool Mender::on_tick(Instant now) {
     if (!cursor_) {
@@ -25,7 +34,7 @@ bool Mender::on_tick(Instant now) {
         return false;
     }
     while (const auto item = cursor_->next()) {
-        if (item->stamp.epoch != block_.epoch || !draft_.add(journal_, item->stamp, item->bytes)) {
+        if (!replaces(journal_, block_, *item) || !draft_.add(journal_, item->stamp, item->bytes)) {
             finish(now + pause_after_failure);
             return false;
         }
