@@ -14,7 +14,7 @@ a `venue_trade` row lacked its client if the approval was deleted.
 **Fix.** Such an approval gets its end in the same file, if no exchange has listed it. A deleted start is read from the folder, and an order that was approved after
 it is never guessed about. Both kinds of row use the folder's approvals.
 
-**Test.** `UnsavedTrail.AnApprovalThatOnlyTheRingKnewHasAnEnd`, `TrailWithoutArchiver.*`. The `venue_trade` row has none.
+**Test.** `UnsavedTrail.AnApprovalThatOnlyTheRingKnewHasAnEnd`, `TrailWithoutArchiver.*`, `VenueWithoutArchiver.ATradeNamesItsClientThoughItsApprovalIsDeleted`.
 
 **Cost.** `archive` waits up to 10 s for the lists of a gateway that has just crashed, and after that writes such an approval with no end. If its files were moved away too, an order from a
 deleted stretch is still guessed about.

@@ -60,5 +60,53 @@ TEST_F(VenueTest, ItsIdsReachTheRecordsAndItsTradeFromBeforeASplitIsHeld) {
     }));
 }
 
+class VenueWithoutArchiver : public VenueTest {
+protected:
+    VenueWithoutArchiver() : VenueTest({}, cluster::sample_reference(6), false, no_archiver()) {}
+
+    static config::ClusterFile no_archiver() {
+        config::ClusterFile file;
+        file.settings.archivers = 0;
+        return file;
+    }
+    bool archive(std::string_view flags = {}) {
+        return exit_code_of(fmt::format("archive '{}' {}", (folder / "old").string(), flags)) == 0;
+    }
+    // The order and the client of each such row.
+    Rows archived(const std::string& event) {
+        Rows all;
+        if (!archive()) return all;
+        for (const auto& file : std::filesystem::directory_iterator(folder / "old"))
+            read_rows(file, {{"event"}, {"order"}, {"client"}, {"quantity"}}, all);
+        Rows rows;
+        for (const std::string& row : all) {
+            if (row.starts_with(event + " ")) rows.push_back(row.substr(event.size() + 1));
+        }
+        return rows;
+    }
+
+    support::TemporaryFolder folder;
+};
+
+TEST_F(VenueWithoutArchiver, ATradeNamesItsClientThoughItsApprovalIsDeleted) {
+    Order lasting = buy(10);
+    lasting.handling.time_in_force = TimeInForce::good_till_cancelled;
+    placed(lasting);
+    Rows approvals;
+    ASSERT_TRUE(wait([&] { return !(approvals = archived("approve")).empty(); }));
+    // A gateway's last entry is never deleted.
+    expect_story(placed(buy(1, venue::fill_after(0, 1))), "fill1");
+    ASSERT_TRUE(wait([&] { return archived("fill").size() == 1; }));
+    ASSERT_EQ(exit_code_of("close-day --why test"), 0);
+    ASSERT_TRUE(archive("--delete"));
+    ASSERT_EQ(exit_code_of("open-day --why test"), 0);
+    venue("fill 10");
+    Rows trades;
+    ASSERT_TRUE(wait([&] { return (trades = archived("venue_trade")).size() == 2; }));
+    std::erase_if(trades, [](const std::string& row) { return !row.ends_with(" 10 "); });
+    ASSERT_THAT(trades, ElementsAre(MatchesRegex("[^ ]+ [^ ]+ 10 ")));
+    EXPECT_THAT(archived("approve"), testing::Contains(trades.front()));
+}
+
 }  // namespace
 }  // namespace headroom::fix_venue

@@ -71,8 +71,8 @@ protected:
 
     explicit VenueTest(const std::string& command = {},
                        const Reference& reference = cluster::sample_reference(6),
-                       bool has_standby = false)
-        : live(cluster_file(command, reference, has_standby), reference) {
+                       bool has_standby = false, config::ClusterFile file = {})
+        : live(cluster_file(std::move(file), command, reference, has_standby), reference) {
         EXPECT_TRUE(client.wait_until_connected(30s));
     }
 
@@ -81,10 +81,9 @@ protected:
         std::cerr << log();
     }
 
-    config::ClusterFile cluster_file(const std::string& command, const Reference& reference,
-                                     bool has_standby) {
+    config::ClusterFile cluster_file(config::ClusterFile file, const std::string& command,
+                                     const Reference& reference, bool has_standby) {
         venue.wait_until_ready();
-        config::ClusterFile file;
         file.settings.topology.exchanges = reference.contract(embr).exchange_number != 0 ? 2 : 1;
         file.placements["exchange:0"].command = command;
         if (command.empty()) file.placements["exchange:0"].venue_file = venue.file();
