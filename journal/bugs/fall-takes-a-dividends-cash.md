@@ -6,9 +6,10 @@
 
 **Cause.** Falls were tried one at a time, the largest first, and each needed only half of its cash in most holders. The same accounts held all three, so the first took the others' cash.
 
-**Fix.** A set of falls that explains its holders' cash to within 2% is taken first. The looser rules get what is left. A fit of 20%, as for hidden dividends, was not used here, as a fall can come that near by accident.
+**Fix.** A set of falls that explains its holders' cash to within 2% is tried first, by the same rules.
+The first try took that set with no further test. A long's and a short's falls that cancel then passed beside a true dividend, as an outside test showed.
 
-**Test.** `Night.AFallThatIsNoDividendTakesNoCashOfThoseThatAre`.
+**Test.** `Night.AFallThatIsNoDividendTakesNoCashOfThoseThatAre`, `FallsThatCancelBesideADividendAreNone`.
 
 **Cost.** None. Two dividends that cancel to the cent in one account, a long's and a short's, still show nothing unless most holders of each are others. With no others, such files are those of two falls. That account's equity stays right,
 but for the dividend of shares that its expiring options deliver. `KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen` is expected to fail.

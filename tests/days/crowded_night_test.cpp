@@ -191,6 +191,21 @@ TEST_F(Night, KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen) {
                          {.right = 100, .wrong = 0});
 }
 
+TEST_F(Night, FallsThatCancelBesideADividendAreNone) {
+    const auto listing = [](double payer, double pair) {
+        return fmt::format(
+            "ACME,,tech,stock,1,{0},0.12\nBOLT,,tech,stock,1,{1},0.12\nCOG,,tech,stock,1,{1},0."
+            "12\n",
+            payer, pair);
+    };
+    const std::string held = "A,ACME,5000\nA,BOLT,1000\nA,COG,-1000\n";
+    found({.instruments = listing(100, 100.5), .positions = held});
+    load({.instruments = listing(98, 100), .positions = held});
+    EXPECT_EQ(ours().contract(id_of("ACME")).superseded_price(), price_near(100));
+    for (const char* symbol : {"BOLT", "COG"})
+        EXPECT_EQ(ours().contract(id_of(symbol)).superseded_price(), Price{});
+}
+
 TEST_F(Night, AFallThatIsNoDividendTakesNoCashOfThoseThatAre) {
     const auto listing = [](double acme, double bolt, double cog) {
         return fmt::format(

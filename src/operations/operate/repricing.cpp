@@ -7,7 +7,7 @@ namespace {
 
 // Of the cash that a hidden dividend is to explain, this part may remain.
 constexpr double misfit_max = 0.2;
-// A fit that is as close as this is no accident.
+// A fit that is as close as this is seldom an accident.
 constexpr double sure_misfit_max = 0.02;
 // The price that an operator gives for a split is the close, or near it.
 constexpr double after_split_move_max = 0.04;
@@ -479,17 +479,15 @@ private:
             return firm_.day_is_dated &&
                    loaded_.reference.contract(id).superseded_price() != Price{};
         };
+        // Those that fit together go first, or a fall that is no dividend could take their cash.
+        const std::vector<InstrumentId> fitting =
+            fitting_dividends({fallen.rbegin(), fallen.rend()}, unexplained, sure_misfit_max);
+        const std::set<InstrumentId> likely(fitting.begin(), fitting.end());
+        std::stable_partition(fallen.begin(), fallen.end(),
+                              [&](InstrumentId id) { return likely.contains(id); });
         std::stable_partition(fallen.begin(), fallen.end(), is_known);
-        // Or a fall that is no dividend could take their cash. The least likely are dropped first.
-        std::set<InstrumentId> sure;
-        for (const InstrumentId id :
-             fitting_dividends({fallen.rbegin(), fallen.rend()}, unexplained, sure_misfit_max)) {
-            take_dividend(id, unexplained);
-            sure.insert(id);
-        }
         std::vector<InstrumentId> rest;
         for (const InstrumentId id : fallen) {
-            if (sure.contains(id)) continue;
             const std::vector<Holder>& all = after_exercises_[id];
             const auto is_paid = [&](const Holder& each) {
                 return unexplained[each.account] / each.lots > fall_of(id) / 2;
