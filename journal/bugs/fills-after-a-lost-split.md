@@ -13,3 +13,5 @@ Comparing editions at all times would hold ordinary fills, as an exchange may he
 **Test.** `AcceptedLoss.FillsThatFollowedALostRevisionAreHeld`.
 
 **Cost.** Every fill of the lost stretch is held, also those before the change and in other instruments. An exchange that restarts before the change is repeated forgets that edition.
+
+**Still open.** An exchange with no report to send again never learns that the shard has gone back, so its later fills are booked. `AFillAfterALostRevisionIsHeldThoughNoReportWasLost` shows it.

@@ -10,6 +10,7 @@
 #include "simulation/steward.h"
 #include "simulation/stream_watch.h"
 #include "support/known_issue.h"
+#include "venue/script.h"
 
 namespace headroom::sim {
 namespace {
@@ -663,6 +664,15 @@ protected:
         ASSERT_TRUE(accepted) << accepted.error();
         world().run_for(6s);
     }
+    void revise() {
+        const Reference& firm = cluster().firm();
+        const InstrumentId stock = order(roomy, 1).instrument;
+        Contract wider = firm.contract(stock);
+        wider.scan_range *= 1.1;
+        command({.kind = CommandKind::revise,
+                 .revision = {{.extent = firm.extent(), .contracts = {{stock, 0, wider}}}}});
+        world().run_for(1s);
+    }
 
     std::optional<Steward> steward;
     static constexpr NodeId last_keeper{Role::keeper, 2};
@@ -746,13 +756,7 @@ TEST_F(AcceptedLoss, FillsThatFollowedALostRevisionAreHeld) {
     world().run_for(1s);
     const Quantity held = position(roomy);
     lose([&] {
-        const Reference& firm = cluster().firm();
-        const InstrumentId stock = order(roomy, 1).instrument;
-        Contract wider = firm.contract(stock);
-        wider.scan_range *= 1.1;
-        command({.kind = CommandKind::revise,
-                 .revision = {{.extent = firm.extent(), .contracts = {{stock, 0, wider}}}}});
-        world().run_for(1s);
+        revise();
         ASSERT_TRUE(insist(0, filling(order(roomy, 7)), 3s));
         world().run_for(1s);
         ASSERT_EQ(position(roomy), held + 7);
@@ -760,6 +764,21 @@ TEST_F(AcceptedLoss, FillsThatFollowedALostRevisionAreHeld) {
     EXPECT_EQ(position(roomy), held);
     EXPECT_EQ(detail(roomy).row.held_fills, 1);
     EXPECT_FALSE(insist(0, order(roomy, 1), 1s));
+}
+
+TEST_F(AcceptedLoss, AFillAfterALostRevisionIsHeldThoughNoReportWasLost) {
+    start();
+    Order resting = order(roomy, 7);
+    resting.venue_data = venue::fill_after(20'000'000, 7);
+    const Quantity before = position(roomy);
+    ASSERT_TRUE(insist(0, resting, 3s));
+    world().run_for(1s);
+    lose([&] { revise(); });
+    ASSERT_EQ(open_orders(), 1);
+    world().run_for(20s);
+    ASSERT_EQ(open_orders(), 0);
+    support::known_issue("fill_after_lost_revision", position(roomy) - before,
+                         {.right = 0, .wrong = 7});
 }
 
 TEST_F(AcceptedLoss, TheOrdersOfAForgottenGatewayAreChargedAgain) {
