@@ -8,7 +8,7 @@
 
 **Fix.** A bid pays for all that it is above the quoted price, and holds that while it is open. As the quote may be false, that part proves no block. A reduce-only bid is spared, since a short counts at the model's value.
 
-A second outside test found that each amend paid the discount again, and that a restarted feed ended it at the gateways but not at the ledger. Both are mended.
+A second outside test found that each amend paid the discount again, and that a restarted feed ended it at the gateways but not at the ledger. An open bid also kept its hold after a false quote had ended. All three are mended, the last by marking such a bid whenever the agent looks at its doubted orders.
 
 **Test.** `BadPrint.ABidPaysForAllThatItIsAboveADiscountedPrice`, `DiscountedBid`.
 

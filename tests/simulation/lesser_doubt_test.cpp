@@ -141,6 +141,24 @@ TEST_F(DiscountedBid, PaysTheDiscountOnlyOnceThroughAnAmend) {
     EXPECT_NEAR(to_double(raised.answer.value_or(Answer{}).charge), 1, 0.01);
 }
 
+// The bid holds about 11,800, and 16,800 once it is marked during the print.
+TEST_F(DiscountedBid, HoldsItNoLongerOnceThePrintHasEnded) {
+    Contract deep = blueprint.firm.contract(alfa_call);
+    deep.strike = 80;
+    const InstrumentId call =
+        blueprint.firm.add(Instrument{"DEEP", blueprint.firm.instrument(alfa).sector, deep})
+            .value();
+    const AccountId bidder = add_account(blueprint.firm, 17'000);
+    start();
+    ASSERT_TRUE(ask(0, order(bidder, 100, call), 200ms).approved());
+    const Price volatility = price_near(deep.volatility + 0.0001);
+    cluster().market().set(call, volatility, prices::Remark::of(/*is_confirmed=*/false, 5));
+    world().run_for(500ms);
+    EXPECT_FALSE(insist(0, order(bidder, 300), 300ms));
+    cluster().market().set(call, volatility, {});
+    EXPECT_TRUE(insist(0, order(bidder, 300), 1s));
+}
+
 TEST_F(DiscountedBid, PaysItUntilANewFeedHasQuotedTheOption) {
     start();
     const Order bid = order(roomy, 1, alfa_call);
