@@ -8,8 +8,9 @@
 
 **Fix.** A close that was a step of over one range gives way if the price is back, to within a quarter of a range, in `gain_wait`.
 Treating it as a jump was considered. But a feed that stops at the close proves nothing, so each real move of that size would need an operator before the morning.
+The first version made that final. An outside test then had a true close replaced by the old price, which a restarted feed gave once. Now the return must end the doubt, and the close is put back if the price comes to it again in that time.
 
-**Test.** `WideClose.GivesWayIfThePriceComesBack`. Three more show which closes stand.
+**Test.** `WideClose.GivesWayIfThePriceComesBack`. `StandsThoughTheOldPriceShowsOnceMore` and three more show which closes stand.
 
 **Cost.** A real move of that size, which is wholly undone in the minute after the close, counts as a print.
 

@@ -89,6 +89,12 @@ TEST_F(WideClose, GivesWayIfThePriceComesBack) {
     EXPECT_EQ(close_after(100.5), 100.5);
 }
 
+TEST_F(WideClose, StandsThoughTheOldPriceShowsOnceMore) {
+    close_at(115);
+    print(alfa, 100, 500ms);
+    EXPECT_EQ(close_after(115.5), 115);
+}
+
 TEST_F(WideClose, StandsIfThePriceGoesElsewhere) {
     close_at(85);
     EXPECT_EQ(close_after(94), 85);

@@ -155,7 +155,7 @@ void NightWatch::note_closes(Instant now) {
         if (doubts_.is_jump_to(id, close)) {
             doubted.underlyings.push_back(id);
         } else if (!is_near_lasted(id, close, model::wide_ranges)) {
-            wide_closes_.push_back({id, 0, close});
+            wide_closes_.push_back({id, close, close});
         }
     }
     if (doubted.underlyings != office_.books.noted_figures().doubted_closes)
@@ -168,23 +168,30 @@ bool NightWatch::is_near_lasted(InstrumentId id, Price price, float ranges) cons
 }
 
 // A step of over a range that is no jump holds up no night. But it was a bad print if the price is
-// back before it has lasted.
+// back before it has lasted, unless that return is the print.
 void NightWatch::mend_wide_closes(Instant now) {
     const Books& books = office_.books;
     if (!books.standing().day_closed || now > closes_noted_at_ + office_.settings.gain_wait)
         wide_closes_.clear();
     records::ClosesNoted mended;
-    std::erase_if(wide_closes_, [&](const UnderlyingPrice& close) {
+    std::erase_if(wide_closes_, [&](const WideClose& close) {
         const InstrumentId id = close.underlying;
-        if (!books.reference().is_listed(id) || books.is_awaited(id) ||
-            books.close_of(id) != close.price ||
-            is_near_lasted(id, close.price, model::wide_ranges))
-            return true;
-        const Price price = market_.prices()[index_of(id)];
-        if (!is_near_lasted(id, price, model::sudden_ranges)) return false;
-        mend(mended, books.standing(), id, price);
-        return true;
+        return !books.reference().is_listed(id) || books.is_awaited(id) ||
+               books.close_of(id) != close.in_force ||
+               (close.in_force == close.noted &&
+                is_near_lasted(id, close.noted, model::wide_ranges));
     });
+    for (auto& [id, noted, in_force] : wide_closes_) {
+        const Price price = market_.prices()[index_of(id)];
+        const auto figure = static_cast<float>(to_double(price));
+        if (in_force != noted) {
+            if (doubts_.is_about(index_of(id), static_cast<float>(to_double(noted))))
+                mend(mended, books.standing(), id, in_force = noted);
+        } else if (doubts_.of(id, figure).grade == Grade::none &&
+                   is_near_lasted(id, price, model::sudden_ranges)) {
+            mend(mended, books.standing(), id, in_force = price);
+        }
+    }
     if (!mended.closes.empty()) office_.commit(mended);
 }
 

@@ -28,6 +28,12 @@ private:
         int moves_left = 0;  // Until it is no longer early in its day.
     };
 
+    struct WideClose {
+        InstrumentId underlying{};
+        Price noted;
+        Price in_force;
+    };
+
     void list_stocks(bool is_fresh);
     bool follow_stocks(records::StocksFollowed& record, bool only_moved);
     void follow_superseded(records::StocksFollowed& record);
@@ -49,7 +55,7 @@ private:
     std::vector<UnderlyingPrice> superseded_;      // Stocks that have yet to leave such a price,
     std::uint32_t superseded_in_ = 0;              // in this edition.
     std::map<InstrumentId, double> before_close_;  // What was believed, if the close is doubted.
-    std::vector<UnderlyingPrice> wide_closes_;     // See mend_wide_closes().
+    std::vector<WideClose> wide_closes_;
     Instant closes_noted_at_;
 };
 
