@@ -119,9 +119,11 @@ One file for each key decision, with the options that were tried and their numbe
 - [Only holders are stored, told and waited for](holders.md)
 - [Figures of release 4b40c14](first-release-figures.md)
 - [Figures of the release a579be9](second-release-figures.md)
+- [Figures of release 0.4.0](fourth-release-figures.md)
 
 ## Checking
 
+- [Faults that were seen once, and not again](unexplained-runs.md)
 - [An audit that neither flatters nor cries wolf](audit.md)
 - [Do the loosened checks hide faults?](review-of-loosened-checks.md)
 - [The audit counts by scenario](audit-by-scenario.md)

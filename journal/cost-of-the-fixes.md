@@ -93,6 +93,36 @@ Then came the fixes for small prints on open orders, discounts, quiet names' est
 `shock` denied 1.8 and 2.8 times as much on two seeds. The rise was `lease_expired` (58,153) in one run and `prices_stale` (51,504) in the other, each beside `too_many_orders`, as when saving stalls. Neither run was traced,
 nor were the approvals over the true limit, which the audit put down to stalls. `peak` and `day` were each worse on one seed.
 
+Four more pairs of `shock`, with `51a276c` and seed 7407 too, denied 63,130, 61,724, 51,106 and 56,456, against 129,535, 56,280, 61,409 and 61,658 for `602d57c`. So that step shows no cost.
+
+## All of 0.5.0 against 0.4.0
+
+[Performance](../docs/performance.md) has each run of `66ae897` and `1fbdca7`. The medians of valid orders denied changed so:
+
+| Workload | Times as many | Worse on seeds, of three |
+| --- | --- | --- |
+| `peak` | 1.7, which is 185 more per million | 2 |
+| `peak` with credit limits | 1.5 | 2 |
+| `shock` | 1.7 | 3 |
+| `day` | 1.5 | 2 |
+| `chaos` | 1.2 | 3 |
+| `full`, at `51a276c` | 1.7 | 3 |
+| `fragmentation`, the same | 2.5 | 2 |
+
+Each run of `shock` has 306,000 to 437,000 denials for `prices_stale`, which in the release is not among the first two reasons. That is most of the rise, and was not traced.
+Gateways probably go 45 ms without reading prices in the fall, as their agents now hold open orders at the price before a step.
+
+No rule seems to be at fault. On simulated time, where CPU costs nothing, little changed. These are missed per million, by `experiment_storms --seconds 3 --gateways 12 --rate 60000 --accounts 1500 --tick-rate 50000`:
+
+| Workload | Seeds | `1fbdca7` | `51a276c` |
+| --- | --- | --- | --- |
+| `full` | 7501; 7503; 7505 | 2,061; 5,500; 2,606 | 1,755; 5,861; 2,083 |
+| `shock` | 7601; 7603; 7605 | 1,144; 1,109; 858 | 1,256; 1,168; 939 |
+
+The fixes after `66ae897` were not timed. One has the agent look again at bids that hold a discount, and the others change what a ledger does in a doubt.
+
+`chaos --via fix --venue fix --failover`, with 20,000 orders a second on 12 gateways, passed its audit on seeds 7501, 7503 and 7505 at `51a276c`.
+
 ## What is denied that 0.3.0 approved
 
 `bcb2ba6` and `602d57c` in turn, for 10 s on seeds 62303, 62305 and 62307. Valid orders denied per million, by reason:
