@@ -7,5 +7,6 @@ Outside tests saw each on real processes, on a host with two to four times more 
 | At 51a276c, after 52 faults, a binary connection had not been told of six ends, three orders' fills and an amend's answer. Its gateway may have stayed given up for over 30 s. The record was deleted unread. | Twenty more runs did not repeat it. One had a like gap, because the test had revoked that login. |
 | At 66ae897, a `Client` program with `follows_homes` ended in mid-flow, by a signal and with no output. | The kernel logged no fault. Ten other runs were sound. |
 | At 66ae897, a sound reduce-only order was cancelled after an adapter's outage, a `correct`, an outside sale and a ledger that started 4 s late. | Nothing. |
+| At fdefac1, after many faults, quiet names were estimated about 2.8% higher while their market stood still. A short had 1,142 too little room. | A smaller cluster had none in 46 faults. A [restarted feed](bugs/restarts-lose-or-invent-estimates.md) can do this. |
 
 With six copies of `ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed` on two such cores, an account stayed `recalled` for 30 s, as it does at 1fbdca7. Risk runs have the lowest priority, so they probably got no time.

@@ -14,5 +14,5 @@ The first version made that final. An outside test then had a true close replace
 
 **Cost.** A real move of that size, which is wholly undone in the minute after the close, counts as a print.
 
-**Left open.** A smaller print is the same input as a closing auction whose move is undone after hours. A wide one stands if the feed stops on it, or if the leader changes or the day opens before it ends.
+**Left open.** A smaller print is the same input as a closing auction whose move is undone after hours. A wide one stands if the feed stops on it, or restarts, as its first price may be an old close. So it does if the leader changes or the day opens before it ends.
 A `load` with the true price settles by that. `WideClose.KnownIssueOneWithinARangeGivesWayIfThePriceComesBack` is expected to fail.

@@ -191,19 +191,35 @@ TEST_F(Night, KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen) {
                          {.right = 100, .wrong = 0});
 }
 
-TEST_F(Night, FallsThatCancelBesideADividendAreNone) {
-    const auto listing = [](double payer, double pair) {
-        return fmt::format(
-            "ACME,,tech,stock,1,{0},0.12\nBOLT,,tech,stock,1,{1},0.12\nCOG,,tech,stock,1,{1},0."
-            "12\n",
-            payer, pair);
-    };
-    const std::string held = "A,ACME,5000\nA,BOLT,1000\nA,COG,-1000\n";
-    found({.instruments = listing(100, 100.5), .positions = held});
-    load({.instruments = listing(98, 100), .positions = held});
-    EXPECT_EQ(ours().contract(id_of("ACME")).superseded_price(), price_near(100));
-    for (const char* symbol : {"BOLT", "COG"})
-        EXPECT_EQ(ours().contract(id_of(symbol)).superseded_price(), Price{});
+class PairBesideADividend : public Night {
+protected:
+    // ACME pays the dividend. The falls of BOLT and COG cancel in their only holder.
+    void load_after(double dividend, double fall) {
+        const auto listing = [](double payer, double pair) {
+            return fmt::format(
+                "ACME,,tech,stock,1,{0},0.12\nBOLT,,tech,stock,1,{1},0.12\n"
+                "COG,,tech,stock,1,{1},0.12\n",
+                payer, pair);
+        };
+        const std::string held = "A,ACME,5000\nA,BOLT,1000\nA,COG,-1000\n";
+        found({.instruments = listing(100, 100 + fall), .positions = held});
+        load({.instruments = listing(100 - dividend, 100), .positions = held});
+        EXPECT_EQ(ours().contract(id_of("ACME")).superseded_price(), price_near(100));
+    }
+    bool has_paid(const char* symbol) {
+        return ours().contract(id_of(symbol)).superseded_price() != Price{};
+    }
+};
+
+TEST_F(PairBesideADividend, FallsThatCancelBesideADividendAreNone) {
+    load_after(2, 0.5);
+    for (const char* symbol : {"BOLT", "COG"}) EXPECT_FALSE(has_paid(symbol));
+}
+
+TEST_F(PairBesideADividend, KnownIssueNorAreThoseThatAreDeeperThanIt) {
+    load_after(0.5, 2);
+    support::known_issue("deeper-pair-is-two-dividends", has_paid("BOLT"),
+                         {.right = false, .wrong = true});
 }
 
 TEST_F(Night, AFallThatIsNoDividendTakesNoCashOfThoseThatAre) {
