@@ -123,6 +123,7 @@ One file for each key decision, with the options that were tried and their numbe
 
 ## Checking
 
+- [The last checks of release 0.5.0](last-checks.md)
 - [Faults that were seen once, and not again](unexplained-runs.md)
 - [An audit that neither flatters nor cries wolf](audit.md)
 - [Do the loosened checks hide faults?](review-of-loosened-checks.md)
