@@ -20,6 +20,11 @@ TEST_F(Bench, PlaysANamedWorkloadAndKeepsAHistoryThatAuditsAgain) {
         EXPECT_LT(cores.at(role), 3.1) << role;
     }
     EXPECT_EQ(report.at("risk_cores"), cores.at("risk").get<double>());
+    const auto& leaders = report.at("turns").at("leaders");
+    EXPECT_GT(leaders.at("waits_us").at("turn").at("max"), 0);
+    EXPECT_GT(leaders.at("jobs").at("look").at("per_s"), 0);
+    EXPECT_GT(leaders.at("sent").at("103 to gateway").at("bytes_per_s"), 0);
+    EXPECT_GT(report.at("turns").at("agents").at("received").at("103").at("per_s"), 0);
     EXPECT_EQ(shell("headroom audit kept"), 0) << text_of("output");
 }
 

@@ -50,6 +50,7 @@ void Budgets::on_standing_changed(Instant now, bool has_rooms) {
 // New contracts must reach no gateway ahead of the stops that go with them, and neither must a
 // session's first update.
 void Budgets::sweep(Instant now) {
+    const meter::Job job("sweep");
     const Books& books = office_.books;
     std::ptrdiff_t holdings_left = holdings_valued_per_call;
     for (std::size_t left = reviews_max_; left > 0 && unswept_ > 0 && holdings_left > 0; --left) {
@@ -123,6 +124,7 @@ void Budgets::book_loans(Instant now) {
 
 // Afterwards, whoever has borrowed on older figures or terms than the lender now has is a holder.
 void Budgets::hear_lender(Instant now) {
+    const meter::Job job("loans");
     if (holders_.cards() != nullptr) allotments_.till()->fence();
     book_loans(now);
 }
@@ -199,6 +201,8 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
     const Books& books = office_.books;
     Session& session = sessions_.all()[seat];
     session.marked = report.marked;
+    ages_.meter_age("word_reported", now, report.marked);
+    meter::count("usages", report.usage.size());
     escrow_.on_settled(seat, report.loans_settled);
     if (std::exchange(session.joined_now, false) && audience_.is_everyone()) {
         session.seeded_at_review = hurry_until_review_ = reviews_ + books.size();
@@ -244,6 +248,7 @@ void Budgets::on_run(Instant now, records::RunCompleted run) {
 
 // A fill uses up some of the time until the next look: its charge, and as much again for a move.
 void Budgets::on_booked(Instant now, const DropEvent& event) {
+    meter::count("fills");
     Safety& safety = edit(event.account).safety;
     limits_.on_booked(now, event, safety);
     credit_bookings_.on_booked(event);
@@ -404,8 +409,10 @@ void Budgets::find_overdue(Instant now) {
 
 // Gateways are told of a look only once every account that it found has been reviewed.
 void Budgets::follow_prices(Instant now) {
+    const meter::Job job("look_reviews");
     if (looked_.empty()) {
         if (now < look_due_) return;
+        const meter::Job looking("look");
         look_due_ = now + look_interval;
         holders_.on_look();
         found_.clear();
@@ -419,6 +426,7 @@ void Budgets::follow_prices(Instant now) {
     }
     const auto slice = looked_.first(std::min(looked_.size(), reviews_max_));
     looked_ = looked_.subspan(slice.size());
+    meter::count("look_reviews", slice.size());
     review_for_prices(now, slice);
     if (stopped_by_look_ * stormy_one_in > states_.size()) stormy_until_ = now + 1s;
     if (!looked_.empty()) return;
@@ -429,6 +437,7 @@ void Budgets::follow_prices(Instant now) {
 // A look may be long, and gateways stop once open orders are not settled. So these don't wait for
 // it.
 void Budgets::settle_open_orders(Instant now) {
+    const meter::Job job("blind_pass");
     const Books& books = office_.books;
     const double stretch = blind_spots_.stretch_max();
     const auto id_at = [&](std::uint32_t slot) {
@@ -445,7 +454,9 @@ void Budgets::settle_open_orders(Instant now) {
         }
     };
     ahead().each(lookout_.exposed_to(stretch), Lookahead::blind_seats, id_at, try_spots);
+    const meter::Job reviewing("debt_reviews");
     const std::size_t count = std::min(debtors_.size(), reviews_max_);
+    meter::count("debt_reviews", count);
     for (const std::uint32_t place : std::span(debtors_).first(count)) {
         states_.edit(place).safety.has_new_debt = false;
     }
@@ -462,6 +473,9 @@ void Budgets::settle_open_orders(Instant now) {
 
 // No look is vouched for, and no terms are replaced, until the lender goes by them.
 bool Budgets::work(Instant now, Instant exchanges_heard_at) {
+    const meter::Job job("round");
+    ages_.on_prices(now, marks_.place());
+    meter::wait("prices", now - market_.complete_at());
     watch_doubts(now);
     if (CardWriter* cards = holders_.cards())
         cards->on_tick(doubt_watch_.changed_spans, marks_.are_fresh(now));
@@ -522,7 +536,10 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     for (std::optional<std::size_t> place;
          found_.size() < reviews_max_ && (place = waiting_.take(now));)
         found_.push_back(*place);
+    const meter::Job job("waiting_reviews");
+    meter::count("waiting_reviews", found_.size());
     review_for_prices(now, found_);
+    const meter::Job levelling("levelling");
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
     batch_.clear();
     while (batch_.size() < levels_per_call) {
@@ -535,6 +552,8 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     const bool hurries = (unswept_ == 0 && add_turns(now)) || undiscounted_ > 0;
     ahead().each(batch_, Lookahead::to_level, std::identity{},
                  [&](AccountId id) { level(now, id); });
+    meter::count("levelled", batch_.size());
+    const meter::Job sleeping("sleep_and_cards");
     holders_.retire(now, retirements_per_call);
     return holders_.write_cards(now, std::min(cards_per_call, reviews_max_)) || hurries ||
            !agenda_.empty();

@@ -17,6 +17,7 @@
 #include "ledger/prices/awaited_fills.h"
 #include "ledger/terms/terms_teller.h"
 #include "prices/client.h"
+#include "prices/place_ages.h"
 
 namespace headroom::ledger {
 
@@ -37,6 +38,7 @@ public:
                   std::span<const Usage> usages, const BudgetReport& report);
     void on_report_end(Instant now, Seat seat, const BudgetReport& report);
     void on_prices(std::span<const InstrumentId> changed) {
+        const meter::Job job("marks");
         marks_.move(market_.prices(), changed, market_.place());
         marks_.keep_fresh(market_.fresh_until());
         doubt_watch_.on_prices(changed);
@@ -174,6 +176,7 @@ private:
     FeedPlace looked_at_;
     std::size_t stopped_by_look_ = 0;
     Vouched vouched_;
+    prices::PlaceAges ages_;
     std::pair<bool, bool> hearing_{true, false};  // Whether prices were fresh, and it was deaf.
     // A leader that began without prices has stopped every account. A gateway is ready once it has
     // the word, so that waits until all have had their turn, and that is saved.

@@ -113,6 +113,7 @@ void Budgets::send_word(Instant now, Session& session) {
     word_.session = session.number;
     word_.updates = session.updates;
     word_.vouched = session.worded;
+    meter::count("sent_bounds", word_.bounds.size());
     office_.host.send(session.gateway, word_);
 }
 
@@ -146,10 +147,16 @@ void Budgets::send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t
         rules_changed_ || (has_stops && has_news) || !update_.stocks.empty() || session.owes_answer;
     if (rules_changed_) terms_teller_.catch_up(session);
     terms_teller_.add_slice(session, update_);
+    meter::count("sent_terms", update_.terms.size());
+    meter::count("sent_budgets", update_.budgets.size());
+    meter::count("sent_sheet_bytes", update_.sheets.size());
     sessions_.send(now, session, update_);
 }
 
 void Budgets::send_updates(Instant now) {
+    const meter::Job job("updates");
+    ages_.meter_age("word_guarded", now, vouched_.guarded);
+    ages_.meter_age("word_settled", now, vouched_.settled);
     audience_.share_out(limits_.changed_terms, limits_.early_bounds, limits_.sheets().changed);
     update_.vouched = vouched_;
     const bool has_stops = std::exchange(limits_.has_new_stops, false);

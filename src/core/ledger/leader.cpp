@@ -1,7 +1,7 @@
 #include "ledger/leader.h"
 
+#include "base/meter.h"
 #include "ledger/revisited_prices.h"
-
 #include "ledger/tuning.h"
 
 namespace headroom::ledger {
@@ -174,6 +174,7 @@ void Leader::on_past_query(Instant /*now*/, NodeId from, const PastQuery& query)
 }
 
 Instant Leader::on_tick(Instant now) {
+    const meter::Job job("leading");
     const bool is_reading = intake_.on_tick(now);
     if (unannounced_node_ && intake_.has_heard_any()) {
         office_.trace(make_trace(TraceKind::leading, office_.shard, *unannounced_node_));
@@ -210,6 +211,7 @@ Instant Leader::on_tick(Instant now) {
                                                    : opening || behind  ? 4
                                                                         : 1);
     }
+    const meter::Job releasing("release");
     budgets_.on_saved();
     office_.release();
     return is_reading ? now + office_.settings.tick / urgent_per_tick : work_due_;

@@ -81,6 +81,7 @@ void add_measures(Json& facts, const RunFacts& run) {
         std::ranges::copy(machine["round_trips_us"], std::back_inserter(round_trips_us));
         machine.erase("round_trips_us");
         if (run.machines.size() > 1) facts["machines"].push_back(machine);
+        if (run.machines.size() == 1) facts["turns"] = machine["turns"];
     }
     if (floor_orders > 0) facts["floor_late_ppm"] = floor_late / floor_orders;
     facts["cores_used"] = cores;

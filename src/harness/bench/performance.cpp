@@ -8,6 +8,7 @@
 #include "bench/progress.h"
 #include "bench/settle.h"
 #include "bench/spread.h"
+#include "bench/turns.h"
 #include "cluster/probes.h"
 #include "console/tokens.h"
 #include "runtime/clock.h"
@@ -175,6 +176,8 @@ Result<> Performance::record_facts(Floor& floor) {
              {"check_cores", facts_.plan.check_cores},
              {"floor_late_ppm", *late_ppm ? Json(**late_ppm) : Json()}};
     own.update(measured_);
+    own["turns"] = summarise_turns(runtime::read_turn_windows(file_.history_folder), start_,
+                                   start_ + Duration(prepared_.length_us * 1000));
     return hosts_.pool(own).map([&](const Json& machines) {
         if (!hosts_.is_first()) return;
         facts_.machines = machines;

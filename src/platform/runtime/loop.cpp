@@ -23,6 +23,7 @@
 #include "runtime/setup.h"
 #include "runtime/stall_meter.h"
 #include "runtime/tls.h"
+#include "runtime/turn_meter.h"
 
 namespace headroom::runtime {
 namespace {
@@ -81,7 +82,10 @@ public:
           disk_folder_(options.disk_folder),
           network_(*this, poller_,
                    {self_, secure_random(), keys_, options.terms, options.objections, versions()},
-                   options) {}
+                   options) {
+        if (!history_folder_.empty() && self_.role != Role::tool)
+            meter_.emplace(history_folder_, self_, secure_random());
+    }
 
     Result<> start(const std::map<NodeId, Address>& addresses) {
         if (!poller_.is_open() || !waker_) return failure("no event loop: {}", last_error());
@@ -142,6 +146,7 @@ public:
         deliver_own_frames();
         const Instant after = now();
         stalls_.on_work(after);
+        if (meter_) meter_->on_work(after);
         faults_.refresh(after);
         const Instant node_now = faults_.node_time(after);
         for (const NodeId peer : network_.take_hangups()) {
@@ -152,8 +157,11 @@ public:
             tick_at_ = std::max(node.on_tick(node_now), node_now);
         }
         flush();
-        if (history_folder_.empty() || !carries_prices(self_.role)) return;
-        if (const auto stall = stalls_.end_turn(now())) trace(*stall);
+        if (!meter_) return;
+        const Instant end = now();
+        meter_->end_turn(end);
+        if (!carries_prices(self_.role)) return;
+        if (const auto stall = stalls_.end_turn(end)) trace(*stall);
     }
 
     void watch(int descriptor, std::function<void()> on_ready) override {
@@ -187,6 +195,7 @@ public:
     }
 
     void send_frame(NodeId to, Frame frame) override {
+        if (meter_) meter_->on_sent(to.role, frame);
         if (frame.body.size() > frame_bytes_max) {
             log(Severity::alert, fmt::format("dropped a message of type {}: {} bytes is too large",
                                              frame.type, frame.body.size()));
@@ -242,6 +251,7 @@ private:
 
     bool receive(Instant received, NodeId from, Frame frame) override {
         stalls_.on_work(received);
+        if (meter_) meter_->on_work(received);
         if (faults_.loses_from(from)) return true;
         rejected_ = false;
         const bool is_ping = dispatch<Ping>(frame, [&](const Ping& ping) {
@@ -260,7 +270,9 @@ private:
         });
         if (!is_ping && !is_query) {
             has_news_ = true;
+            if (meter_) meter_->enter(frame);
             node_->on_message(faults_.node_time(received), from, frame);
+            if (meter_) meter_->leave();
         }
         return !rejected_;
     }
@@ -272,6 +284,7 @@ private:
 
     // Returns when the network wants the next.
     Instant flush() {
+        const meter::Job job("flush");
         const Instant real = now();
         release_at_ =
             faults_.release(real, [&](NodeId to, Frame frame) { network_.send(to, frame); });
@@ -309,6 +322,7 @@ private:
     std::filesystem::path disk_folder_;
     std::optional<history::Log<history::TraceRecord>> traces_;
     StallMeter stalls_;
+    std::optional<TurnMeter> meter_;
     Poller poller_;
     Network network_;
     std::list<Watch> watches_;
