@@ -103,6 +103,28 @@ TEST_F(OwnGuard, ItGrowsOldWhileTheAgentIsHeldUpToo) {
     EXPECT_EQ(reason_now(95), Reason::price_move);
 }
 
+// The fall is 40 ms old when the agent reads it, and then the agent is held up again.
+TEST_F(OwnGuard, AMoveThatALateAgentHasJustReadCountsOnceItIsOld) {
+    desk.hold(1000, 1024);
+    desk.wait(3ms);
+    desk.now += 40ms;
+    desk.move_to(98);
+    desk.guard.moments().on_complete(desk.place, desk.now);
+    desk.guard.on_tick(desk.now);
+    desk.now += 25ms;
+    EXPECT_EQ(reason_now(98), Reason::price_move);
+}
+
+TEST_F(OwnGuard, AYoungTickCountsAgainstNoOrdersElsewhereThoughTheAgentIsLate) {
+    desk.hold(0, 1024, 4096);
+    ASSERT_EQ(reason_at(99.9, 2 * Desk::blind_max), Reason::none);
+    ASSERT_EQ(reason_at(95), Reason::none);
+    desk.now += 30ms;
+    EXPECT_EQ(reason_now(95), Reason::none);
+    desk.now += 12ms;
+    EXPECT_EQ(reason_now(95), Reason::price_move);
+}
+
 // Another gateway may have bought at the top.
 TEST_F(OwnGuard, ASpikeThatHasComeBackStillCountsAgainstOrdersElsewhere) {
     desk.hold(0, 1024, 4096);
@@ -143,17 +165,25 @@ TEST_F(OwnGuard, AMoveThatIsOldWhenItComesCountsAtOnce) {
     EXPECT_EQ(reason_at(98, 1ms), Reason::price_move);
 }
 
-TEST_F(OwnGuard, EachRefusalIsCountedOnceByItsCause) {
+TEST_F(OwnGuard, EachRefusalIsCountedOnceByTheDearestPartOfItsLoss) {
     desk.hold(1000, 1024, 4096);
     ASSERT_EQ(reason_at(95), Reason::price_move);
     EXPECT_EQ(desk.board.moves.refusals, (PriceCauseCounts{0, 0, 0, 0, 1, 0}));
-    desk.wait(Desk::blind_max);
+    desk.now += 20ms;
     ASSERT_EQ(reason_now(95), Reason::price_move);
+    EXPECT_EQ(desk.board.moves.refusals, (PriceCauseCounts{0, 0, 0, 0, 2, 0}));
+    desk.hold(0, 1024, 4096);
+    desk.wait(Desk::blind_max);
+    desk.now += 20ms;
+    ASSERT_EQ(reason_now(95), Reason::price_move);
+    EXPECT_EQ(desk.board.moves.refusals, (PriceCauseCounts{0, 0, 0, 1, 2, 0}));
+    vouch(desk.place);
+    desk.hold(1000, 0);
     desk.now += 20ms;
     ASSERT_EQ(reason_now(95), Reason::price_move);
     desk.line().terms.publish({.stop = Reason::price_move});
     ASSERT_EQ(reason_now(95), Reason::price_move);
-    EXPECT_EQ(desk.board.moves.refusals, (PriceCauseCounts{1, 0, 1, 1, 1, 0}));
+    EXPECT_EQ(desk.board.moves.refusals, (PriceCauseCounts{1, 0, 1, 1, 2, 0}));
 }
 
 TEST_F(OwnGuard, AHintOfAnOrderChangesNoAnswerWhateverItNames) {

@@ -2,7 +2,6 @@
 
 #include "base/invariant.h"
 #include "gateway/denials.h"
-#include "gateway/loss_check.h"
 #include "protocol/labels.h"
 
 namespace headroom::gateway {
@@ -245,7 +244,7 @@ bool Checker::conclude(const Order& order, Reason reason, Answer& answer) {
         answer.retry_after_us = board_.retry_after_us.load(std::memory_order_relaxed);
     }
     if (reason == Reason::price_move) [[unlikely]]
-        count_price_move(board_, order.account, Instant{Duration{answer.decided_ns}});
+        judge_.count_price_move();
     if (reason == Reason::none) judge_.count_approval(order);
     if (following_ != nullptr && following_->is_on()) [[unlikely]]
         holds_approvals_ = true, answer_deadline_ = followed_deadline_;

@@ -62,6 +62,8 @@ public:
     // Takes the charge of the order that was priced last, unless a guard says no, and sets the
     // answer's time.
     [[nodiscard]] Reason spend(const Order& order, Answer& answer);
+    // The order that was spent last is refused with `price_move`.
+    void count_price_move();
     [[nodiscard]] CreditCheck& credit() { return credit_; }
     // Asks the lender for what spend() has just found the order to lack.
     Borrower::Outlook borrow(const Order& order, const Answer& answer);
@@ -154,6 +156,7 @@ private:
     enum class Losses : std::uint8_t { unknown, known, barred };
     Losses losses_ = Losses::unknown;
     Terms terms_;
+    PriceCause price_cause_ = PriceCause::other;  // If the gateway's own guard refused it.
     double credit_max_ = 0;
     Money lacking_;  // The money that would have let the order pass, or zero.
     ScenarioLoans::Ticket loan_ = 0;

@@ -9,13 +9,15 @@
 
 namespace headroom::gateway {
 
+struct Unborne {
+    double amount = 0;
+    PriceCause cause = PriceCause::other;  // Of the largest part of the loss.
+};
+
 // How much `spare`, which an order leaves free here, falls short of that, or zero. It is infinite
 // if that can't be told, as when the terms are no longer `terms` in what they stop.
-[[nodiscard]] double unborne_loss(const Board& board, AccountId account, Terms terms, Instant now,
-                                  double spare);
-
-// An order has just been refused with `price_move`. The first cause that applies is counted.
-void count_price_move(Board& board, AccountId account, Instant now);
+[[nodiscard]] Unborne unborne_loss(const Board& board, AccountId account, Terms terms, Instant now,
+                                   double spare);
 
 // The largest stretch of any figure since the shard's word, once that word is overdue.
 double unheard_stretch(const Board& board, AccountId account, Instant now);

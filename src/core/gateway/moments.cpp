@@ -148,6 +148,8 @@ void Moments::follow_holdings(Instant now, Shard& shard, std::uint32_t edition) 
         shard.look = {copies_.around(aged.until), Stretch(old.strides_down),
                       Stretch(old.strides_up)};
     } else if (anchor.covers(recent_.aged())) {
+        // After a long turn, ticks that have just been read may be far older than that.
+        shard.look_until = left + blind_max_;
         return;
     } else {
         shard.look = {copies_.around(anchor)};
@@ -161,6 +163,21 @@ void Moments::follow_holdings(Instant now, Shard& shard, std::uint32_t edition) 
     const double calm = left <= young_from ? change : present_.calm_changes - before.calm_changes;
     shard.volatilities = {before.large_steps, Stretch(model::volatility_stretch(calm)),
                           Stretch(model::volatility_stretch(change))};
+}
+
+void Moments::follow_ladders(Instant now, std::uint32_t edition) {
+    for (int rung = 0; rung < MoveTable::rungs; ++rung) {
+        const Instant until = now + (rung + 1) * MoveTable::rung_time;
+        const prices::Swings& aged =
+            rung + 1 < MoveTable::rungs ? swings_until(until - blind_max_) : digest_.swings;
+        for (Shard& shard : shards_) {
+            const prices::Swing held = aged.since(shard.word.guarded, edition);
+            const double change = std::min<double>(held.volatility, model::volatility_change_max);
+            shard.ladder[rung] = {order_stretch(aged.since(shard.word.settled, edition)),
+                                  Stretch(std::max(held.fall, held.rise) + held.fall * held.rise),
+                                  Stretch(model::volatility_stretch(change))};
+        }
+    }
 }
 
 void Moments::on_tick(Instant now, std::uint32_t edition) {
@@ -178,6 +195,7 @@ void Moments::on_tick(Instant now, std::uint32_t edition) {
         follow_orders(now, shard, edition);
         follow_holdings(now, shard, edition);
     }
+    follow_ladders(now, edition);
 }
 
 // Prices that come late hide a move just as an agent does that misses its turn. They are late once
@@ -197,6 +215,9 @@ void Moments::publish(Instant now) {
     for (std::size_t index = 0; index < shards_.size(); ++index) {
         const Shard& shard = shards_[index];
         MoveTable::Shard& shown = table_.shards[index];
+        for (int rung = 0; rung < MoveTable::rungs; ++rung)
+            shown.ladder[rung].store(shard.ladder[rung], release);
+        shown.ladder_from.store(now, release);
         shown.volatilities.store(shard.volatilities, release);
         shown.discounts.store(shard.discounts, release);
         shown.look.store(shard.look, release);

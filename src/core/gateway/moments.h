@@ -70,6 +70,7 @@ private:
         MoveTable::Swing swing;
         Instant overdue_at;
         Instant aged_until;
+        std::array<MoveTable::Rung, MoveTable::rungs> ladder;
     };
 
     [[nodiscard]] Instant left_at(FeedPlace place) const;
@@ -77,6 +78,7 @@ private:
     [[nodiscard]] Stretch order_stretch(prices::Swing swing) const;
     Instant prices_due(Instant now);
     void follow_orders(Instant now, Shard& shard, std::uint32_t edition) const;
+    void follow_ladders(Instant now, std::uint32_t edition);
     void follow_discounts();
     void follow_holdings(Instant now, Shard& shard, std::uint32_t edition) const;
 

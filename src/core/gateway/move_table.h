@@ -69,6 +69,16 @@ struct MoveTable {
         std::uint32_t large_steps = 0;  // Each growth counts as one.
         Stretch grown;
     };
+    // For a check that comes after the agent's next turn was due: the most that the ticks which
+    // are `blind_max` old by then have stretched each kind of thing since the word.
+    struct alignas(8) Rung {
+        Stretch orders;
+        Stretch holdings;
+        Stretch volatilities;
+        Stretch padding;
+    };
+    static constexpr Duration rung_time = 5ms;
+    static constexpr int rungs = 10;  // The last has all ticks.
     struct Shard {
         // As `overdue_at`: it has not looked at any prices that the gateway has had.
         static constexpr Instant unvouched = Instant::min();
@@ -80,6 +90,15 @@ struct MoveTable {
         std::atomic<Swing> swing{};
         std::atomic<Instant> overdue_at{Instant::max()};  // From then on the swing counts,
         std::atomic<Instant> aged_until{};                // and from then on all of it.
+        std::atomic<Instant> ladder_from{};
+        std::array<std::atomic<Rung>, rungs> ladder{};
+
+        // The agent writes the time last, and each rung of a later ladder is for a later time.
+        [[nodiscard]] Rung rung_at(Instant now) const {
+            const auto rung = (now - ladder_from.load(std::memory_order_acquire)) / rung_time;
+            return ladder[std::clamp<std::int64_t>(rung, 0, rungs - 1)].load(
+                std::memory_order_acquire);
+        }
     };
 
     // Besides those for young ticks, one is from before them and one may be being written.

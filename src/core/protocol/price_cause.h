@@ -9,9 +9,9 @@ namespace headroom {
 enum class PriceCause : std::uint8_t {
     stopped,        // By the shard.
     unvouched,      // The shard has not looked at any prices that the gateway has had.
-    agent_late,     // Prices may have moved since the agent's last turn.
-    unseen_orders,  // The swing takes over half of the allowance.
-    holdings,       // What they have lost since the shard's look.
+    agent_late,     // The dearest part was the guess at a move since the agent's last turn,
+    unseen_orders,  // the swing of open orders elsewhere,
+    holdings,       // or what these have lost since the shard's look.
     other,          // The order's charge rests on a guess or a doubt, or changed during the check.
 };
 inline constexpr std::array price_cause_names{"stopped",       "unvouched", "agent_late",
