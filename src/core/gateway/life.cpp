@@ -1,5 +1,6 @@
 #include "gateway/life.h"
 
+#include "base/meter.h"
 #include "gateway/batches.h"
 
 namespace headroom::gateway {
@@ -129,6 +130,7 @@ void Life::forget_last_session(const BudgetUpdate& first) {
 
 // They come before the terms that count on them.
 void Life::take_sheets(const BudgetUpdate& update) {
+    const meter::Job job("sheets");
     Board& board = around_.board;
     Bytes bytes = update.sheets;
     for (std::size_t count = sheets_.size(); count == sheets_.size();) {
@@ -227,6 +229,7 @@ void Life::before_prices() {
 }
 
 void Life::on_prices(Instant now, PriceGuard::Moved moved) {
+    const meter::Job job("sweep");
     flow_.watch_stops();
     orders_.claims().on_leaps(around_.market.guard().take_leaps());
     orders_.claims().on_doubts(around_.market.guard().take_doubted());
@@ -242,12 +245,14 @@ void Life::recount_more() {
 }
 
 void Life::settle() {
+    const meter::Job job("settle");
     orders_.claims().settle();
     purses_.settle();
     credit_.settle();
 }
 
 void Life::flush(Instant now) {
+    const meter::Job job("usage");
     orders_.claims().on_turn();
     purses_.refresh_in_turn(now);
     closings_.expire(now);

@@ -1,6 +1,7 @@
 #include "gateway/market.h"
 
 #include "base/invariant.h"
+#include "base/meter.h"
 
 namespace headroom::gateway {
 namespace {
@@ -39,6 +40,7 @@ bool Market::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 PriceGuard::Moved Market::on_tick(Instant now) {
+    const meter::Job job("prices");
     client_.on_tick(now);
     client_.take_changed(changed_);
     for (const InstrumentId id : client_.new_remarks()) {

@@ -1,5 +1,6 @@
 #include "gateway/moments.h"
 
+#include "base/meter.h"
 #include "prices/protocol.h"
 
 namespace headroom::gateway {
@@ -196,6 +197,21 @@ void Moments::on_tick(Instant now, std::uint32_t edition) {
         follow_holdings(now, shard, edition);
     }
     follow_ladders(now, edition);
+    if (meter::is_on()) meter_ages(now);
+}
+
+// The last hop of each word: how long ago the feed left the places that it names.
+void Moments::meter_ages(Instant now) const {
+    if (milestones_.empty() || published_at_ == Instant{}) return;
+    meter::wait("between_prices", now - published_at_);
+    meter::wait("prices", now - milestones_.back().left_at);
+    for (const Shard& shard : shards_) {
+        if (shard.overdue_at == MoveTable::Shard::unvouched) continue;
+        for (const auto& [name, place] : {std::pair("word_guarded", shard.word.guarded),
+                                          std::pair("word_settled", shard.word.settled)}) {
+            meter::wait(name, now - std::max(left_at(place), milestones_.front().left_at));
+        }
+    }
 }
 
 // Prices that come late hide a move just as an agent does that misses its turn. They are late once

@@ -80,6 +80,7 @@ private:
     void follow_orders(Instant now, Shard& shard, std::uint32_t edition) const;
     void follow_ladders(Instant now, std::uint32_t edition);
     void follow_discounts();
+    void meter_ages(Instant now) const;
     void follow_holdings(Instant now, Shard& shard, std::uint32_t edition) const;
 
     MoveTable& table_;

@@ -1,5 +1,6 @@
 #include "gateway/order_flow.h"
 
+#include "base/meter.h"
 #include "gateway/batches.h"
 #include "gateway/cover.h"
 #include "protocol/labels.h"
@@ -63,6 +64,7 @@ void OrderFlow::on_message(Instant now, NodeId from, Frame frame) {
 }
 
 void OrderFlow::flush(Instant now) {
+    const meter::Job job("route_and_save");
     Router& router = routing_.router();
     for (const OrderRequest& cancel : foreign_cancels_.take_due(now))
         router.route_to_all(cancel, foreign_cancels_.labels_of(cancel));
@@ -85,8 +87,10 @@ void OrderFlow::flush(Instant now) {
 }
 
 bool OrderFlow::read_ring(Instant now) {
+    const meter::Job job("ring");
     const std::uint64_t count = std::min(around_.ring.head() - next_position_, records_per_turn);
     const std::uint64_t end = next_position_ + count;
+    meter::count("records", count);
     if (count != 0) recorder_.set_clocks(now, around_.host.wall_ns());
     while (next_position_ < end) read_records(std::min(end, next_position_ + tuning::batch_max));
     return count == records_per_turn;
@@ -352,6 +356,7 @@ void OrderFlow::on_cancel(std::uint64_t serial) {
 
 // New orders then take the places of those that ended, while they are still in the cache.
 void OrderFlow::take_reports() {
+    const meter::Job job("reports");
     orders_.for_each_report(reports_, [this](const Report& report) { on_report(report); });
     reports_.clear();
 }

@@ -1,5 +1,6 @@
 #include "gateway/purses.h"
 
+#include "base/meter.h"
 #include "gateway/batches.h"
 
 namespace headroom::gateway {
@@ -419,6 +420,7 @@ void Purses::settle() {
             settle(account, purse);
         }
     });
+    meter::count("settled", touched_.size());
     touched_.clear();
 }
 

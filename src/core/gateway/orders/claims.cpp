@@ -1,6 +1,7 @@
 #include "gateway/orders/claims.h"
 
 #include "base/invariant.h"
+#include "base/meter.h"
 #include "gateway/batches.h"
 
 namespace headroom::gateway {
@@ -194,6 +195,7 @@ void Claims::on_prices(PriceGuard::Moved moved) {
         });
         by_class_[each].clear();
     }
+    meter::count("swept", due_.size());
     looking_ahead(
         std::span<const AccountId>(due_),
         [&](AccountId account) {
@@ -259,6 +261,9 @@ void Claims::on_leaps(const PriceGuard::Leaps& leaps) {
 
 // They may be of many accounts, as most have too few to keep the memory busy.
 void Claims::mark_chosen(auto mark) {
+    if (to_mark_.empty()) return;
+    const meter::Job job("marking");
+    meter::count("marked_again", to_mark_.size());
     in_batches(std::span(to_mark_), [&](std::span<const Marking> some) {
         for (const Marking& each : some) prefetch_to_read(&orders_[each.place]);
         for (const Marking& each : some) prefetch_to_mark(orders_[each.place], Stage::first);
