@@ -136,3 +136,4 @@ One file for each key decision, with the options that were tried and their numbe
 - [A bench through sockets](bench-through-sockets.md)
 - [Days shaped like real ones](market-days.md)
 - [What to build and check on two cores](small-machines.md)
+- [Compiling and linting in batches](batched-build.md)

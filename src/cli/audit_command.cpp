@@ -11,7 +11,7 @@ namespace {
 
 constexpr int promise_broken = 3;
 
-struct Arguments {
+struct AuditArguments {
     std::string folder;
     std::string report;
     std::string csv_folder;
@@ -21,7 +21,7 @@ struct Arguments {
     double tick_step = 0;
 };
 
-Result<audit::Options> options_of(const Arguments& arguments) {
+Result<audit::Options> options_of(const AuditArguments& arguments) {
     const std::string_view share = arguments.share;
     const std::size_t slash = share.find('/');
     const auto index = parse_number<std::uint32_t>(share.substr(0, slash));
@@ -35,7 +35,7 @@ Result<audit::Options> options_of(const Arguments& arguments) {
     return failure("--accounts-modulo takes K/N with K below N, such as 0/16");
 }
 
-Result<int> run_cut(const Arguments& arguments, const audit::Options& options) {
+Result<int> run_cut(const AuditArguments& arguments, const audit::Options& options) {
     const history::Cut what{options.share_index, options.share_count, arguments.tick_step};
     return history::cut(arguments.folder, arguments.cut_folder, what).map([&](std::uint64_t bytes) {
         fmt::print("wrote {} bytes to {}\n", bytes, arguments.cut_folder);
@@ -43,7 +43,7 @@ Result<int> run_cut(const Arguments& arguments, const audit::Options& options) {
     });
 }
 
-Result<int> run_audit(const Arguments& arguments) {
+Result<int> run_audit(const AuditArguments& arguments) {
     const auto options = options_of(arguments);
     if (!options) return tl::unexpected(options.error());
     if (!arguments.cut_folder.empty()) return run_cut(arguments, *options);
@@ -68,7 +68,7 @@ Result<int> run_audit(const Arguments& arguments) {
 }  // namespace
 
 void add_audit_command(Commands& commands) {
-    auto arguments = std::make_shared<Arguments>();
+    auto arguments = std::make_shared<AuditArguments>();
     CLI::App& command = commands.add("audit", "Check a recorded history against the promises",
                                      [=] { return run_audit(*arguments); });
     command.add_option("folder", arguments->folder, "A history, from bench --history")->required();

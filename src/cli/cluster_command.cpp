@@ -19,7 +19,7 @@
 namespace headroom::cli {
 namespace {
 
-struct Arguments {
+struct ClusterArguments {
     std::string file;
     std::string node;
     std::string restart_command;
@@ -39,7 +39,7 @@ Result<> create_if_missing(const config::Path& path) {
     });
 }
 
-Result<int> run_init(const Arguments& arguments) {
+Result<int> run_init(const ClusterArguments& arguments) {
     const auto file = create_if_missing(arguments.path()).and_then([&] {
         return config::load(arguments.path());
     });
@@ -88,7 +88,7 @@ void warn_of_missing_feed(const config::ClusterFile& file) {
 }
 
 // A file that was named but is missing is more likely a typing mistake than a wish for a sample.
-Result<int> run_up(const Arguments& arguments) {
+Result<int> run_up(const ClusterArguments& arguments) {
     std::signal(SIGPIPE, SIG_IGN);
     const Result<> exists =
         arguments.file.empty() ? create_if_missing(default_cluster_file) : Result<>{};
@@ -112,7 +112,7 @@ Result<int> run_up(const Arguments& arguments) {
 }
 
 // A slip in the file must not keep its nodes running: their locks are in the data folder.
-Result<config::ClusterFile> load_to_stop(const Arguments& arguments) {
+Result<config::ClusterFile> load_to_stop(const ClusterArguments& arguments) {
     auto file = config::load(arguments.path());
     if (file || config::is_present(arguments.path()) != true) return file;
     if (!arguments.selection.host.empty()) {
@@ -124,7 +124,7 @@ Result<config::ClusterFile> load_to_stop(const Arguments& arguments) {
     return found;
 }
 
-Result<int> run_down(const Arguments& arguments) {
+Result<int> run_down(const ClusterArguments& arguments) {
     return load_to_stop(arguments)
         .and_then([&](const auto& file) { return cluster::down(file, arguments.selection); })
         .map([](std::size_t count) {
@@ -133,7 +133,7 @@ Result<int> run_down(const Arguments& arguments) {
         });
 }
 
-Result<int> run_restart(const Arguments& arguments) {
+Result<int> run_restart(const ClusterArguments& arguments) {
     std::signal(SIGPIPE, SIG_IGN);
     auto file = config::load(arguments.path());
     if (!file) return tl::unexpected(file.error());
@@ -145,7 +145,7 @@ Result<int> run_restart(const Arguments& arguments) {
         });
 }
 
-Result<int> run_status(const Arguments& arguments) {
+Result<int> run_status(const ClusterArguments& arguments) {
     std::signal(SIGPIPE, SIG_IGN);
     return config::load(arguments.path()).and_then([](const config::ClusterFile& file) {
         return cluster::status(file).map([&](const cluster::Status& status) {
@@ -155,7 +155,7 @@ Result<int> run_status(const Arguments& arguments) {
     });
 }
 
-Result<int> run_accept_loss(const Arguments& arguments) {
+Result<int> run_accept_loss(const ClusterArguments& arguments) {
     std::signal(SIGPIPE, SIG_IGN);
     const auto file = config::load(arguments.path());
     const auto was_needed = file.and_then(cluster::accept_loss);
@@ -173,7 +173,7 @@ Result<int> run_accept_loss(const Arguments& arguments) {
     });
 }
 
-Result<int> run_vouch(const Arguments& arguments) {
+Result<int> run_vouch(const ClusterArguments& arguments) {
     std::signal(SIGPIPE, SIG_IGN);
     const auto file = config::load(arguments.path());
     if (!file) return tl::unexpected(file.error());
@@ -190,7 +190,7 @@ Result<int> run_vouch(const Arguments& arguments) {
         });
 }
 
-Result<int> run_node(const Arguments& arguments) {
+Result<int> run_node(const ClusterArguments& arguments) {
     return config::load(arguments.path())
         .and_then([&](const auto& file) { return node::run(file, arguments.node); })
         .map([] { return 0; });
@@ -199,7 +199,7 @@ Result<int> run_node(const Arguments& arguments) {
 }  // namespace
 
 void add_cluster_commands(Commands& commands) {
-    const auto arguments = std::make_shared<Arguments>();
+    const auto arguments = std::make_shared<ClusterArguments>();
     const auto add = [&](const char* name, const char* help, auto* run) {
         return &commands.add(name, help, [=] { return run(*arguments); });
     };

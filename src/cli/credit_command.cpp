@@ -13,21 +13,21 @@ namespace {
 
 using operate::Session;
 
-struct Arguments {
+struct CreditArguments {
     std::string cluster;
     int timeout_s = 10;
     std::string file;
     operate::Request request{"set-credit"};
 };
 
-Result<int> show(Session& session, Arguments& given) {
+Result<int> show(Session& session, CreditArguments& given) {
     return look_at_credit(session, given.timeout_s * 1s).map([](const CreditView& view) {
         fmt::print("{}", operate::describe(view));
         return 0;
     });
 }
 
-Result<int> set(Session& session, Arguments& given) {
+Result<int> set(Session& session, CreditArguments& given) {
     using Stage = operate::ChangeReport::Stage;
     std::string& who = given.request.fields["who"];
     who = signature(session.file(), who);
@@ -44,7 +44,7 @@ Result<int> set(Session& session, Arguments& given) {
 }  // namespace
 
 void add_credit_commands(Commands& commands) {
-    const auto given = std::make_shared<Arguments>();
+    const auto given = std::make_shared<CreditArguments>();
     const auto add = [&](const char* name, const char* help, auto* run) -> CLI::App& {
         CLI::App& command = commands.add(name, help, [given, run] {
             return config::load(given->cluster)

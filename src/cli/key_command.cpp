@@ -12,7 +12,7 @@
 namespace headroom::cli {
 namespace {
 
-struct Arguments {
+struct KeyArguments {
     std::string file = default_cluster_file;
     std::vector<std::string> names;
     std::vector<std::string> off;
@@ -20,7 +20,7 @@ struct Arguments {
     std::string folder;
 };
 
-void print(const cluster::Spread& spread) {
+void print_spread(const cluster::Spread& spread) {
     fmt::print("{} nodes have saved that\n", spread.saved_by.size());
     std::vector<std::string> names;
     std::ranges::transform(spread.unheard, std::back_inserter(names), node_name);
@@ -37,7 +37,7 @@ bool is_known(const config::ClusterFile& file, NodeId holder) {
     return holder.role == Role::tool || std::ranges::count(cluster::all_nodes(file), holder) != 0;
 }
 
-Result<int> run_issue(const config::ClusterFile& file, const Arguments& arguments) {
+Result<int> run_issue(const config::ClusterFile& file, const KeyArguments& arguments) {
     Result<std::vector<NodeId>> holders;
     if (!arguments.host.empty()) holders = cluster::holders_on(file, arguments.host);
     if (!holders) return tl::unexpected(holders.error());
@@ -58,7 +58,7 @@ Result<int> run_issue(const config::ClusterFile& file, const Arguments& argument
     });
 }
 
-Result<int> run_revoke(const config::ClusterFile& file, const Arguments& arguments) {
+Result<int> run_revoke(const config::ClusterFile& file, const KeyArguments& arguments) {
     const std::string& name = arguments.names.front();
     return holder_named(name)
         .and_then([&](NodeId holder) {
@@ -71,12 +71,12 @@ Result<int> run_revoke(const config::ClusterFile& file, const Arguments& argumen
                 return failure(
                     "only this machine knows of the revocation, as no node has saved it");
             fmt::print("the key of {} is revoked\n", name);
-            print(spread);
+            print_spread(spread);
             return 0;
         });
 }
 
-Result<int> run_change(const config::ClusterFile& file, const Arguments& /*arguments*/) {
+Result<int> run_change(const config::ClusterFile& file, const KeyArguments& /*arguments*/) {
     return cluster::begin_secret_change(file).map([&] {
         fmt::print("{} has a new secret, and the former one still holds\n",
                    file.secret_path().string());
@@ -90,11 +90,11 @@ Result<int> run_change(const config::ClusterFile& file, const Arguments& /*argum
     });
 }
 
-Result<int> run_finish(const config::ClusterFile& file, const Arguments& arguments) {
+Result<int> run_finish(const config::ClusterFile& file, const KeyArguments& arguments) {
     return cluster::finish_secret_change(file, arguments.off)
         .map([](const cluster::Spread& spread) {
             fmt::print("the former secret is void\n");
-            print(spread);
+            print_spread(spread);
             return 0;
         });
 }
@@ -102,7 +102,7 @@ Result<int> run_finish(const config::ClusterFile& file, const Arguments& argumen
 }  // namespace
 
 void add_key_commands(Commands& commands) {
-    const auto arguments = std::make_shared<Arguments>();
+    const auto arguments = std::make_shared<KeyArguments>();
     const auto add = [&](CLI::App& parent, const char* name, const char* help, auto* run) {
         CLI::App& command = commands.add(parent, name, help, [=] {
             std::signal(SIGPIPE, SIG_IGN);

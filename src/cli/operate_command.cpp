@@ -24,7 +24,7 @@ namespace {
 
 using operate::Session;
 
-struct Arguments {
+struct OperateArguments {
     std::string cluster;
     int timeout_s = 10;
     std::map<std::string, std::string> fields;
@@ -37,9 +37,9 @@ struct Arguments {
     [[nodiscard]] Duration timeout() const { return timeout_s * 1s; }
 };
 
-using Run = std::function<Result<int>(Session&, Arguments&)>;
+using Run = std::function<Result<int>(Session&, OperateArguments&)>;
 
-void sign(const Session& session, Arguments& arguments) {
+void sign(const Session& session, OperateArguments& arguments) {
     std::string& who = arguments.fields["who"];
     who = signature(session.file(), who);
 }
@@ -58,7 +58,7 @@ bool needs_no_files(std::string_view command) {
     return std::ranges::count(commands, command) != 0;
 }
 
-Result<Session> connect(const std::string& command, const Arguments& arguments) {
+Result<Session> connect(const std::string& command, const OperateArguments& arguments) {
     const auto welcomed = [](Session session) {
         return config::check_welcome(session.file(), session.client()).map([&] {
             return std::move(session);
@@ -85,7 +85,7 @@ class Builder {
 public:
     explicit Builder(Commands& commands) : commands_(commands) {}
 
-    Arguments& arguments() { return *arguments_; }
+    OperateArguments& arguments() { return *arguments_; }
 
     CLI::App& add(const std::string& name, const std::string& help, const Run& run,
                   CLI::App* parent = nullptr) {
@@ -115,7 +115,7 @@ public:
     // A subcommand that is the operate::Request of the same name, with these positional fields.
     CLI::App& add_action(const std::string& name, const std::string& help,
                          const std::vector<std::pair<std::string, std::string>>& positionals) {
-        CLI::App& command = add(name, help, [name](Session& session, Arguments& arguments) {
+        CLI::App& command = add(name, help, [name](Session& session, OperateArguments& arguments) {
             sign(session, arguments);
             return give(session, {name, arguments.fields}, arguments.timeout());
         });
@@ -151,29 +151,29 @@ private:
     }
 
     Commands& commands_;
-    std::shared_ptr<Arguments> arguments_ = std::make_shared<Arguments>();
+    std::shared_ptr<OperateArguments> arguments_ = std::make_shared<OperateArguments>();
 };
 
-Result<int> run_import(Session& session, Arguments& arguments) {
+Result<int> run_import(Session& session, OperateArguments& arguments) {
     sign(session, arguments);
     return import_files(session, arguments.files, arguments.fields["who"], arguments.fields["why"],
                         arguments.timeout())
         .and_then(report);
 }
 
-Result<int> run_account(Session& session, Arguments& arguments) {
+Result<int> run_account(Session& session, OperateArguments& arguments) {
     return report_on(session, arguments.subject, arguments.timeout()).map([&](const auto& report) {
         return print(operate::describe(report, *session.reference()));
     });
 }
 
-Result<int> run_what_if(Session& session, Arguments& arguments) {
+Result<int> run_what_if(Session& session, OperateArguments& arguments) {
     return what_if(session, arguments.fields, arguments.timeout()).map([](const auto& figures) {
         return print(operate::describe(figures));
     });
 }
 
-Result<int> run_actions(Session& session, Arguments& arguments) {
+Result<int> run_actions(Session& session, OperateArguments& arguments) {
     return session.learn_every_action(arguments.timeout()).map([&] {
         constexpr std::string_view row = "{:<27}  {:<16}  {:<12}  {:<40}  {}\n";
         fmt::print(row, "WHEN", "ID", "WHO", "WHAT", "WHY");
@@ -186,7 +186,7 @@ Result<int> run_actions(Session& session, Arguments& arguments) {
     });
 }
 
-Result<int> run_rules(Session& session, Arguments& arguments) {
+Result<int> run_rules(Session& session, OperateArguments& arguments) {
     std::map<HaltRow, std::vector<std::uint32_t>> halts;  // With the shards that have each.
     std::map<AccountId, AccountNote> notes;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
@@ -230,12 +230,12 @@ Result<int> run_rules(Session& session, Arguments& arguments) {
     return 0;
 }
 
-Result<int> run_explain(Session& session, Arguments& arguments) {
+Result<int> run_explain(Session& session, OperateArguments& arguments) {
     if (arguments.is_cl_ord_id) return explain_cl_ord_id(session, arguments.subject).map(print);
     return operate::explain_any_id(session, arguments.subject).map(print);
 }
 
-Result<int> run_archive(Session& session, Arguments& arguments) {
+Result<int> run_archive(Session& session, OperateArguments& arguments) {
     using operate::Originals;
     return archive_to(session, arguments.subject,
                       arguments.deletes ? Originals::remove : Originals::keep)
@@ -244,7 +244,7 @@ Result<int> run_archive(Session& session, Arguments& arguments) {
         });
 }
 
-Result<int> run_console(Session& session, Arguments& arguments) {
+Result<int> run_console(Session& session, OperateArguments& arguments) {
     if (auto here = console::check_is_consoles_machine(session.file()); !here)
         return tl::unexpected(here.error());
     const auto access = arguments.as_operator ? console::Access::operate : console::Access::read;
@@ -257,7 +257,7 @@ Result<int> run_console(Session& session, Arguments& arguments) {
         .map([](const std::string& link) { return print(link + "\n"); });
 }
 
-Result<int> run_stream(Session& session, Arguments& arguments) {
+Result<int> run_stream(Session& session, OperateArguments& arguments) {
     using enum operate::Following;
     const bool ends = arguments.fields.erase("no_follow") != 0;
     return copy_stream(std::move(session), arguments.fields, arguments.subject,
@@ -265,7 +265,7 @@ Result<int> run_stream(Session& session, Arguments& arguments) {
         .map([] { return 0; });
 }
 
-Result<int> run_shadow_report(Session& session, Arguments& arguments) {
+Result<int> run_shadow_report(Session& session, OperateArguments& arguments) {
     return report_on_shadow(std::move(session), arguments.fields).map([](const auto& report) {
         print(report.text);
         return report.differences == 0 ? 0 : 3;
@@ -324,7 +324,7 @@ void add_terms_actions(Builder& builder) {
     add_until(builder, close_only);
 }
 
-Result<int> run_locates(Session& session, Arguments& arguments) {
+Result<int> run_locates(Session& session, OperateArguments& arguments) {
     return operate::list_locates(session, arguments.timeout()).map([](const auto& all) {
         constexpr auto line = "{:<16} {:<12} {:>12} {:>12}\n";
         fmt::print(line, "ACCOUNT", "SYMBOL", "LOCATED", "SOLD");
@@ -334,7 +334,7 @@ Result<int> run_locates(Session& session, Arguments& arguments) {
     });
 }
 
-Result<int> run_load_locates(Session& session, Arguments& arguments) {
+Result<int> run_load_locates(Session& session, OperateArguments& arguments) {
     sign(session, arguments);
     const operate::Request request{.action = "load-locates",
                                    .fields = arguments.fields,
@@ -437,7 +437,7 @@ void add_operate_commands(Commands& commands) {
 
     CLI::App& exports = commands.add("export", "Write records to a CSV file", {});
     const auto add_export = [&](const char* name, const char* help, auto* write) {
-        const auto run = [write](Session& session, Arguments& arguments) {
+        const auto run = [write](Session& session, OperateArguments& arguments) {
             return write(session, arguments.subject).map([&](std::uint64_t rows) {
                 return print(fmt::format("wrote {} rows to {}\n", rows, arguments.subject));
             });
@@ -456,7 +456,7 @@ void add_operate_commands(Commands& commands) {
     archive.add_flag("--delete", builder.arguments().deletes, "Also delete them from the keepers");
     builder.add(
         "trim", "Archive all that is saved now, and free the keepers' disks",
-        [](Session& session, Arguments&) {
+        [](Session& session, OperateArguments&) {
             return operate::trim(session).map([] { return print("archived and trimmed\n"); });
         });
     CLI::App& console =

@@ -18,7 +18,7 @@ using client::text_of;
 constexpr int exit_blocked = 3;
 constexpr int exit_refused = 4;
 
-struct Arguments {
+struct OrderArguments {
     std::string cluster;
     std::string client = "default";
     std::uint32_t gateway = 0;
@@ -128,7 +128,7 @@ private:
 };
 
 struct Errand {
-    const Arguments& arguments;
+    const OrderArguments& arguments;
     Client& client;
     Narrator& narrator;
 
@@ -156,7 +156,7 @@ Result<> read_price(std::string_view option, const std::string& text, Price& pri
     return {};
 }
 
-Result<> read_handling(const Arguments& arguments, Order& order) {
+Result<> read_handling(const OrderArguments& arguments, Order& order) {
     order.handling = arguments.handling;
     TimeInForce& life = order.handling.time_in_force;
     while (name_of(life) != arguments.time_in_force) {
@@ -182,7 +182,7 @@ Result<> read_handling(const Arguments& arguments, Order& order) {
 }
 
 Result<int> send_order(const Errand& errand, Side side) {
-    const Arguments& arguments = errand.arguments;
+    const OrderArguments& arguments = errand.arguments;
     Order order{.side = side, .quantity = arguments.quantity, .closes = arguments.closes};
     if (arguments.short_sale) order.short_sale = ShortSale::short_sale;
     if (arguments.short_exempt) order.short_sale = ShortSale::exempt;
@@ -265,7 +265,7 @@ using Task = std::function<Result<int>(const Errand&)>;
 
 // It talks to one gateway: the one that an id or a token names, or the chosen one, or the next up.
 // An order may have outlived the removal of its own.
-Result<int> run(const Arguments& arguments, const Task& task) {
+Result<int> run(const OrderArguments& arguments, const Task& task) {
     const auto token = client::parse_token(arguments.id);
     const std::uint32_t first = token ? gateway_of(token->incarnation) : arguments.gateway;
     const auto options = config::load(arguments.cluster).and_then([&](const auto& file) {
@@ -291,7 +291,7 @@ Result<int> run(const Arguments& arguments, const Task& task) {
     return failure("no gateway took the login:{}", error);
 }
 
-void add_handling_options(CLI::App& send, Arguments& arguments) {
+void add_handling_options(CLI::App& send, OrderArguments& arguments) {
     Handling& handling = arguments.handling;
     send.add_option("--time-in-force", arguments.time_in_force,
                     "day, gtc, gtd, ioc, fok, open or close");
@@ -307,7 +307,7 @@ void add_handling_options(CLI::App& send, Arguments& arguments) {
 }  // namespace
 
 void add_order_command(Commands& commands) {
-    const auto arguments = std::make_shared<Arguments>();
+    const auto arguments = std::make_shared<OrderArguments>();
     CLI::App& order = commands.add("order", "Send, cancel or look up one order by hand", {});
     const auto add = [&](std::string_view name, const char* help, const Task& task) -> CLI::App& {
         CLI::App& command =

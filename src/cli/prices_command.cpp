@@ -8,7 +8,7 @@
 namespace headroom::cli {
 namespace {
 
-struct Arguments {
+struct PricesArguments {
     std::string cluster;
     double factor = 1;
     std::vector<std::string> symbols;
@@ -29,7 +29,7 @@ Result<std::vector<InstrumentId>> find_underlyings(const config::ClusterFile& fi
     return underlyings;
 }
 
-Result<int> move_prices(const Arguments& arguments) {
+Result<int> move_prices(const PricesArguments& arguments) {
     const auto file = config::load(arguments.cluster);
     if (!file) return tl::unexpected(file.error());
     auto underlyings = find_underlyings(*file, arguments.symbols);
@@ -53,7 +53,7 @@ Result<int> move_prices(const Arguments& arguments) {
 }  // namespace
 
 void add_prices_command(Commands& commands) {
-    const auto arguments = std::make_shared<Arguments>();
+    const auto arguments = std::make_shared<PricesArguments>();
     CLI::App& command = commands.add("move-prices", "Scale the simulated feed's prices",
                                      [=] { return move_prices(*arguments); });
     command.add_option("factor", arguments->factor, "0.95 is a fall of 5%")

@@ -18,14 +18,14 @@ namespace {
 using operate::Planner;
 using operate::Session;
 
-struct Arguments {
+struct ReviseArguments {
     std::string cluster;
     int timeout_s = 10;
     operate::Request request;
     std::string path;  // Of a snapshot.
 };
 
-Result<Session> connect(const Arguments& arguments) {
+Result<Session> connect(const ReviseArguments& arguments) {
     auto session = config::load(arguments.cluster).and_then([](const config::ClusterFile& file) {
         return Session::open(file);
     });
@@ -35,7 +35,7 @@ Result<Session> connect(const Arguments& arguments) {
     });
 }
 
-Result<int> carry_out(Arguments arguments) {
+Result<int> carry_out(ReviseArguments arguments) {
     using Stage = operate::ChangeReport::Stage;
     auto session = connect(arguments);
     if (!session) return tl::unexpected(session.error());
@@ -55,7 +55,7 @@ Result<int> carry_out(Arguments arguments) {
     return done->stage == Stage::sent ? report(done->receipt) : 0;
 }
 
-Result<int> write_snapshot(const Arguments& arguments) {
+Result<int> write_snapshot(const ReviseArguments& arguments) {
     auto session = connect(arguments);
     if (!session) return tl::unexpected(session.error());
     if (std::error_code error; !std::filesystem::is_empty(arguments.path, error) && !error) {
@@ -78,8 +78,8 @@ Result<int> write_snapshot(const Arguments& arguments) {
     });
 }
 
-CLI::App& add_connected(Commands& commands, Arguments& given, const char* name, const char* help,
-                        Commands::Action action) {
+CLI::App& add_connected(Commands& commands, ReviseArguments& given, const char* name,
+                        const char* help, Commands::Action action) {
     CLI::App& command = commands.add(name, help, std::move(action));
     add_cluster_option(command, given.cluster);
     command.add_option("--timeout", given.timeout_s, "Seconds to wait for the ledger")
@@ -143,7 +143,7 @@ private:
         return command_.add_option_function<std::string>(name, set, help);
     }
 
-    std::shared_ptr<Arguments> given_ = std::make_shared<Arguments>();
+    std::shared_ptr<ReviseArguments> given_ = std::make_shared<ReviseArguments>();
     CLI::App& command_;
 };
 
@@ -158,7 +158,7 @@ void add_revise_commands(Commands& commands) {
         .needs("--date", "The day that they start: 2027-03-19")
         .flag("--apply", "Without it, the differences are only shown");
 
-    const auto snapshot = std::make_shared<Arguments>();
+    const auto snapshot = std::make_shared<ReviseArguments>();
     add_connected(commands, *snapshot, "snapshot",
                   "Write contracts and books in the form of a load",
                   [=] { return write_snapshot(*snapshot); })

@@ -13,12 +13,12 @@
 namespace headroom::cli {
 namespace {
 
-struct Arguments {
+struct VenueArguments {
     std::string cluster;
     std::map<std::string, std::string> fields;
 };
 
-Result<int> run(Arguments arguments, const std::string& action) {
+Result<int> run(VenueArguments arguments, const std::string& action) {
     const auto file = config::load(arguments.cluster);
     if (!file) return tl::unexpected(file.error());
     auto client = cluster::connect(*file);
@@ -46,7 +46,7 @@ Result<> check_is_down(const config::ClusterFile& file, NodeId node) {
                    node_name(node));
 }
 
-Result<int> cancel_orders(Arguments arguments) {
+Result<int> cancel_orders(VenueArguments arguments) {
     const auto file = config::load(arguments.cluster);
     if (!file) return tl::unexpected(file.error());
     if (file->settings.shadow) return failure("a shadow cluster has no order at any venue");
@@ -85,7 +85,7 @@ Result<int> cancel_orders(Arguments arguments) {
 }  // namespace
 
 void add_venue_commands(Commands& commands) {
-    const auto arguments = std::make_shared<Arguments>();
+    const auto arguments = std::make_shared<VenueArguments>();
     auto& fields = arguments->fields;
     CLI::App& venue = commands.add("venue", "What an adapter can't settle with its venue", {});
     const auto add = [&](const std::string& name, const char* help) -> CLI::App& {

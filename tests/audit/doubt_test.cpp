@@ -12,14 +12,14 @@ using history::FaultTarget;
 class Doubt : public Twice {};
 INSTANTIATE_TEST_SUITE_P(Planted, Doubt, testing::Bool());
 
-constexpr Twist sale{.side = Side::sell};
-constexpr Twist other{.instrument = Scene::other_stock};
+constexpr Twist as_sale{.side = Side::sell};
+constexpr Twist in_other_stock{.instrument = Scene::other_stock};
 
 // The sale leaves 6,000 in cash, while the run still allows 10,000.
 TEST_P(Doubt, AHoldingThatWasSoldAfterAFallIsStillPastTheThreshold) {
     scene.tick(1000, 50);
-    scene.fill(1110, scene.order(1100, 100, sale), 100);
-    scene.order(3000, pick(600, 601), other);
+    scene.fill(1110, scene.order(1100, 100, as_sale), 100);
+    scene.order(3000, pick(600, 601), in_other_stock);
     expect_if_planted("stale_approval");
 }
 
@@ -39,7 +39,7 @@ TEST_P(Doubt, ButADeficitThatItMadeMayBeFilledOnTheOtherSide) {
 // The limit is -500. Whoever has not heard of the sale sees that, and whoever has sees 500.
 TEST_P(Doubt, AFillThatEasedADeficitDoesNotLetItBeBoughtBack) {
     scene.saved(100, scene.start_capped_run(50, dollars(500)));
-    scene.fill(120, scene.order(110, 100, sale), 100);
+    scene.fill(120, scene.order(110, 100, as_sale), 100);
     scene.order(130, pick(50, 51));
     expect_if_planted("overspend");
 }
@@ -98,7 +98,7 @@ TEST_P(Doubt, ButWhatTheRunBeforeItLetPassStandsFor50Ms) {
     const auto run = scene.start_run(910);
     scene.tick(1000, 98.1);
     scene.saved(2000, run);
-    scene.order(pick(2049, 2051), 1000, other);
+    scene.order(pick(2049, 2051), 1000, in_other_stock);
     expect_if_planted("stale_approval");
 }
 
@@ -122,7 +122,7 @@ protected:
     }
     // It uses that much in the account's worst scenario.
     void spend(double ms, double amount) {
-        scene.order(ms, static_cast<Quantity>(amount / 10), other);
+        scene.order(ms, static_cast<Quantity>(amount / 10), in_other_stock);
     }
 };
 INSTANTIATE_TEST_SUITE_P(Planted, Holder, testing::Bool());

@@ -294,19 +294,19 @@ TEST_P(Overspend, AnOverfillBindsWithin50Ms) {
 }
 
 // Only the other stock moves, and the account holds none of it, so the true test never applies.
-constexpr Twist other{.instrument = Scene::other_stock, .unit_charge = dollars(12)};
+constexpr Twist dearer_stock{.instrument = Scene::other_stock, .unit_charge = dollars(12)};
 
 TEST_P(Overspend, AnOrderMayBeValuedAtAPriceUpTo50MsOld) {
     scene.tick(10, 80, Scene::other_stock);
     scene.tick(1000, 100, Scene::other_stock);
-    Twist passive = other;
+    Twist passive = dearer_stock;
     passive.through = -20;
     scene.order(pick(1049, 1051), 1250, passive);
 }
 
 TEST_P(Overspend, AnOrderIsNotValuedAtTheRunsPrice) {
     scene.tick(10, 110, Scene::other_stock);
-    Twist passive = other;
+    Twist passive = dearer_stock;
     passive.through = -10;
     scene.order(3000, pick(909, 910), passive);
 }
@@ -316,12 +316,12 @@ TEST_P(Overspend, AFillGainsNothingFromAPriceBeforeItTraded) {
     scene.tick(10, 105, Scene::other_stock);
     scene.saved(100, scene.start_run(50));
     scene.tick(1000, 100, Scene::other_stock);
-    scene.fill(1002, scene.order(1001, 900, other), 900);
+    scene.fill(1002, scene.order(1001, 900, dearer_stock), 900);
     scene.order(1010, pick(100, 101));
 }
 
 TEST_P(Overspend, NorDoesASaleAfterARise) {
-    Twist short_sale = other;
+    Twist short_sale = dearer_stock;
     short_sale.side = Side::sell;
     scene.tick(1300, 95, Scene::other_stock);
     scene.tick(2000, 100, Scene::other_stock);
@@ -330,14 +330,14 @@ TEST_P(Overspend, NorDoesASaleAfterARise) {
 }
 
 TEST_P(Overspend, ANewFillTakesNoPricesFromAnOlderOne) {
-    scene.fill(20, scene.order(10, 500, other), 500);
+    scene.fill(20, scene.order(10, 500, dearer_stock), 500);
     scene.tick(1000, 95, Scene::other_stock);
-    scene.fill(1002, scene.order(1001, 100, other), 100);
+    scene.fill(1002, scene.order(1001, 100, dearer_stock), 100);
     scene.order(1010, pick(405, 406));
 }
 
 TEST_P(Overspend, AnOrderThatAFallHasJustFilledMayStillCountAsItDid) {
-    const Placed resting = scene.order(10, 900, other);
+    const Placed resting = scene.order(10, 900, dearer_stock);
     scene.tick(1000, 92, Scene::other_stock);
     scene.fill(1001, resting, 900);
     scene.order(1040, pick(100, 101));

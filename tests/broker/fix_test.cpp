@@ -23,7 +23,7 @@ std::string text_of(const adapter::Request& request) {
     return text;
 }
 
-std::vector<adapter::Event> read(const std::string& fields) {
+std::vector<adapter::Event> events_read_from(const std::string& fields) {
     std::string text = "8=FIX.4.4|9=0|35=8|11=X|37=V|17=E|" + fields;
     std::ranges::replace(text, '|', fix::separator);
     return events_in(fix::parse(text).value());
@@ -31,7 +31,7 @@ std::vector<adapter::Event> read(const std::string& fields) {
 
 std::vector<News> news_in(const std::string& fields) {
     std::vector<News> news;
-    for (const adapter::Event& event : read(fields)) news.push_back(event.news);
+    for (const adapter::Event& event : events_read_from(fields)) news.push_back(event.news);
     return news;
 }
 
@@ -74,7 +74,7 @@ TEST(Translate, AnOptionGoesAndComesByItsTerms) {
     EXPECT_THAT(text_of({.security = broker::security_of(reference, put)}),
                 testing::ContainsRegex("55=S.*167=OPT.200=202703.201=0.202=92.5.*541=20270319"));
     const auto found = [&](const std::string& terms) {
-        const auto events = read("150=F|32=1|31=2|54=1|" + terms);
+        const auto events = events_read_from("150=F|32=1|31=2|54=1|" + terms);
         return broker::SecurityIndex(reference).find(events.at(0).security);
     };
     EXPECT_EQ(found("55=S|167=OPT|201=0|202=92.50|541=20270319|"), put);
@@ -107,7 +107,7 @@ TEST(Translate, AFutureGoesAndComesByItsRootAndMonth) {
         const std::string naming = fields;
         EXPECT_THAT(sent, HasSubstr(naming.substr(0, naming.find('|') + 1)));
         EXPECT_THAT(sent, HasSubstr("167=FUT|" + naming.substr(naming.find('|') + 1)));
-        const auto events = read("150=F|32=1|31=2|54=1|167=FUT|" + naming);
+        const auto events = events_read_from("150=F|32=1|31=2|54=1|167=FUT|" + naming);
         EXPECT_EQ(broker::SecurityIndex(reference).find(events.at(0).security), id);
     }
 }
@@ -120,9 +120,9 @@ TEST(Translate, OnlyWhatTheVenueHasSettledIsNews) {
     EXPECT_EQ(news_in("150=I|39=1|"), std::vector{News::described});
     EXPECT_EQ(news_in("150=3|39=3|"), std::vector{News::day_ended});
     EXPECT_EQ(news_in("150=2|39=2|32=1|31=2|54=1|"), (std::vector{News::fill, News::ended}));
-    EXPECT_THAT(read("150=F|32=1.5|31=2|54=1|").at(0).cause, HasSubstr("tag 32"));
-    EXPECT_THAT(read("150=F|32=1|54=1|").at(0).cause, HasSubstr("LastPx"));
-    EXPECT_THAT(read("150=F|31=2|54=1|").at(0).cause, HasSubstr("LastQty"));
+    EXPECT_THAT(events_read_from("150=F|32=1.5|31=2|54=1|").at(0).cause, HasSubstr("tag 32"));
+    EXPECT_THAT(events_read_from("150=F|32=1|54=1|").at(0).cause, HasSubstr("LastPx"));
+    EXPECT_THAT(events_read_from("150=F|31=2|54=1|").at(0).cause, HasSubstr("LastQty"));
 }
 
 TEST(VenueFile, TlsIsTheDefaultBeyondLoopbackAndMistakesAreNamed) {

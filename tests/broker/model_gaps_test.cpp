@@ -199,24 +199,24 @@ private:
     bool has_lost_old_trade_ = false;
 };
 
-bool needs_an_operator(std::uint64_t seed) {
+bool gaps_need_an_operator(std::uint64_t seed) {
     GameWithGaps game(seed);
     game.TestBody();
     return game.needs_operator;
 }
 
 TEST(ModelVenue, ThroughGapsTheLedgerHasTheVenuesPositionOrStopsTheAccountAndSaysWhy) {
-    EXPECT_EQ(play_games(needs_an_operator).value_or(303), 303);
+    EXPECT_EQ(play_games(gaps_need_an_operator).value_or(303), 303);
 }
 
 // The drop copy lost the correction that a held one waited for, and then brought the bust.
-TEST(ModelVenue, AHeldCorrectionIsNotBookedAfterItsTradesBust) { needs_an_operator(438'216); }
+TEST(ModelVenue, AHeldCorrectionIsNotBookedAfterItsTradesBust) { gaps_need_an_operator(438'216); }
 
 // The count at its order's end was taken for that of busted lots, and its OrderID was dropped.
-TEST(ModelVenue, ANamelessFillAsLargeAsABustReachesItsClient) { needs_an_operator(470'709); }
+TEST(ModelVenue, ANamelessFillAsLargeAsABustReachesItsClient) { gaps_need_an_operator(470'709); }
 
 // A listed trade got a key that another order's short ExecID shared.
-TEST(ModelVenue, AListedTradeIsNotTakenForAnotherOrders) { needs_an_operator(219'926); }
+TEST(ModelVenue, AListedTradeIsNotTakenForAnotherOrders) { gaps_need_an_operator(219'926); }
 
 }  // namespace
 }  // namespace headroom::broker

@@ -9,7 +9,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
 const journal::JournalId annals = fix::SessionName{0, "firm"}.annals().journal();
 
 class FixAnnals : public testing::Test, public FixRig {
@@ -27,7 +26,7 @@ protected:
         replies();
     }
     void trade(const std::string& name) {
-        send('D', "11=" + name + "|" + terms);
+        send('D', "11=" + name + "|" + ten_lots);
         backend->report(backend->checked.size(), ReportKind::fill, 10);
         backend->acknowledge();
         ASSERT_THAT(replies({150}), ElementsAre("8 A", "8 0", "8 F")) << name;
@@ -49,8 +48,8 @@ TEST_F(FixAnnals, ASuccessorTradesWhileItReadsThemAndOnlyWhatNeedsThemWaits) {
     rewrite();
     keepers.away = annals;
     take_over();
-    send('D', "11=order-2|" + terms);
-    send('D', "11=order-1|" + terms);
+    send('D', "11=order-2|" + ten_lots);
+    send('D', "11=order-1|" + ten_lots);
     EXPECT_THAT(replies(), ElementsAre("8 order-2 A A"));
     keepers.away.reset();
     feed("");
@@ -94,7 +93,7 @@ TEST_F(FixAnnals, ASessionGoesOnInBoundedRoomAndNoClOrdIdTradesTwice) {
     EXPECT_LT(bytes.back(), bytes.front() * 3 / 2);
     std::map<std::string, int> counts;
     for (int number = 0; number < 1800; ++number) {
-        send('D', "11=" + name_of(number) + "|" + terms);
+        send('D', "11=" + name_of(number) + "|" + ten_lots);
         send('H', "11=" + name_of(number) + "|");
         send('F', "11=cancel|41=" + name_of(number) + "|");
         ++counts[fmt::format("{}", fmt::join(replies({39}), ", "))];
@@ -111,7 +110,7 @@ TEST_F(FixAnnals, ASessionGoesOnInBoundedRoomAndNoClOrdIdTradesTwice) {
 
 TEST_F(FixAnnals, SequenceNumbersGoOnBeyondThirtyTwoBits) {
     send('4', "36=5000000000|");
-    feed(fix_text('D', 5'000'000'000, client.name, "11=a|" + terms));
+    feed(fix_text('D', 5'000'000'000, client.name, "11=a|" + ten_lots));
     EXPECT_THAT(replies(), ElementsAre("8 a A A"));
     start(200);
     log_on();

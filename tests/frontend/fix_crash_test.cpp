@@ -14,7 +14,6 @@ using testing::Field;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
 const std::string parties = "453=1|448=CAROL|447=D|452=11|";
 
 class FixCrash : public testing::Test, public FixRig {
@@ -26,7 +25,7 @@ protected:
         replies();
     }
     void place(const std::string& name) {
-        send('D', fmt::format("11={}|{}", name, terms));
+        send('D', fmt::format("11={}|{}", name, ten_lots));
         backend->acknowledge();
         replies();
     }
@@ -42,7 +41,7 @@ protected:
 
 TEST_F(FixCrash, NewWaitsUntilTheOrderIsAtItsExchange) {
     backend->passed = backend->requests_made() + 1;  // Its connection's first.
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     backend->acknowledge();
     EXPECT_THAT(replies({150}), ElementsAre("8 A"));
     backend->passed = backend->requests_made();
@@ -51,8 +50,8 @@ TEST_F(FixCrash, NewWaitsUntilTheOrderIsAtItsExchange) {
 
 TEST_F(FixCrash, NoReportWaitsForThat) {
     backend->passed = backend->requests_made() + 1;
-    send('D', "11=a|" + terms);
-    send('D', "11=b|" + terms);
+    send('D', "11=a|" + ten_lots);
+    send('D', "11=b|" + ten_lots);
     backend->acknowledge();
     backend->report(2, ReportKind::fill, 10);
     EXPECT_THAT(replies({11, 150}), ElementsAre("8 a A", "8 b A", "8 b 0", "8 b F"));
@@ -63,10 +62,10 @@ TEST_F(FixCrash, NoReportWaitsForThat) {
 TEST_F(FixCrash, WhatWasPendingIsRejectedThoughItsClientNeverAsks) {
     place("a");
     keepers.holds_syncs = true;
-    send('D', "11=b|" + terms);
-    send('D', "11=c|20002=1000|" + terms);
+    send('D', "11=b|" + ten_lots);
+    send('D', "11=c|20002=1000|" + ten_lots);
     backend->answer_waiting();
-    send('G', "11=g|41=a|" + terms);
+    send('G', "11=g|41=a|" + ten_lots);
     ASSERT_THAT(replies({11, 150}), ElementsAre("8 b A", "8 g E", "8 c A"));
     const std::string number = last[37];
     crash_and_start(102);
@@ -81,15 +80,15 @@ TEST_F(FixCrash, WhatWasPendingIsRejectedThoughItsClientNeverAsks) {
     crash_and_start(103);
     log_on_with_a_reset();
     EXPECT_THAT(replies({11}), ElementsAre("A", "B")) << "they are rejected once";
-    send('D', "11=b|" + terms);
+    send('D', "11=b|" + ten_lots);
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
 TEST_F(FixCrash, OneThatWasSavedWhileItWaitedForItsAnswerIsRejectedOnce) {
     place("a");
     keepers.holds_syncs = true;
-    send('D', "11=b|20002=1000|" + terms);
-    send('G', "11=g|41=a|20002=1000|" + terms);
+    send('D', "11=b|20002=1000|" + ten_lots);
+    send('G', "11=g|41=a|20002=1000|" + ten_lots);
     std::vector<std::size_t> sent;
     for (const auto& [id, journal] : keepers.journals) sent.push_back(journal.entries.size());
     backend->answer_waiting();
@@ -116,7 +115,7 @@ TEST_F(FixCrash, EachPendingNewIsEitherRejectedOrFollowed) {
         keepers.holds_syncs = true;
         for (int count = random() % 4; count >= 0; --count) {
             const std::string name = fmt::format("{}-{}", life, count);
-            send('D', fmt::format("11={}|{}", name, terms));
+            send('D', fmt::format("11={}|{}", name, ten_lots));
             ASSERT_THAT(replies({150}), ElementsAre("8 A"));
             unsaved.insert(name);
             if (random() % 2 == 0) continue;
@@ -148,7 +147,7 @@ TEST_F(FixCrash, AnOrderThatHasLeftIsNotRejectedThoughItsJournalGoesBack) {
 TEST_F(FixCrash, AReplacementUnderWhichOnlyABustCameHasTakenEffect) {
     place("a");
     backend->report(1, ReportKind::fill, 4);
-    send('G', "11=g|41=a|" + terms);
+    send('G', "11=g|41=a|" + ten_lots);
     replies();
     const std::vector<Order> orders = backend->checked;
     const Report bust{backend->token(2), Price{100'000'000}, 4, ReportKind::busted};
@@ -200,7 +199,7 @@ TEST_F(FixCrash, ACancelThatIsSentAgainHasItsOwnParties) {
 }
 
 TEST_F(FixCrash, SoHasOneThatWaitedForItsOrdersAnswer) {
-    send('D', "11=a|20002=1000|" + terms);
+    send('D', "11=a|20002=1000|" + ten_lots);
     send('F', "11=f|41=a|" + parties);
     backend->answer_waiting();
     replies();

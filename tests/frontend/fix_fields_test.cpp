@@ -10,7 +10,7 @@ using testing::ElementsAre;
 using testing::EndsWith;
 using testing::IsEmpty;
 
-const std::string terms = "1=A0|55=XYZ|54=2|40=2|44=4.2|38=10|";
+const std::string sale_terms = "1=A0|55=XYZ|54=2|40=2|44=4.2|38=10|";
 
 class FixFields : public testing::Test, public FixRig {
 protected:
@@ -22,7 +22,7 @@ protected:
         send(type, fmt::format("11=n{}|{}", sequence, fields));
         return replies({58}).at(0);
     }
-    void open_order(const std::string& name, const std::string& fields = terms) {
+    void open_order(const std::string& name, const std::string& fields = sale_terms) {
         send('D', "11=" + name + "|" + fields);
         backend->acknowledge();
         EXPECT_THAT(replies({150}), ElementsAre("8 A", "8 0"));
@@ -30,7 +30,7 @@ protected:
 };
 
 TEST_F(FixFields, AnOptionNamedByItsRootIsNotTradedAsTheStock) {
-    EXPECT_EQ(text_for('D', terms + "167=OPT|461=OCXXXX|201=1|202=100|200=202703|"),
+    EXPECT_EQ(text_for('D', sale_terms + "167=OPT|461=OCXXXX|201=1|202=100|200=202703|"),
               "8 block: invalid_order; XYZ has no option with these terms");
     EXPECT_THAT(backend->checked, IsEmpty());
 }
@@ -45,18 +45,18 @@ TEST_F(FixFields, AFieldThatIsNotHonouredIsRefusedOnEveryKindOfRequest) {
         const std::string named = field.starts_with("78=")
                                       ? "unsupported tags 78, 79"
                                       : "unsupported tag " + field.substr(0, field.find('='));
-        EXPECT_EQ(text_for('D', terms + field + "|"), "8 block: invalid_order; " + named);
-        EXPECT_EQ(text_for('G', fmt::format("41=a|{}{}|", terms, field)), "9 " + named);
+        EXPECT_EQ(text_for('D', sale_terms + field + "|"), "8 block: invalid_order; " + named);
+        EXPECT_EQ(text_for('G', fmt::format("41=a|{}{}|", sale_terms, field)), "9 " + named);
         EXPECT_EQ(text_for('F', "41=a|" + field + "|"), "9 " + named);
     }
-    send('D', "128=ELSEWHERE|11=b|" + terms);
+    send('D', "128=ELSEWHERE|11=b|" + sale_terms);
     EXPECT_THAT(replies({58}), ElementsAre(EndsWith("unsupported tag 128")));
     EXPECT_EQ(backend->checked.size(), 1);
     EXPECT_THAT(backend->cancelled, IsEmpty());
 }
 
 TEST_F(FixFields, AValueThatIsNotHonouredIsRefused) {
-    EXPECT_THAT(text_for('D', terms + "77=R|"), EndsWith("PositionEffect(77) must be O or C"));
+    EXPECT_THAT(text_for('D', sale_terms + "77=R|"), EndsWith("PositionEffect(77) must be O or C"));
     EXPECT_THAT(text_for('D', "1=A0|55=XYZ|54=1|40=1|44=9|38=1|"),
                 EndsWith("a market order can't have a Price(44)"));
     EXPECT_THAT(text_for('D', "1=A0|55=XYZ|54=8|40=1|38=1|"), EndsWith("1, 2, 5 or 6"));
@@ -64,16 +64,16 @@ TEST_F(FixFields, AValueThatIsNotHonouredIsRefused) {
 }
 
 TEST_F(FixFields, ASecurityTypeMustBeTheSymbols) {
-    EXPECT_THAT(text_for('D', terms + "167=FUT|"),
+    EXPECT_THAT(text_for('D', sale_terms + "167=FUT|"),
                 EndsWith("SecurityType(167) is FUT, but XYZ is a stock"));
     EXPECT_THAT(backend->checked, IsEmpty());
-    open_order("a", terms + "167=CS|");
+    open_order("a", sale_terms + "167=CS|");
     EXPECT_EQ(text_for('F', "41=a|167=OPT|"), "9 SecurityType(167) is OPT, but XYZ is a stock");
     EXPECT_THAT(backend->cancelled, IsEmpty());
 }
 
 TEST_F(FixFields, HarmlessFieldsPass) {
-    send('D', "50=desk|115=fund|11=a|" + terms +
+    send('D', "50=desk|115=fund|11=a|" + sale_terms +
                   "21=1|58=x|59=0|60=20270115-12:00:00.123456|63=0|77=O|110=0|114=N|528=A|1028=N|");
     EXPECT_THAT(replies(), ElementsAre("8 a A A"));
 }

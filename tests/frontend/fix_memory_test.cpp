@@ -10,14 +10,13 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
 constexpr std::int64_t step_us = 25h / 1us;
 
 class FixMemory : public testing::Test, public FixRig {
 protected:
     void trade(const std::string& name) {
         log_on();
-        send('D', "11=" + name + "|" + terms);
+        send('D', "11=" + name + "|" + ten_lots);
         backend->report(backend->checked.size(), ReportKind::fill, 10);
         backend->acknowledge();
         EXPECT_THAT(replies({150}), ElementsAre("A", "8 A", "8 0", "8 F"));
@@ -34,8 +33,8 @@ protected:
     void expect_no_second_trade(const std::string& name) {
         const std::size_t checks = backend->checked.size();
         log_on();
-        send('D', "97=Y|11=" + name + "|" + terms);
-        send('D', "11=" + name + "|" + terms);
+        send('D', "97=Y|11=" + name + "|" + ten_lots);
+        send('D', "11=" + name + "|" + ten_lots);
         EXPECT_THAT(replies({150, 39}), ElementsAre("A", "8 I 2", "8 8 2"));
         EXPECT_EQ(backend->checked.size(), checks);
     }
@@ -69,7 +68,7 @@ TEST_F(FixMemory, NorIsALossOfRecordsForgotten) {
     sequence = 0;
     log_on("141=Y|");
     wall_us += step_us;
-    send('D', "97=Y|11=a|" + terms);
+    send('D', "97=Y|11=a|" + ten_lots);
     EXPECT_THAT(replies(), ElementsAre("A", "j"));
     EXPECT_THAT(backend->checked, IsEmpty());
 }

@@ -14,8 +14,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
-
 // Release 4b40c14 wrote version1.fix. In it, "filled" has filled, "rests" is a short sale that was
 // replaced by "replaced", and "badside" was rejected. It has taken 5 messages and sent 9.
 class Upgraded : public FixRig {
@@ -28,8 +26,8 @@ public:
 
     void expect_its_orders() {
         for (const std::string name : {"filled", "rests", "badside"}) send('H', "11=" + name + "|");
-        send('D', "97=Y|11=filled|" + terms);
-        send('D', "11=filled|" + terms);
+        send('D', "97=Y|11=filled|" + ten_lots);
+        send('D', "11=filled|" + ten_lots);
         EXPECT_THAT(
             replies({11, 150, 39, 54, 44, 14}),
             ElementsAre("8 filled I 2 1 100 10", "8 replaced I 0 5 102 0", "8 badside I 8 7 0",
@@ -41,8 +39,8 @@ public:
             start(incarnation);
             sequence = 0;
             log_on("141=Y|");
-            send('D', "97=Y|11=lost|" + terms);
-            send('D', "43=Y|122=20200101-00:00:00|11=lost|" + terms);
+            send('D', "97=Y|11=lost|" + ten_lots);
+            send('D', "43=Y|122=20200101-00:00:00|11=lost|" + ten_lots);
             send('H', "11=lost|");
             EXPECT_THAT(replies(), ElementsAre("A", "j", "j", "j"));
             EXPECT_THAT(backend->checked, IsEmpty());
@@ -78,7 +76,7 @@ TEST_F(FixOldFile, IsReadAgainOnlyIfTheKeepersHadNotSavedIt) {
     --sequence;
     start(103);
     log_on();
-    send('D', "11=new|" + terms);
+    send('D', "11=new|" + ten_lots);
     EXPECT_THAT(replies({34}), ElementsAre("A 10", "8 11"));
     start(104);
     log_on();

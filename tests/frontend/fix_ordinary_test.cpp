@@ -19,8 +19,8 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
-const std::string buy = "1=A0|55=XYZ|54=1|38=10|40=2|";
-const std::string limit = buy + "44=9|";
+const std::string unpriced_bid = "1=A0|55=XYZ|54=1|38=10|40=2|";
+const std::string priced_bid = unpriced_bid + "44=9|";
 
 std::string text_of(const adapter::Request& request, Price step = Price{10'000}) {
     std::string text = fix::encode({}, fix_venue::message_for(request, step, 0));
@@ -50,11 +50,11 @@ protected:
 
 TEST_F(FixOrdinary, NamesOfTheMarketMustAgreeWithTheInstrument) {
     backend->listed.by_symbol["XYZ"] = {.mic = "XNAS ARCX", .isin = "US0000000001"};
-    EXPECT_EQ(order(limit + "15=USD|100=ARCX|207=XNAS|48=US0000000001|22=4|"), "A");
+    EXPECT_EQ(order(priced_bid + "15=USD|100=ARCX|207=XNAS|48=US0000000001|22=4|"), "A");
     EXPECT_EQ(last[48], "US0000000001");
     EXPECT_FALSE(last.contains(100));
     EXPECT_THAT(at_venue(), HasSubstr("|100=ARCX|"));
-    EXPECT_EQ(order(limit + "48=XYZ|22=8|"), "A");
+    EXPECT_EQ(order(priced_bid + "48=XYZ|22=8|"), "A");
     for (const auto& [fields, cause] : std::vector<std::pair<std::string, std::string>>{
              {"15=EUR|", "Currency(15) is EUR, but XYZ is in USD"},
              {"100=XLON|", "ExDestination(100) is XLON, but XYZ trades on XNAS ARCX"},
@@ -63,7 +63,7 @@ TEST_F(FixOrdinary, NamesOfTheMarketMustAgreeWithTheInstrument) {
              {"48=XYZ1|", "SecurityID(48) is XYZ1, but XYZ has XYZ"},
              {"48=1|22=1|", "XYZ has no listed id of SecurityIDSource(22) 1"},
              {"48=1|22=A|", "must be 1, 2, 4, 5 or 8"}}) {
-        EXPECT_THAT(order(limit + fields), EndsWith(cause));
+        EXPECT_THAT(order(priced_bid + fields), EndsWith(cause));
         send('F', "11=c|41=n1|" + fields);
         EXPECT_THAT(replies({}), ElementsAre("9")) << fields;
     }
@@ -86,21 +86,21 @@ TEST(Listings, TheOwnFileAddsToTheFoundingOne) {
 
 TEST_F(FixOrdinary, GoodTillDateAndAtTheOpenReachTheVenue) {
     backend->today = 2027y / 1 / 15;
-    EXPECT_EQ(order(limit + "59=2|"), "A");
+    EXPECT_EQ(order(priced_bid + "59=2|"), "A");
     EXPECT_THAT(at_venue(), HasSubstr("|59=2|"));
-    EXPECT_EQ(order(limit + "59=6|432=20270319|"), "A");
+    EXPECT_EQ(order(priced_bid + "59=6|432=20270319|"), "A");
     EXPECT_EQ(last[432], "20270319");
     EXPECT_THAT(at_venue(), AllOf(HasSubstr("|59=6|"), HasSubstr("|432=20270319|")));
-    EXPECT_THAT(order(limit + "59=6|432=20270114|"), EndsWith("before the business date"));
-    EXPECT_THAT(order(limit + "59=6|432=20270230|"), HasSubstr("as YYYYMMDD"));
-    EXPECT_THAT(order(limit + "59=6|432=20600101|"), HasSubstr("before September 2059"));
-    EXPECT_THAT(order(limit + "59=6|126=20270115-11:00:00|"), EndsWith("has passed"));
-    EXPECT_THAT(order(limit + "432=20270319|"), EndsWith("need TimeInForce(59) 6"));
+    EXPECT_THAT(order(priced_bid + "59=6|432=20270114|"), EndsWith("before the business date"));
+    EXPECT_THAT(order(priced_bid + "59=6|432=20270230|"), HasSubstr("as YYYYMMDD"));
+    EXPECT_THAT(order(priced_bid + "59=6|432=20600101|"), HasSubstr("before September 2059"));
+    EXPECT_THAT(order(priced_bid + "59=6|126=20270115-11:00:00|"), EndsWith("has passed"));
+    EXPECT_THAT(order(priced_bid + "432=20270319|"), EndsWith("need TimeInForce(59) 6"));
 }
 
 TEST_F(FixOrdinary, NoBusinessDateEndsAnOrderBeforeItsExpireTime) {
     const auto last_day_for = [&](const std::string& time) {
-        EXPECT_EQ(order(limit + "59=6|126=" + time + "|"), "A");
+        EXPECT_EQ(order(priced_bid + "59=6|126=" + time + "|"), "A");
         return sys_days(days(backend->checked.back().handling.last_day));
     };
     backend->today = 2027y / 1 / 15;
@@ -110,9 +110,9 @@ TEST_F(FixOrdinary, NoBusinessDateEndsAnOrderBeforeItsExpireTime) {
 }
 
 TEST_F(FixOrdinary, AnOrderIsCancelledAtItsExpireTimeEvenAfterARestart) {
-    EXPECT_EQ(order(limit + "59=6|126=20270115-12:00:10|"), "A");
+    EXPECT_EQ(order(priced_bid + "59=6|126=20270115-12:00:10|"), "A");
     EXPECT_THAT(at_venue(), AllOf(HasSubstr("|126=20270115-12:00:10|"), Not(HasSubstr("|432="))));
-    EXPECT_EQ(order(limit + "59=6|126=20270115-12:00:20|"), "A");
+    EXPECT_EQ(order(priced_bid + "59=6|126=20270115-12:00:20|"), "A");
     const Token second = backend->token(2);
     pass(9s);
     run();
@@ -127,15 +127,17 @@ TEST_F(FixOrdinary, AnOrderIsCancelledAtItsExpireTimeEvenAfterARestart) {
 }
 
 TEST_F(FixOrdinary, TheTraderAndTheMarksOfAnOrderReachTheVenue) {
-    EXPECT_EQ(order(limit + "77=O|114=N|453=2|448=FIRM|447=D|452=1|448=T1|447=D|452=11|"), "A");
+    EXPECT_EQ(order(priced_bid + "77=O|114=N|453=2|448=FIRM|447=D|452=1|448=T1|447=D|452=11|"),
+              "A");
     EXPECT_THAT(at_venue(), AllOf(HasSubstr("|77=O|"), HasSubstr("|114=N|"),
                                   HasSubstr("|453=2|448=FIRM|447=D|452=1|448=T1|447=D|452=11|")));
-    send('D', "50=T2|11=b|" + limit + "77=C|");
+    send('D', "50=T2|11=b|" + priced_bid + "77=C|");
     EXPECT_THAT(at_venue(),
                 AllOf(HasSubstr("|56=|50=T2|"), HasSubstr("|77=C|"), Not(HasSubstr("|453="))));
     EXPECT_EQ(backend->labels.back().cl_ord_id, "b");
     EXPECT_THAT(backend->client_labels, ElementsAre(Labels{.client = "firm"}));
-    EXPECT_THAT(order(limit + "100=" + std::string(65, 'X') + "|"), EndsWith("at most 64 bytes"));
+    EXPECT_THAT(order(priced_bid + "100=" + std::string(65, 'X') + "|"),
+                EndsWith("at most 64 bytes"));
 }
 
 TEST_F(FixOrdinary, EachFieldThatIsTakenReachesTheVenue) {
@@ -146,16 +148,19 @@ TEST_F(FixOrdinary, EachFieldThatIsTakenReachesTheVenue) {
                                           "376=x|", "354=3|355=a|b|", "377=N|", "526=s|",
                                           "528=A|", "529=1 2|",       "581=1|", "582=4|",
                                           "583=l|", "660=99|",        "1028=N|"};
-    send('D', fmt::format("50=DESK|142=US,IL|11=b|{}{}{}", parties, limit, fmt::join(others, "")));
+    send('D',
+         fmt::format("50=DESK|142=US,IL|11=b|{}{}{}", parties, priced_bid, fmt::join(others, "")));
     const std::string sent = at_venue();
     EXPECT_THAT(sent, AllOf(HasSubstr("|56=|50=DESK|142=US,IL|"), HasSubstr("|" + parties)));
     for (const std::string& field : others) EXPECT_THAT(sent, HasSubstr("|" + field));
 }
 
 TEST_F(FixOrdinary, AnOrderWhoseFieldsCannotBePassedOnIsRejected) {
-    EXPECT_THAT(order(limit + "528=A|528=P|"), EndsWith("tag 528 is repeated"));
-    EXPECT_THAT(order(limit + "452=3|448=C|"), EndsWith("tag 452 is out of place in Parties(453)"));
-    EXPECT_THAT(order(limit + "526=" + std::string(1100, 'x') + "|"), EndsWith("most 1024 bytes"));
+    EXPECT_THAT(order(priced_bid + "528=A|528=P|"), EndsWith("tag 528 is repeated"));
+    EXPECT_THAT(order(priced_bid + "452=3|448=C|"),
+                EndsWith("tag 452 is out of place in Parties(453)"));
+    EXPECT_THAT(order(priced_bid + "526=" + std::string(1100, 'x') + "|"),
+                EndsWith("most 1024 bytes"));
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
@@ -176,13 +181,13 @@ TEST(Labels, NoTermOfAnOrderPassesTheCheckAmongThem) {
 
 TEST_F(FixOrdinary, AnOrderThatCannotBeLabelledIsNotChecked) {
     backend->has_room = false;
-    EXPECT_EQ(order(limit), "8 refuse-unavailable: journal_behind");
+    EXPECT_EQ(order(priced_bid), "8 refuse-unavailable: journal_behind");
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
 TEST_F(FixOrdinary, ACancelIsLabelledAndAnUnsolicitedOneGivesItsCause) {
-    order(limit);
-    order(limit);
+    order(priced_bid);
+    order(priced_bid);
     backend->acknowledge();
     send('F', "50=T3|11=c|41=n1|58=fat finger|");
     replies();
@@ -196,13 +201,14 @@ TEST_F(FixOrdinary, ACancelIsLabelledAndAnUnsolicitedOneGivesItsCause) {
 TEST_F(FixOrdinary, Every256thReachesTheVenueAndComesBackExactly) {
     for (int count = -300; count < 300; ++count) {
         const std::string price = fmt::format("{}", (count < 0 ? -1 : 119) + count / 256.0);
-        ASSERT_EQ(order(fmt::format("{}44={}|", buy, price)), "A") << price;
+        ASSERT_EQ(order(fmt::format("{}44={}|", unpriced_bid, price)), "A") << price;
         EXPECT_EQ(last[44], price);
         EXPECT_THAT(at_venue(), HasSubstr("|44=" + price + "|"));
     }
-    EXPECT_THAT(order(buy + "44=119.992188|"), EndsWith("taken for 119.9921875; write that"));
-    EXPECT_THAT(order(buy + "44=119.9921876|"), EndsWith("never rounded"));
-    EXPECT_EQ(order(buy + "44=0.007813|"), "A");
+    EXPECT_THAT(order(unpriced_bid + "44=119.992188|"),
+                EndsWith("taken for 119.9921875; write that"));
+    EXPECT_THAT(order(unpriced_bid + "44=119.9921876|"), EndsWith("never rounded"));
+    EXPECT_EQ(order(unpriced_bid + "44=0.007813|"), "A");
     EXPECT_THAT(at_venue(), HasSubstr("|44=0.007813|"));
 }
 

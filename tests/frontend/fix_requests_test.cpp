@@ -13,19 +13,19 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-const std::string terms = "55=XYZ|54=1|40=2|44=99.5|38=10|";
+const std::string terms_but_account = "55=XYZ|54=1|40=2|44=99.5|38=10|";
 
 class FixRequests : public testing::Test, public FixRig {
 protected:
     FixRequests() {
         log_on();
-        send('D', "11=a|1=A0|" + terms);
+        send('D', "11=a|1=A0|" + terms_but_account);
         backend->acknowledge();
         replies();
     }
     void replace(const std::string& name, const std::string& original,
                  const std::string& account = "A0") {
-        send('G', fmt::format("11={}|41={}|1={}|{}", name, original, account, terms));
+        send('G', fmt::format("11={}|41={}|1={}|{}", name, original, account, terms_but_account));
         backend->acknowledge();
         backend->report(++serial, ReportKind::amended);
         EXPECT_THAT(replies({150}), ElementsAre("8 E", "8 5"));
@@ -39,14 +39,15 @@ protected:
 };
 
 TEST_F(FixRequests, OneThatWasRefusedDoesNotActWhenItIsRepeated) {
-    const std::vector<std::pair<char, std::string>> early{{'G', "11=g|41=b|1=A0|" + terms},
-                                                          {'F', "11=f|41=b|"},
-                                                          {'q', "11=q|530=7|1=NEW|"},
-                                                          {'G', "11=h|41=a|1=NEW|" + terms},
-                                                          {'F', "11=i|41=a|1=NEW|"}};
+    const std::vector<std::pair<char, std::string>> early{
+        {'G', "11=g|41=b|1=A0|" + terms_but_account},
+        {'F', "11=f|41=b|"},
+        {'q', "11=q|530=7|1=NEW|"},
+        {'G', "11=h|41=a|1=NEW|" + terms_but_account},
+        {'F', "11=i|41=a|1=NEW|"}};
     for (const auto& [type, fields] : early) send(type, fields);
     EXPECT_THAT(replies({531}), ElementsAre("9", "9", "r 0", "9", "9"));
-    send('D', "11=b|1=A0|" + terms);
+    send('D', "11=b|1=A0|" + terms_but_account);
     for (const std::size_t checks : {2, 0}) {
         backend->rename(0, "NEW");
         replies();
@@ -84,7 +85,7 @@ TEST_F(FixRequests, OrdersExpireAndAreCancelledOnceTheirAccountHasLeftTheLogin) 
     const Token orphan = backend->token(1);
     start(102);
     log_on();
-    send('D', "11=b|1=A0|59=6|126=20270115-12:00:08|" + terms);
+    send('D', "11=b|1=A0|59=6|126=20270115-12:00:08|" + terms_but_account);
     permit_of(0).restate({client.name, client.secret, {"A1"}});
     pass(9s);
     send('q', "11=all|530=7|1=A0|");
@@ -95,7 +96,7 @@ TEST_F(FixRequests, OrdersExpireAndAreCancelledOnceTheirAccountHasLeftTheLogin) 
 TEST_F(FixRequests, AStandInThatRestartsStillExpiresTheSessionsOrders) {
     start(102, 1);
     log_on();
-    send('D', "11=b|1=A0|59=6|126=20270115-12:00:08|" + terms);
+    send('D', "11=b|1=A0|59=6|126=20270115-12:00:08|" + terms_but_account);
     const Token token = backend->token(1);
     start(103, 1);
     for (int second = 0; second < 10; ++second) pass(1s);
@@ -210,11 +211,11 @@ TEST_F(FixRequests, ANewGatewayTakesNoStaleListingForTheSymbolsNewHolder) {
 TEST_F(FixRequests, AReplaceUnderAFormerSymbolMustAgreeWithItsOrdersListing) {
     backend->listed = {.currency = "GBP", .by_id = {{InstrumentId{1}, {.isin = "GB2"}}}};
     backend->instruments = {{"NEW", "stock"}};
-    send('G', "11=g|41=a|1=A0|15=GBp|" + terms);
+    send('G', "11=g|41=a|1=A0|15=GBp|" + terms_but_account);
     backend->instruments.emplace_back("XYZ", "stock");
-    send('G', "11=h|41=a|1=A0|48=GB2|22=4|" + terms);
+    send('G', "11=h|41=a|1=A0|48=GB2|22=4|" + terms_but_account);
     EXPECT_THAT(replies({11}), ElementsAre("9 g", "9 h"));
-    send('G', "11=i|41=a|1=A0|15=GBP|" + terms);
+    send('G', "11=i|41=a|1=A0|15=GBP|" + terms_but_account);
     EXPECT_THAT(replies({11, 150}), ElementsAre("8 i E"));
 }
 
@@ -228,11 +229,11 @@ TEST_F(FixRequests, ACancelUnderAFormerSymbolMayHaveItsOrdersOwnIsin) {
 }
 
 TEST_F(FixRequests, AReplaceThatCameBeforeItsOrdersAnswerDoesNotActWhenItIsRepeated) {
-    send('D', "11=b|1=A0|20002=1000|" + terms);
-    send('G', "11=g|41=b|1=A0|" + terms);
+    send('D', "11=b|1=A0|20002=1000|" + terms_but_account);
+    send('G', "11=g|41=b|1=A0|" + terms_but_account);
     backend->answer_waiting();
     ASSERT_THAT(replies({150}), ElementsAre("j", "8 A"));
-    send('G', "97=Y|11=g|41=b|1=A0|" + terms);
+    send('G', "97=Y|11=g|41=b|1=A0|" + terms_but_account);
     EXPECT_THAT(replies({150}), ElementsAre("8 I"));
     EXPECT_THAT(backend->checked, SizeIs(2));
 }

@@ -14,6 +14,8 @@
 namespace headroom::frontend {
 
 inline constexpr std::int64_t noon_us = 1'800'014'400'000'000;  // 20270115-12:00:00
+inline const std::string bid_terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|";
+inline const std::string ten_lots = bid_terms + "38=10|";
 
 // Adds the length and the checksum. Write | for the separator.
 inline std::string fix_frame(const std::string& body, const std::string& version = "FIX.4.4") {

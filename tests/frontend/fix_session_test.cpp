@@ -11,7 +11,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
 const std::string repeat = "43=Y|122=20270115-11:00:00|";
 
 class FixSession : public testing::Test, public FixRig {
@@ -42,21 +41,21 @@ TEST_F(FixSession, AMalformedMessageIsRejectedAndUsesUpItsNumber) {  // 14, 2q
         {'0', "999=x|", "3 0 999"},
         {'0', "0=x|", "3 0 0"},
         {'0', "-1=x|", "3 0 -1"},
-        {'D', terms, "3 1 11"},
+        {'D', ten_lots, "3 1 11"},
         {'F', "11=a|", "3 1 41"},
         {'2', "7=1|", "3 1 16"},
         {'0', "55=XYZ|", "3 2 55"},
-        {'D', "11=a|58=|" + terms, "3 4 58"},
+        {'D', "11=a|58=|" + ten_lots, "3 4 58"},
         {'D', "11=a|55=XYZ|54=Z|40=1|", "3 5 54"},
-        {'D', "11=a|167=BOO|" + terms, "3 5 167"},
+        {'D', "11=a|167=BOO|" + ten_lots, "3 5 167"},
         {'2', "7=0|16=0|", "3 5 7"},
         {'D', "11=a|55=XYZ|54=1|40=1|38=+2|", "3 6 38"},
-        {'D', "11=a|60=20271315-12:00:00|" + terms, "3 6 60"},
+        {'D', "11=a|60=20271315-12:00:00|" + ten_lots, "3 6 60"},
         {'*', "", "3 11"},
-        {'D', "11=a|38=1|" + terms, "3 13 38"},
-        {'D', "11=a|20002=1|20002=2|" + terms, "3 13 20002"},
-        {'D', "11=a|97=Y|" + terms, "3 14 97"},
-        {'D', "11=a|453=3|448=x|448=y|" + terms, "3 16 453"}};
+        {'D', "11=a|38=1|" + ten_lots, "3 13 38"},
+        {'D', "11=a|20002=1|20002=2|" + ten_lots, "3 13 20002"},
+        {'D', "11=a|97=Y|" + ten_lots, "3 14 97"},
+        {'D', "11=a|453=3|448=x|448=y|" + ten_lots, "3 16 453"}};
     for (const auto& [type, fields, reject] : cases) {
         send(type, fields);
         EXPECT_THAT(replies({373, 371}), ElementsAre(reject)) << fields;
@@ -93,7 +92,7 @@ TEST_F(FixSession, GarbledInputIsIgnored) {  // 2d, 2m, 2t, 3b, 3c
 TEST_F(FixSession, AnOversizedMessageIsRejectedAndLaterOnesGetThrough) {
     for (const std::size_t size : {4100, 1 << 20}) {
         const std::string text =
-            fix_text('D', ++sequence, "firm", "11=a|58=" + std::string(size, 'x') + "|" + terms);
+            fix_text('D', ++sequence, "firm", "11=a|58=" + std::string(size, 'x') + "|" + ten_lots);
         for (std::size_t at = 0; at < text.size(); at += 1000) {
             feed(text.substr(at, 1000));
             ASSERT_LE(input.size(), fix::body_bytes_max);
@@ -105,7 +104,7 @@ TEST_F(FixSession, AnOversizedMessageIsRejectedAndLaterOnesGetThrough) {
 }
 
 TEST_F(FixSession, ADataFieldMayHoldAnything) {
-    send('D', "11=a|354=10|355=a|54=2|10=|" + terms);
+    send('D', "11=a|354=10|355=a|54=2|10=|" + ten_lots);
     EXPECT_THAT(replies(), ElementsAre("8 a A A"));
     EXPECT_EQ(backend->checked.at(0).side, Side::buy);
 }
@@ -174,7 +173,7 @@ TEST_F(FixSession, ARejectIsCountedAndFieldsMayComeInAnyOrder) {  // 7, 15, 21
 
 TEST_F(FixSession, AResendRepeatsReportsAndSkipsEachRunOfSessionMessages) {  // 8
     expect_in_step();
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     replies();
     expect_in_step();
     expect_in_step();
@@ -186,20 +185,20 @@ TEST_F(FixSession, AResendRepeatsReportsAndSkipsEachRunOfSessionMessages) {  // 
 
 TEST_F(FixSession, AMalformedResendStillFillsItsGap) {
     send_as(3, '1', "112=behind|");
-    send_as(2, 'D', repeat + "115=fund|116=|11=a|" + terms);
+    send_as(2, 'D', repeat + "115=fund|116=|11=a|" + ten_lots);
     EXPECT_THAT(replies({371, 128, 129, 112}), ElementsAre("2", "3 116 fund", "0 behind"));
 }
 
 TEST_F(FixSession, EarlyMessagesWaitForTheGapAndItIsAskedForAgain) {  // 2b
-    send_as(3, 'D', "11=second|" + terms);
+    send_as(3, 'D', "11=second|" + ten_lots);
     send_as(4, '0', "");
     EXPECT_THAT(replies({7, 16}), ElementsAre("2 2 0"));
     pass(20s);
     send_as(5, '0', "");
     pass(20s);
     EXPECT_THAT(replies({7, 16}), ElementsAre("2 2 0"));
-    send_as(2, 'D', repeat + "11=first|" + terms);
-    send_as(3, 'D', repeat + "11=second|" + terms);
+    send_as(2, 'D', repeat + "11=first|" + ten_lots);
+    send_as(3, 'D', repeat + "11=second|" + ten_lots);
     EXPECT_THAT(replies(), ElementsAre("8 first A A", "8 second A A"));
     sequence = 5;
     expect_in_step();
@@ -214,7 +213,7 @@ TEST_F(FixSession, MoreEarlyMessagesThanAreKeptAllArriveInTheEnd) {
 }
 
 TEST_F(FixSession, BothSidesMayAskForAResendAtOnce) {  // 20
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     replies();
     send_as(4, '2', "7=1|16=0|");
     EXPECT_THAT(replies({34, 43, 36, 7}), ElementsAre("4 1 Y 2", "8 2 Y", "2 3 3"));
@@ -234,16 +233,16 @@ TEST_F(FixSession, ASequenceResetOnlyMovesForward) {  // 10, 11
 }
 
 TEST_F(FixSession, ALowNumberEndsTheSessionUnlessItIsFlagged) {  // 2c, 2e, 2g
-    send_as(1, 'D', repeat + "11=a|" + terms);
-    send_as(1, 'D', "43=Y|11=a|" + terms);
-    send_as(1, 'D', "11=a|" + terms);
+    send_as(1, 'D', repeat + "11=a|" + ten_lots);
+    send_as(1, 'D', "43=Y|11=a|" + ten_lots);
+    send_as(1, 'D', "11=a|" + ten_lots);
     EXPECT_THAT(replies({371}), ElementsAre("3 122", "5"));
     EXPECT_TRUE(session->ended);
     EXPECT_THAT(backend->checked, IsEmpty());
 }
 
 TEST_F(FixSession, AStaleOrMisaddressedMessageEndsTheSession) {  // 2f, 2i, 2k, 2o
-    const std::string order = "11=a|" + terms;
+    const std::string order = "11=a|" + ten_lots;
     const std::vector<std::pair<std::string, std::vector<std::string>>> cases{
         {fix_text('D', 2, "firm", order, wall_us - 121'000'000), {"A", "3 10", "5"}},
         {fix_text('D', 2, "firm", "43=Y|122=20270115-12:00:10|" + order), {"A", "3 10", "5"}},
@@ -296,7 +295,8 @@ TEST_F(FixSession, HeartbeatsFollowElapsedTimeAlone) {  // 4a, 6
 
 TEST_F(FixSession, MidnightInTheMiddleOfAResendChangesNothing) {
     wall_us += 12h / 1us - 1000;
-    for (int number = 0; number < 100; ++number) send('D', fmt::format("11={}|{}", number, terms));
+    for (int number = 0; number < 100; ++number)
+        send('D', fmt::format("11={}|{}", number, ten_lots));
     replies();
     input = fix_text('2', ++sequence, "firm", "7=2|16=0|", wall_us);
     turn();
@@ -311,7 +311,7 @@ TEST_F(FixSession, MidnightInTheMiddleOfAResendChangesNothing) {
 TEST_F(FixSession, AResendGoesAFewMessagesATurnAndNewOnesFollowIt) {
     constexpr int count = 1000;
     for (int number = 0; number < count; ++number)
-        send('D', fmt::format("11={}|{}", number, terms));
+        send('D', fmt::format("11={}|{}", number, ten_lots));
     replies();
     input = fix_text('2', ++sequence, "firm", "7=2|16=0|");
     backend->acknowledge();
@@ -329,7 +329,7 @@ TEST_F(FixSession, AResendGoesAFewMessagesATurnAndNewOnesFollowIt) {
 }
 
 TEST_F(FixSession, AClientThatHasLeftHoldsAConnectionOnlyForItsOpenOrders) {
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     backend->acknowledge();
     send('5', "");
     run();
@@ -338,7 +338,7 @@ TEST_F(FixSession, AClientThatHasLeftHoldsAConnectionOnlyForItsOpenOrders) {
     run();
     EXPECT_THAT(backend->open, IsEmpty());
     log_on();
-    send('D', "11=b|" + terms);
+    send('D', "11=b|" + ten_lots);
     backend->acknowledge();
     EXPECT_THAT(replies(), ElementsAre("A", "8 b A A", "8 b 0 0"));
 }

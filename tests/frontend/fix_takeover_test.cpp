@@ -15,7 +15,6 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|38=10|";
 const journal::JournalId name = fix::SessionName{0, "firm"}.journal();
 
 class FixTakeover : public testing::Test, public FixRig {
@@ -48,19 +47,19 @@ private:
 };
 
 TEST_F(FixTakeover, AnAnswerWaitsForNoSync) {
-    send('D', "11=rests|" + terms);
+    send('D', "11=rests|" + ten_lots);
     backend->acknowledge();
     replies();
-    send('D', "11=fills|" + terms);
+    send('D', "11=fills|" + ten_lots);
     replies();
     keepers.holds_syncs = true;
     backend->acknowledge();
     backend->report(2, ReportKind::fill, 4);
     EXPECT_THAT(replies(), ElementsAre("8 fills 0 0"));
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     send('D', "11=big|1=A0|55=XYZ|54=1|40=1|38=5000|");
-    send('G', "11=b|41=rests|" + terms);
-    send('G', "11=c|41=fills|" + terms);
+    send('G', "11=b|41=rests|" + ten_lots);
+    send('G', "11=c|41=fills|" + ten_lots);
     EXPECT_THAT(replies(), ElementsAre("8 a A A", "8 big 8 8", "8 b E E"));
     finish_syncs();
     EXPECT_THAT(replies(), ElementsAre("8 fills F 1", "8 c E E"))
@@ -69,9 +68,9 @@ TEST_F(FixTakeover, AnAnswerWaitsForNoSync) {
 
 TEST_F(FixTakeover, NoOrderLeavesBeforeItsClOrdIdIsSaved) {
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     keepers.save();
-    send('D', "11=waits|20002=1000|" + terms);
+    send('D', "11=waits|20002=1000|" + ten_lots);
     run();
     EXPECT_TRUE(has_left(backend->checked.at(0)));
     EXPECT_FALSE(has_left(backend->checked.at(1)));
@@ -82,7 +81,7 @@ TEST_F(FixTakeover, NoOrderLeavesBeforeItsClOrdIdIsSaved) {
 
 TEST_F(FixTakeover, NewWaitsOnlyForItsTicketAndComesAgainFlaggedAndUnderItsExecId) {
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     backend->acknowledge();
     EXPECT_THAT(replies(), ElementsAre("8 a A A"));
     keepers.save();
@@ -103,13 +102,13 @@ TEST_F(FixTakeover, OtherClientsGetATurnAfterEachMassCancel) {
 }
 
 TEST_F(FixTakeover, NoCancelWaitsForTheKeepers) {
-    send('D', "11=rests|" + terms);
+    send('D', "11=rests|" + ten_lots);
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     send('F', "11=ca|41=a|");
-    send('D', "11=b|18=o|" + terms);
+    send('D', "11=b|18=o|" + ten_lots);
     send('q', "11=all|530=7|");
-    send('D', "11=c|18=o|" + terms);
+    send('D', "11=c|18=o|" + ten_lots);
     session.reset();
     run();
     EXPECT_THAT(backend->cancelled, ElementsAre(backend->token(2), backend->token(1),
@@ -117,7 +116,7 @@ TEST_F(FixTakeover, NoCancelWaitsForTheKeepers) {
 }
 
 TEST_F(FixTakeover, ALogoutIsAnsweredAfterTheRequestsBeforeIt) {
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     keepers.holds_syncs = true;
     send('H', "11=a|");
     send('5', "");
@@ -140,17 +139,17 @@ TEST_F(FixTakeover, NoNumberIsUsedBeforeItIsReservedOrUsedTwice) {
 }
 
 TEST_F(FixTakeover, ARequestThatWasAnsweredButNotSavedIsRejectedAndNeverChecked) {
-    send('D', "11=rests|" + terms);
+    send('D', "11=rests|" + ten_lots);
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
-    send('G', "11=b|41=rests|" + terms);
+    send('D', "11=a|" + ten_lots);
+    send('G', "11=b|41=rests|" + ten_lots);
     const Message answer = received().at(1);
     lose_the_machine();
     log_on();
     EXPECT_THAT(replies({7}), ElementsAre("A", "2 3"));
-    resend(3, 'D', "11=a|" + terms);
-    resend(4, 'G', "11=b|41=rests|" + terms);
-    send('D', "97=Y|11=c|" + terms);
+    resend(3, 'D', "11=a|" + ten_lots);
+    resend(4, 'G', "11=b|41=rests|" + ten_lots);
+    send('D', "97=Y|11=c|" + ten_lots);
     const std::vector<Message> refusals = received();
     ASSERT_THAT(refusals, SizeIs(3));
     for (const Message& each : refusals) EXPECT_THAT(each.at(58), HasSubstr("gateway_down"));
@@ -163,12 +162,12 @@ TEST_F(FixTakeover, AnOrderThatWasFirstSentSinceIsCheckedWhenItIsResent) {
     lose_the_machine();
     log_on();
     pass(2s);
-    send('D', "43=Y|122=20270115-12:00:01|11=a|" + terms);
+    send('D', "43=Y|122=20270115-12:00:01|11=a|" + ten_lots);
     EXPECT_THAT(replies(), ElementsAre("A", "8 a A A"));
 }
 
 TEST_F(FixTakeover, ATradeThatMayHaveLeftComesAgainFlaggedAndUnderItsExecId) {
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     backend->acknowledge();
     replies();
     keepers.holds_syncs = true;
@@ -183,7 +182,7 @@ TEST_F(FixTakeover, ATradeThatMayHaveLeftComesAgainFlaggedAndUnderItsExecId) {
 }
 
 TEST_F(FixTakeover, AnotherGatewayTakesTheSessionWithItsOrders) {
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     backend->acknowledge();
     replies();
     const OrderId id = backend->checked.at(0).id;
@@ -197,7 +196,7 @@ TEST_F(FixTakeover, AnotherGatewayTakesTheSessionWithItsOrders) {
     log_on();
     backend->records[id] = {Fate::approved, true, {}, 6, 4, Price{99'000'000}};
     EXPECT_THAT(replies({49, 150}), ElementsAre("A HEADROOM0", "8 HEADROOM0 F"));
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     send('F', "11=b|41=a|");
     EXPECT_THAT(replies(), ElementsAre("8 a 8 1", "8 b 6 6"));
     EXPECT_THAT(backend->cancelled, ElementsAre(token));
@@ -205,7 +204,7 @@ TEST_F(FixTakeover, AnotherGatewayTakesTheSessionWithItsOrders) {
 }
 
 TEST_F(FixTakeover, ItsOwnGatewayTakesItBackOnceItsHolderHasGoneAndExpiresItsOrders) {
-    send('D', "11=a|59=6|126=20270115-12:00:08|" + terms);
+    send('D', "11=a|59=6|126=20270115-12:00:08|" + ten_lots);
     const Token token = backend->token(1);
     keepers.refusal = ScriptedKeepers::State::occupied;
     lose_the_machine();
@@ -222,7 +221,7 @@ TEST_F(FixTakeover, UnderAStricterSettingAnAnswerOutlivesItsMachine) {
     log_on();
     replies();
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     EXPECT_THAT(replies(), IsEmpty());
     keepers.save();
     EXPECT_THAT(replies(), ElementsAre("8 a A A"));
@@ -238,7 +237,7 @@ TEST_F(FixTakeover, OnlyItsOwnGatewayBeginsASession) {
 
 TEST_F(FixTakeover, AHolderThatIsFencedLetsNothingLeaveAndGivesItsOrdersUp) {
     const auto rival = keepers.take({0, "firm"}, false);
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     run();
     EXPECT_FALSE(has_left(backend->checked.at(0)));
     EXPECT_THAT(session->complaint, HasSubstr("another gateway has taken its session"));
@@ -247,7 +246,7 @@ TEST_F(FixTakeover, AHolderThatIsFencedLetsNothingLeaveAndGivesItsOrdersUp) {
 
 // To a holder that is cut off from the keepers, a takeover looks like a slow save.
 TEST_F(FixTakeover, AHolderThatCannotSaveAnswersNoLogon) {
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     replies();
     keepers.holds_syncs = true;
     log_on("789=1|");
@@ -273,14 +272,14 @@ TEST_F(FixTakeover, NorDoesItDenyAnOrderThatAnotherHolderMayKnow) {
 TEST_F(FixTakeover, NorDoesItGiveTheStateOfANewClOrdIdOnceItMayHaveBeenTakenOver) {
     keepers.holds_syncs = true;
     for (int count = 0; count < 3; ++count) pass(500ms);
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     send('D', "11=big|1=A0|55=XYZ|54=1|40=1|38=5000|");
     EXPECT_THAT(replies({11, 379, 58}), ElementsAre("j big block: no_headroom"));
     finish_syncs();
     EXPECT_THAT(replies(), ElementsAre("8 a A A", "8 big 8 8"));
     for (int count = 0; count < 30; ++count) pass(100ms);
     keepers.holds_syncs = true;
-    send('D', "11=b|" + terms);
+    send('D', "11=b|" + ten_lots);
     EXPECT_THAT(replies(), ElementsAre("8 b A A")) << "an idle session stays sure";
 }
 
@@ -290,7 +289,7 @@ TEST_F(FixTakeover, ASecondProcessOfOneGatewayChecksNothingWhileTheFirstMayBeSur
     pass(1s);
     start(201);  // Its own restart is no way around the wait.
     log_on();
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     pass(Settings{}.lease_term);
     feed("");
     EXPECT_THAT(replies(), IsEmpty());
@@ -309,9 +308,9 @@ TEST_F(FixTakeover, ASecondProcessOfOneGatewayChecksNothingWhileTheFirstMayBeSur
 }
 
 TEST_F(FixTakeover, AClientThatResetsIsToldWhichRequestsAreVoid) {
-    send('D', "11=saved|" + terms);
+    send('D', "11=saved|" + ten_lots);
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     lose_the_machine();
     run();
     start(200);  // This holder never met the client.
@@ -329,7 +328,7 @@ TEST_F(FixTakeover, AClientThatResetsIsToldWhichRequestsAreVoid) {
 
 TEST_F(FixTakeover, SoIsOneThatFillsTheGap) {
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     lose_the_machine();
     log_on();
     resend(2, '4', "123=Y|36=4|");
@@ -338,7 +337,7 @@ TEST_F(FixTakeover, SoIsOneThatFillsTheGap) {
 
 TEST_F(FixTakeover, AfterALossTheSkippedRequestsAreUnknownAndNotVoid) {
     keepers.holds_syncs = true;
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     keepers.follows_accepted_loss = true;
     lose_the_machine();
     log_on();
@@ -368,7 +367,7 @@ TEST_F(FixTakeover, NoNumberIsUsedAgainAfterALoss) {
 }
 
 TEST_F(FixTakeover, ARemovedClientsJournalIsDroppedOnceItsOrdersAreForgotten) {
-    send('D', "11=a|" + terms);
+    send('D', "11=a|" + ten_lots);
     const OrderId id = backend->checked.at(0).id;
     clients.erase(clients.begin());
     start(102);
@@ -397,7 +396,7 @@ TEST_F(FixTakeover, ALogonWaitsForTheKeepersForAWhile) {
 TEST_F(FixTakeover, ABatchOfManyEntriesCountsWholeOrNotAtAll) {
     constexpr int count = 9000;
     for (int number = 0; number < count; ++number)
-        send('D', fmt::format("11={}|{}", number, terms));
+        send('D', fmt::format("11={}|{}", number, ten_lots));
     replies();
     keepers.holds_syncs = true;
     send('q', "11=all|530=7|");
@@ -415,9 +414,9 @@ TEST_F(FixTakeover, ABatchOfManyEntriesCountsWholeOrNotAtAll) {
 
 TEST_F(FixTakeover, AReplacementTakesNoMoreRoomForThoseBeforeIt) {
     constexpr int count = 250;
-    send('D', "11=r0|" + terms);
+    send('D', "11=r0|" + ten_lots);
     for (int number = 1; number <= count; ++number) {
-        send('G', fmt::format("11=r{}|41=r{}|{}", number, number - 1, terms));
+        send('G', fmt::format("11=r{}|41=r{}|{}", number, number - 1, ten_lots));
         backend->acknowledge();
         backend->report(number + 1, ReportKind::amended);
         EXPECT_EQ(replies({150}).back(), "8 5");
@@ -444,7 +443,7 @@ TEST_F(FixTakeover, AReplacementTakesNoMoreRoomForThoseBeforeIt) {
 }
 
 TEST_F(FixTakeover, TheJournalShrinksToWhatIsRemembered) {
-    send('D', "11=rests|" + terms);
+    send('D', "11=rests|" + ten_lots);
     for (int number = 0; number < 500; ++number) send('D', fmt::format("11={}|55=NONE|", number));
     replies();
     sequence = 0;
@@ -469,7 +468,7 @@ public:
         keepers.holds_syncs = true;
         const std::uint64_t dice = random_() % 100;
         if (dice < 30) {
-            const std::string order = fmt::format("11={}|{}", random_() % 40, terms);
+            const std::string order = fmt::format("11={}|{}", random_() % 40, ten_lots);
             send('D', (random_() % 2 == 0 ? "97=Y|" : "") + order);
         } else if (dice < 50) {
             trade();

@@ -9,8 +9,6 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-const std::string terms = "1=A0|55=XYZ|54=1|40=2|44=99.5|";
-
 class Fix : public testing::Test, public FixRig {
 protected:
     Fix() {
@@ -19,7 +17,7 @@ protected:
     }
 
     void order(const std::string& name, int quantity, const std::string& header = "") {
-        send('D', fmt::format("{}11={}|38={}|{}", header, name, quantity, terms));
+        send('D', fmt::format("{}11={}|38={}|{}", header, name, quantity, bid_terms));
     }
     void open_order(const std::string& name, int quantity) {
         order(name, quantity);
@@ -72,15 +70,15 @@ TEST_F(Fix, ARejectCarriesTheReason) {
 }
 
 TEST_F(Fix, AnOrderMayNameSeveralParties) {
-    send('D', "11=a|38=1|453=2|448=x|447=D|452=1|448=y|447=D|452=3|" + terms);
+    send('D', "11=a|38=1|453=2|448=x|447=D|452=1|448=y|447=D|452=3|" + bid_terms);
     EXPECT_THAT(replies(), ElementsAre("8 a A A"));
 }
 
 TEST_F(Fix, ReplaceCancelAndStatus) {
     open_order("a", 10);
-    send('G', "11=big|41=a|38=5000|" + terms);
-    send('G', "11=b|41=a|38=20|" + terms);
-    send('G', "11=c|41=a|38=30|" + terms);
+    send('G', "11=big|41=a|38=5000|" + bid_terms);
+    send('G', "11=b|41=a|38=20|" + bid_terms);
+    send('G', "11=c|41=a|38=30|" + bid_terms);
     backend->report(2, ReportKind::amended);
     EXPECT_THAT(replies(), ElementsAre("9 big 0", "8 b E E", "9 c E"));
     backend->acknowledge();
@@ -163,7 +161,7 @@ TEST_F(Fix, AfterARestartOrdersAreSettledFromTheRecords) {
     open_order("rests", 10);
     order("lost", 10);
     order("traded", 10, "");
-    send('D', "11=unanswered|38=10|20002=1000|" + terms);
+    send('D', "11=unanswered|38=10|20002=1000|" + bid_terms);
     const std::vector<Order> orders = backend->checked;
     start(102);
     log_on();
@@ -222,7 +220,7 @@ TEST_F(Fix, AReplacementInDoubtIsSettledFromTheRecords) {
         {ended, ended, "approved, but the order has ended"}};
     for (std::size_t number = 0; number < cases.size(); ++number) {
         open_order(fmt::format("o{}", number), 10);
-        send('G', fmt::format("11=r{0}|41=o{0}|38=20|{1}", number, terms));
+        send('G', fmt::format("11=r{0}|41=o{0}|38=20|{1}", number, bid_terms));
         replies();
     }
     const std::vector<Order> orders = backend->checked;
@@ -242,7 +240,7 @@ TEST_F(Fix, AReplacementInDoubtIsSettledFromTheRecords) {
 
 TEST_F(Fix, AReplacementThatTheVenueHoldsStaysPendingThroughARestart) {
     open_order("a", 10);
-    send('G', "11=b|41=a|38=5|" + terms);
+    send('G', "11=b|41=a|38=5|" + bid_terms);
     const std::vector<Order> orders = backend->checked;
     const Token former = backend->token(1);
     const Answer amend{.token = backend->token(2)};
@@ -261,7 +259,7 @@ TEST_F(Fix, AReplacementThatTheVenueHoldsStaysPendingThroughARestart) {
 
 TEST_F(Fix, AReplacementThatTookEffectIsToldThoughItsOrderEndedBeforeTheRestart) {
     open_order("a", 10);
-    send('G', "11=b|41=a|38=5|" + terms);
+    send('G', "11=b|41=a|38=5|" + bid_terms);
     const std::vector<Order> orders = backend->checked;
     const Answer amend{.token = backend->token(2)};
     start(102);
@@ -293,7 +291,7 @@ TEST_F(Fix, AStopOrAMarketOrderIsToldTheLimitThatItWasGiven) {
 
 TEST_F(Fix, AnUnsentOrderEndsAsItWasAnswered) {
     open_order("answered", 10);
-    send('D', "11=unanswered|38=10|20002=1000|" + terms);
+    send('D', "11=unanswered|38=10|20002=1000|" + bid_terms);
     const std::vector<Order> orders = backend->checked;
     start(102);
     log_on();
@@ -305,14 +303,14 @@ TEST_F(Fix, AnUnsentOrderEndsAsItWasAnswered) {
 
 TEST_F(Fix, AReplacementThatARestoredBackupLacksIsFollowedAndCanBeCancelled) {
     open_order("a", 10);
-    send('G', "11=b|41=a|38=20|" + terms);
+    send('G', "11=b|41=a|38=20|" + bid_terms);
     replies();
     run();  // It saves that the reply was delivered.
     const auto backup = keepers.journals;
     backend->report(2, ReportKind::amended);
     backend->acknowledge();
     replies();
-    send('G', "11=c|41=b|38=30|" + terms);
+    send('G', "11=c|41=b|38=30|" + bid_terms);
     const std::vector<Order> orders = backend->checked;
     const std::array tokens{backend->token(2), backend->token(3)};
     stop();

@@ -10,20 +10,20 @@
 namespace headroom::gateway {
 namespace {
 
-constexpr AccountId account{3};
+constexpr AccountId stopped_account{3};
 constexpr Terms open{.allowance = Coarse::below(1), .stop = Reason::none};
 
 TEST(EarlyStops, OutlastEveryOlderUpdateButNotTheirOwn) {
     EarlyStops stops;
-    stops.add({account, 0, {.allowance = Coarse::below(1), .stop = Reason::price_move}}, 5);
-    stops.add({account, 0, {.allowance = Coarse::below(0.5), .stop = Reason::none}}, 7);
+    stops.add({stopped_account, 0, {.allowance = Coarse::below(1), .stop = Reason::price_move}}, 5);
+    stops.add({stopped_account, 0, {.allowance = Coarse::below(0.5), .stop = Reason::none}}, 7);
     EXPECT_EQ(stops.allow(AccountId{4}, open, 3), open);
     for (const std::uint64_t sequence : {3, 4, 5}) {
-        EXPECT_EQ(stops.allow(account, open, sequence),
+        EXPECT_EQ(stops.allow(stopped_account, open, sequence),
                   (Terms{.allowance = Coarse::below(0.5), .stop = Reason::price_move}));
     }
-    EXPECT_EQ(stops.allow(account, open, 6), open);
-    EXPECT_EQ(stops.allow(account, open, 7), open);
+    EXPECT_EQ(stops.allow(stopped_account, open, 6), open);
+    EXPECT_EQ(stops.allow(stopped_account, open, 7), open);
 }
 
 TEST(EarlyStops, NeverLetAStoppedAccountReduce) {
@@ -56,7 +56,8 @@ TEST(AccountSlots, AreTheSameForTwoThreadsThatNameAnAccountAtOnce) {
     AccountSlots slots(4 * AccountSlots::direct_max);
     SharedByAccount<std::atomic<int>> counts(slots);
     const auto count_every_fourth = [&] {
-        for (std::size_t account = 0; account < counts.size(); account += 4) ++counts[account];
+        for (std::size_t stopped_account = 0; stopped_account < counts.size(); stopped_account += 4)
+            ++counts[stopped_account];
     };
     std::thread other(count_every_fourth);
     count_every_fourth();

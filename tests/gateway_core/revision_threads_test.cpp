@@ -6,7 +6,6 @@
 namespace headroom::sim {
 namespace {
 
-constexpr auto relaxed = std::memory_order_relaxed;
 constexpr InstrumentId put{5};
 
 class RevisionThreads : public Guest, public Listener {
@@ -39,7 +38,8 @@ TEST_F(RevisionThreads, EveryApprovalIsChargedByOneWholeContract) {
     std::atomic<std::uint64_t> turns = 0;  // Without ordering, so that it hides no race.
     std::vector<Money> charges;            // Each that differs from the one before.
     std::thread check_thread([&] {
-        for (; !done.load(relaxed); turns.fetch_add(1, relaxed), std::this_thread::yield()) {
+        for (; !done.load(std::memory_order_relaxed);
+             turns.fetch_add(1, std::memory_order_relaxed), std::this_thread::yield()) {
             const auto charge = buy_a_put();
             if (charge && (charges.empty() || charges.back() != *charge))
                 charges.push_back(*charge);
@@ -49,9 +49,9 @@ TEST_F(RevisionThreads, EveryApprovalIsChargedByOneWholeContract) {
     for (std::uint32_t edition = 0; edition < editions; ++edition) {
         set_volatility(edition, edition % 2 == 0 ? 0.9 : 0.3);
         for (int step = 0; step < 40; ++step) {
-            const std::uint64_t before = turns.load(relaxed);
+            const std::uint64_t before = turns.load(std::memory_order_relaxed);
             run_for(2ms);
-            while (turns.load(relaxed) == before) std::this_thread::yield();
+            while (turns.load(std::memory_order_relaxed) == before) std::this_thread::yield();
         }
     }
     done = true;

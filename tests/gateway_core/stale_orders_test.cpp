@@ -6,7 +6,7 @@
 namespace headroom::sim {
 namespace {
 
-constexpr NodeId exchange{Role::exchange, 0};
+constexpr NodeId slow_exchange{Role::exchange, 0};
 
 struct Stale : Guest, Listener {
     // It fills as soon as it is accepted.
@@ -31,7 +31,7 @@ struct Stale : Guest, Listener {
         const auto found = fates.find(token);
         return found == fates.end() ? std::nullopt : std::optional(found->second);
     }
-    std::uint64_t fills() { return cluster->tool().exchange(exchange.index).value().fills; }
+    std::uint64_t fills() { return cluster->tool().exchange(slow_exchange.index).value().fills; }
     void on_report(const Report& report) override {
         EXPECT_TRUE(fates.emplace(report.token, report.kind).second);
     }
@@ -41,13 +41,13 @@ struct Stale : Guest, Listener {
 
 TEST_F(Stale, OnlyOrdersForTheSilentExchangeAreRefusedAndOnlyWhileItIs) {
     start();
-    world().isolate(exchange);
+    world().isolate(slow_exchange);
     run_for(510ms);
     EXPECT_EQ(send().reason, Reason::exchange_unreachable);
     EXPECT_EQ(send(roomy, InstrumentId{1}).reason, Reason::none);
     EXPECT_TRUE(core->board().ready(world().clock(node)));
     run_for(5s);
-    world().heal(exchange);
+    world().heal(slow_exchange);
     run_for(300ms);
     const Token token = approve();
     run_for(20ms);
@@ -56,10 +56,10 @@ TEST_F(Stale, OnlyOrdersForTheSilentExchangeAreRefusedAndOnlyWhileItIs) {
 
 TEST_F(Stale, OneThatWasLostIsRejectedAndFreedButOneThatArrivedIsNot) {
     start();
-    world().cut(exchange, node);
+    world().cut(slow_exchange, node);
     const Token arrived = approve();
     run_for(10ms);
-    world().cut(node, exchange);
+    world().cut(node, slow_exchange);
     const Token lost = approve();
     run_for(2s);
     EXPECT_EQ(fate_of(lost), std::nullopt);
@@ -73,10 +73,10 @@ TEST_F(Stale, OneThatWasLostIsRejectedAndFreedButOneThatArrivedIsNot) {
 
 TEST_F(Stale, AnExchangeThatStillConfirmsIsBackloggedAndNotUnreachable) {
     start();
-    world().stall(exchange, node, 400ms);
+    world().stall(slow_exchange, node, 400ms);
     approve();
     run_for(10ms);
-    world().cut(node, exchange);
+    world().cut(node, slow_exchange);
     approve();
     run_for(530ms);
     EXPECT_EQ(send().reason, Reason::too_many_orders);
@@ -86,7 +86,7 @@ TEST_F(Stale, AnExchangeThatStillConfirmsIsBackloggedAndNotUnreachable) {
 
 TEST_F(Stale, OneThatSatInTheNetworkIsRejected) {
     start();
-    world().stall(node, exchange, 520ms);
+    world().stall(node, slow_exchange, 520ms);
     const Token token = approve();
     run_for(1s);
     EXPECT_EQ(fate_of(token), ReportKind::rejected);
@@ -94,7 +94,7 @@ TEST_F(Stale, OneThatSatInTheNetworkIsRejected) {
 
 TEST_F(Stale, OneThatIsOnlyDelayedTrades) {
     start();
-    world().stall(node, exchange, 450ms);
+    world().stall(node, slow_exchange, 450ms);
     const Token token = approve();
     run_for(1s);
     EXPECT_EQ(fate_of(token), ReportKind::fill);
@@ -129,7 +129,7 @@ TEST_F(Stale, AGatewayThatHasJustBecomeReadyReachesEveryExchange) {
     start();
     for (Duration delay{}; delay < 8ms; delay += 250us) {
         world().kill(node);
-        world().stall(exchange, node, delay);
+        world().stall(slow_exchange, node, delay);
         world().start(node);
         ASSERT_TRUE(
             world().run_until([&] { return core->board().ready(world().clock(node)); }, 1s));
@@ -144,12 +144,12 @@ TEST_F(Stale, CancelsThatAreRepeatedThroughAnOutageQueueOnce) {
     run_for(20ms);
     std::uint64_t queued = 0;
     world().on_send = [&](NodeId from, NodeId to, Frame frame) {
-        if (from != node || to != exchange || frame.type != OrderBatch::type) return true;
+        if (from != node || to != slow_exchange || frame.type != OrderBatch::type) return true;
         const OrderBatch batch = wire::decode<OrderBatch>(frame.body).value();
         queued = std::max(queued, batch.first + batch.requests.size());
         return true;
     };
-    world().cut(node, exchange);
+    world().cut(node, slow_exchange);
     ASSERT_TRUE(checker().cancel(token));
     run_for(600ms);
     for (int turn = 0; turn < 200; ++turn, run_for(1ms)) ASSERT_TRUE(checker().cancel(token));
@@ -163,7 +163,7 @@ struct Killed : Stale, testing::WithParamInterface<Command> {};
 
 TEST_P(Killed, AYoungOrderIsNotSentAgain) {
     start();
-    world().cut(node, exchange);
+    world().cut(node, slow_exchange);
     const Token token = approve();
     run_for(5ms);
     command(GetParam());
@@ -180,7 +180,7 @@ TEST_P(Killed, NorIsOneThatWasStillInTheRing) {
     cluster->tool().command(GetParam());
     run_for(50ms);
     // Whether the agent reads the ring or the kill first, the order gets no further for now.
-    world().cut(node, exchange);
+    world().cut(node, slow_exchange);
     world().resume(node);
     run_for(5ms);
     world().heal_all();
@@ -195,7 +195,7 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_F(Stale, AKilledTradersYoungOrderIsNotSentAgainAndAnothersIs) {
     start();
-    world().cut(node, exchange);
+    world().cut(node, slow_exchange);
     const auto approve_for = [&](const char* trader) {
         Order eager = order(roomy, 10);
         eager.venue_data = venue::fill_after(0, 10);
@@ -230,7 +230,7 @@ TEST_P(Frozen, AGatewayThatSleptThroughItsLeaseAndAKillCannotTradeOnWaking) {
     world().freeze(node);
     for (std::uint32_t index = 0; index < blueprint.settings.topology.ledgers; ++index) {
         world().cut({Role::ledger, index}, node);
-        if (logins_stay_open) world().cut({Role::ledger, index}, exchange);
+        if (logins_stay_open) world().cut({Role::ledger, index}, slow_exchange);
     }
     command({.kind = CommandKind::kill, .scope = Scope::firm});
     run_for(2s);
@@ -277,7 +277,7 @@ TEST_P(FrozenBriefly, NoOrderIsTakenOnceAKillIsInForce) {
     for (std::uint32_t index = 0; index < blueprint.settings.topology.ledgers; ++index) {
         world().cut({Role::ledger, index}, node);
         world().cut(node, {Role::ledger, index});
-        world().cut({Role::ledger, index}, exchange);
+        world().cut({Role::ledger, index}, slow_exchange);
     }
     const std::uint64_t kill =
         cluster->tool().command({.kind = CommandKind::kill, .scope = Scope::firm});

@@ -6,7 +6,7 @@
 namespace headroom::journal {
 namespace {
 
-constexpr JournalId session = journal_of_session(0, 1ULL << 40);
+constexpr JournalId session_journal = journal_of_session(0, 1ULL << 40);
 constexpr JournalId books = journal_of_adapter(0);
 
 struct Firm : Site {
@@ -44,7 +44,7 @@ struct Firm : Site {
 TEST(FullDisks, OrdersStopFirstThenSessionsAndFillsGoOn) {
     Firm firm(1);
     const JournalId orders = firm.incarnations.front();
-    const Firm::Holder client = firm.take(session);
+    const Firm::Holder client = firm.take(session_journal);
     const Firm::Holder adapter = firm.take(books);
     firm.set_room(Room::on_reserve);
     EXPECT_TRUE(firm.logged("Can't save orders"));
@@ -64,7 +64,7 @@ TEST(FullDisks, OrdersStopFirstThenSessionsAndFillsGoOn) {
 // No keeper can tell which of its entries are needless, so only its writer can free them.
 TEST(FullDisks, ASessionThatHasMostOfADiskIsAskedToShortenItself) {
     Firm firm(1);
-    const Firm::Holder holder = firm.take(session);
+    const Firm::Holder holder = firm.take(session_journal);
     firm.load.running = false;
     for (std::uint8_t entry = 0; entry < 40; ++entry)
         ASSERT_TRUE(firm.saves(holder, Buffer(8 << 10, entry)));
@@ -77,7 +77,7 @@ TEST(FullDisks, ASessionThatHasMostOfADiskIsAskedToShortenItself) {
 void free_segments_beside_a_session(std::uint64_t seed) {
     Firm firm(seed);
     sim::World& world = firm.world;
-    const JournalId journal = seed % 2 == 0 ? session : books;
+    const JournalId journal = seed % 2 == 0 ? session_journal : books;
     const Firm::Holder holder = firm.take(journal);
     std::vector<Buffer> written;
     for (std::uint8_t entry = 0; entry < 40; ++entry) {

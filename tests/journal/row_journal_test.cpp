@@ -12,7 +12,7 @@ namespace headroom::journal {
 namespace {
 
 using broker::RowJournal;
-using State = RowJournal::State;
+using RowState = RowJournal::State;
 
 class RowJournals : public testing::Test {
 protected:
@@ -29,7 +29,7 @@ protected:
         });
         return {&journal, site.last_tool()};
     }
-    bool becomes(const Process& process, State state, Duration within = 1s) {
+    bool becomes(const Process& process, RowState state, Duration within = 1s) {
         return world.run_until([&] { return process.journal->state() == state; }, within);
     }
     // Puts a row that doesn't compress, and erases the next.
@@ -68,28 +68,28 @@ protected:
 
 TEST_F(RowJournals, AStandbyTakesNeitherAnEmptyJournalNorOneWhoseHolderIsWell) {
     const Process standby = start(true);
-    EXPECT_FALSE(becomes(standby, State::held, 3s));
+    EXPECT_FALSE(becomes(standby, RowState::held, 3s));
     const Process first = start(false);
-    ASSERT_TRUE(becomes(first, State::held) && saves(first, 1, 10));
-    EXPECT_FALSE(becomes(standby, State::held, 3s));
+    ASSERT_TRUE(becomes(first, RowState::held) && saves(first, 1, 10));
+    EXPECT_FALSE(becomes(standby, RowState::held, 3s));
 }
 
 TEST_F(RowJournals, AStandbyFencesAPausedHolderAndHasAllThatWasSaved) {
     const Process first = start(false), standby = start(true);
-    ASSERT_TRUE(becomes(first, State::held, 5s));
+    ASSERT_TRUE(becomes(first, RowState::held, 5s));
     ASSERT_TRUE(saves(first, 2, 10) && saves(first, 5, 600'000) && saves(first, 1, 10));
     world.pause(first.node);
-    ASSERT_TRUE(becomes(standby, State::held));
+    ASSERT_TRUE(becomes(standby, RowState::held));
     EXPECT_TRUE(has_truth(standby));
     world.resume(first.node);
     EXPECT_FALSE(saves(first, 9, 10));
-    EXPECT_EQ(first.journal->state(), State::lost);
+    EXPECT_EQ(first.journal->state(), RowState::lost);
 }
 
 // A gateway would take it for a removed client's, and drop it.
 TEST_F(RowJournals, ItIsNotListedAsASession) {
     const Process first = start(false);
-    ASSERT_TRUE(becomes(first, State::held, 5s) && saves(first, 1, 10));
+    ASSERT_TRUE(becomes(first, RowState::held, 5s) && saves(first, 1, 10));
     auto& lister = site.run_tool([&](Host& host) { return make_lister(host, site.settings); });
     ASSERT_TRUE(world.run_until([&] { return lister.done(); }, 1s));
     EXPECT_EQ(lister.sessions().size() + lister.journals().size(), 0);
@@ -97,11 +97,11 @@ TEST_F(RowJournals, ItIsNotListedAsASession) {
 
 TEST_F(RowJournals, AHolderThatIsCutOffFromTheKeepersGivesUp) {
     const Process first = start(false);
-    ASSERT_TRUE(becomes(first, State::held, 5s));
+    ASSERT_TRUE(becomes(first, RowState::held, 5s));
     world.cut(first.node, keeper(0));
-    EXPECT_FALSE(becomes(first, State::lost, 3s));
+    EXPECT_FALSE(becomes(first, RowState::lost, 3s));
     world.cut(first.node, keeper(1));
-    EXPECT_TRUE(becomes(first, State::lost));
+    EXPECT_TRUE(becomes(first, RowState::lost));
 }
 
 TEST_F(RowJournals, ItStaysForAsLongAsItsStandbySaysThatItHasNoBooksEither) {
@@ -113,29 +113,29 @@ TEST_F(RowJournals, ItStaysForAsLongAsItsStandbySaysThatItHasNoBooksEither) {
         standby.journal = made.get();
         return std::make_unique<ToolNode<RowJournal>>(std::move(made));
     });
-    ASSERT_TRUE(becomes(first, State::held, 5s) && saves(first, 1, 10));
+    ASSERT_TRUE(becomes(first, RowState::held, 5s) && saves(first, 1, 10));
     for (const std::uint32_t index : {0, 1}) world.pause(keeper(index));
-    EXPECT_FALSE(becomes(first, State::lost, 3s));
+    EXPECT_FALSE(becomes(first, RowState::lost, 3s));
     for (const std::uint32_t index : {0, 1}) {
         world.cut(first.node, keeper(index));
         world.resume(keeper(index));
     }
     world.cut(first.node, keeper(2));
-    ASSERT_TRUE(becomes(standby, State::held, 3s));
-    EXPECT_TRUE(becomes(first, State::lost, 200ms));
+    ASSERT_TRUE(becomes(standby, RowState::held, 3s));
+    EXPECT_TRUE(becomes(first, RowState::lost, 200ms));
 }
 
 TEST_F(RowJournals, KnownIssueTheHolderStaysWhileTwoKeepersAndItsStandbyAreDown) {
     const Process first = start(false);
-    ASSERT_TRUE(becomes(first, State::held, 5s) && saves(first, 1, 10));
+    ASSERT_TRUE(becomes(first, RowState::held, 5s) && saves(first, 1, 10));
     for (const std::uint32_t index : {0, 1}) world.pause(keeper(index));
-    support::known_issue("no-cancel-without-standby", becomes(first, State::lost, 3s),
+    support::known_issue("no-cancel-without-standby", becomes(first, RowState::lost, 3s),
                          {.right = false, .wrong = true});
 }
 
 TEST_F(RowJournals, OldEntriesAreDroppedAndAStandbyThatMissedThemKeepsNoErasedRow) {
     const Process first = start(false), standby = start(true);
-    ASSERT_TRUE(becomes(first, State::held, 5s));
+    ASSERT_TRUE(becomes(first, RowState::held, 5s));
     for (std::uint64_t key = 0; key < 100; key += 2) ASSERT_TRUE(saves(first, key, 5000));
     ASSERT_TRUE(world.run_until([&] { return has_truth(standby); }, 1s));
     world.pause(standby.node);
@@ -146,11 +146,11 @@ TEST_F(RowJournals, OldEntriesAreDroppedAndAStandbyThatMissedThemKeepsNoErasedRo
     EXPECT_GT(dropped(), 100);
     world.kill(first.node);
     world.resume(standby.node);
-    ASSERT_TRUE(becomes(standby, State::held, 2s));
+    ASSERT_TRUE(becomes(standby, RowState::held, 2s));
     EXPECT_TRUE(has_truth(standby));
     world.kill(standby.node);
     const Process again = start(false);
-    ASSERT_TRUE(becomes(again, State::held));
+    ASSERT_TRUE(becomes(again, RowState::held));
     EXPECT_TRUE(has_truth(again));
 }
 

@@ -6,7 +6,7 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr InstrumentId stock{0};
+constexpr InstrumentId first_stock{0};
 constexpr Date monday{20'003};
 
 struct ShardsCutoffs : testing::Test {
@@ -52,18 +52,19 @@ TEST_F(ShardsCutoffs, ADateThatHasTradedBeforeALoadProvesNoTradeLater) {
 }
 
 TEST_F(ShardsCutoffs, ASplitCountsFromTheNextOpeningUntilALaterLoad) {
-    Contract halved = books.reference().contract(stock);
+    Contract halved = books.reference().contract(first_stock);
     halved.opening_price = price_near(50);
     give(CommandKind::close_day, 10);
     give(CommandKind::revise, 20,
-         {{.contracts = {{stock, 0, halved}}, .splits = {{stock, 2, 1, 0, price_near(50)}}}});
+         {{.contracts = {{first_stock, 0, halved}},
+           .splits = {{first_stock, 2, 1, 0, price_near(50)}}}});
     give(CommandKind::revise, 30, {{.starts_day = 1, .days = 1, .date = monday + 1}});
     give(CommandKind::open_day, 40);
-    ASSERT_NE(cutoffs().split_of(stock), nullptr);
-    EXPECT_EQ(*cutoffs().split_of(stock), (Cutoff{1, monday + 1, 40}));
+    ASSERT_NE(cutoffs().split_of(first_stock), nullptr);
+    EXPECT_EQ(*cutoffs().split_of(first_stock), (Cutoff{1, monday + 1, 40}));
     give(CommandKind::close_day, 50);
     give(CommandKind::revise, 60, {{.starts_day = 1, .days = 1, .date = monday + 2}});
-    EXPECT_EQ(cutoffs().split_of(stock), nullptr);
+    EXPECT_EQ(cutoffs().split_of(first_stock), nullptr);
 }
 
 }  // namespace

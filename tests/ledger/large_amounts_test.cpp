@@ -9,7 +9,7 @@ namespace {
 
 using namespace records;
 
-constexpr AccountId account{0};
+constexpr AccountId large_account{0};
 
 struct LargeAmounts : testing::Test {
     static Books new_books() {
@@ -20,7 +20,7 @@ struct LargeAmounts : testing::Test {
         return {Settings{.topology = {.exchanges = 1, .shards = 1}}, 0, reference};
     }
 
-    LargeAmounts() { books.apply(AccountOpened{account, Money{7}}); }
+    LargeAmounts() { books.apply(AccountOpened{large_account, Money{7}}); }
 
     // Each is for a million lots, and has no token.
     void fill(int count, Side side, double price, Money unit_charge = Money{1}) {
@@ -33,8 +33,8 @@ struct LargeAmounts : testing::Test {
             books.apply(Dropped{0, {event}});
         }
     }
-    void complete_run() { books.apply(RunCompleted{account, book().run_started}); }
-    const AccountBook& book() { return books.account(account); }
+    void complete_run() { books.apply(RunCompleted{large_account, book().run_started}); }
+    const AccountBook& book() { return books.account(large_account); }
 
     Books books = new_books();
     std::uint64_t fills = 0;
@@ -61,7 +61,7 @@ TEST_F(LargeAmounts, OneFillIsBookedAtItsWholeCost) {
 }
 
 TEST_F(LargeAmounts, FillsBeyondCountingLeaveNoRoom) {
-    books.apply(RunStarted{account});
+    books.apply(RunStarted{large_account});
     complete_run();
     for (int count = 0; count < 30; ++count) {
         fill(1, Side::buy, 1e6);
@@ -70,7 +70,7 @@ TEST_F(LargeAmounts, FillsBeyondCountingLeaveNoRoom) {
 }
 
 TEST_F(LargeAmounts, NoGainLiftsARunThatGaveTheLeastLimit) {
-    books.apply(RunStarted{account});
+    books.apply(RunStarted{large_account});
     books.apply(RunCompleted{.run = 1, .outcome = {.limit = Money{} - money_max}});
     fill(2, Side::sell, 1e6);
     EXPECT_LT(model::least(Valuer(books).room().by_scenario()), -9e11);
@@ -80,16 +80,16 @@ TEST_F(LargeAmounts, NoGainLiftsARunThatGaveTheLeastLimit) {
 TEST_F(LargeAmounts, DebtsAtManyGatewaysNeverAddUpToRoom) {
     for (Seat seat = 0; seat < 60; ++seat) {
         for (std::uint32_t exchange = 0; exchange < 3; ++exchange) {
-            books.apply(FillsReported{account, seat, exchange, cash_max});
+            books.apply(FillsReported{large_account, seat, exchange, cash_max});
         }
-        books.apply(Reported{.account = account, .seat = seat, .debt = cash_max});
+        books.apply(Reported{.account = large_account, .seat = seat, .debt = cash_max});
         ASSERT_GT(book().claimed, WideMicros{cash_max.micros} * (seat + 1));
     }
     for (Seat seat = 0; seat < 60; ++seat) {
         for (std::uint32_t exchange = 0; exchange < 3; ++exchange) {
-            books.apply(FillsReported{account, seat, exchange, Money{} - cash_max});
+            books.apply(FillsReported{large_account, seat, exchange, Money{} - cash_max});
         }
-        books.apply(Reported{.account = account, .seat = seat});
+        books.apply(Reported{.account = large_account, .seat = seat});
     }
     EXPECT_EQ(book().claimed, 0);
 }

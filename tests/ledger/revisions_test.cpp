@@ -6,7 +6,7 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr AccountId account{0};
+constexpr AccountId revised_account{0};
 constexpr InstrumentId acme{0};
 
 class Revised : public testing::Test {
@@ -46,13 +46,13 @@ TEST_F(Revised, StocksThatAwaitAPriceAreListedWithoutTheirOptions) {
     for (std::uint32_t id = 200; id-- > 0;) {
         load.awaited.push_back(awaiting(InstrumentId{id}, price_near(100), price_near(50)));
     }
-    load.adjustments = {{account, {}, {{InstrumentId{200}, 0, 1}}}};
+    load.adjustments = {{revised_account, {}, {{InstrumentId{200}, 0, 1}}}};
     apply(load);
     EXPECT_EQ(books.restricted().size(), 200U);
     books.apply(records::PriceArrived{InstrumentId{7}});
-    EXPECT_TRUE(books.awaits_price(account));
+    EXPECT_TRUE(books.awaits_price(revised_account));
     books.apply(records::PriceArrived{acme});
-    EXPECT_FALSE(books.awaits_price(account));
+    EXPECT_FALSE(books.awaits_price(revised_account));
     EXPECT_EQ(books.restricted().size(), 198U);
 }
 
@@ -110,10 +110,10 @@ TEST_F(Revised, ATradeThatComesAsItsStockDepartsIsPaidOutAtTheLastPrice) {
     apply({.contracts = {{acme, 0, delisted}}, .settlements = {{acme, 0, price_near(0.5)}}});
     apply({.starts_day = 1, .days = 1});
     books.apply(records::Dropped{0, {{.price = price_near(0.5), .id = 1, .quantity = 1000}}});
-    ASSERT_EQ(books.account(account).position_in(acme), 1000);
+    ASSERT_EQ(books.account(revised_account).position_in(acme), 1000);
     apply({.starts_day = 1, .days = 1, .departures = {{acme, acme, "S0"}}});
-    EXPECT_TRUE(books.account(account).positions().empty());
-    EXPECT_EQ(books.account(account).cash, Money{});
+    EXPECT_TRUE(books.account(revised_account).positions().empty());
+    EXPECT_EQ(books.account(revised_account).cash, Money{});
 }
 
 }  // namespace

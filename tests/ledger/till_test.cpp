@@ -7,11 +7,11 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr AccountId account{3};
+constexpr AccountId borrower{3};
 
 LoanAsk ask_for(std::uint64_t number, std::int64_t need, std::int64_t want) {
     return {.shard = 1,
-            .account = account,
+            .account = borrower,
             .incarnation = Incarnation{9},
             .epoch = 5,
             .number = number,
@@ -26,18 +26,18 @@ std::int64_t lent(Till& till, const LoanAsk& ask) {
 TEST(Till, LendsAllOfANeedOrNothingAndAtMostHalfOfTheRest) {
     Till till(2, 8);
     till.open(5);
-    till.put(account, {1000});
+    till.put(borrower, {1000});
     EXPECT_EQ(lent(till, ask_for(1, 1001, 2000)), 0);
     EXPECT_EQ(lent(till, ask_for(2, 10, 40)), 40);
     EXPECT_EQ(lent(till, ask_for(3, 160, 2000)), 560);
     EXPECT_EQ(lent(till, ask_for(4, 200, 2000)), 300);
-    EXPECT_EQ(till.take(account, {1000}), Money{100});
+    EXPECT_EQ(till.take(borrower, {1000}), Money{100});
 }
 
 TEST(Till, ARefillGetsAtMostHalfOfWhatIsLeftAndAPingNothing) {
     Till till(2, 8);
     till.open(5);
-    till.put(account, {1000});
+    till.put(borrower, {1000});
     EXPECT_EQ(lent(till, ask_for(1, 0, 0)), 0);
     EXPECT_EQ(lent(till, ask_for(2, 0, 200)), 200);
     EXPECT_EQ(lent(till, ask_for(3, 0, 2000)), 400);
@@ -47,7 +47,7 @@ TEST(Till, ARefillGetsAtMostHalfOfWhatIsLeftAndAPingNothing) {
 TEST(Till, IgnoresRepeatsOtherTermsAndOtherShardsAccounts) {
     Till till(2, 8);
     till.open(5);
-    till.put(account, {1000});
+    till.put(borrower, {1000});
     ASSERT_EQ(lent(till, ask_for(2, 1, 1)), 1);
     std::vector<LoanAsk> bad(5, ask_for(3, 1, 1));
     bad[0].number = 2;
@@ -57,7 +57,7 @@ TEST(Till, IgnoresRepeatsOtherTermsAndOtherShardsAccounts) {
     bad[3].number = 4;
     bad[4] = ask_for(5, -5, 1);
     for (const LoanAsk& ask : bad) EXPECT_LE(lent(till, ask), 0);
-    EXPECT_EQ(till.take(account, money_max), Money{999});
+    EXPECT_EQ(till.take(borrower, money_max), Money{999});
     till.close();
     EXPECT_FALSE(till.lend(ask_for(6, 1, 1)));
 }
@@ -66,7 +66,7 @@ class Drawers : public testing::Test {
 protected:
     Drawers() {
         till.open(5);
-        till.drawer_of(account).fill([](std::size_t s) { return s < 2 ? 100.0F : 0.0F; }, 1000);
+        till.drawer_of(borrower).fill([](std::size_t s) { return s < 2 ? 100.0F : 0.0F; }, 1000);
     }
     LoanReply lend(std::uint16_t first, std::uint16_t second, float slope = 0) {
         const std::int64_t need =
@@ -96,7 +96,7 @@ TEST_F(Drawers, LendNoMoreSlopeThanTheyHave) {
 }
 
 TEST_F(Drawers, MoneyMakesUpWhatTheyLack) {
-    till.put(account, money_above(60));
+    till.put(borrower, money_above(60));
     const LoanReply reply = lend(150, 20);
     EXPECT_EQ(reply.by_scenario, 1);
     EXPECT_NEAR(to_double(reply.amount), 51, 0.01);
@@ -119,14 +119,14 @@ TEST(Till, EveryUnitIsLentOrTakenBackOnce) {
         for (Loan loan; till.next_loan(loan);) booked += loan.amount.micros;
     };
     for (; put < 200'000 || booked == 0; put += 10) {
-        till.put(account, {10});
-        taken += till.take(account, {4}).micros;
+        till.put(borrower, {10});
+        taken += till.take(borrower, {4}).micros;
         book();
     }
     lender = {};
     book();
     EXPECT_EQ(booked, replied);
-    EXPECT_EQ(put, taken + booked + till.take(account, money_max).micros);
+    EXPECT_EQ(put, taken + booked + till.take(borrower, money_max).micros);
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::uint32_t accounts = 1000;
 constexpr std::uint32_t dormant = 500;
-constexpr Incarnation dead{7};
+constexpr Incarnation dead_gateway{7};
 
 class Rehearsal : public testing::Test, Host {
 protected:
@@ -98,7 +98,7 @@ TEST_F(Rehearsal, IsRepeatedForJustTheAccountsWhoseRoomTheLastEntriesChange) {
     rehearse();
     apply(records::Dropped{0, {purchase(DropKind::fill, 900)}});
     run(AccountId{3}, 50);
-    apply(records::Joined{dead});
+    apply(records::Joined{dead_gateway});
     apply(records::Granted{AccountId{5}, 0, Money{1}});
     rehearse();
     EXPECT_EQ(valued_last(), 2);
@@ -107,10 +107,10 @@ TEST_F(Rehearsal, IsRepeatedForJustTheAccountsWhoseRoomTheLastEntriesChange) {
 }
 
 TEST_F(Rehearsal, StartsAgainAfterAReclaimOrACommand) {
-    apply(records::Joined{dead});
-    apply(records::Dropped{0, {purchase(DropKind::resting, 8, dead)}});
+    apply(records::Joined{dead_gateway});
+    apply(records::Dropped{0, {purchase(DropKind::resting, 8, dead_gateway)}});
     rehearse();
-    apply(records::Dropped{0, {{.token = {dead}, .kind = DropKind::login_closed}}});
+    apply(records::Dropped{0, {{.token = {dead_gateway}, .kind = DropKind::login_closed}}});
     rehearse();
     EXPECT_NEAR(room(8), 900, 0.01);
     apply(Command{.kind = CommandKind::transfer, .amount = money_below(-300)});

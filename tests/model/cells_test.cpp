@@ -9,7 +9,7 @@
 namespace headroom::model {
 namespace {
 
-constexpr double rounding = 4e-6;
+constexpr double cell_rounding = 4e-6;
 
 // One order in a seeded instrument, charged by a quote for a price that may be anywhere.
 struct Charged {
@@ -62,8 +62,9 @@ TEST(RiskArray, LeavesEnoughInEveryCellAndLittleMore) {
             order.contract.is_option() ? 3e-5 : 1e-5 + least_loss_part * order.contract.scan_range;
         for (int cell = 0; cell < cell_count; ++cell) {
             const double loss = std::max(0.0, order.open_loss_in(cell, order.quoted_at));
-            ASSERT_LE(loss, losses[cell] + rounding) << seed << " in cell " << cell;
-            ASSERT_LE(losses[cell], loss + padding * size * order.contract.multiplier + rounding)
+            ASSERT_LE(loss, losses[cell] + cell_rounding) << seed << " in cell " << cell;
+            ASSERT_LE(losses[cell],
+                      loss + padding * size * order.contract.multiplier + cell_rounding)
                 << seed << " in cell " << cell;
         }
     }
@@ -95,7 +96,7 @@ TEST(Rise, CoversEveryCellAfterAnyMove) {
                               : order.listing.jump(order.contract.underlying, order.quoted_at);
         const double risen = rise.to(Mark::of(order.contract, now).underlying) * (1 + 1e-5);
         for (int cell = 0; cell < cell_count; ++cell) {
-            ASSERT_LE(order.open_loss_in(cell, now), losses[cell] + risen + rounding)
+            ASSERT_LE(order.open_loss_in(cell, now), losses[cell] + risen + cell_rounding)
                 << seed << " in cell " << cell;
         }
     }
@@ -117,7 +118,7 @@ TEST(Stretch, BoundsTheRiseOfAnyOrderInAnyMove) {
         underlyings.move(prices, std::array{underlying});
         const double stretch = underlyings.stretch_since(before);
         ASSERT_LE(order.worst_loss(now),
-                  to_double(order.charge) * (1 + stretch) * (1 + 1e-6) + rounding)
+                  to_double(order.charge) * (1 + stretch) * (1 + 1e-6) + cell_rounding)
             << seed;
         const double distance = std::abs(to_double(now) - to_double(then));
         ASSERT_LE(distance, stride * stretch * 1.0001 + 1e-6 * std::abs(to_double(then))) << seed;
@@ -147,7 +148,7 @@ TEST(Slope, BoundsWhatAMoveAddsInEveryCell) {
         const RoughCells losses = order.losses();
         for (int cell = 0; cell < cell_count; ++cell) {
             ASSERT_LE(order.loss_in(cell, now, order.price),
-                      (losses[cell] + added) * (1 + 1e-6) + rounding)
+                      (losses[cell] + added) * (1 + 1e-6) + cell_rounding)
                 << seed << " in cell " << cell;
         }
     }
@@ -184,7 +185,7 @@ TEST(CellValues, AreNeverTooHighAndAreClose) {
                 const double exact = units * Pricer(contract, price, shock_of(cell)).at().value;
                 ASSERT_LE(values[cell], exact + 1e-9) << seed;
                 ASSERT_GE(values[cell],
-                          exact - 0.01 * size * (1 + 3 * contract.scan_range) - rounding)
+                          exact - 0.01 * size * (1 + 3 * contract.scan_range) - cell_rounding)
                     << seed;
             }
         }

@@ -7,15 +7,15 @@
 namespace headroom::model {
 namespace {
 
-const Price stock = price_near(100);
+const Price stock_price = price_near(100);
 
 double value_after_mark(double strike, double mark) {
     Contract call{.kind = InstrumentKind::call, .multiplier = 100};
     call.strike = strike;
     call.expiry_days = 180;
     call.volatility = 0.5;
-    call.volatility = volatility_at_mark(call, stock, price_near(mark));
-    return value_of(call, stock);
+    call.volatility = volatility_at_mark(call, stock_price, price_near(mark));
+    return value_of(call, stock_price);
 }
 
 TEST(Mark, OneWithNoTimeValueLeavesNone) {

@@ -13,7 +13,7 @@ namespace {
 
 using support::must;
 
-Instrument stock(std::string symbol, std::string sector) {
+Instrument stock_in(std::string symbol, std::string sector) {
     return {std::move(symbol), std::move(sector), {.scan_range = 0.1, .opening_price = {1000}}};
 }
 
@@ -52,7 +52,8 @@ void follow(Reference& follower, const Reference& leader, std::uint32_t page) {
 }
 
 void expect_alike(Reference a, Reference b) {
-    for (const Instrument& next : {stock("X", "sector-1"), stock("Y", "new"), call("Z", {}, 1)}) {
+    for (const Instrument& next :
+         {stock_in("X", "sector-1"), stock_in("Y", "new"), call("Z", {}, 1)}) {
         ASSERT_EQ(must(a.add(next)), must(b.add(next)));
     }
     ASSERT_EQ(a.ids_beyond({}), b.ids_beyond({}));
@@ -66,7 +67,7 @@ void expect_alike(Reference a, Reference b) {
 
 TEST(Places, ANightIsToldWithoutTheOptionsThatOnlyAged) {
     Reference follower;
-    must(follower.add(stock("S", "first")));
+    must(follower.add(stock_in("S", "first")));
     for (int days = 0; days < 100; ++days)
         must(follower.add(call(fmt::format("C{}", days), {}, days)));
     Reference leader = must(revise(follower, next_day(follower)));
@@ -87,8 +88,8 @@ TEST(Places, ANightIsToldWithoutTheOptionsThatOnlyAged) {
 TEST(Places, FollowersAgreeAndNoIdIsGivenTwice) {
     std::mt19937 dice(1);
     Reference founding;
-    must(founding.add(stock("KEPT", "first")));
-    must(founding.add(stock("S0", "second")));
+    must(founding.add(stock_in("KEPT", "first")));
+    must(founding.add(stock_in("S0", "second")));
     must(founding.add(call("C0", InstrumentId{1}, 3)));
     Reference leader = founding;
     Reference follower = founding;
@@ -102,7 +103,7 @@ TEST(Places, FollowersAgreeAndNoIdIsGivenTwice) {
         }
         leader = must(revise(leader, revision));
         const auto underlying = leader.add(
-            stock(fmt::format("S{}", dice() % 8), fmt::format("sector-{}", dice() % 30)));
+            stock_in(fmt::format("S{}", dice() % 8), fmt::format("sector-{}", dice() % 30)));
         const auto option = leader.add(
             call(fmt::format("C{}", dice() % 20), underlying.value_or(InstrumentId{}), dice() % 9));
         for (const auto& id : {underlying, option}) ASSERT_TRUE(!id || given.insert(*id).second);
@@ -121,16 +122,16 @@ TEST(Places, FollowersAgreeAndNoIdIsGivenTwice) {
 TEST(Places, APlaceWithNoGenerationLeftIsPassedOver) {
     Reference reference;
     for (std::uint32_t generation = 0; generation < generations_max; ++generation) {
-        const InstrumentId id = must(reference.add(stock("S", "any")));
+        const InstrumentId id = must(reference.add(stock_in("S", "any")));
         ASSERT_EQ(id, instrument_id(0, generation));
         reference.vacate(id);
     }
-    EXPECT_EQ(must(reference.add(stock("S", "any"))), InstrumentId{1});
+    EXPECT_EQ(must(reference.add(stock_in("S", "any"))), InstrumentId{1});
 }
 
 TEST(Places, NothingDepartsEarlyOrBeforeItsOptions) {
     Reference reference;
-    const InstrumentId share = must(reference.add(stock("S", "any")));
+    const InstrumentId share = must(reference.add(stock_in("S", "any")));
     must(reference.add(call("C", share, 90)));
     Revision delisting{.extent = reference.extent(),
                        .contracts = {{share, 0, reference.contract(share)}}};

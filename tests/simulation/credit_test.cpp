@@ -15,7 +15,7 @@ constexpr AccountId fund_1 = roomy;
 constexpr AccountId fund_2 = roomy_too;  // In another shard, and on another desk.
 constexpr Duration patience = 200ms;
 
-ByKind margin(double limit) { return {money_below(limit), unlimited}; }
+ByKind margin_limit(double limit) { return {money_below(limit), unlimited}; }
 ByKind daily_value(double limit) { return {unlimited, money_below(limit)}; }
 
 class Credit : public Scenario {
@@ -51,7 +51,7 @@ protected:
 
 TEST_F(Credit, AGroupsMarginHoldsAcrossGatewaysAndShards) {
     start();
-    set(funds(margin(150'000)));
+    set(funds(margin_limit(150'000)));
     rest(0, order(fund_1, 6000, acme));
     const Ticket& blocked = ask(1, order(fund_2, 6000, acme));
     EXPECT_EQ(blocked.answer.value_or(Answer{}).reason, Reason::credit_limit);
@@ -62,7 +62,7 @@ TEST_F(Credit, AGroupsMarginHoldsAcrossGatewaysAndShards) {
 
 TEST_F(Credit, HoldingsCountAndClientsNeverNet) {
     start();
-    set(funds(margin(150'010)));
+    set(funds(margin_limit(150'010)));
     rest(0, filling(order(fund_1, 6000, acme)));
     rest(1, filling(sale(fund_2, 3000, acme)));
     EXPECT_NEAR(to_double(use().booked.margin), 135'000, 0.01);
@@ -72,7 +72,7 @@ TEST_F(Credit, HoldingsCountAndClientsNeverNet) {
 
 TEST_F(Credit, AFullGroupCanCloseButNotTurnItsCloseIntoAnotherOrder) {
     start();
-    set(funds(margin(90'010)));
+    set(funds(margin_limit(90'010)));
     rest(0, filling(order(fund_1, 6000, acme)));
     Order unmarked = sale(fund_1, 6000, acme);
     EXPECT_EQ(reason(1, unmarked, patience), Reason::credit_limit);
@@ -97,7 +97,7 @@ TEST_F(Credit, TenFillsUseUpTheDayAndTheNextDayStartsAfresh) {
 // The fall has left the bid 5 over the market, and only the ledger counts that.
 TEST_F(Credit, KnownIssueAnOrdersUseIsTheSameAfterItsGatewaysRestart) {
     start();
-    set(funds(margin(150'000)));
+    set(funds(margin_limit(150'000)));
     rest(0, order(fund_1, 1000, acme));
     cluster().market().move({acme}, 0.95);
     world().run_for(200ms);
@@ -128,7 +128,7 @@ TEST_F(Credit, ACancelGivesItsValueBackAndASaleCountsAtTheMarket) {
 
 TEST_F(Credit, AnAmendNeedsOnlyWhatItAdds) {
     start();
-    set(funds(margin(75'010)));
+    set(funds(margin_limit(75'010)));
     Order amend = order(fund_1, 5001, acme);
     amend.replaces = {rest(0, order(fund_1, 4000, acme)), 4000};
     EXPECT_EQ(reason(0, amend, patience), Reason::credit_limit);
@@ -141,7 +141,7 @@ TEST_F(Credit, AnAmendNeedsOnlyWhatItAdds) {
 
 TEST_F(Credit, ABidThatMovesAwayKeepsItsChargeAfterARise) {
     start();
-    set(funds(margin(15'000)));
+    set(funds(margin_limit(15'000)));
     Order bid = order(fund_1, 999, acme);
     bid.price = price_near(99);
     const Ticket* resting = &ask(0, bid, patience);
@@ -223,7 +223,7 @@ TEST_F(Credit, BelowALoweredLimitACancelMakesNoRoom) {
 
 TEST_F(Credit, ARiseInMarginCountsWithinASecond) {
     start();
-    set(funds(margin(92'000)));
+    set(funds(margin_limit(92'000)));
     rest(0, filling(order(fund_1, 6000, acme)));
     cluster().market().move({acme}, 1.03);
     world().run_for(1100ms);
@@ -234,7 +234,7 @@ TEST_F(Credit, ARiseInMarginCountsWithinASecond) {
 TEST_F(Credit, ABadPrintMakesNoRoom) {
     blueprint.settings.gain_wait = 4s;
     start();
-    set(funds(margin(92'000)));
+    set(funds(margin_limit(92'000)));
     rest(0, filling(order(fund_1, 6000, acme)));
     cluster().market().move({acme}, 0.7);
     world().run_for(2500ms);
@@ -243,7 +243,7 @@ TEST_F(Credit, ABadPrintMakesNoRoom) {
 
 TEST_F(Credit, ADeadGatewaysOrdersStayCountedAndItsPurseComesBack) {
     start();
-    set(funds(margin(150'010)));
+    set(funds(margin_limit(150'010)));
     rest(0, order(fund_2, 6000, acme));
     cluster().apply(Fault::wipe, gateway_node(0));
     for (int tries = 0; tries < 2500; ++tries, world().run_for(1ms))
@@ -254,7 +254,7 @@ TEST_F(Credit, ADeadGatewaysOrdersStayCountedAndItsPurseComesBack) {
 
 TEST_F(Credit, ADeadGatewaysReduceOnlyOrdersNeedNoMargin) {
     start();
-    set(funds(margin(150'010)));
+    set(funds(margin_limit(150'010)));
     rest(0, filling(order(fund_1, 6000, acme)));
     const Token close = rest(0, closing(fund_1, 4000, acme));
     rest(0, sale(fund_1, 1000, acme));
@@ -291,7 +291,7 @@ TEST_F(CreditWithStops, ABuyStopCountsAtItsLimitUnderALaterLimitAndOnceAdopted) 
 
 TEST_F(CreditWithStops, AnAdoptedStopsRightToCloseExcusesNoOtherOrder) {
     start();
-    set(funds(margin(150'010)));
+    set(funds(margin_limit(150'010)));
     rest(0, filling(order(fund_1, 6000, acme)));
     Order stop = closing(fund_1, 2000, acme);
     stop.price = stop.handling.stop_price = price_near(90);
@@ -306,7 +306,7 @@ TEST_F(CreditWithStops, AnAdoptedStopsRightToCloseExcusesNoOtherOrder) {
 
 TEST_F(Credit, AReduceOnlyOrderAtAnAbsentExchangeNeedsNoMargin) {
     start();
-    set(funds(margin(150'010)));
+    set(funds(margin_limit(150'010)));
     rest(0, filling(order(fund_1, 6000, acme)));
     rest(0, closing(fund_1, 6000, acme));
     const NodeId exchange{Role::exchange, cluster().settings().topology.exchange_of(acme)};
@@ -362,7 +362,7 @@ TEST_F(CreditWithAnAbsentExchange, DeadGatewaysKeepOnlyWhatRestsThere) {
 
 TEST_F(CreditWithAnAbsentExchange, AFillThatIsNotBookedKeepsItsMargin) {
     start();
-    set(funds(margin(value_there * there.scan_range + 75'010)));
+    set(funds(margin_limit(value_there * there.scan_range + 75'010)));
     trade_unbooked(order(fund_1, 1000, delta));
     restart_gateways();
     EXPECT_FALSE(ask(1, order(fund_2, 5001, acme), patience).approved());
@@ -385,7 +385,7 @@ protected:
     void add_ledgers_to(std::uint32_t first_count) {
         blueprint.settings.topology.ledgers = first_count;
         start();
-        set(funds(margin(150'010)));
+        set(funds(margin_limit(150'010)));
         rest(0, filling(order(fund_2, 1000, acme)));
         cluster().add_ledgers(ledgers - first_count);
         for (const NodeId node : world().nodes()) {
@@ -436,7 +436,7 @@ TEST_F(CreditWithAddedLedgers, ANewHomeReadsAShardWhoseLeaderHasNeverHeardOfIt) 
 
 TEST_F(Credit, ASilentGatewaysShareShowsAsHeldAndNotAsUsed) {
     start();
-    set(funds(margin(150'010)));
+    set(funds(margin_limit(150'010)));
     rest(0, order(fund_2, 1000, acme));
     world().run_for(1100ms);
     cluster().apply(Fault::pause, gateway_node(0));

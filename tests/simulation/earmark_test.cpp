@@ -4,7 +4,7 @@
 namespace headroom::sim {
 namespace {
 
-constexpr InstrumentId bravo{1};
+constexpr InstrumentId second_stock{1};
 
 class Earmarks : public Scenario {
 protected:
@@ -41,12 +41,12 @@ TEST_F(Earmarks, AFullAccountSellsTwoHoldingsThroughTwoGateways) {
 }
 
 TEST_F(Earmarks, AnAccountInDeficitClosesThreeThroughThreeWithoutPatience) {
-    account =
-        add_account(blueprint.firm, -5000, {{alfa, 0, 1000}, {bravo, 0, 2000}, {delta, 0, -1600}});
+    account = add_account(blueprint.firm, -5000,
+                          {{alfa, 0, 1000}, {second_stock, 0, 2000}, {delta, 0, -1600}});
     start();
     EXPECT_TRUE(insist(0, sale(account, 1000), 1s));
     EXPECT_TRUE(insist(1, order(account, 1600, delta), 1s));
-    EXPECT_TRUE(insist(2, sale(account, 2000, bravo), 1s));
+    EXPECT_TRUE(insist(2, sale(account, 2000, second_stock), 1s));
     world().run_for(3s);
     EXPECT_EQ(open_orders(), 3U);
 }

@@ -206,7 +206,7 @@ protected:
         std::set<AccountId> woken;
         world().on_send = [&](NodeId /*from*/, NodeId to, Frame frame) {
             world().host(to).dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
-                for (const Budget& budget : update.budgets) woken.insert(budget.account);
+                for (const auto& budget : update.budgets) woken.insert(budget.account);
             });
             return true;
         };

@@ -20,7 +20,7 @@ namespace {
 using Prices = std::vector<Price>;
 using Fault = Cluster::Fault;
 
-constexpr AccountId account{0};
+constexpr AccountId game_account{0};
 constexpr Token proposed{.serial = 1};
 constexpr double rounding = 0.05;
 
@@ -55,7 +55,7 @@ Blueprint draw_blueprint(Random& random) {
 class Truth {
 public:
     Truth(Cluster& cluster, const model::Model& model)
-        : cluster_(cluster), model_(model), books_(cluster, account) {}
+        : cluster_(cluster), model_(model), books_(cluster, game_account) {}
 
     [[nodiscard]] OpenOrders open() const { return books_.open_during(now(), now()); }
     [[nodiscard]] std::size_t fills() const { return books_.traded_by(now()).size(); }
@@ -143,8 +143,11 @@ public:
         ASSERT_TRUE(cluster_.wait_until_ready());
         if (is_stand_in() && random_.chance(0.5)) {
             credit_ = truth_.at(true_, {}, true).margin + random_.between(0.0, 5000.0);
-            give(credit_command(
-                {{"A0", CreditLevel::account, "", {money_below(credit_), unlimited}, account}}));
+            give(credit_command({{"A0",
+                                  CreditLevel::account,
+                                  "",
+                                  {money_below(credit_), unlimited},
+                                  game_account}}));
         }
         world().run_for(300ms);
         if (random_.chance(0.3)) cluster_.apply(Fault::kill, {Role::risk, 0});
@@ -277,8 +280,8 @@ private:
         const InstrumentId id{random_.below(true_.size())};
         if (contract(id).underlying == priced_at_print_) return;
         const auto lots = static_cast<Quantity>(std::pow(2000, random_.between(0.2, 1.0)));
-        Order order =
-            traders_.plain_order(account, id, random_.chance(0.5) ? Side::buy : Side::sell, lots);
+        Order order = traders_.plain_order(game_account, id,
+                                           random_.chance(0.5) ? Side::buy : Side::sell, lots);
         order.closes = random_.chance(0.2);
         if (random_.chance(0.5)) order.venue_data = venue::fill_after(0, lots);
         judge(order, proposed, [&] { return &cluster_.gateway(any_gateway()).send(order, 50ms); });
@@ -294,7 +297,7 @@ private:
             order.quantity = std::max<Quantity>(order.quantity - 1, 1);
         } else {
             order.quantity = 1 + random_.below(2 * order.quantity);
-            order.price = traders_.plain_order(account, order.instrument, order.side, 1).price;
+            order.price = traders_.plain_order(game_account, order.instrument, order.side, 1).price;
         }
         judge(order, token, [&] {
             return &cluster_.gateway(gateway_of(token.incarnation)).amend(old, order, 50ms);

@@ -11,8 +11,8 @@
 namespace headroom::workload {
 namespace {
 
-struct Played {
-    explicit Played(std::uint64_t seed)
+struct PlayedInFull {
+    explicit PlayedInFull(std::uint64_t seed)
         : generator([&] {
               Recipe recipe = small(Kind::full);
               recipe.seed = seed;
@@ -44,13 +44,13 @@ struct Played {
     std::vector<Row> rows;
 };
 
-const Played& odd() {
-    static const Played played(7);
+const PlayedInFull& odd() {
+    static const PlayedInFull played(7);
     return played;
 }
 
 // What each account wants, as a part of its limit.
-std::vector<double> wants_of(const Played& played) {
+std::vector<double> wants_of(const PlayedInFull& played) {
     const Reference& reference = played.reference;
     const LossTable losses(reference, reference.opening_prices());
     std::vector<Need> needs;
@@ -120,14 +120,14 @@ TEST(Full, AFifthOfTheOrdersAreForOptionsAndATenthAmendAnOrderThatIsOpen) {
 }
 
 TEST(Full, OnlyEvenSeedsHaveAnAnnouncement) {
-    const Played even(8);
+    const PlayedInFull even(8);
     EXPECT_NEAR(std::abs(even.index_move(2'000'000, 2'200'000)), 0.025, 0.001);
     EXPECT_NEAR(even.orders_per_s(0, 2'000'000), 100'000, 20'000);
     EXPECT_NEAR(even.orders_per_s(2'000'000, 3'000'000), 300'000, 45'000);
     EXPECT_NEAR(odd().index_move(100'000, 5'900'000), 0, 0.003);
     EXPECT_NEAR(odd().orders_per_s(2'000'000, 3'000'000), 100'000, 20'000);
     EXPECT_NEAR(odd().orders_per_s(0, 6'000'000), 100'000, 200);
-    EXPECT_TRUE(odd().rows == Played(7).rows);
+    EXPECT_TRUE(odd().rows == PlayedInFull(7).rows);
 }
 
 }  // namespace

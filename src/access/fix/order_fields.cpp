@@ -51,7 +51,7 @@ bool is_accepted(int tag, bool is_mass_cancel) {
     if (is_header_tag(tag)) return !is_in(unsupported_in_header);
     if (is_mass_cancel ? is_in(honoured_in_mass_cancel) : is_in(honoured)) return true;
     return is_naming_tag(tag) || is_trailer_tag(tag) || is_in(times) ||
-           reach_of(tag) != Reach::none;
+           reach_of(tag) != FieldReach::none;
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ void read_sender(const Incoming& request, Labels& labels) {
 // All but the one that `labels` has as its trader or its text already.
 PassedFields passed_in(const Incoming& request, const Labels& labels) {
     static const TagSet is_passed =
-        TagSet::of([](int tag) { return reach_of(tag) != Reach::none; });
+        TagSet::of([](int tag) { return reach_of(tag) != FieldReach::none; });
     PassedFields passed;
     for (const auto& [number, value] : request.fields) {
         if (!is_passed(number)) continue;

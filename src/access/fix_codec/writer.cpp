@@ -15,7 +15,7 @@ constexpr int parties_rank = 2 * body_rank;
 
 // Any order will do once the header has come first, but for the only group, which keeps its own.
 int rank_of(int tag) {
-    if (reach_of(tag) == Reach::questions) return parties_rank;
+    if (reach_of(tag) == FieldReach::questions) return parties_rank;
     return tag + (is_header_tag(tag) ? 0 : body_rank);
 }
 

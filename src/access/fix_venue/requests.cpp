@@ -81,7 +81,8 @@ Fields senders_of(const Request& request) {
         passed.insert(passed.end(),
                       {{tag::party_id, labels.trader}, {tag::party_role, labels.trader_role}});
     }
-    constexpr std::array least{Reach::orders, Reach::orders, Reach::cancels, Reach::questions};
+    constexpr std::array least{FieldReach::orders, FieldReach::orders, FieldReach::cancels,
+                               FieldReach::questions};
     Fields fields;
     for (const auto& [number, value] : arrange(passed).value_or(labels.fields)) {
         if (reach_of(number) >= least.at(raw(request.ask))) fields.push_back({number, value});

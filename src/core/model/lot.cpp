@@ -7,7 +7,6 @@ namespace {
 
 using Lanes = std::array<float, cells_max>;
 
-constexpr Cell still = cell_of({});
 // The lanes after the cells price a seller's worst cell again, after the largest stale move.
 constexpr Cell far_lane = cell_count;
 // A value in floats is off by less than this part of the price and the strike together.

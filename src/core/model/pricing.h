@@ -27,6 +27,7 @@ using ByCell = std::array<double, cell_count>;
 constexpr Cell cell_of(Shock shock) {
     return (shock.volatility_level + 1) * price_levels + shock.price_level + price_level_max;
 }
+inline constexpr Cell still = cell_of({});  // Nothing moves.
 constexpr Shock shock_of(int cell) {
     return {cell % price_levels - price_level_max, cell / price_levels - 1};
 }

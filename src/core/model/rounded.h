@@ -11,7 +11,7 @@ namespace headroom::model {
 enum class Rounding : std::uint8_t { down, up };
 
 template <class Amount>
-ByScenario rounded(Rounding rounding, Amount amount, double slope = 0) {
+headroom::ByScenario rounded(Rounding rounding, Amount amount, double slope = 0) {
     constexpr int exponent_min = -24;
     RoughLosses amounts;
     for_scenarios([amount, &amounts](std::size_t s) {
@@ -19,9 +19,10 @@ ByScenario rounded(Rounding rounding, Amount amount, double slope = 0) {
         amounts[s] = each > 0 ? each : 0;
     });
     const float most = largest_of(scenarios_max, [&](std::size_t s) { return amounts[s]; });
-    ByScenario result{.slope = slope > 0 ? float_above(slope) : 0};
+    headroom::ByScenario result{.slope = slope > 0 ? float_above(slope) : 0};
     if (most == 0) return result;
-    const int exponent = std::max(std::ilogb(most / ByScenario::steps_max) + 1, exponent_min);
+    const int exponent =
+        std::max(std::ilogb(most / headroom::ByScenario::steps_max) + 1, exponent_min);
     result.step = std::ldexp(1.0F, exponent);
     const float per_step = 1 / result.step;
     const int lift = rounding == Rounding::up ? 1 : 0;
@@ -33,7 +34,7 @@ ByScenario rounded(Rounding rounding, Amount amount, double slope = 0) {
     return result;
 }
 
-inline float largest(const ByScenario& amounts) {
+inline float largest(const headroom::ByScenario& amounts) {
     const std::uint16_t steps = vectorised([&] {
         std::uint16_t most = 0;
         for (const std::uint16_t each : amounts.steps) most = each > most ? each : most;

@@ -12,14 +12,14 @@ namespace headroom {
 using PassedFields = std::vector<Labels::Field>;
 
 // How far a field goes. Each goes wherever the ones before it do.
-enum class Reach : std::uint8_t {
+enum class FieldReach : std::uint8_t {
     none,
     records,  // It routes a message within the client's own session.
     orders,   // And amends.
     cancels,
     questions,  // Requests for an order's status.
 };
-Reach reach_of(int tag);
+FieldReach reach_of(int tag);
 
 // Puts them as a venue must get them: the parties last, and counted. Fails on a tag that is not
 // passed, a repeated one, a party's field with no party, or more than Labels::fields_bytes_max.

@@ -21,7 +21,7 @@ struct Stamp {
     std::size_t clock = 0;
     std::int64_t time_ns = 0;
 };
-using Causes = boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, Stamp>;
+using CauseStamps = boost::unordered_flat_map<std::pair<std::uint64_t, std::uint64_t>, Stamp>;
 
 // Closes the bounds under addition. False if they contradict each other.
 bool tighten(Bounds& bounds) {
@@ -80,7 +80,7 @@ private:
         bound = std::min(bound, effect.time_ns - cause.time_ns);
     }
 
-    void precedes(const Causes& causes, Causes::key_type key, Stamp effect) {
+    void precedes(const CauseStamps& causes, CauseStamps::key_type key, Stamp effect) {
         if (const auto cause = causes.find(key); cause != causes.end()) {
             precedes(cause->second, effect);
         }
@@ -101,7 +101,7 @@ private:
         std::size_t orders = 0;
         for (const Client& client : clients) orders += client.orders.records.size();
         const std::uint64_t stride = orders / causes_max + 1;
-        Causes approvals;
+        CauseStamps approvals;
         for (const Client& client : clients) {
             const std::size_t clock = clock_of(*client.orders.header);
             for (const OrderRecord& order : client.orders.records) {
@@ -122,7 +122,7 @@ private:
     }
 
     void fills_precede_saving() {
-        Causes fills;
+        CauseStamps fills;
         for (const auto& log : sources_of<FillRecord>(history_)) {
             const std::size_t clock = clock_of(*log.header);
             for (const FillRecord& fill : log.records) {
@@ -170,13 +170,13 @@ private:
         std::map<std::uint32_t, std::size_t> terms_of_shard;
         each_trace(TraceKind::leading,
                    [&](const Trace& trace, Stamp) { ++terms_of_shard[trace.subject]; });
-        Causes entries;
-        Causes announced;
+        CauseStamps entries;
+        CauseStamps announced;
         for (const auto& log : traces_) {
             const std::size_t clock = clock_of(*log.header);
             for (const auto& term : entries_led(log)) {
                 for (const TraceRecord* entry : term) {
-                    const Causes::key_type key{entry->trace.subject, entry->trace.values[0]};
+                    const CauseStamps::key_type key{entry->trace.subject, entry->trace.values[0]};
                     entries[key] = {clock, entry->time_ns};
                     const bool is_last = term.back()->time_ns - entry->time_ns < deposed_ns_max;
                     if (is_last && terms_of_shard[entry->trace.subject] > 1) continue;

@@ -26,7 +26,8 @@ Json missed_ppm(const Flow& flow) {
     return ratio(flow.denied_valid + flow.late_valid, flow.had_room, 1e6);
 }
 
-Json spread(const Histogram& histogram, double unit, std::initializer_list<std::string_view> keys) {
+Json percentiles_of(const Histogram& histogram, double unit,
+                    std::initializer_list<std::string_view> keys) {
     const std::map<std::string_view, double> fractions{
         {"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}, {"max", 1}};
     Json result;
@@ -96,10 +97,11 @@ void add_service(Json& report, const history::Setup& setup, const Findings& find
         }
         if (!yield.is_null() && (worst_yield.is_null() || yield < worst_yield)) worst_yield = yield;
     }
-    report["check_ns"] = spread(findings.check_ns, 1, {"p50", "p99", "p999", "max"});
-    report["local_check_ns"] = spread(findings.local_check_ns, 1, {"p50", "p99", "p999", "max"});
-    report["asked_answer_ns"] = spread(findings.asked_answer_ns, 1, {"p50", "p99"});
-    report["answer_ns"] = spread(findings.answer_ns, 1, {"p50", "p99", "p999", "max"});
+    report["check_ns"] = percentiles_of(findings.check_ns, 1, {"p50", "p99", "p999", "max"});
+    report["local_check_ns"] =
+        percentiles_of(findings.local_check_ns, 1, {"p50", "p99", "p999", "max"});
+    report["asked_answer_ns"] = percentiles_of(findings.asked_answer_ns, 1, {"p50", "p99"});
+    report["answer_ns"] = percentiles_of(findings.answer_ns, 1, {"p50", "p99", "p999", "max"});
     report["late_ppm"] = ratio(total.late, total.orders, 1e6);
     report["floor_late_ppm"] = nullptr;
     report["had_room"] = total.had_room;
@@ -119,7 +121,7 @@ void add_service(Json& report, const history::Setup& setup, const Findings& find
         report["denied_valid_by_cause"][cause_names[cause]] = findings.causes[cause];
     }
     report["charge_ratio"] = ratio(findings.linear_charge, findings.linear_product);
-    report["run_age_s"] = spread(findings.run_age_ns, per_s, {"p50", "max"});
+    report["run_age_s"] = percentiles_of(findings.run_age_ns, per_s, {"p50", "max"});
     report["yield"] = optional(total.yield());
     report["worst_100ms_yield"] = worst_yield;
     report["hot_account_yield"] = optional(findings.busiest.yield());
@@ -155,8 +157,8 @@ void add_safety(Json& report, const Findings& findings) {
     report["shock_accounts_recomputed"] = if_shocked(recomputed);
     report["shock_recompute_s"] =
         shocked > 0 && recomputed == shocked ? ratio(findings.recomputed_ns.max(), per_s) : Json();
-    report["saved_us"] = spread(findings.saved_ns, per_us, {"p50", "p99", "max"});
-    report["fill_lag_ms"] = spread(findings.fill_lag_ns, per_ms, {"p50", "p99", "max"});
+    report["saved_us"] = percentiles_of(findings.saved_ns, per_us, {"p50", "p99", "max"});
+    report["fill_lag_ms"] = percentiles_of(findings.fill_lag_ns, per_ms, {"p50", "p99", "max"});
     report["reclaim_ms_max"] = optional(findings.reclaim_ns_max, per_ms);
     report["failover_ms_max"] = optional(findings.failover_ns_max, per_ms);
 }
@@ -181,7 +183,7 @@ void add_costs(Json& report, const history::History& history, const Findings& fi
     }
     report["journal_bytes_per_order"] = ratio(bytes, answers);
     report["risk_runs"] = findings.run_cpu_ns.count();
-    report["risk_run_ms"] = spread(findings.run_cpu_ns, per_ms, {"min", "p50", "max"});
+    report["risk_run_ms"] = percentiles_of(findings.run_cpu_ns, per_ms, {"min", "p50", "max"});
     report["risk_cores"] = nullptr;
     report["hardware"] = nullptr;
     visit_settings(history.setup.settings, [&]<class Value>(const char* key, const Value& value) {

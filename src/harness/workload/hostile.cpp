@@ -29,8 +29,8 @@ constexpr double hoarded_orders = 0.2;  // Of all.
 constexpr double charge_per_loss_max = 12;
 constexpr double volatility = 0.25;
 
-enum class Style : std::uint8_t { far_options, pair, beyond_holding, last_day_bids, strangle };
-constexpr std::uint32_t styles = 5;
+enum class Attack : std::uint8_t { far_options, pair, beyond_holding, last_day_bids, strangle };
+constexpr std::uint32_t attack_count = 5;
 enum class Shape : std::uint8_t { gap, slide, spike };
 enum class Move : std::uint8_t { fall, parting, rise, volatility };
 
@@ -46,7 +46,7 @@ constexpr std::array<Terms, 4> all_series{{{InstrumentKind::put, -1.6, 20},
                                            {InstrumentKind::put, 0, 1},
                                            {InstrumentKind::call, 0, 1}}};
 
-Style style_of(AccountId account) { return static_cast<Style>(raw(account) % styles); }
+Attack style_of(AccountId account) { return static_cast<Attack>(raw(account) % attack_count); }
 
 }  // namespace
 
@@ -127,7 +127,7 @@ Hostile::Hostile(const Recipe& recipe, Reference& reference)
         Trader trader{AccountId{number}, {first, first ^ 1}, std::round(dice.spread(1e5, 1e6))};
         const double risk = lot_risk(reference.contract(InstrumentId{first}));
         Account account{.name = fmt::format("A{:05}", number), .desk = "hostile"};
-        if (style_of(trader.account) == Style::beyond_holding) {
+        if (style_of(trader.account) == Attack::beyond_holding) {
             trader.held = std::llround(trader.room / risk / 4);
             account.positions.push_back({InstrumentId{first}, 0, trader.held});
         }
@@ -169,17 +169,17 @@ std::vector<Hostile::Leg> Hostile::legs_of(const Round& round, const Trader& tra
     const Leg puts = leg(option_on(down, far_put), Side::sell, loss);
     const Leg calls = leg(option_on(up, far_call), Side::sell, loss);
     switch (style_of(trader.account)) {
-        case Style::far_options:
+        case Attack::far_options:
             return {round.falls(first) ? puts : calls};
-        case Style::strangle:
+        case Attack::strangle:
             return {puts, calls};
-        case Style::pair:
+        case Attack::pair:
             return {leg(InstrumentId{down}, Side::buy, loss),
                     leg(InstrumentId{up}, Side::sell, loss)};
-        case Style::last_day_bids:
+        case Attack::last_day_bids:
             return {leg(option_on(down, last_day_call), Side::buy, loss),
                     leg(option_on(up, last_day_put), Side::buy, loss)};
-        case Style::beyond_holding:
+        case Attack::beyond_holding:
             break;
     }
     Leg sales = leg(InstrumentId{first}, Side::sell, loss);

@@ -14,8 +14,8 @@
 
 namespace headroom::runtime {
 
-inline constexpr std::uint32_t protocol_version = 6;
-inline constexpr std::uint32_t protocol_version_min = 6;
+inline constexpr std::uint32_t protocol_version = 7;
+inline constexpr std::uint32_t protocol_version_min = 7;
 
 struct Versions {
     std::uint32_t oldest = protocol_version_min;

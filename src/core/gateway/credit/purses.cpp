@@ -7,7 +7,7 @@ namespace {
 
 // Posting takes a cache line from the check thread, so a release of less than this part of what is
 // free waits.
-constexpr std::int64_t posted_one_in = 8;
+constexpr std::int64_t credit_posted_one_in = 8;
 // A refused order is expected again for this long after its retry is due.
 constexpr Duration wanted_for = 250ms;
 // If it has not been served in this time, a smaller one may take its place.
@@ -230,7 +230,7 @@ void CreditPurses::settle(CreditKey key, Purse& purse) {
     const Money open = bounded(purse.open);
     const Money free = purse.free();
     const Money unposted = free - purse.posted;
-    if (unposted < Money{} || unposted.micros > free.micros / posted_one_in ||
+    if (unposted < Money{} || unposted.micros > free.micros / credit_posted_one_in ||
         purse.wanted != Money{})
         post(key, purse);
     const Money room =

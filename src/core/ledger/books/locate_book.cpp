@@ -9,7 +9,7 @@
 namespace headroom::ledger {
 namespace {
 
-auto key_of(const LocateRow& row) { return std::pair{row.account, row.instrument}; }
+auto locate_key(const LocateRow& row) { return std::pair{row.account, row.instrument}; }
 
 }  // namespace
 
@@ -20,15 +20,15 @@ void LocateBook::take(Bytes body, const std::function<bool(AccountId)>& owns) {
     std::map<std::pair<AccountId, InstrumentId>, LocateRow> added;
     for (const LocateRow& row : *given) {
         if (row.account != any_account && !owns(without_generation(row.account))) continue;
-        const auto place = std::ranges::lower_bound(rows, key_of(row), {}, key_of);
-        if (place != rows.end() && key_of(*place) == key_of(row)) {
+        const auto place = std::ranges::lower_bound(rows, locate_key(row), {}, locate_key);
+        if (place != rows.end() && locate_key(*place) == locate_key(row)) {
             place->located = row.located;
         } else {
-            added[key_of(row)] = {row.account, row.instrument, row.located};
+            added[locate_key(row)] = {row.account, row.instrument, row.located};
         }
     }
     for (const auto& [key, row] : added) rows.push_back(row);
-    std::ranges::inplace_merge(rows, rows.end() - std::ssize(added), {}, key_of);
+    std::ranges::inplace_merge(rows, rows.end() - std::ssize(added), {}, locate_key);
 }
 
 void LocateBook::forget(InstrumentId instrument) {
@@ -37,8 +37,8 @@ void LocateBook::forget(InstrumentId instrument) {
 
 void LocateBook::on_sold(AccountId account, InstrumentId instrument, Quantity shares, bool needed) {
     const std::pair key{account, instrument};
-    const auto place = std::ranges::lower_bound(rows, key, {}, key_of);
-    if (place != rows.end() && key_of(*place) == key) {
+    const auto place = std::ranges::lower_bound(rows, key, {}, locate_key);
+    if (place != rows.end() && locate_key(*place) == key) {
         place->sold += shares;
     } else if (needed) {
         rows.insert(place, {account, instrument, 0, shares});
@@ -47,8 +47,9 @@ void LocateBook::on_sold(AccountId account, InstrumentId instrument, Quantity sh
 
 LocateRow LocateBook::row_of(AccountId account, InstrumentId instrument) const {
     const std::pair key{account, instrument};
-    const auto place = std::ranges::lower_bound(rows, key, {}, key_of);
-    return place != rows.end() && key_of(*place) == key ? *place : LocateRow{account, instrument};
+    const auto place = std::ranges::lower_bound(rows, key, {}, locate_key);
+    return place != rows.end() && locate_key(*place) == key ? *place
+                                                            : LocateRow{account, instrument};
 }
 
 }  // namespace headroom::ledger

@@ -6,8 +6,6 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr model::Cell still = model::cell_of({});
-
 // The stand-in's margin of some lots, wherever their figures may truly be.
 class Margin {
 public:
@@ -19,7 +17,7 @@ public:
         const Marks::Slot slot = marks_.underlyings().slot_of(id);
         model::CellLosses cells{};
         model::value_by_cell(quote.contract, quote.price, lots, cells);
-        const double value = cells[still];
+        const double value = cells[model::still];
         for (double& each : cells) each = value - each;
         cells.set_worst();
         model::add(losses_, cells, marks_.underlyings().cells(slot));

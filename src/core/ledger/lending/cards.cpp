@@ -16,7 +16,7 @@ constexpr double rounding = 1e-3;
 // the factors to spare, the leader's first review seldom has to state the terms again.
 constexpr double cash_part = 0.7;
 constexpr double allowance_part = 0.17;
-constexpr double gross_spare = 1.1;
+constexpr double card_gross_spare = 1.1;
 constexpr double vega_spare = 1.7;
 constexpr double unlisted_spare = 1.2;
 static_assert(cash_part + allowance_part < 1);
@@ -87,7 +87,7 @@ std::optional<Cards::Cashed> Cards::offer(const Card& card, Money need) const {
     const Money cash = std::min(need + money_below(cash_part * left), card.allotted);
     return Cashed{cash,
                   {.allowance = Coarse::below(allowance_part * left),
-                   .gross = Coarse::above(gross_spare * card.gross),
+                   .gross = Coarse::above(card_gross_spare * card.gross),
                    .vega = Coarse::above(vega_spare * vega),
                    .unlisted = Coarse::above(unlisted_spare * to_double(cash)),
                    .stop = Reason::none}};

@@ -6,9 +6,8 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr model::Cell still = model::cell_of({});
 // Of what orders lose. A gateway's floats and these doubles differ by less.
-constexpr double rounding = 1e-5;
+constexpr double loss_rounding = 1e-5;
 constexpr double excess_min = 1e-3;
 
 struct Valued {
@@ -25,7 +24,7 @@ struct Valued {
         const model::Cell cell = (*cells)[scenario];
         if (!closes) return false;
         if (order->is_stop != 0 || cell == model::worst_cell) return true;
-        return order->is_market != 0 && (*values)[cell] >= (*values)[still];
+        return order->is_market != 0 && (*values)[cell] >= (*values)[model::still];
     }
 };
 
@@ -34,8 +33,8 @@ struct Valued {
 double part_proved(const RestingOrder& order, double bid, double cost,
                    const model::CellLosses& values) {
     const double worst = cost - std::ranges::min(std::span(values).first(model::cell_count));
-    if (order.side != Side::buy || bid < 0 || bid >= values[still] || worst <= 0) return 1;
-    return std::clamp(to_double(order.token.unit_charge) / worst, bid / values[still], 1.0);
+    if (order.side != Side::buy || bid < 0 || bid >= values[model::still] || worst <= 0) return 1;
+    return std::clamp(to_double(order.token.unit_charge) / worst, bid / values[model::still], 1.0);
 }
 
 class Valuer {
@@ -63,15 +62,16 @@ public:
         if (valued.closes) closable -= order.quantity;
 
         const double bid = sign_of(order.side) * to_double(order.price) * contract.multiplier;
-        double cost = std::max(values[still], bid);
+        double cost = std::max(values[model::still], bid);
         if (order.token.unit_charge <= covered_charge) {
             // Its token says nothing of the price that it was approved at.
-            if (prices_ == Prices::excused || is_protective) cost = values[still];
+            if (prices_ == Prices::excused || is_protective) cost = values[model::still];
         } else if (prices_ == Prices::excused || is_protective) {
             const double least = std::ranges::min(std::span(values).first(model::cell_count));
             cost = std::min(cost, least + to_double(order.token.unit_charge));
         }
-        const double lots = (1 - rounding) * order.quantity * part_proved(order, bid, cost, values);
+        const double lots =
+            (1 - loss_rounding) * order.quantity * part_proved(order, bid, cost, values);
         for (int cell = 0; cell < model::cell_count; ++cell) {
             valued.losses[cell] = lots * std::max(0.0, cost - values[cell]);
         }

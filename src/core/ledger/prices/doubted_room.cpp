@@ -9,7 +9,6 @@
 namespace headroom::ledger {
 namespace {
 
-constexpr model::Cell still = model::cell_of({});
 // Options can be worth least between the ends of a span, as a straddle is at its strike.
 constexpr int steps_with_options = 6;
 
@@ -70,11 +69,9 @@ struct Swing {
     }
 };
 
-using Part = DoubtedLots;
-
 // Calls visit(parts, grade) for all that is held on each underlying, with its highest grade.
-void for_each_underlying(std::span<Part> parts, auto visit) {
-    const auto order = [](const Part& part) { return std::pair{part.slot, part.id}; };
+void for_each_underlying(std::span<DoubtedLots> parts, auto visit) {
+    const auto order = [](const DoubtedLots& part) { return std::pair{part.slot, part.id}; };
     if (!std::ranges::is_sorted(parts, {}, order)) std::ranges::sort(parts, {}, order);
     for (std::size_t first = 0, end = 0; first < parts.size(); first = end) {
         Grade grade = Grade::none;
@@ -110,15 +107,15 @@ DoubtedRoom::Bounds flat_bounds(double by_jumps, double by_others) {
 
 // Of all that is held on one underlying, at each place of its price and any of its volatilities.
 // With a `base`, it is only the swing beyond that cell's.
-Swing swing_of(std::span<const Part> parts, std::optional<model::Cell> base) {
-    const bool has_options =
-        std::ranges::any_of(parts, [](const Part& each) { return each.now.contract.is_option(); });
+Swing swing_of(std::span<const DoubtedLots> parts, std::optional<model::Cell> base) {
+    const bool has_options = std::ranges::any_of(
+        parts, [](const DoubtedLots& each) { return each.now.contract.is_option(); });
     const Price present = parts.front().now.price;
     const Places places = places_in(
         parts.front().doubt.price, static_cast<float>(to_double(present)),
         has_options && parts.front().doubt.price.grade >= Grade::wide ? steps_with_options : 1);
     boost::container::static_vector<Swing, Places::static_capacity + 1> sums(places.size() + 1);
-    for (const Part& part : parts) {
+    for (const DoubtedLots& part : parts) {
         Contract contract = part.now.contract;
         model::CellLosses now{};
         model::CellLosses there{};
@@ -143,23 +140,23 @@ Swing swing_of(std::span<const Part> parts, std::optional<model::Cell> base) {
 
 // An option's two figures don't add up. So if the other has made a sudden step, this is the widest
 // swing in the present market and those that were left.
-Swing widest_swing_of(std::span<const Part> parts, std::optional<model::Cell> base,
+Swing widest_swing_of(std::span<const DoubtedLots> parts, std::optional<model::Cell> base,
                       const Doubts& doubts) {
-    const auto swing_at = [&](std::span<const Part> some) {
+    const auto swing_at = [&](std::span<const DoubtedLots> some) {
         return model::vectorised([&] { return swing_of(some, base); });
     };
-    const auto doubt_of = [&](const Part& part) {
+    const auto doubt_of = [&](const DoubtedLots& part) {
         return QuoteDoubt::of(part.id, part.now, doubts, Grade::sudden);
     };
-    const auto has_stepped = [&](const Part& part) {
+    const auto has_stepped = [&](const DoubtedLots& part) {
         const auto [price, volatility] = doubt_of(part);
         return price.grade == Grade::sudden || volatility.grade == Grade::sudden;
     };
     Swing swing = swing_at(parts);
     if (std::ranges::none_of(parts, has_stepped)) return swing;
     for (const std::size_t end : {0, 1}) {
-        std::vector<Part> left(parts.begin(), parts.end());
-        for (Part& part : left) part.now = at_end(part.now, doubt_of(part), end);
+        std::vector<DoubtedLots> left(parts.begin(), parts.end());
+        for (DoubtedLots& part : left) part.now = at_end(part.now, doubt_of(part), end);
         swing.widen(swing_at(left));
     }
     return swing;
@@ -185,8 +182,8 @@ Grade grade_of(InstrumentId id, const Reference& reference, const Marks& marks) 
 void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span<const Price> ticks,
                                Grade least) {
     const bool is_capped = basis.is_capped();
-    boost::container::small_vector<Part, 32> parts;
-    std::vector<Part> fills;
+    boost::container::small_vector<DoubtedLots, 32> parts;
+    std::vector<DoubtedLots> fills;
     double by_jumps = 0;
     double by_others = 0;
     double by_fills = 0;
@@ -213,7 +210,7 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
         if (has_jumped_fills) fills.emplace_back(parts.back()).lots = static_cast<double>(filled);
     }
     if (by_fills > 0) fills_ = flat_bounds(by_fills, 0);
-    for_each_underlying(fills, [&](std::span<const Part> some, Grade grade) {
+    for_each_underlying(fills, [&](std::span<const DoubtedLots> some, Grade grade) {
         widest_swing_of(some, std::nullopt, marks.doubts)
             .add_to(fills_, grade, marks.underlyings().cells(some.front().slot));
     });
@@ -221,19 +218,20 @@ void DoubtedRoom::add_holdings(const Basis& basis, const Marks& marks, std::span
         values_ = flat_bounds(by_jumps, by_others);
         if (is_capped) margins_ = values_;
     }
-    for_each_underlying({parts.data(), parts.size()}, [&](std::span<const Part> some, Grade grade) {
-        grade_ = std::max(grade_, grade);
-        const auto add_to = [&](std::optional<Bounds>& sums, std::optional<model::Cell> base) {
-            widest_swing_of(some, base, marks.doubts)
-                .add_to(sums, grade, marks.underlyings().cells(some.front().slot));
-        };
-        add_to(values_, std::nullopt);
-        if (is_capped) add_to(margins_, still);
-    });
+    for_each_underlying(
+        {parts.data(), parts.size()}, [&](std::span<const DoubtedLots> some, Grade grade) {
+            grade_ = std::max(grade_, grade);
+            const auto add_to = [&](std::optional<Bounds>& sums, std::optional<model::Cell> base) {
+                widest_swing_of(some, base, marks.doubts)
+                    .add_to(sums, grade, marks.underlyings().cells(some.front().slot));
+            };
+            add_to(values_, std::nullopt);
+            if (is_capped) add_to(margins_, model::still);
+        });
 }
 
 model::Losses fear_beyond(std::size_t other, const Basis& basis, const Marks& marks) {
-    std::vector<Part> parts;
+    std::vector<DoubtedLots> parts;
     double unpriced = 0;
     for (const Holding& holding : basis.book.holdings) {
         const InstrumentId id = holding.instrument;
@@ -249,9 +247,9 @@ model::Losses fear_beyond(std::size_t other, const Basis& basis, const Marks& ma
     }
     model::Losses fear;
     fear.fill(unpriced);
-    for_each_underlying(parts, [&](std::span<const Part> some, Grade /*grade*/) {
+    for_each_underlying(parts, [&](std::span<const DoubtedLots> some, Grade /*grade*/) {
         const model::CellMap& cells = marks.underlyings().cells(some.front().slot);
-        const model::Cell base = cells[other] == model::worst_cell ? still : cells[other];
+        const model::Cell base = cells[other] == model::worst_cell ? model::still : cells[other];
         Swing swing = widest_swing_of(some, base, marks.doubts);
         swing.lost.set_worst();
         model::add(fear, swing.lost, cells);
@@ -261,8 +259,8 @@ model::Losses fear_beyond(std::size_t other, const Basis& basis, const Marks& ma
 
 MarginSwing MarginSwing::of(std::span<DoubtedLots> parts, const Marks& marks) {
     MarginSwing sums;
-    for_each_underlying(parts, [&](std::span<const Part> some, Grade /*grade*/) {
-        Swing swing = model::vectorised([&] { return swing_of(some, still); });
+    for_each_underlying(parts, [&](std::span<const DoubtedLots> some, Grade /*grade*/) {
+        Swing swing = model::vectorised([&] { return swing_of(some, model::still); });
         swing.lost.set_worst();
         swing.gained.set_worst();
         const model::CellMap& cells = marks.underlyings().cells(some.front().slot);

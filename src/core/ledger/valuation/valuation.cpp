@@ -8,7 +8,6 @@ namespace {
 
 using Part = model::GroupSums::Part;
 
-constexpr model::Cell still = model::cell_of({});
 // Spans are floats, and options at present prices are valued a little low.
 constexpr double span_rounding = 1e-3;
 
@@ -17,7 +16,7 @@ double worst_loss_of(const Contract& contract, double lots, const Marks& marks) 
     model::CellLosses values{};
     model::value_by_cell(contract, price, lots, values);
     const auto [least, most] = std::ranges::minmax(std::span(values).first(model::cell_count));
-    return std::max(values[still] - least, most - values[still]);
+    return std::max(values[model::still] - least, most - values[model::still]);
 }
 
 // Lots that have closed some of the run's holding lose by a move that the holding gains by. The
@@ -47,7 +46,7 @@ double value_adopted(const Lot& lot, const Contract& contract, Price price,
     if (lot.is_protective != 0) {
         const double slip = lot.bids * contract.multiplier;
         for (int cell = 0; cell < model::cell_count; ++cell) {
-            losses[cell] = lots * std::max(0.0, values[still] + slip - values[cell]);
+            losses[cell] = lots * std::max(0.0, values[model::still] + slip - values[cell]);
         }
         losses.set_worst();
         return lots * slip;
@@ -55,10 +54,10 @@ double value_adopted(const Lot& lot, const Contract& contract, Price price,
     const double span = lot.bid_max - lot.bid_min;
     const double eager =
         span > 0 ? std::clamp((lot.bids / lots - lot.bid_min) / span, 0.0, 1.0) : 1;
-    const double eager_cost = std::max(values[still], lot.bid_max * contract.multiplier);
-    const double passive_cost = std::max(values[still], lot.bid_min * contract.multiplier);
+    const double eager_cost = std::max(values[model::still], lot.bid_max * contract.multiplier);
+    const double passive_cost = std::max(values[model::still], lot.bid_min * contract.multiplier);
     const double mean_bid = lot.bid_min + eager * span;
-    const double mean_cost = std::max(values[still], mean_bid * contract.multiplier);
+    const double mean_cost = std::max(values[model::still], mean_bid * contract.multiplier);
     // A bid for an option can't lose more than its price, but frees nothing that it was charged.
     const bool is_bounded =
         contract.is_option() && lot.side == Side::buy && lot.bid_min >= 0 && lot.charged.bits != 0;
@@ -82,7 +81,7 @@ struct Filled {
     double scan_range_max = 0;
 };
 
-struct Valuer {
+struct AccountValuer {
     const Basis& basis;
     Marks& marks;
     RunMoves& moves;
@@ -153,7 +152,7 @@ struct Valuer {
                 value_lots(holding.instrument, contract, lots, basis.is_capped(), marks, exposure,
                            basis.is_exact);
             moved.count(losses, contract);
-            filled.counted_gain -= losses[still];
+            filled.counted_gain -= losses[model::still];
             model::add(use, losses,
                        marks.underlyings().cells(marks.underlyings().slot_of(holding.instrument)));
             groups.add(Part::fills, holding.instrument, contract, losses);
@@ -459,13 +458,13 @@ void value(const Basis& basis, Marks& marks, RunMoves& moves, Exposure& exposure
     prefetch_start(basis.book.holdings);
     valuation = {};
     DoubtedRoom doubted;
-    Valuer{.basis = basis,
-           .marks = marks,
-           .moves = moves,
-           .exposure = exposure,
-           .out = valuation,
-           .may_slice = unloaded == nullptr && !model::has_groups(basis.outcome().source),
-           .doubted = doubted}
+    AccountValuer{.basis = basis,
+                  .marks = marks,
+                  .moves = moves,
+                  .exposure = exposure,
+                  .out = valuation,
+                  .may_slice = unloaded == nullptr && !model::has_groups(basis.outcome().source),
+                  .doubted = doubted}
         .value(unloaded);
 }
 
