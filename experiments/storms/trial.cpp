@@ -165,6 +165,45 @@ void plan_stalls(sim::Cluster& cluster, const Trial& trial) {
     }
 }
 
+// Each wait is traced as a real node traces it, so the audit holds the node to the long bound.
+void plan_turns(sim::Cluster& cluster, const Trial& trial) {
+    constexpr Duration awake = 200us;
+    sim::World& world = cluster.world();
+    sim::Random random(trial.recipe.seed + 2);
+    const auto plan = [&](NodeId node, std::array<int, 2> turn_ms) {
+        if (turn_ms[1] == 0) return;
+        for (Duration at{};;) {
+            const Duration wait =
+                random.between(Duration{turn_ms[0] * 1ms}, Duration{turn_ms[1] * 1ms}) - awake;
+            if (at + wait >= trial.recipe.length_us() * 1us) return;
+            if ((at + 500ms) % 1s < trial.late_ms_a_second * 1ms) {
+                world.after(at, [&world, node] { world.pause(node); });
+                world.after(at + wait, [&world, node, wait] {
+                    world.host(node).trace(
+                        make_trace(TraceKind::stalled, 0, wait.count(), wait.count()));
+                    world.give_turn(node);
+                });
+            }
+            at += wait + awake;
+        }
+    };
+    for (std::uint32_t index = 0; index < cluster.settings().topology.ledgers; ++index)
+        plan({Role::ledger, index}, trial.leader_turn_ms);
+    const bool is_hostile = trial.recipe.kind == workload::Kind::hostile;
+    for (std::uint32_t index = 0; index < trial.recipe.gateways; ++index) {
+        // A turn must not end a pause that the workload has planned.
+        const auto hits = [&](const workload::Fault& each) {
+            return each.node == fmt::format("gateway:{}", index) &&
+                   each.action == workload::Action::pause;
+        };
+        if (trial.agent_turn_ms[1] == 0 ||
+            (is_hostile && std::ranges::any_of(workload::draw_faults(trial.recipe), hits)))
+            continue;
+        cluster.gateway(index).set_agent_only_pause(true);
+        plan({Role::gateway, index}, trial.agent_turn_ms);
+    }
+}
+
 struct Script {
     Reference firm;
     std::vector<workload::ScheduledTick> ticks;
@@ -269,6 +308,7 @@ Result<Observed> play(const Trial& trial) {
     if (trial.faults) plan_faults(cluster, recipe.shock_us() * 1us);
     if (recipe.kind == workload::Kind::hostile) plan_own_faults(cluster, recipe);
     plan_stalls(cluster, trial);
+    plan_turns(cluster, trial);
     count_chatter(cluster.world(), chatter);
     stopwatch.spent = {};
 

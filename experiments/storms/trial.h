@@ -29,6 +29,10 @@ struct Trial {
     Duration ledger_stall{};
     Duration agent_stall{};
     Duration relay_stall{};
+    // Each agent, or each ledger node, gets its core only at gaps between these two.
+    std::array<int, 2> agent_turn_ms{};
+    std::array<int, 2> leader_turn_ms{};
+    int late_ms_a_second = 1000;  // With less, all are late together in one spell each second.
     Duration blind_max = Settings{}.blind_max;
     Duration price_grace = Settings{}.price_grace;
 };

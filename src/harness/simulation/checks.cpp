@@ -52,7 +52,7 @@ bool comes_from_entry(TraceKind kind) {
     using enum TraceKind;
     return kind != run_computed && kind != lease_renewed && kind != leading &&
            kind != update_applied && kind != entry_applied && kind != incarnation_ended &&
-           kind != terms_in_force;
+           kind != terms_in_force && kind != stalled;
 }
 
 // An entry's events are traced straight after it, with nothing in between.

@@ -210,6 +210,14 @@ void World::resume(NodeId id) {
     schedule_tick(target, now_);
 }
 
+void World::give_turn(NodeId id) {
+    Machine& target = machine(id);
+    if (!std::exchange(target.paused, false)) return;
+    target.tick_due = never;
+    for (const std::uint32_t packet : std::exchange(target.waiting, {})) deliver(packet);
+    schedule_tick(target, now_);
+}
+
 void World::hang_up(NodeId from, NodeId to) {
     const Duration arrival = std::max(link(from, to).last_arrival, now_ + network_.delay_min);
     after(arrival - now_, [this, from, to] {

@@ -63,6 +63,8 @@ public:
     void start(NodeId id);
     void pause(NodeId id);
     void resume(NodeId id);
+    // As resume(), for a node that was waiting for a core and so reads its messages first.
+    void give_turn(NodeId id);
     // Tells `to`, after the messages in flight, that its connection with `from` has ended.
     void hang_up(NodeId from, NodeId to);
     // Asks for an on_tick, as a disk completion does.
