@@ -35,6 +35,7 @@ void Limits::begin_round(Instant now, const prices::Swings& swings) {
 
 void Limits::on_run(records::RunCompleted run, Safety& safety) {
     safety.pending_run = std::move(run);
+    safety.run_leaves.reset();
 }
 
 void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
@@ -114,9 +115,8 @@ void Limits::look(Case& each) const {
 
 void Limits::value(Case& each) {
     Safety& safety = each.safety;
-    const auto& pending = safety.pending_run;
     safety.value(each.now,
-                 {office_.books.reference(), each.book, pending ? &*pending : nullptr,
+                 {office_.books.reference(), each.book, safety.tried_run(),
                   office_.settings.price_threshold},
                  marks_);
     holdings_left_ -= static_cast<std::ptrdiff_t>(safety.room.holdings()) + 8;
@@ -161,6 +161,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     Safety& safety = state.safety;
     if (safety.pending_run && safety.pending_run->run < book.first_valid_run) {
         safety.pending_run.reset();
+        safety.run_leaves.reset();
         on_book_changed(safety);
     }
     if (book.run_completed == 0 && !safety.pending_run) return;
@@ -172,6 +173,10 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     }
     if (safety.stop_version == 0) safety.reckoned_at = now;
     note_confirmed(each);
+    if (safety.run_leaves && binding_pledge(safety).allowance <= *safety.run_leaves) {
+        safety.run_leaves.reset();
+        on_book_changed(safety);
+    }
     look(each);
     if (safety.needs_valuing ||
         (occasion == Occasion::levelling && safety.room.has_new_guesses(marks_))) {
@@ -186,6 +191,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     }
     if (safety.stop_version == 0 && !sessions_.has_confirmed_any()) inherit_pledge(each);
     settle_limit(each);
+    if (safety.step == Step::pledged && safety.tried_run()) put_run_off(each, state.allocation);
     watch_deficit(each);
     set_stop(each);
     set_ceiling(each);
@@ -205,11 +211,12 @@ void Limits::make_way(Case& each, Allocation& allocation) {
 void Limits::settle_limit(Case& each) {
     const AccountBook& book = each.book;
     Safety& safety = each.safety;
-    auto& run = safety.pending_run;
+    const records::RunCompleted* run = safety.tried_run();
+    const Step settled = safety.run_leaves ? Step::pledged : Step::in_force;
     const Money limit = run ? limit_of(run->outcome, book.added_since_snapshot(), book.cap)
                             : limit_of(book.outcome, book.added_since_run(), book.cap);
     if (!run && limit == book.limit) {
-        safety.step = Step::in_force;
+        safety.step = settled;
         return;
     }
     const Pool* pool = escrow_.pool(each.id);
@@ -226,16 +233,28 @@ void Limits::settle_limit(Case& each) {
         safety.step = Step::pledged;
         return;
     }
-    if (run) {
-        run->limit = limit;
+    if (safety.pending_run && run) {
+        safety.pending_run->limit = limit;
         safety.run_at = each.now;
-        office_.commit(*std::exchange(run, std::nullopt));
+        office_.commit(*safety.pending_run);
+        safety.pending_run.reset();
     } else {
         office_.commit(records::LimitChanged{.account = each.id, .limit = limit});
     }
     escrow_.on_new_limit(each.id);
-    safety.step = Step::in_force;
+    safety.step = settled;
     safety.reckoned_at = each.now;
+}
+
+// The last run binds until this one completes, and in some scenario it may be the lower.
+void Limits::put_run_off(Case& each, Allocation& allocation) {
+    if (!is_room_known(office_.books, each.id)) return;  // It is stopped anyway.
+    each.safety.run_leaves = std::max(each.left(), 0.0) / 2;
+    on_book_changed(each.safety);
+    value(each);
+    sum_up(each);
+    make_way(each, allocation);
+    settle_limit(each);
 }
 
 // A stop comes only once the claims are beyond the room on the kindest view, since a gateway's

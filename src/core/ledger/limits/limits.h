@@ -101,6 +101,7 @@ private:
     void sum_up(Case& each) const;
     void make_way(Case& each, Allocation& allocation);
     void settle_limit(Case& each);
+    void put_run_off(Case& each, Allocation& allocation);
     void set_stop(Case& each);
     [[nodiscard]] Terms stop_of(const Case& each) const;
     void set_ceiling(const Case& each) const;

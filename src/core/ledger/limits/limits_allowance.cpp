@@ -62,6 +62,8 @@ void Limits::fit_to_pledge(const Case& each) const {
     const double unclaimed = fit.capacity - fit.with_lender;
     const double claims_max = pledge.unlisted - beside_claims(each.id) - each.safety.listing.off;
     fit.pledged = std::max({pledge.allowance, unclaimed - claims_max, fit.unleasable});
+    // The run that waits may have no room for more.
+    if (each.safety.run_leaves) fit.pledged = std::max(fit.pledged, unclaimed);
     fit.keeps_pledge = slope_out(each) <= pledge.unlisted &&
                        (fit.is_open ? each.left() : each.left_where_stocked()) >= pledge.allowance;
     const double unpledged = std::max(fit.claimed, unclaimed - fit.pledged);
@@ -98,7 +100,7 @@ void Limits::set_amounts(const Case& each, double left) {
         safety.terms_set_at = each.now;
     }
     const Amounts amounts{
-        .left = left - (fit.is_open ? to_go : 0),
+        .left = std::min(left - (fit.is_open ? to_go : 0), safety.run_leaves.value_or(HUGE_VAL)),
         .gross = safety.room.gross(),
         .vega = safety.room.vega(),
         .unlisted = each.claimed + to_go + beside_claims(each.id) + safety.listing.off,
@@ -134,7 +136,7 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     const double open = state.allocation.used_of(each.claimed) +
                         (is_open ? safety.least - safety.capacity.all : beside);
     follow_sheet(each, sheet_off_part * (open + left) / (1 + sheet_haste_per_swing * lag_.swing()));
-    if (trades) set_amounts(each, left);
+    if (trades || safety.step == Step::pledged) set_amounts(each, left);
     tell(each);
     const double drift = safety.room.drift();
     Leeway leeway{.drift_max = HUGE_VAL};

@@ -53,6 +53,9 @@ struct Safety {
     bool has_new_debt = false;
     Step step = Step::in_force;
     std::optional<records::RunCompleted> pending_run;
+    // Set while that waits for a pledge to end. The room then rests on the run that the books have,
+    // and the allowance is at most this.
+    std::optional<double> run_leaves;
     Fit fit;
 
     bool needs_valuing = true;  // The room may be too high.
@@ -99,6 +102,10 @@ struct Safety {
         needs_summing = true;
     }
 
+    // The pending run, if the room rests on it.
+    [[nodiscard]] const records::RunCompleted* tried_run() const {
+        return pending_run && !run_leaves ? &*pending_run : nullptr;
+    }
     // An order that can't deepen it has room.
     [[nodiscard]] double own_deficit() const { return std::clamp(-least, 0.0, room.depth_max()); }
     // In a ruling.
