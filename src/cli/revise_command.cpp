@@ -6,6 +6,7 @@
 #include "cli/signature.h"
 #include "config/terms.h"
 #include "csv/reference_files.h"
+#include "disk/folders.h"
 #include "fix_venue/as_of.h"
 #include "operate/adapters.h"
 #include "operate/changes.h"
@@ -62,14 +63,18 @@ Result<int> write_snapshot(const ReviseArguments& arguments) {
         return failure("{} exists, and is not an empty folder", arguments.path);
     }
     return Planner(*session, arguments.timeout_s * 1s).snapshot().and_then([&](const auto& stated) {
-        return csv::write_reference(stated, arguments.path, /*keeps_ids=*/false,
-                                    operate::marks_of_last_day(stated))
+        return disk::create_folder(arguments.path)
+            .and_then([&] {
+                return csv::write_reference(stated, arguments.path, /*keeps_ids=*/false,
+                                            operate::marks_of_last_day(stated));
+            })
             .and_then([&] {
                 const bool has_venue = operate::find_adapters(session->file(), {}).has_value();
                 return has_venue
                            ? fix_venue::write_as_of(arguments.path, runtime::wall_ns() * 1ns / 1s)
                            : Result<>{};
             })
+            .and_then([&] { return disk::sync_folder(arguments.path); })
             .map([&] {
                 fmt::print("wrote {} instruments and {} accounts to {}\n",
                            stated.instruments().size(), stated.accounts().size(), arguments.path);

@@ -71,7 +71,7 @@ void without_descriptors(const std::function<void()>& action) {
 struct Nearby : testing::Test, Rig {
     // Up to the point where the dialler would offer a pipe.
     Nearby() {
-        left->network.set_address(right_id, must(resolve(right_port.address())));
+        left->network.set_address(right_id, right_port.address());
         left->send(right_id);
         left->turn();
         right.turn();
@@ -151,7 +151,7 @@ TEST_F(Nearby, NeitherSideSleepsThroughWork) {
 struct Resting : testing::TestWithParam<bool>, Rig {
     void link_to(NodeId id) {
         peer = std::make_unique<Side>(id, left_port, GetParam());
-        peer->network.set_address(relay_id, must(resolve(right_port.address())));
+        peer->network.set_address(relay_id, right_port.address());
         peer->send(relay_id);
         ASSERT_TRUE(support::eventually([&] {
             peer->turn();

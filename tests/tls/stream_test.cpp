@@ -4,11 +4,13 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <fstream>
 #include <random>
 
 #include "base/descriptor.h"
 #include "config/x509.h"
 #include "support/results.h"
+#include "support/temporary_folder.h"
 
 namespace headroom::runtime {
 namespace {
@@ -142,6 +144,31 @@ TEST_F(TlsStream, SaysWhatIsWrongWithACertificate) {
         EXPECT_THAT(refusal(), HasSubstr("issuer"));
         EXPECT_THAT(std::string(server.stream.problem()), HasSubstr("unknown ca"));
     }
+}
+
+TEST_F(TlsStream, BlamesTheCertificateIfItsAuthorityHasTheTrustedNameButAnotherKey) {
+    join(must(TlsContext::client(trusting(config::p256_holder("authority", Secret{3})))),
+         must(TlsContext::server(certificate())));
+    EXPECT_THAT(refusal(), HasSubstr("its certificate is not accepted"));
+}
+
+// OpenSSL reads its file once, so this takes a process of its own.
+TEST_F(TlsStream, ServesAKeyOnAHostThatAllowsOnlyAnotherCipher) {
+    GTEST_FLAG_SET(death_test_style, "threadsafe");
+    const auto talk = [&] {
+        {
+            const support::TemporaryFolder folder;
+            const auto file = folder.path() / "openssl.cnf";
+            std::ofstream(file) << "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n"
+                                   "[c]\nCiphersuites = TLS_AES_256_GCM_SHA384\n";
+            setenv("OPENSSL_CONF", file.c_str(), 1);
+            const std::array<TlsKey, 1> keys{{{7}}};
+            join(TlsContext::keyed_client({7}), must(TlsContext::server(certificate(), keys)));
+            run();
+        }
+        _exit(client.heard() == "answer" ? 0 : 1);
+    };
+    EXPECT_EXIT(talk(), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(TlsStream, SaysWhatIsWrongWithItsOwnFiles) {

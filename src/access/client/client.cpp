@@ -22,6 +22,7 @@ namespace {
 // Less than a gateway remembers of a connection, so it can answer for all of them itself.
 constexpr std::size_t unsettled_max = 8192;
 constexpr Duration inquire_every = 50ms;
+constexpr Duration look_for_address_every = 1ms;
 constexpr Duration find_timeout = 5s;
 constexpr Duration proof_timeout = 20s;
 
@@ -41,9 +42,7 @@ public:
         for (const std::string& text : options_.gateways) {
             const auto address = runtime::parse_address(text);
             if (!address) throw std::runtime_error(fmt::format("\"{}\" is not HOST:PORT", text));
-            const auto resolved = runtime::resolve(*address);
-            if (!resolved) throw std::runtime_error(resolved.error());
-            links_.emplace_back(options_, text, *resolved, static_cast<Link::Owner&>(*this));
+            links_.emplace_back(options_, *address, static_cast<Link::Owner&>(*this));
         }
     }
 
@@ -142,6 +141,7 @@ public:
         waits_.clear();
         for (Link& link : links_) {
             link.flush(start);
+            if (link.awaits_address()) timeout = std::min(timeout, look_for_address_every);
             const short events = link.has_output() ? POLLIN | POLLOUT : POLLIN;
             waits_.push_back({link.descriptor(), events, 0});
         }

@@ -20,7 +20,16 @@ void Link::flush(Instant now) {
 }
 
 void Link::connect(Instant now) {
-    socket_.emplace(runtime::begin_dial(address_));
+    const auto found = runtime::address_to_call(address_);
+    if (!found) return close(now, found.error());
+    called_ = *found;
+    if (!called_) {
+        sought_since_ = sought_since_.value_or(now);
+        if (now - *sought_since_ > options_.silence_max) close(now, "no name server has answered");
+        return;
+    }
+    sought_since_.reset();
+    socket_.emplace(runtime::begin_dial(*called_));
     heard_at_ = now;
     if (descriptor() < 0) return close(now, "can't connect: " + last_error());
     if (!encrypts_loopback_ && !runtime::may_leave_machine(descriptor())) return;
@@ -86,6 +95,7 @@ void Link::on(const Welcome& welcome) {
         std::exchange(reports_, welcome.reports) == welcome.reports && earlier == connection_;
     if (!is_whole && earlier.incarnation == connection_.incarnation) owner_.on_hole(earlier);
     up_ = true;
+    called_.reset();
     runtime::widen_window(descriptor());
     if (earlier == connection_) owner_.on_resumed(*this);
 }
@@ -113,17 +123,20 @@ void Link::release_reports() {
 
 void Link::on(const Heartbeat& heartbeat) {
     if (heartbeat.given_up == 0 || std::exchange(given_up_, true)) return;
-    owner_.on_break(connection_, name_ + ": it is cut off from the cluster");
+    owner_.on_break(connection_, address_.text() + ": it is cut off from the cluster");
 }
 
 void Link::close(Instant now, const std::string& cause) {
+    if (const auto tried = std::exchange(called_, {})) runtime::pass_over(address_, *tried);
+    sought_since_.reset();
     socket_.reset();
     output_.clear();
     held_.clear();
     findings_awaited_ = 0;
     given_up_ = false;
     connect_at_ = now + reconnect_after;
-    owner_.on_break(std::exchange(up_, false) ? connection_ : Connection{}, name_ + ": " + cause);
+    owner_.on_break(std::exchange(up_, false) ? connection_ : Connection{},
+                    address_.text() + ": " + cause);
 }
 
 }  // namespace headroom::client

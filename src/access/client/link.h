@@ -34,14 +34,15 @@ public:
         virtual void on_break(Connection connection, const std::string& cause) = 0;
     };
 
-    Link(const ClientOptions& options, std::string name, sockaddr_in address, Owner& owner)
-        : options_(options), name_(std::move(name)), address_(address), owner_(owner) {}
+    Link(const ClientOptions& options, runtime::Address address, Owner& owner)
+        : options_(options), address_(std::move(address)), owner_(owner) {}
 
     [[nodiscard]] bool up() const { return up_; }
     // It is up, but only refuses: the gateway is between incarnations.
     [[nodiscard]] bool given_up() const { return given_up_; }
     [[nodiscard]] bool trades() const { return up_ && !given_up_; }
     [[nodiscard]] bool has_failed() const { return connect_at_ != Instant{}; }  // Ever.
+    [[nodiscard]] bool awaits_address() const { return sought_since_.has_value(); }
     [[nodiscard]] Connection connection() const { return connection_; }
     [[nodiscard]] int descriptor() const { return socket_ ? socket_->descriptor() : -1; }
     [[nodiscard]] bool has_output() const {
@@ -79,8 +80,9 @@ private:
     void close(Instant now, const std::string& cause);
 
     const ClientOptions& options_;
-    std::string name_;
-    sockaddr_in address_;
+    runtime::Address address_;
+    std::optional<Instant> sought_since_;  // While its name is looked up.
+    std::optional<sockaddr_in> called_;    // Until it has logged in there.
     Owner& owner_;
     std::optional<Socket> socket_;
     Buffer output_;

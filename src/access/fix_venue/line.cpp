@@ -5,8 +5,6 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
-#include <thread>
-
 #include "base/system_failure.h"
 #include "runtime/clock.h"
 
@@ -19,20 +17,20 @@ constexpr unsigned other_patience_ms = 10'000;
 // Each change between the two is a system call, so a flow of orders keeps the first.
 constexpr Duration pause_in_orders_min = 10ms;
 
-// The future of std::async would wait for a slow name server when the call is given up.
 Line::Line(const SessionSettings& settings, std::function<void(int)> watch)
-    : settings_(settings), watch_(std::move(watch)) {
-    std::packaged_task resolve([address = settings.address] { return runtime::resolve(address); });
-    resolving_ = resolve.get_future();
-    std::thread(std::move(resolve)).detach();
+    : settings_(settings), watch_(std::move(watch)) {}
+
+Line::~Line() {
+    if (unheard_) runtime::pass_over(settings_.address, *unheard_);
 }
 
 Result<bool> Line::connect() {
-    if (resolving_.valid()) {
-        if (resolving_.wait_for(0s) != std::future_status::ready) return false;
-        const auto address = resolving_.get();
-        if (!address) return tl::unexpected(address.error());
-        socket_ = runtime::begin_dial(*address);
+    if (!socket_) {
+        const auto found = runtime::address_to_call(settings_.address);
+        if (!found) return tl::unexpected(found.error());
+        unheard_ = *found;
+        if (!unheard_) return false;
+        socket_ = runtime::begin_dial(*unheard_);
         if (!socket_) return failure("{}", last_error());
     }
     if (is_connected_) return true;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <future>
 
 #include "fix_venue/venue_file.h"
 #include "runtime/socket.h"
@@ -14,9 +13,14 @@ class Line {
 public:
     // `watch` is given the socket, once that is connected.
     Line(const SessionSettings& settings, std::function<void(int)> watch);
+    ~Line();
+    Line(const Line&) = delete;
+    Line& operator=(const Line&) = delete;
 
     // True once it can carry messages.
     Result<bool> connect();
+    // The venue has logged on. Otherwise the next call goes to its name's next address.
+    void keep_address() { unheard_.reset(); }
     // Adds what has come to `input`.
     Result<> read(runtime::ByteQueue& input);
     // Takes what it has sent from the front of `output`. The connection breaks unless an order is
@@ -38,7 +42,7 @@ private:
 
     const SessionSettings& settings_;
     std::function<void(int)> watch_;
-    std::future<Result<sockaddr_in>> resolving_;
+    std::optional<sockaddr_in> unheard_;  // Where it has called, until keep_address().
     Descriptor socket_;
     runtime::Stream stream_;
     std::optional<std::int64_t> sent_after_order_;  // Bytes, while one may be undelivered.

@@ -10,9 +10,7 @@ using namespace client;
 class BinaryCaller final : public Caller, private Link::Owner {
 public:
     explicit BinaryCaller(Call call)
-        : Caller(std::move(call)),
-          link_(call_.login, call_.address.text(), or_throw(runtime::resolve(call_.address)),
-                *this) {
+        : Caller(std::move(call)), link_(call_.login, call_.address, *this) {
         if (call_.tls) link_.encrypt_loopback();
     }
 

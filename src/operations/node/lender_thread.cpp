@@ -3,8 +3,8 @@
 #include <sched.h>
 
 #include "cluster/cpus.h"
-#include "directory/quiet_thread.h"
 #include "runtime/clock.h"
+#include "runtime/quiet_thread.h"
 
 namespace headroom::node {
 namespace {
@@ -18,7 +18,7 @@ constexpr Duration sleep_max = 50ms;
 
 std::jthread start_lender(ledger::Lender& lender, runtime::Datagrams& datagrams,
                           const std::vector<int>& cpus) {
-    return directory::start_quiet_thread([&lender, &datagrams, cpus](const std::stop_token& stop) {
+    return runtime::start_quiet_thread([&lender, &datagrams, cpus](const std::stop_token& stop) {
         pthread_setname_np(pthread_self(), "hr-lender");
         cluster::run_on(cpus);
         for (Instant asked_at; !stop.stop_requested();) {

@@ -21,16 +21,6 @@ constexpr std::string_view read_mark = "-read-";
 constexpr std::string_view list_name = ".written.csv.zst";
 constexpr std::string_view skipped_frame = "P*M\x18";  // Its size follows, in four bytes.
 
-// Each new folder's name is synced too, since the originals may be deleted next.
-Result<> create_durably(const config::Path& folder) {
-    return config::is_present(folder).and_then([&](bool present) -> Result<> {
-        if (present) return {};
-        return create_durably(folder.parent_path())
-            .and_then([&] { return config::create_folder(folder); })
-            .and_then([&] { return config::sync_path(folder.parent_path()); });
-    });
-}
-
 // Takes a number off the front of the text, or gives zero.
 std::uint64_t take_number(std::string_view& text, int base) {
     std::uint64_t number = 0;
@@ -55,7 +45,7 @@ bool is_draft(std::string_view name) {
 }  // namespace
 
 Result<ArchiveFolder> ArchiveFolder::open(const config::Path& folder) {
-    if (auto made = create_durably(absolute(folder)); !made) return tl::unexpected(made.error());
+    if (auto made = config::create_folder(folder); !made) return tl::unexpected(made.error());
     ArchiveFolder opened;
     opened.path_ = folder;
     opened.lock_ = Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

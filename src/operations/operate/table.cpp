@@ -55,7 +55,8 @@ Result<std::uint64_t> write_table(const config::Path& file, const Header& header
     if (written) rename(partial, file, error);
     if (written && error) written = failure("{}: {}", file.string(), error.message());
     if (!written) remove(partial, error);
-    return written.map([&] { return table.rows; });
+    return written.and_then([&] { return config::sync_path(absolute(file).parent_path()); })
+        .map([&] { return table.rows; });
 }
 
 std::string_view short_sale_name(ShortSale mark) {

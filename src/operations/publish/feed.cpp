@@ -6,11 +6,11 @@
 #include "config/founding.h"
 #include "config/terms.h"
 #include "directory/member.h"
-#include "directory/quiet_thread.h"
 #include "operate/session.h"
 #include "protocol/feed_poll.h"
 #include "publish/tick_server.h"
 #include "runtime/clock.h"
+#include "runtime/quiet_thread.h"
 #include "runtime/standard_streams.h"
 
 namespace headroom {
@@ -49,10 +49,10 @@ struct Feed::Parts {
           founding(session.reference()),
           member(or_throw(directory::Member::join(session.file(), {Role::feed, index}))),
           server(member->loop(), inbox, checks, member->settings(), index),
-          serving(directory::start_quiet_thread([this] { member->loop().run(server); })) {
+          serving(runtime::start_quiet_thread([this] { member->loop().run(server); })) {
         // So that a wrong symbol is refused at once, if the cluster is up.
         check_names();
-        following = directory::start_quiet_thread([this, index](const std::stop_token& stop) {
+        following = runtime::start_quiet_thread([this, index](const std::stop_token& stop) {
             std::mutex mutex;
             std::unique_lock lock(mutex);
             std::condition_variable_any sleeper;

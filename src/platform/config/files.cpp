@@ -75,28 +75,17 @@ Result<> create_file(const fs::path& path, std::string_view contents, Readers re
     return write_whole(path, contents, readers, IfPresent::keep);
 }
 
-Result<> sync_path(const fs::path& path) {
-    const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file || fsync(file.get()) != 0) return system_failure(path);
-    return {};
-}
-
-Result<> create_folder(const fs::path& folder) {
-    std::error_code error;
-    fs::create_directories(folder, error);
-    if (error) return failure("{}: {}", folder.string(), error.message());
-    return {};
-}
-
 Result<> create_private_folder(const fs::path& folder) {
     const fs::path plain = folder.has_filename() ? folder : folder.parent_path();
     if (auto created = create_folder(folder_of(plain)); !created) return created;
     struct stat link {
     }, target{};
-    if ((mkdir(plain.c_str(), 0700) != 0 && errno != EEXIST) || lstat(plain.c_str(), &link) != 0 ||
+    const bool is_new = mkdir(plain.c_str(), 0700) == 0;
+    if ((!is_new && errno != EEXIST) || lstat(plain.c_str(), &link) != 0 ||
         stat(plain.c_str(), &target) != 0) {
         return system_failure(plain);
     }
+    if (auto synced = is_new ? sync_path(folder_of(plain)) : Result<>{}; !synced) return synced;
     if (!S_ISDIR(target.st_mode)) return failure("{}: is not a folder", plain.string());
     for (const uid_t owner : {link.st_uid, target.st_uid}) {
         if (owner != geteuid() && owner != 0) {

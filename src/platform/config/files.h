@@ -4,8 +4,12 @@
 #include <filesystem>
 
 #include "base/result.h"
+#include "disk/folders.h"
 
 namespace headroom::config {
+
+using disk::create_folder;
+using disk::sync_path;
 
 enum class Readers : std::uint8_t { owner, everyone };
 
@@ -17,10 +21,6 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
                       Readers readers);
 // The same, but a file that is there already stays as it is, which is no error.
 Result<> create_file(const std::filesystem::path& path, std::string_view contents, Readers readers);
-// Makes a file's contents, or a folder's list of names, survive a power cut.
-Result<> sync_path(const std::filesystem::path& path);
-// With any parents that are missing.
-Result<> create_folder(const std::filesystem::path& folder);
 // Refuses a folder that another user made, as anyone can under /dev/shm or /tmp.
 Result<> create_private_folder(const std::filesystem::path& folder);
 

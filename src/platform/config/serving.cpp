@@ -46,11 +46,12 @@ std::uint64_t random_serial() {
 
 // A constraint binds only the kinds of name that it lists, so each kind has one that no site has.
 std::string name_constraints(const ClusterFile& file) {
-    std::set<std::string> hosts;
-    for (const std::string& name : file.process_names()) hosts.insert(file.host_of(name));
+    std::vector<runtime::Address> hosts;
+    for (const std::string& name : file.process_names()) hosts.push_back({file.host_of(name)});
+    runtime::look_up_together(hosts);
     std::set<std::string> names{"DNS:invalid", "IP:0.0.0.0"};
-    for (const std::string& host : hosts) {
-        names.insert({alternative_name(host), alternative_name(runtime::numeric_host({host}))});
+    for (const runtime::Address& each : hosts) {
+        names.insert({alternative_name(each.host), alternative_name(runtime::numeric_host(each))});
     }
     std::string text = "critical";
     for (const std::string& name : names) {

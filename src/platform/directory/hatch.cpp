@@ -4,7 +4,7 @@
 
 #include "config/ports.h"
 #include "directory/directory.h"
-#include "directory/quiet_thread.h"
+#include "runtime/quiet_thread.h"
 #include "runtime/socket.h"
 
 namespace headroom::directory {
@@ -55,7 +55,7 @@ public:
 
     bool listen(const runtime::Address& address) {
         if (!server_.bind_to_port(runtime::numeric_host(address), address.port)) return false;
-        thread_ = start_quiet_thread([this] {
+        thread_ = runtime::start_quiet_thread([this] {
             server_.listen_after_bind();
             has_ended_ = true;
         });

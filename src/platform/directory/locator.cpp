@@ -3,9 +3,8 @@
 #include <mutex>
 
 #include "directory/directory.h"
-#include "directory/quiet_thread.h"
 #include "runtime/clock.h"
-#include "runtime/socket.h"
+#include "runtime/quiet_thread.h"
 
 namespace headroom::directory {
 namespace {
@@ -16,31 +15,26 @@ class DirectoryLocator final : public runtime::Locator {
 public:
     explicit DirectoryLocator(config::ClusterFile file) : file_(std::move(file)) {}
 
-    std::optional<sockaddr_in> locate(NodeId node, bool is_missed) override {
+    std::optional<runtime::Address> locate(NodeId node, bool is_missed) override {
         const std::lock_guard lock(mutex_);
         if (is_missed && runtime::now() >= search_after_) {
             search_after_ = Instant::max();
-            searcher_ = start_quiet_thread([this](const std::stop_token& stop) { search(stop); });
+            searcher_ =
+                runtime::start_quiet_thread([this](const std::stop_token& stop) { search(stop); });
         }
         const auto known = found_.find(node);
         return known == found_.end() ? std::nullopt : std::optional(known->second);
     }
 
 private:
-    // Names are resolved each time, as a replaced machine may keep its name but not its address.
     void search(const std::stop_token& stop) {
         read_directory(stop);
         for (const std::string& name : file_.process_names()) {
             if (const auto node = runtime::parse_node(name))
                 addresses_.emplace(*node, file_.address(*node));
         }
-        for (const auto& [node, address] : addresses_) {
-            if (stop.stop_requested()) break;
-            const auto resolved = runtime::resolve(address);
-            const std::lock_guard lock(mutex_);
-            if (resolved) found_[node] = *resolved;
-        }
         const std::lock_guard lock(mutex_);
+        found_ = addresses_;
         search_after_ = runtime::now() + search_period;
     }
 
@@ -64,7 +58,7 @@ private:
     std::optional<Directory> directory_;  // These two are the searcher's.
     std::map<NodeId, runtime::Address> addresses_;
     std::mutex mutex_;
-    std::map<NodeId, sockaddr_in> found_;
+    std::map<NodeId, runtime::Address> found_;
     Instant search_after_;
     std::jthread searcher_;
 };

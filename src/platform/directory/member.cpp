@@ -4,10 +4,10 @@
 
 #include "config/sites.h"
 #include "directory/directory.h"
-#include "directory/quiet_thread.h"
 #include "protocol/operator.h"
 #include "runtime/client.h"
 #include "runtime/ping.h"
+#include "runtime/quiet_thread.h"
 #include "runtime/setup.h"
 
 namespace headroom::directory {
@@ -34,17 +34,9 @@ public:
           own_{file.address(loop.self())} {}
 
     void poll() {
-        if (file_.etcd_members != 0) {
-            note_leadership();
-            report(exchange());
-        }
-        // A replaced machine may come back under its old name at a new address.
-        if (++polls_ % 5 != 0 || file_.is_on_one_machine()) return;
-        for (const std::string& name : file_.process_names()) {
-            const auto node = runtime::parse_node(name);
-            if (node) addresses_.emplace(*node, file_.address(*node));
-        }
-        for (const auto& [node, address] : addresses_) loop_.set_address(node, address);
+        if (file_.etcd_members == 0) return;
+        note_leadership();
+        report(exchange());
     }
 
 private:
@@ -114,7 +106,6 @@ private:
     std::optional<runtime::Client> client_;
     std::map<NodeId, runtime::Address> addresses_;
     std::int64_t revision_ = 0;
-    std::uint64_t polls_ = 0;
     int failures_ = 0;
 };
 
@@ -156,8 +147,8 @@ public:
     RegisteredMember(const config::ClusterFile& file, const Settings& settings,
                      std::unique_ptr<runtime::Loop> loop)
         : settings_(settings), loop_(std::move(loop)) {
-        thread_ =
-            start_quiet_thread([this, file](const std::stop_token& stop) { run(file, stop); });
+        thread_ = runtime::start_quiet_thread(
+            [this, file](const std::stop_token& stop) { run(file, stop); });
     }
 
     runtime::Loop& loop() override { return *loop_; }

@@ -12,6 +12,7 @@
 
 #include "base/system_failure.h"
 #include "disk/files.h"
+#include "disk/folders.h"
 #include "disk/lock.h"
 
 namespace headroom::disk {
@@ -117,24 +118,12 @@ private:
     std::array<std::unique_ptr<Worker>, journal::lane_count> workers_;
 };
 
-// A new folder survives a power cut only once its parent is synced.
-Result<> create_durably(const std::filesystem::path& folder) {
-    std::error_code error;
-    if (std::filesystem::exists(folder, error) || !folder.has_relative_path()) return {};
-    if (auto parent = create_durably(folder.parent_path()); !parent) return parent;
-    std::filesystem::create_directory(folder, error);
-    if (error) return failure("{}: {}", folder.string(), error.message());
-    const Descriptor parent(open(folder.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (fsync(parent.get()) != 0) return system_failure(folder.parent_path());
-    return {};
-}
-
 }  // namespace
 
 Result<std::unique_ptr<FileDisk>> open_file_disk(const std::filesystem::path& folder, Delay delay,
                                                  std::uint64_t reserve_bytes,
                                                  journal::Owner owner) {
-    if (auto created = create_durably(std::filesystem::absolute(folder)); !created) {
+    if (auto created = create_folder(folder); !created) {
         return tl::unexpected(created.error());
     }
     Descriptor locked(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

@@ -92,22 +92,14 @@ public:
         watch(waker_.get(), [this] { run_tasks(); });
         poller_.make_urgent(waker_.get(), EPOLLIN, watches_.back());
         faults_.refresh(now());
+        std::vector<Address> all;
+        for (const auto& [node, address] : addresses) all.push_back(address);
+        for (const auto& [node, address] : options_.standbys) all.push_back(address);
+        look_up_together(all);
         for (const auto& [node, address] : addresses) {
-            if (node == self_) continue;
-            if (const auto resolved = resolve(address)) {
-                network_.set_address(node, *resolved);
-                ledgers_->set(node, *resolved);
-            } else {
-                warn(fmt::format("{}: {}", node_name(node), resolved.error()));
-            }
+            if (node != self_) network_.set_address(node, address);
         }
-        for (const auto& [node, address] : options_.standbys) {
-            if (const auto resolved = resolve(address)) {
-                network_.set_standby(node, *resolved);
-            } else {
-                warn(fmt::format("the standby of {}: {}", node_name(node), resolved.error()));
-            }
-        }
+        for (const auto& [node, address] : options_.standbys) network_.set_standby(node, address);
         const auto own = addresses.find(self_);
         return own == addresses.end() ? Result<>{} : network_.listen(own->second);
     }
@@ -188,10 +180,7 @@ public:
     }
 
     void set_address(NodeId node, const Address& address) override {
-        if (const auto resolved = resolve(address)) {
-            ledgers_->set(node, *resolved);
-            post([this, node, target = *resolved] { network_.set_address(node, target); });
-        }
+        post([this, node, address] { network_.set_address(node, address); });
     }
 
     void send_frame(NodeId to, Frame frame) override {
@@ -278,6 +267,9 @@ private:
     }
 
     void warn(std::string_view text) override { log(Severity::warning, text); }
+    void on_address(NodeId peer, const sockaddr_in& address) override {
+        ledgers_->set(peer, address);
+    }
     void on_secret(NodeId peer, const Secret* secret) override {
         datagram_keys_->set(peer, secret);
     }

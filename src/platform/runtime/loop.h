@@ -27,7 +27,7 @@ class Locator {
 public:
     virtual ~Locator() = default;
     // Never blocks. `is_missed` says that the node is not at the address that the caller has.
-    virtual std::optional<sockaddr_in> locate(NodeId node, bool is_missed) = 0;
+    virtual std::optional<Address> locate(NodeId node, bool is_missed) = 0;
 };
 
 struct NodeKey;

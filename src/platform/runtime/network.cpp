@@ -11,7 +11,8 @@ using State = Connection::State;
 constexpr Duration sweep_period = 20ms;
 constexpr Duration dial_period = 25ms;
 constexpr Duration dial_timeout = 1s;
-constexpr Duration missed_after = 90ms;  // Just under the time after which a tool asks again.
+constexpr Duration address_patience = 500ms;  // For each of a name's addresses in turn.
+constexpr Duration missed_after = 90ms;       // Just under the time after which a tool asks again.
 constexpr Duration handshake_timeout = 3s;
 constexpr std::size_t strangers_max = 1024;  // Connections that have yet to prove themselves.
 // Both sides may dial at once, and a stalled route may recover after its replacement is made.
@@ -68,7 +69,18 @@ void Network::poll_listeners(bool paused) {
         poller_.change(listener.get(), paused ? 0U : std::uint32_t{EPOLLIN}, *this);
 }
 
-void Network::set_address(NodeId node, const sockaddr_in& address) { peer(node).address = address; }
+void Network::set_address(NodeId node, const Address& address) {
+    Peer& moved = peer(node);
+    moved.home.name = address;
+    take_known_address(moved);
+}
+
+void Network::take_known_address(Peer& peer) {
+    const auto known = peer.home.name ? known_address(*peer.home.name) : std::nullopt;
+    if (!known) return;
+    peer.home.address = known;
+    receiver_.on_address(peer.id, *known);
+}
 
 std::string Network::refusal(NodeId node) const {
     const auto found = peers_.find(key_of(node));
@@ -80,8 +92,10 @@ void Network::send(NodeId to, Frame frame) {
     const auto found = peers_.find(key_of(to));
     if (found == peers_.end() && !may_locate) return;
     Peer& peer = found != peers_.end() ? *found->second : this->peer(to);
-    if (may_locate && !peer.address) locate(now(), peer);
-    if (peer.route == nullptr && !peer.address) return;
+    if (peer.route == nullptr && !peer.home.address) {
+        locate(now(), peer);
+        if (!peer.home.address && !peer.standby.address) return;
+    }
     ByteQueue& queue = peer.route != nullptr ? peer.route->output() : peer.waiting;
     if (queue.size() + frame.body.size() > queue_bytes_max_) {
         if (peer.route != nullptr) peer.route->close("it is too far behind");
@@ -195,11 +209,11 @@ Connection* Network::adopt(Descriptor socket, std::optional<NodeId> dialled) {
 // peer, while a second one is made afresh every few milliseconds, for a peer that has just
 // returned.
 void Network::dial(Instant now, Peer& peer) {
-    if (now < peer.dial_after || !peer.address) return;
+    if (now < peer.dial_after || !(peer.home.name || peer.standby.name)) return;
     peer.dial_after = now + dial_period;
-    if (locator_) locate(now, peer);
-    dial_one(peer, /*is_standby=*/false);
-    if (peer.standby) dial_one(peer, /*is_standby=*/true);
+    locate(now, peer);
+    if (peer.home.address) dial_one(peer, /*is_standby=*/false);
+    if (peer.standby.address) dial_one(peer, /*is_standby=*/true);
     if (peer.connections.empty()) peer.waiting = {};
 }
 
@@ -209,7 +223,7 @@ void Network::dial_one(Peer& peer, bool is_standby) {
     });
     if (!in_state(earlier, State::greeting).empty()) return;
     const auto attempts = in_state(earlier, State::dialling);
-    const sockaddr_in& address = is_standby ? *peer.standby : *peer.address;
+    const sockaddr_in& address = *(is_standby ? peer.standby : peer.home).address;
     Descriptor nearby = dials_nearby_ ? dial_nearby(address) : Descriptor{};
     Connection* attempt = adopt(nearby ? std::move(nearby) : begin_dial(address), peer.id);
     if (attempt != nullptr) peer.connections.push_back(attempt);
@@ -219,8 +233,26 @@ void Network::dial_one(Peer& peer, bool is_standby) {
 
 void Network::locate(Instant now, Peer& peer) {
     if (!peer.sought_since) peer.sought_since = now;
-    const bool is_missed = !peer.address || now - *peer.sought_since >= missed_after;
-    if (const auto address = locator_->locate(peer.id, is_missed)) peer.address = address;
+    const bool is_missed = !peer.home.address || now - *peer.sought_since >= missed_after;
+    if (locator_ && peer.id.role != Role::tool) {
+        if (auto name = locator_->locate(peer.id, is_missed)) peer.home.name = std::move(name);
+    }
+    follow_name(now, peer.id, peer.home);
+    follow_name(now, peer.id, peer.standby);
+    take_known_address(peer);
+}
+
+// A replaced machine may come back under its old name at a new address.
+void Network::follow_name(Instant now, NodeId id, Place& place) {
+    if (!place.name) return;
+    place.tried_since = place.tried_since.value_or(now);
+    if (place.address && now - *place.tried_since >= address_patience) {
+        pass_over(*place.name, *place.address);
+        place.tried_since = now;
+    }
+    const auto found = address_to_call(*place.name);
+    if (!found) return warn(fmt::format("{}: {}", node_name(id), found.error()));
+    if (*found) place.address = *found;
 }
 
 void Network::on_ready(std::uint32_t /*events*/) {
@@ -273,7 +305,7 @@ void Network::on_open(Peer& peer, Connection& connection) {
     if (std::count(peer.connections.begin(), peer.connections.end(), &connection) == 0) {
         peer.connections.push_back(&connection);
     }
-    peer.sought_since.reset();
+    peer.sought_since = peer.home.tried_since = peer.standby.tried_since = std::nullopt;
     peer.refusal.clear();
     on_stir(connection);
     if (connection.has_pipe() || is_urgent(peer.id)) connection.make_socket_urgent();
@@ -282,6 +314,7 @@ void Network::on_open(Peer& peer, Connection& connection) {
         peer.process = connection.peer_process();
         peer.sequence_seen = 0;
         peer.in_doubt.reset();
+        if (peer.home.name) std::ignore = address_to_call(*peer.home.name);  // It may have moved.
     }
     const auto useless = those(peer.connections, [&](const Connection& other) {
         return &other != &connection && other.state() == State::open &&
@@ -379,6 +412,8 @@ void Network::sweep(Instant now) {
 
     for (const auto& entry : peers_) {
         Peer& peer = *entry.second;
+        // Datagrams go to a ledger's address too, even if it made the call.
+        if (peer.id.role == Role::ledger) take_known_address(peer);
         if (!peer.waiting.empty() && now - peer.waiting_since > handshake_timeout)
             peer.waiting = {};
         const bool stalled =

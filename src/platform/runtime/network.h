@@ -25,14 +25,16 @@ public:
         virtual void warn(std::string_view text) = 0;
         // The secret that we share with this peer, or null once its key is revoked.
         virtual void on_secret(NodeId peer, const Secret* secret) = 0;
+        // Where the peer is taken to be now.
+        virtual void on_address(NodeId /*peer*/, const sockaddr_in& /*address*/) {}
     };
 
     Network(Receiver& receiver, Poller& poller, const Identity& self, const LoopOptions& options);
 
     Result<> listen(const Address& address);
-    void set_address(NodeId node, const sockaddr_in& address);
+    void set_address(NodeId node, const Address& address);
     // The node may be there instead. Only one of the two listens for long.
-    void set_standby(NodeId node, const sockaddr_in& address) { peer(node).standby = address; }
+    void set_standby(NodeId node, const Address& address) { peer(node).standby.name = address; }
     void send(NodeId to, Frame frame);
     // Delivers what has come, after waiting up to `timeout` for the poller or a pipe to be ready.
     // Urgent are the feed's frames to a relay, and what is too rare to be worth a system call in
@@ -46,11 +48,17 @@ public:
     [[nodiscard]] std::string refusal(NodeId node) const;
 
 private:
+    struct Place {
+        std::optional<Address> name;
+        std::optional<sockaddr_in> address;  // The last that the name gave.
+        std::optional<Instant> tried_since;  // With no call getting through.
+    };
+
     struct Peer {
         NodeId id;
-        std::optional<sockaddr_in> address;
+        Place home;
         std::vector<Connection*> connections;  // Those not closed, oldest first.
-        std::optional<sockaddr_in> standby;
+        Place standby;
         std::vector<Connection*> to_standby;  // Those of `connections` that were dialled there.
         Connection* route = nullptr;
         ByteQueue waiting;  // For a route.
@@ -88,6 +96,8 @@ private:
     void dial(Instant now, Peer& peer);
     void dial_one(Peer& peer, bool is_standby);
     void locate(Instant now, Peer& peer);
+    void follow_name(Instant now, NodeId id, Place& place);
+    void take_known_address(Peer& peer);
     void on_open(Peer& peer, Connection& connection);
     void on_closed(Peer& peer, Connection& connection);
     void on_revocations(Connection& connection, Frame frame);

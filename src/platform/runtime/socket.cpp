@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 #include <fcntl.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -87,26 +86,6 @@ struct Parcel {
 };
 
 }  // namespace
-
-Result<sockaddr_in> resolve(const Address& address) {
-    const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-    addrinfo* found = nullptr;
-    if (const int error = getaddrinfo(address.host.c_str(), nullptr, &hints, &found)) {
-        return failure("can't resolve {}: {}", address.host, gai_strerror(error));
-    }
-    sockaddr_in resolved{};
-    std::memcpy(&resolved, found->ai_addr, sizeof resolved);
-    freeaddrinfo(found);
-    resolved.sin_port = htons(address.port);
-    return resolved;
-}
-
-std::string numeric_host(const Address& address) {
-    const auto resolved = resolve(address);
-    if (!resolved) return address.host;
-    std::array<char, INET_ADDRSTRLEN> text{};
-    return inet_ntop(AF_INET, &resolved->sin_addr, text.data(), text.size());
-}
 
 Result<Descriptor> listen_on(const Address& address) {
     return resolve(address).and_then(

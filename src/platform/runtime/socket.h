@@ -7,15 +7,9 @@
 #include "base/descriptor.h"
 #include "base/result.h"
 #include "base/wire.h"
-#include "runtime/address.h"
+#include "runtime/host_names.h"
 
 namespace headroom::runtime {
-
-// It may block on DNS, so keep it off the loop's thread.
-Result<sockaddr_in> resolve(const Address& address);
-
-// Such as "10.0.0.5", or the host unchanged if it does not resolve.
-std::string numeric_host(const Address& address);
 
 Result<Descriptor> listen_on(const Address& address);
 // Listens on the Unix socket that stands for the address on this machine.

@@ -160,13 +160,16 @@ private:
     }
 
     [[nodiscard]] std::string explain() const {
-        const int reason = ERR_GET_REASON(ERR_peek_error());
+        // A reason's number means something only in its library. TLS gives its own last.
+        const auto error = ERR_peek_last_error();
+        const int reason = ERR_GET_LIB(error) == ERR_LIB_SSL ? ERR_GET_REASON(error) : 0;
         if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED) {
             if (context_.is_keyed_client()) return "it does not know this name and secret";
             return fmt::format("its certificate is not accepted: {}",
                                X509_verify_cert_error_string(SSL_get_verify_result(ssl_.get())));
         }
-        if (reason > SSL_AD_REASON_OFFSET) return "it ended TLS with " + take_tls_error();
+        if (reason > SSL_AD_REASON_OFFSET && reason <= SSL_AD_REASON_OFFSET + UINT8_MAX)
+            return "it ended TLS with " + take_tls_error();
         if (is_open) return "what it sent was damaged or altered: " + take_tls_error();
         if (reason == SSL_R_WRONG_VERSION_NUMBER || reason == SSL_R_HTTP_REQUEST) {
             return "it does not speak TLS";

@@ -3,7 +3,7 @@
 #include <csignal>
 #include <thread>
 
-namespace headroom::directory {
+namespace headroom::runtime {
 
 // The thread is born with every signal blocked: it must take none that is meant for the program
 // around it, and TLS can raise SIGPIPE.
@@ -17,4 +17,4 @@ std::jthread start_quiet_thread(Body body) {
     return thread;
 }
 
-}  // namespace headroom::directory
+}  // namespace headroom::runtime
