@@ -1,5 +1,6 @@
 // One absent exchange stops only what it touches. ALFA trades at exchange 0, and DELTA at
 // exchange 1.
+#include "base/meter.h"
 #include "protocol/absence.h"
 #include "protocol/deficit.h"
 #include "scenario.h"
@@ -71,6 +72,45 @@ TEST_F(AbsentExchange, ADeadGatewaysFreeBudgetStarvesNoLiveOne) {
         ASSERT_EQ(reason(turn % 2, order(roomy, 1), 100ms), Reason::none) << turn;
         world().run_for(50ms);
     }
+}
+
+// Each list is a pass over all open orders.
+TEST_F(AbsentExchange, ExchangesThatGoOneByOneCostFewPassesForAllShardsTogether) {
+    struct : meter::Sink {
+        void enter(const char* /*job*/) override {}
+        void leave() override {}
+        void count(const char* name, std::uint64_t amount) override {
+            if (std::string_view(name) == "orders_listed") listed += amount;
+        }
+        void wait(const char* /*name*/, Duration /*length*/) override {}
+        std::uint64_t listed = 0;
+    } counts;
+    constexpr std::uint64_t orders = 20'000;
+    const AccountId rich = add_account(blueprint.firm, 1e9);
+    blueprint.settings.topology.gateways = 1;
+    blueprint.settings.topology.exchanges = 6;
+    blueprint.settings.open_orders_max = 2 * orders;
+    start();
+    for (std::uint64_t each = 0; each < orders; ++each) {
+        ASSERT_TRUE(insist(0, order(rich, 1), 1s));
+        if (each % 50 == 0) world().run_for(1ms);
+    }
+    std::map<std::uint32_t, std::uint32_t> told;  // The exchanges, by shard.
+    world().on_send = [&](NodeId, NodeId, Frame frame) {
+        AbsenceReport report;
+        if (frame.type == AbsenceReport::type && wire::take(frame.body, report))
+            told[report.shard] = report.exchanges;
+        return true;
+    };
+    meter::sink = &counts;
+    for (std::uint32_t index = 1; index < 6; ++index, world().run_for(15ms))
+        cluster().apply(Fault::pause, {Role::exchange, index});
+    world().run_for(1s);
+    meter::sink = nullptr;
+    world().on_send = nullptr;
+    EXPECT_EQ(counts.listed, 2 * orders);
+    for (std::uint32_t shard = 0; shard < blueprint.settings.topology.shards; ++shard)
+        EXPECT_EQ(told[shard], 0b111110) << shard;
 }
 
 // These end with an audit.

@@ -1,10 +1,15 @@
 #include "gateway/absences.h"
 
+#include "base/meter.h"
+
 namespace headroom::gateway {
 namespace {
 constexpr Duration look_interval = 5ms;
 constexpr Duration repeat_after = 20ms;
-constexpr Duration list_again_after = 500ms;  // It takes a pass over all open orders.
+constexpr Duration list_again_after = 500ms;
+// A pass over all open orders takes about 100 ns for each. So it gets a fortieth of the agent's
+// time at most, however often exchanges come and go.
+constexpr Duration list_rest_per_order = 4us;
 }  // namespace
 
 Absences::Absences(Surroundings& around, Incarnation incarnation, Purses& purses,
@@ -43,6 +48,8 @@ void Absences::work(Instant now, const std::deque<ShardLink>& links) {
     const std::uint32_t silent = routing_.silent(now) | retired;
     if (std::cmp_less(std::popcount(silent), around_.settings.topology.exchanges))
         leave(silent & ~retired);
+    if (left_ != 0 && now < list_due_) return;
+    std::vector<AbsenceReport> reports;
     for (std::uint32_t shard = 0; number_ != 0 && shard < told_.size(); ++shard) {
         Told& told = told_[shard];
         const BudgetReport& next = links[shard].next_report();
@@ -53,8 +60,15 @@ void Absences::work(Instant now, const std::deque<ShardLink>& links) {
         told.again_at = now + repeat_after;
         if (left_ != 0 && !are_fills_reported(shard)) continue;
         if (left_ != 0) told.again_at = now + list_again_after;
-        tell(links[shard]);
+        reports.push_back({shard, incarnation_, next.epoch, number_, next.session, next.sequence});
     }
+    // Nothing here could keep a caller from sending a late approval over its own connection.
+    if (!reports.empty() && left_ != 0 && !around_.own_exchange_connection) {
+        list_orders(reports);
+        list_due_ = now + list_rest_per_order * static_cast<std::int64_t>(orders_.size());
+    }
+    for (const AbsenceReport& report : reports)
+        around_.host.send(links[report.shard].leader(), report);
 }
 
 bool Absences::are_fills_reported(std::uint32_t shard) {
@@ -70,41 +84,37 @@ bool Absences::are_fills_reported(std::uint32_t shard) {
     return are_all;
 }
 
-void Absences::tell(const ShardLink& link) {
-    const BudgetReport& next = link.next_report();
-    AbsenceReport report{next.shard, incarnation_, next.epoch,
-                         number_,    next.session, next.sequence};
-    // Nothing here could keep a caller from sending a late approval over its own connection.
-    if (left_ == 0 || around_.own_exchange_connection)
-        return around_.host.send(link.leader(), report);
+void Absences::list_orders(std::span<AbsenceReport> reports) const {
+    meter::count("orders_listed", orders_.size());
+    std::vector<AbsenceReport*> by_shard(told_.size());
+    for (AbsenceReport& report : reports) by_shard[report.shard] = &report;
     const std::map<std::uint64_t, Price> stops = flow_.stops().worst_prices();
     std::map<const OpenOrder*, std::size_t> amending;  // Their places in the report.
     orders_.for_each_leg([&](const OpenOrder& order, const OpenOrders::Leg& leg) {
         const auto exchange =
             static_cast<std::uint8_t>(around_.board.exchange_of(order.instrument));
-        if ((left_ >> exchange & 1) == 0 || leg.open <= 0 ||
-            around_.settings.topology.shard_of(order.account) != next.shard) {
-            return;
-        }
+        AbsenceReport* report = by_shard[around_.settings.topology.shard_of(order.account)];
+        if ((left_ >> exchange & 1) == 0 || leg.open <= 0 || report == nullptr) return;
         const auto stop = stops.find(leg.serial);
         const Price price = stop != stops.end() ? stop->second : leg.price;
-        if (!order.amending || amending.try_emplace(&order, report.orders.size()).second) {
-            report.orders.push_back({price, order.account, order.instrument, leg.open, order.side,
-                                     exchange, order.is_short});
+        if (!order.amending || amending.try_emplace(&order, report->orders.size()).second) {
+            report->orders.push_back({price, order.account, order.instrument, leg.open, order.side,
+                                      exchange, order.is_short});
             return;
         }
         // Only one of the two can trade in full.
-        LeftOrder& both = report.orders[amending.at(&order)];
+        LeftOrder& both = report->orders[amending.at(&order)];
         both.quantity = std::max(both.quantity, leg.open);
         both.price =
             order.side == Side::buy ? std::max(both.price, price) : std::min(both.price, price);
     });
-    if (report.orders.size() <= AbsenceReport::orders_max) {
-        report.exchanges = left_;
-    } else {
-        report.orders.clear();
+    for (AbsenceReport& report : reports) {
+        if (report.orders.size() <= AbsenceReport::orders_max) {
+            report.exchanges = left_;
+        } else {
+            report.orders.clear();
+        }
     }
-    around_.host.send(link.leader(), report);
 }
 
 // As an exchange would that had cancelled everything.

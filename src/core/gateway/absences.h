@@ -29,7 +29,8 @@ private:
     void leave(std::uint32_t exchanges);
     // False if some have yet to be. They are then due.
     bool are_fills_reported(std::uint32_t shard);
-    void tell(const ShardLink& link);
+    // One pass serves all of these shards.
+    void list_orders(std::span<AbsenceReport> reports) const;
     void answer_for_retired(Instant now);
 
     Surroundings& around_;
@@ -43,6 +44,7 @@ private:
     std::uint64_t number_ = 0;
     std::vector<Told> told_;  // By shard.
     Instant due_;
+    Instant list_due_;
 };
 
 }  // namespace headroom::gateway
