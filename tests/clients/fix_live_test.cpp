@@ -265,6 +265,7 @@ TEST(FixInterop, EveryKindOfReplyPassesAnOutsideDictionary) {
     ++rig.sequence;
     rig.send('0', "");
     rig.send('5', "");
+    rig.pass(3s);  // It is behind a gap.
     std::set<std::string> types;
     const auto messages = rig.received();
     for (const FixRig::Message& message : messages) types.insert(message.at(tag::msg_type));

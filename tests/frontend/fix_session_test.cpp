@@ -11,7 +11,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-const std::string repeat = "43=Y|122=20270115-11:00:00|";
+const std::string repeat = "43=Y|122=20270115-11:59:00|";
 
 class FixSession : public testing::Test, public FixRig {
 protected:
@@ -271,11 +271,84 @@ TEST_F(FixSession, AStaleMessageIsRejectedInFixsWordsAndOnlyTheLogSaysHowStale) 
 
 TEST_F(FixSession, ALogoutBeyondAGapDoesNotSkipWhatIsMissing) {  // 13
     send_as(3, '5', "");
-    EXPECT_THAT(replies(), ElementsAre("5"));
+    EXPECT_THAT(replies({7}), ElementsAre("2 2"));
+    pass(3s);
+    EXPECT_THAT(replies({58}),
+                ElementsAre("5 messages from MsgSeqNum 2 on have not been acted on"));
     EXPECT_TRUE(session->ended);
     sequence = 3;
     log_on();
     EXPECT_THAT(replies({7}), ElementsAre("A", "2 2"));
+}
+
+TEST_F(FixSession, ALogoutBeyondAGapWaitsForTheCancelInThatGap) {
+    for (const bool skips_the_logout : {false, true}) {
+        const std::string name = fmt::format("{}", skips_the_logout);
+        send('D', fmt::format("11={}|{}", name, ten_lots));
+        replies();
+        const int lost = ++sequence;
+        send('5', "");
+        EXPECT_THAT(replies({7}), ElementsAre(fmt::format("2 {}", lost)));
+        backend->cancelled.clear();
+        send_as(lost, 'F', fmt::format("{}11=cancel {}|41={}|", repeat, name, name));
+        if (skips_the_logout) send_as(lost + 1, '4', fmt::format("123=Y|36={}|", lost + 2));
+        EXPECT_THAT(replies({58}), testing::Contains("5"));
+        EXPECT_EQ(backend->cancelled.size(), 1);
+        EXPECT_TRUE(session->ended);
+        log_on();
+        EXPECT_THAT(replies({7}), testing::Not(testing::Contains(testing::StartsWith("2"))));
+    }
+}
+
+TEST_F(FixSession, ALogonThatResetsIsNeverAskedForEarlierMessages) {
+    sequence = 56;
+    log_on("141=Y|");
+    EXPECT_THAT(replies({34}), ElementsAre("A 1"));
+    send_as(5, 'D', repeat + "11=before|" + ten_lots);
+    expect_in_step();
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST_F(FixSession, AnOrderOrReplacementThatWasFirstSentLongAgoIsRejectedButNoCancelIs) {
+    send('D', "11=rests|" + ten_lots);
+    backend->acknowledge();
+    replies();
+    int number = 0;
+    for (const char* old :
+         {"43=Y|122=20270115-11:57:59|", "122=20270114-20:00:00|", "97=Y|60=20270114-20:00:00|"}) {
+        send('D', fmt::format("{}11={}|{}", old, ++number, ten_lots));
+        EXPECT_THAT(replies({150, 103, 38}), ElementsAre("8 8 8 10")) << old;
+        EXPECT_THAT(last[58], HasSubstr("stale"));
+        send('G', fmt::format("{}11={}|41=rests|{}", old, ++number, ten_lots));
+        EXPECT_THAT(replies({}), ElementsAre("9")) << old;
+        EXPECT_THAT(last[58], HasSubstr("stale"));
+    }
+    EXPECT_EQ(backend->checked.size(), 1);
+    EXPECT_EQ(backend->denials.size(), 6);
+    send('D', "43=Y|122=20270114-20:00:00|11=rests|" + ten_lots);
+    send('F', "43=Y|122=20270114-20:00:00|11=cancel|41=rests|");
+    EXPECT_THAT(replies({150, 39}), ElementsAre("8 I 0", "8 6 6"));
+    send('D', "43=Y|122=20270115-11:58:00|11=in time|" + ten_lots);
+    send('D', "11=child|60=20270114-20:00:00|" + ten_lots);
+    EXPECT_THAT(replies({150}), ElementsAre("8 A", "8 A"));
+}
+
+TEST_F(FixSession, SoIsOneThatHasWaitedAsLongBehindAGap) {
+    send_as(3, 'D', "11=early|" + ten_lots);
+    for (int number = 4; number < 9; ++number) pass(25s), send_as(number, '0', "");
+    replies();
+    send_as(2, '4', "123=Y|36=3|");
+    EXPECT_THAT(replies({11, 150, 103}), ElementsAre("8 early 8 8"));
+    EXPECT_THAT(backend->checked, IsEmpty());
+}
+
+TEST_F(FixSession, AnInvalidOrderIsReportedWithNoOtherTermsThanItsOwn) {
+    send('D', "11=a|211=1|" + ten_lots);
+    send('D', "11=b|1=A0|55=XYZ|54=1|40=2|44=99.5|38=10.5|");
+    send('D', "11=c|1=A0|55=XYZ|54=1|40=2|38=7|");
+    send('H', "11=unknown|");
+    EXPECT_THAT(replies({11, 38, 44}),
+                ElementsAre("8 a 10 99.5", "8 b 99.5", "8 c 7", "8 unknown"));
 }
 
 TEST_F(FixSession, HeartbeatsFollowElapsedTimeAlone) {  // 4a, 6

@@ -151,7 +151,10 @@ TEST_F(Fuzz, FixSessionMessagesNeverStopTheGateway) {
     for (int round = 0; round < rounds / 10; ++round) {
         rig.sequence = 0;
         rig.log_on("141=Y|");
-        ASSERT_EQ(rig.replies(), std::vector<std::string>{"A"});
+        // Reports that fell due after the last round's Logout follow the Logon.
+        std::vector<std::string> replies = rig.replies({});
+        while (!replies.empty() && replies.back() == "8") replies.pop_back();
+        ASSERT_EQ(replies, std::vector<std::string>{"A"});
         for (int count = 0; count < 8 && !rig.session->ended; ++count) {
             const auto& [type, fields] = seeds[below(seeds.size())];
             const std::string text = fix_text(type, static_cast<int>(2 + below(count + 2)), "firm",

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 
 #include "frontend/scripted_backend.h"
 #include "runtime/clock.h"
@@ -65,6 +66,31 @@ TEST(Server, ServesWhatAClientSentBeforeItClosed) {
     }
     EXPECT_TRUE(echo.has_ended);
     EXPECT_EQ(echo.taken, requests.size());
+}
+
+TEST(Server, WithNoDescriptorToSpareSleepsAndAcceptsOnceItHasOne) {
+    ScriptedBackend backend{101};
+    Switchboard switchboard{backend, 1};
+    Echo echo;
+    Server server(switchboard);
+    runtime::Address address;
+    address.port = server.listen(address, echo).value();
+    const Descriptor client = runtime::begin_dial(runtime::resolve(address).value());
+    pollfd wait{client.get(), POLLOUT, 0};
+    ASSERT_EQ(::poll(&wait, 1, 20'000), 1);
+    rlimit usual{};
+    ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+    const rlimit none{0, usual.rlim_max};
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+    int turns = 0;
+    for (const Instant end = runtime::now() + 100ms; runtime::now() < end; ++turns)
+        server.turn(20ms);
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+    EXPECT_LT(turns, 50);
+    EXPECT_EQ(echo.session, nullptr);
+    for (const Instant end = runtime::now() + 20s; echo.session == nullptr && runtime::now() < end;)
+        server.turn(1ms);
+    EXPECT_NE(echo.session, nullptr);
 }
 
 class Receipts : public testing::Test {

@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "client/names.h"
+#include "fix/engine.h"
 #include "fix/instrument_names.h"
 #include "fix/order_fields.h"
 #include "fix/request_labels.h"
@@ -37,6 +38,14 @@ bool is_too_long(const Incoming& message) {
         return field.value.size() > bytes_max &&
                (field.tag == tag::account || field.tag == tag::symbol || is_naming_tag(field.tag));
     });
+}
+
+// A cancel does no harm however late it comes, but an order was meant for another market.
+Result<> check_age(const Incoming& request, std::int64_t wall_us) {
+    const std::chrono::microseconds age(wall_us - std::min(wall_us, first_sent_us(request)));
+    if (age <= Engine::skew_max) return {};
+    return failure("it is stale: it was first sent {} s ago, and at most {} are allowed", age / 1s,
+                   Engine::skew_max / 1s);
 }
 
 }  // namespace
@@ -102,7 +111,8 @@ bool Blotter::can_take(const Incoming& message) const {
             store_.can_find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0)));
 }
 
-bool Blotter::on_request(const Incoming& message) {
+bool Blotter::on_request(const Incoming& message, std::int64_t wall_us) {
+    request_wall_us_ = wall_us;
     const std::string_view type = message.field(tag::msg_type);
     if (type == "j") return true;  // Rejecting a reject could go on for ever.
     if (type != "D" && type != "F" && type != "G" && type != "H" && type != "q") return false;
@@ -207,6 +217,7 @@ void Blotter::on_new_order(const Incoming& message) {
     if (!sound) {
         const Reason reason =
             is_unlisted ? if_leased(Reason::invalid_order) : Reason::invalid_order;
+        read_sound_terms(message, leg);
         record_denial(message, reason, sound.error());
         return lifecycle_.deny(ticket, reason, text_of(reason) + "; " + sound.error());
     }
@@ -219,6 +230,10 @@ void Blotter::on_new_order(const Incoming& message) {
         record_denial(message, Reason::gateway_down, "an earlier gateway may have had it");
         return lifecycle_.deny(ticket, Reason::gateway_down,
                                text_of(Reason::gateway_down) + never_left);
+    }
+    if (const auto fresh = check_age(message, request_wall_us_); !fresh) {
+        record_denial(message, Reason::invalid_order, fresh.error());
+        return lifecycle_.deny_as_stale(ticket, fresh.error());
     }
     check(ticket, instruction);
 }
@@ -369,6 +384,7 @@ Result<> Blotter::request_cancel(Ticket& ticket, const Incoming& message) {
 
 Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
     if (past_.may_hold(message)) return failure("{}{}", text_of(Reason::gateway_down), never_left);
+    if (auto fresh = check_age(message, request_wall_us_); !fresh) return fresh;
     if (ticket.in_force().id.connection != connection_) {
         return failure("{}", text_of(Reason::stale_connection));
     }

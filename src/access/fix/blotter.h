@@ -28,7 +28,7 @@ public:
     // False while it may be about an order in annals that are still being read.
     [[nodiscard]] bool can_take(const Incoming& message) const;
     // False if the type is not supported.
-    bool on_request(const Incoming& message);
+    bool on_request(const Incoming& message, std::int64_t wall_us);
     void on_logon(const Incoming& logon) { past_.on_logon(logon); }
     // Reports a little of what is due, and lets the saved orders leave. False if nothing was due.
     bool on_turn();
@@ -95,6 +95,7 @@ private:
     Departures departures_;
     std::optional<Connection> connection_;
     bool has_joined_ = false;
+    std::int64_t request_wall_us_ = 0;
     std::uint64_t sequence_ = 0;
     std::uint64_t serial_saved_ = 0;
     Ticket* checking_ = nullptr;  // Its answer has not come yet, but mostly does at once.

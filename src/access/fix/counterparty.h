@@ -64,7 +64,9 @@ private:
 
     void write(const std::string& text) override;
     void on_disconnect(std::string cause) override;
-    bool on_application(const Incoming& message) override { return blotter_.on_request(message); }
+    bool on_application(const Incoming& message) override {
+        return blotter_.on_request(message, turn_wall_us_);
+    }
     void on_logon(const Incoming& logon) override;
     void on_skipped(Sequence first) override;
 

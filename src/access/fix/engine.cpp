@@ -65,6 +65,7 @@ void Engine::begin(Instant now, Duration heartbeat) {
     tested_ = false;
     heartbeat_ = heartbeat;
     early_.clear();
+    early_logout_.reset();
     asked_through_ = 0;
 }
 
@@ -104,6 +105,8 @@ void Engine::log_on(Instant now, const Incoming& logon) {
     on_delivered(written_bytes_);
     owner_.on_logon(logon);
     if (resets) store_.reset();
+    // A client that is asked for the numbers before it would resend what it sent before the reset.
+    if (resets && !initiates_) store_.next_incoming = sequence;
     logon_sequence_ = store_.next_outgoing;
     logon_delivered_at_.reset();
     if (expected > 0) confirm_earlier(expected);
@@ -142,6 +145,11 @@ bool Engine::catch_up() {
         resend_.reset();
         for (const auto& [sequence, text] : std::exchange(held_, {})) write(sequence, text);
         return true;
+    }
+    if (state_ == State::active && early_logout_ &&
+        store_.next_incoming > early_logout_->sequence) {
+        log_out({});
+        return disconnect({}), true;
     }
     if (state_ != State::active || early_.empty()) return false;
     if (early_.begin()->first > store_.next_incoming) return false;
@@ -188,6 +196,10 @@ void Engine::receive(Instant now, const Incoming& message) {
     // A prompt Logout proves nothing: it may be the client's answer to a gap.
     if (type != "2" && logon_delivered_at_ && now - *logon_delivered_at_ >= gap_seen_within) {
         confirm_earlier(logon_sequence_);
+    }
+    if (type == "5" && !initiates_ && state_ == State::active && sequence > store_.next_incoming) {
+        if (!early_logout_) early_logout_ = {sequence, now};
+        return on_early(sequence, std::nullopt);
     }
     if (type == "5") {
         if (is_next) count_in(sequence);
@@ -304,6 +316,11 @@ void Engine::tick(Instant now) {
     now_ = now;
     if (state_ == State::leaving && now - sent_at_ > logout_wait) disconnect(leaving_cause_);
     if (state_ != State::active) return;
+    if (early_logout_ && now - early_logout_->came > logout_wait) {
+        log_out(fmt::format("messages from MsgSeqNum {} on have not been acted on",
+                            store_.next_incoming));
+        return disconnect(leaving_cause_);
+    }
     const Duration patience = heartbeat_ + heartbeat_ / 5;
     if (now - heard_at_ >= 2 * patience) return disconnect("it did not answer a TestRequest");
     if (now - heard_at_ >= patience && !std::exchange(tested_, true)) {

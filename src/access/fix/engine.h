@@ -89,6 +89,11 @@ private:
         Sequence sequence = 0;
     };
 
+    struct EarlyLogout {
+        Sequence sequence = 0;
+        Instant came;
+    };
+
     void write(Sequence sequence, const std::string& text);
     void confirm_earlier(Sequence lacked_from);
     [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;
@@ -122,6 +127,8 @@ private:
     bool tested_ = false;  // A TestRequest is out.
     // By sequence. An empty one was acted on when it came, and has only to be counted.
     std::map<Sequence, std::optional<Incoming>> early_;
+    // A client's that came behind a gap. It waits a little for that, which may hold a cancel.
+    std::optional<EarlyLogout> early_logout_;
     Sequence asked_through_ = 0;  // A ResendRequest of ours covers the numbers below this.
     Sequence asked_from_ = 0;
     Instant gap_moved_at_;

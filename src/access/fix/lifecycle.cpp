@@ -166,14 +166,21 @@ void Lifecycle::answer(Ticket& ticket, const Answer& answer, const std::string& 
 }
 
 void Lifecycle::deny(Ticket& ticket, Reason reason, std::string text) {
-    reject(ticket, reason, before_denials_ + std::move(text), News::answer);
+    reject(ticket, ord_rej_reason(reason), before_denials_ + std::move(text), News::answer);
 }
 
-void Lifecycle::reject(Ticket& ticket, Reason reason, std::string text, News news) {
+void Lifecycle::deny_as_stale(Ticket& ticket, const std::string& why) {
+    constexpr int stale_order = 8;
+    reject(ticket, stale_order,
+           fmt::format("{}{}; {}", before_denials_, text_of(Reason::invalid_order), why),
+           News::answer);
+}
+
+void Lifecycle::reject(Ticket& ticket, int reject_reason, std::string text, News news) {
     ticket.status = Status::rejected;
     ticket.text = std::move(text);
     warn_of_denial('D', ticket.in_force().name, ticket.text, news);
-    announce(ticket, ExecType::rejected, {.reject_reason = ord_rej_reason(reason)}, news);
+    announce(ticket, ExecType::rejected, {.reject_reason = reject_reason}, news);
 }
 
 void Lifecycle::accept(Ticket& ticket) {

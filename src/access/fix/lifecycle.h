@@ -39,9 +39,10 @@ public:
     void answer(Ticket& ticket, const Answer& answer, const std::string& figures = {});
     // The answer to a new order that gets no check.
     void deny(Ticket& ticket, Reason reason, std::string text);
+    void deny_as_stale(Ticket& ticket, const std::string& why);
     // The end of one that has had its answer.
     void reject(Ticket& ticket, Reason reason, std::string text) {
-        reject(ticket, reason, std::move(text), News::change);
+        reject(ticket, ord_rej_reason(reason), std::move(text), News::change);
     }
     void accept(Ticket& ticket);  // Its approval is saved, and so is its ticket since.
     void begin_cancel(Ticket& ticket, const Labels& labels);
@@ -64,7 +65,7 @@ private:
     void warn_of_denial(char request_type, std::string_view name, std::string_view text, News news);
     void announce(Ticket& ticket, ExecType type, const Particulars& particulars = {},
                   News news = News::change);
-    void reject(Ticket& ticket, Reason reason, std::string text, News news);
+    void reject(Ticket& ticket, int reject_reason, std::string text, News news);
     void accept_orphan(Ticket& ticket);
     void fill(Ticket& ticket, Quantity quantity, Price price);
     void undo(Ticket& ticket, const Report& report);

@@ -46,6 +46,12 @@ std::pair<std::string_view, std::string_view> names_in(const Ticket& ticket, Exe
     return {in_force, {}};
 }
 
+std::optional<Quantity> quantity_in(const Incoming& message) {
+    const auto micros = client::parse_decimal(message.field(tag::order_qty));
+    if (!micros || *micros % micros_per_unit != 0) return std::nullopt;
+    return *micros / micros_per_unit;
+}
+
 Result<Price> price_in(const std::string& text, std::string_view name) {
     return client::parse_price(text).map_error(
         [&](const std::string& error) { return fmt::format("{} {}", name, error); });
@@ -131,7 +137,7 @@ void describe_terms(const Ticket& ticket, Body& body) {
     ticket.number == 0 ? body.add(tag::order_id, "NONE") : body.add(tag::order_id, ticket.number);
     if (client::IdText room; leg.id != OrderId{})
         body.add(tag::secondary_order_id, client::text_of(leg.id, room));
-    body.add(tag::order_qty, leg.quantity);
+    if (leg.quantity != 0) body.add(tag::order_qty, leg.quantity);
     const Price limit = leg.price;
     const Price price =
         limit == market_price && !ticket.worst_prices.empty() ? ticket.worst_prices.front() : limit;
@@ -181,11 +187,9 @@ Result<> read_instruction(const Incoming& message, Instruction& instruction) {
     if (side == "6") order.short_sale = ShortSale::exempt;
     order.side = side == "1" ? Side::buy : Side::sell;
 
-    const auto quantity = client::parse_decimal(message.field(tag::order_qty));
-    if (!quantity || *quantity % micros_per_unit != 0) {
-        return failure("OrderQty(38) must be a whole number");
-    }
-    order.quantity = *quantity / micros_per_unit;
+    const auto quantity = quantity_in(message);
+    if (!quantity) return failure("OrderQty(38) must be a whole number");
+    order.quantity = *quantity;
 
     const auto price = read_price(message);
     if (!price) return tl::unexpected(price.error());
@@ -234,6 +238,23 @@ Sequence sequence_in(const Incoming& message, int tag) {
 bool is_repeat(const Incoming& message) {
     return std::string_view(message.field(tag::poss_dup_flag)) == "Y" ||
            std::string_view(message.field(tag::poss_resend)) == "Y";
+}
+
+std::int64_t first_sent_us(const Incoming& message) {
+    const auto time_in = [&](int tag) {
+        const std::string& text = message.field(tag);
+        return text.empty() ? INT64_MAX : parse_timestamp(text).value_or(INT64_MAX);
+    };
+    constexpr int transact_time = 60;
+    // What an application sends again gets a new header, so only its body has the first time.
+    const bool is_resent = std::string_view(message.field(tag::poss_resend)) == "Y";
+    return std::min({time_in(tag::sending_time), time_in(tag::orig_sending_time),
+                     is_resent ? time_in(transact_time) : INT64_MAX});
+}
+
+void read_sound_terms(const Incoming& message, Leg& leg) {
+    leg.quantity = quantity_in(message).value_or(0);
+    leg.price = read_price(message).value_or(market_price);
 }
 
 std::string text_of(Reason reason) {

@@ -27,6 +27,11 @@ int number_in(const Incoming& message, int tag);  // Zero if it has none.
 Sequence sequence_in(const Incoming& message, int tag);
 // The client says that it may have sent this before.
 bool is_repeat(const Incoming& message);
+// When the client first sent it, by its own word and clock. It may since have lain in the client's
+// store, or here behind a gap.
+std::int64_t first_sent_us(const Incoming& message);
+// For the report of an order that can't be read as a whole: those of its terms that can.
+void read_sound_terms(const Incoming& message, Leg& leg);
 std::string text_of(Reason reason);  // Such as "block: no_headroom".
 
 // What an execution report has beyond its ticket, or in place of the ticket's own.

@@ -100,6 +100,11 @@ void Server::on_ready(Peer& peer) {
 
 void Server::accept(Instant now, Peer& listener) {
     Descriptor descriptor = runtime::accept_from(listener.socket.descriptor());
+    if (!descriptor && (errno == EMFILE || errno == ENFILE)) {
+        note_trouble(now, "can't accept a connection: " + last_error());
+        poller_.change(listener.socket.descriptor(), 0, listener);
+        listener.is_resting = true;
+    }
     if (!descriptor) return;
     client::Socket socket(std::move(descriptor));
     if (doorman_ && (encrypts_loopback_ || runtime::may_leave_machine(socket.descriptor()))) {
@@ -163,11 +168,15 @@ bool Server::may_close(Instant now, Peer& peer) {
     return !awaits_receipts(peer) || !peer.session->lingers || now >= peer.close_at;
 }
 
-// The log is written from the check thread, so a flood of bad connections gets only a few lines.
 void Server::note_end(Instant now, const std::string& complaint) {
-    if (complaint.empty() || now < log_at_) return;
+    if (!complaint.empty()) note_trouble(now, "closed a connection: " + complaint);
+}
+
+// The log is written from the check thread, so a flood of bad connections gets only a few lines.
+void Server::note_trouble(Instant now, const std::string& text) {
+    if (now < log_at_) return;
     log_at_ = std::max(log_at_, now - log_burst_lines * log_every) + log_every;
-    log_.write(Severity::warning, "closed a connection: " + complaint);
+    log_.write(Severity::warning, text);
 }
 
 void Server::tick(Instant now) {
@@ -175,6 +184,8 @@ void Server::tick(Instant now) {
     for (Peer& peer : peers_) awaits_receipts(peer);
     for (Peer& peer : peers_) {
         if (!peer.session) {
+            if (std::exchange(peer.is_resting, false))
+                poller_.change(peer.socket.descriptor(), EPOLLIN, peer);
             peer.service.on_tick(now);
         } else if (!peer.session->logged_in() && now - peer.accepted_at > login_deadline) {
             peer.session->refuse("it did not log in");

@@ -60,6 +60,8 @@ private:
         bool is_gone = false;       // It ends once that backlog has been served.
         Duration cut_max = Session::usual_cut_max;
         bool widened = false;  // Its TCP window, which a stranger doesn't get.
+        // With no descriptor to spare, a listener stays readable. It is left until the next tick.
+        bool is_resting = false;
     };
 
     Peer* watch(client::Socket socket, Service& service);
@@ -72,6 +74,7 @@ private:
     static bool may_close(Instant now, Peer& peer);
     void tick(Instant now);
     void note_end(Instant now, const std::string& complaint);
+    void note_trouble(Instant now, const std::string& text);
 
     Switchboard& switchboard_;
     runtime::Poller poller_;
