@@ -20,8 +20,14 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       states_(std::move(understudy.states)),
       holders_({office, sessions, policies, marks_, states_, audience_, allotments_, escrow_,
                 leveller_, lookout_}),
-      turn_due_(now),
-      reviews_max_(std::min(reviews_per_call, policies.slice_max)) {
+      reviews_max_(std::min(reviews_per_call, policies.slice_max)),
+      price_turn_({office.books, marks_, blind_spots_, lookout_, states_, holders_, ahead(),
+                   [this](Instant time, auto places) { return review_for_prices(time, places); }},
+                  reviews_max_),
+      bulletins_({office, sessions, marks_, doubt_watch_, allotments_, limits_, leveller_, states_,
+                  audience_, holders_, ahead()},
+                 reviews_max_),
+      turn_due_(now) {
     on_standing_changed(now);
 }
 
@@ -44,7 +50,7 @@ void Budgets::on_standing_changed(Instant now, bool has_rooms) {
     holders_.on_reference(now);
     swept_ = books.size() == 0 ? 0 : swept_ % books.size();
     unswept_ = books.size();
-    rules_changed_ = true;
+    bulletins_.set_rules_changed(true);
 }
 
 // New contracts must reach no gateway ahead of the stops that go with them, and neither must a
@@ -69,10 +75,10 @@ void Budgets::sweep(Instant now) {
         finish_review(now, id);
     }
     sessions_.hold_version(unswept_ > 0);
-    if (swept_edition_ != books.reference().edition()) rules_changed_ = false;
+    if (swept_edition_ != books.reference().edition()) bulletins_.set_rules_changed(false);
     if (unswept_ == 0) {
         swept_edition_ = books.reference().edition();
-        rules_changed_ = true;  // Gateways confirm the version with them.
+        bulletins_.set_rules_changed(true);  // Gateways confirm the version with them.
     }
 }
 
@@ -87,11 +93,12 @@ void Budgets::on_account_changed(Instant now, AccountId id) {
     credit_bookings_.on_account_changed(id);
     revalue(now, id);
     closings_.on_position_changed(id);
-    rules_changed_ = true;  // The command waits for a new version, even if no terms have changed.
+    bulletins_.set_rules_changed(
+        true);  // The command waits for a new version, even if no terms have changed.
 }
 
 void Budgets::on_terms_changed(Instant now, std::span<const AccountId> unvalued) {
-    rules_changed_ = true;
+    bulletins_.set_rules_changed(true);
     for (const AccountId id : unvalued) {
         if (is_awake(id)) Limits::on_book_changed(edit(id).safety);
     }
@@ -146,15 +153,6 @@ bool Budgets::take_scenario_usage(Instant now, Seat seat, const Usage& usage,
     return escrow_.on_usage(seat, by_scenario, returned, is_first);
 }
 
-// As for a fill: what it adds, and as much again for a move.
-void Budgets::on_new_debt(AccountId id, double added, bool is_steeper) {
-    Safety& safety = edit(id).safety;
-    if (((added > 0 && !lookout_.bears_debt(slot_of(id), 2 * added)) || is_steeper) &&
-        !std::exchange(safety.has_new_debt, true)) {
-        debtors_.push_back(office_.books.place_of(id));
-    }
-}
-
 void Budgets::hold_returns(Seat seat, std::span<const FillUsage> fills,
                            std::span<const Usage> usages) {
     for (const Usage& usage : usages) {
@@ -162,7 +160,7 @@ void Budgets::hold_returns(Seat seat, std::span<const FillUsage> fills,
         while (own < fills.size() && fills[own].account == usage.account) ++own;
         if (office_.books.owns(usage.account)) {
             const Money held = allotments_.hold_returns(seat, usage, fills.first(own));
-            if (held != Money{}) on_new_debt(usage.account, to_double(held));
+            if (held != Money{}) price_turn_.on_new_debt(usage.account, to_double(held));
         }
         fills = fills.subspan(own);
     }
@@ -192,7 +190,7 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
         const double added =
             std::max(to_double(book.claimed - claimed),
                      usage.by_scenario != 0 ? to_double(book.stake_of(seat).debt - debt) : 0);
-        on_new_debt(usage.account, added, is_steeper);
+        price_turn_.on_new_debt(usage.account, added, is_steeper);
         if (!is_first) nudge(now, usage.account);
     });
 }
@@ -335,15 +333,15 @@ void Budgets::level(Instant now, AccountId id) {
     holders_.on_levelled(now, id);
 }
 
-void Budgets::review_for_prices(Instant now, std::uint32_t place) {
-    if (!states_.has(place)) return;
+// True if it has stopped the account.
+bool Budgets::review_for_prices(Instant now, std::uint32_t place) {
+    if (!states_.has(place)) return false;
     const AccountId id = office_.books.account_at(place);
     const auto& [safety, allocation] = states_[place];
     const Fit before = safety.fit;
     review(now, id, Limits::Occasion::look);
     finish_review(now, id);
     const Fit& fit = safety.fit;
-    stopped_by_look_ += before.is_open && !fit.is_open ? 1 : 0;
     const bool holds_too_much =
         fit.claimed - to_double(allocation.allotted) > fit.ceiling + fit.cushion / 2;
     const bool is_unpledged = before.awaits_pledge && (fit.pledged < before.pledged ||
@@ -360,12 +358,15 @@ void Budgets::review_for_prices(Instant now, std::uint32_t place) {
         (allocation.habit == Habit::casual && allocation.seats.count() == 0)) {
         touch(now, id);
     }
+    return has_closed;
 }
 
-void Budgets::review_for_prices(Instant now, std::span<const std::uint32_t> places) {
+std::size_t Budgets::review_for_prices(Instant now, std::span<const std::uint32_t> places) {
     const auto id_at = [&](std::uint32_t place) { return office_.books.account_at(place); };
+    std::size_t stopped = 0;
     ahead().each(places, Lookahead::to_review, id_at,
-                 [&](std::uint32_t place) { review_for_prices(now, place); });
+                 [&](std::uint32_t place) { stopped += review_for_prices(now, place) ? 1 : 0; });
+    return stopped;
 }
 
 void Budgets::follow_hearing(Instant now) {
@@ -373,7 +374,7 @@ void Budgets::follow_hearing(Instant now) {
     if (const std::pair hearing{are_fresh, is_deaf()};
         std::exchange(hearing_, hearing) != hearing) {
         hurry_until_review_ = reviews_ + states_.size();
-        holds_word_ = vouched_.guarded == FeedPlace{};
+        holds_word_ = price_turn_.vouched().guarded == FeedPlace{};
         reopened_by_.reset();
     }
     if (!holds_word_ || !are_fresh) return;
@@ -407,70 +408,6 @@ void Budgets::find_overdue(Instant now) {
     }
 }
 
-// Gateways are told of a look only once every account that it found has been reviewed.
-void Budgets::follow_prices(Instant now) {
-    const meter::Job job("look_reviews");
-    if (looked_.empty()) {
-        if (now < look_due_) return;
-        const meter::Job looking("look");
-        look_due_ = now + look_interval;
-        holders_.on_look();
-        found_.clear();
-        for (const std::uint32_t slot : lookout_.look(marks_, blind_spots_.stretch_max())) {
-            const std::uint32_t place = states_.place_in(slot);
-            place == AccountStates::none ? lookout_.vacate(slot) : found_.push_back(place);
-        }
-        looked_ = found_;
-        looked_at_ = marks_.place();
-        stopped_by_look_ = 0;
-    }
-    const auto slice = looked_.first(std::min(looked_.size(), reviews_max_));
-    looked_ = looked_.subspan(slice.size());
-    meter::count("look_reviews", slice.size());
-    review_for_prices(now, slice);
-    if (stopped_by_look_ * stormy_one_in > states_.size()) stormy_until_ = now + 1s;
-    if (!looked_.empty()) return;
-    holders_.on_look_reviewed();
-    if (!holds_word_) vouched_.guarded = looked_at_;
-}
-
-// A look may be long, and gateways stop once open orders are not settled. So these don't wait for
-// it.
-void Budgets::settle_open_orders(Instant now) {
-    const meter::Job job("blind_pass");
-    const Books& books = office_.books;
-    const double stretch = blind_spots_.stretch_max();
-    const auto id_at = [&](std::uint32_t slot) {
-        const std::uint32_t place = states_.place_in(slot);
-        return place == AccountStates::none ? any_account : books.account_at(place);
-    };
-    const auto try_spots = [&](std::uint32_t slot) {
-        const std::uint32_t place = states_.place_in(slot);
-        auto& [safety, allocation] = states_.edit(place);
-        const double hidden = blind_spots_.of(id_at(slot), allocation).held;
-        if (!lookout_.bears_blindness(slot, stretch, hidden) &&
-            !std::exchange(safety.has_new_debt, true)) {
-            debtors_.push_back(place);
-        }
-    };
-    ahead().each(lookout_.exposed_to(stretch), Lookahead::blind_seats, id_at, try_spots);
-    const meter::Job reviewing("debt_reviews");
-    const std::size_t count = std::min(debtors_.size(), reviews_max_);
-    meter::count("debt_reviews", count);
-    for (const std::uint32_t place : std::span(debtors_).first(count)) {
-        states_.edit(place).safety.has_new_debt = false;
-    }
-    review_for_prices(now, std::span(debtors_).first(count));
-    debtors_.erase(debtors_.begin(), debtors_.begin() + static_cast<std::ptrdiff_t>(count));
-    // Those that were waiting when `settling_` was taken come first.
-    debtors_to_settle_ -= std::min(debtors_to_settle_, count);
-    if (debtors_to_settle_ > 0) return;
-    const FeedPlace settled = debtors_.empty() ? blind_spots_.settled() : settling_;
-    vouched_.settled = settled.covers(vouched_.guarded) ? vouched_.guarded : settled;
-    settling_ = blind_spots_.settled();
-    debtors_to_settle_ = debtors_.size();
-}
-
 // No look is vouched for, and no terms are replaced, until the lender goes by them.
 bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     const meter::Job job("round");
@@ -489,6 +426,13 @@ bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     audience_.warn_lender(limits_.changed_terms);
     hear_lender(now);
     return is_behind;
+}
+
+void Budgets::send_updates(Instant now) {
+    const Vouched& vouched = price_turn_.vouched();
+    ages_.meter_age("word_guarded", now, vouched.guarded);
+    ages_.meter_age("word_settled", now, vouched.settled);
+    bulletins_.send(now, {vouched, reviews_, unswept_ == 0});
 }
 
 bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
@@ -519,11 +463,10 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     if (unswept_ > 0) sweep(now);
     // No gateway has an update from this leader before its first sweep is done.
     if (!swept_edition_ && unswept_ > 0) return true;
-    follow_prices(now);
-    settle_open_orders(now);
+    price_turn_.work(now, holds_word_);
     closings_.trim(now);
     // Every gateway is waiting for the word on this look.
-    if (!looked_.empty() || !debtors_.empty()) return true;
+    if (price_turn_.is_unfinished()) return true;
     power_calls_.on_tick(now);
     if (const auto over = limits_.inquests().work(now)) {
         const auto& [id, evidence] = *over;

@@ -1,10 +1,9 @@
-// Decides which accounts are looked at when, and turns what changed into updates for gateways.
-//
-// However many accounts are short, a gateway gets one message a tick.
+// Takes in what happens to accounts, and decides which are reviewed and levelled when.
 #pragma once
 
 #include "ledger/allocation/closings.h"
 #include "ledger/allocation/leveller.h"
+#include "ledger/bulletins.h"
 #include "ledger/covers.h"
 #include "ledger/credit/bookings.h"
 #include "ledger/credit/home.h"
@@ -14,8 +13,8 @@
 #include "ledger/lending/bars.h"
 #include "ledger/limits/power_calls.h"
 #include "ledger/lookahead.h"
+#include "ledger/price_turn.h"
 #include "ledger/prices/awaited_fills.h"
-#include "ledger/terms/terms_teller.h"
 #include "prices/client.h"
 #include "prices/place_ages.h"
 
@@ -83,9 +82,7 @@ public:
     // Reviews and levels what is due. True if there is more than fits in one call.
     bool work(Instant now, Instant exchanges_heard_at);
     // Stops, or the word on prices, wait for the next call.
-    [[nodiscard]] bool is_urgent() const {
-        return unswept_ > 0 || !looked_.empty() || !debtors_.empty();
-    }
+    [[nodiscard]] bool is_urgent() const { return unswept_ > 0 || price_turn_.is_unfinished(); }
     // Call it when all that was committed has been appended.
     void send_updates(Instant now);
     void on_saved() {
@@ -111,7 +108,7 @@ public:
     [[nodiscard]] Marks& marks() { return marks_; }
     [[nodiscard]] bool is_deaf() const { return blind_spots_.is_deaf(); }
     // Many accounts are being stopped for prices, so this is no time for a change of leader.
-    [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
+    [[nodiscard]] bool is_stormy(Instant now) const { return price_turn_.is_stormy(now); }
 
 private:
     AccountState& edit(AccountId id) { return holders_.wake(id); }
@@ -125,7 +122,6 @@ private:
     void watch_doubts(Instant now);
     void book_loans(Instant now);
     void hold_returns(Seat seat, std::span<const FillUsage> fills, std::span<const Usage> usages);
-    void on_new_debt(AccountId id, double added, bool is_steeper = false);
     // For the ordinary traffic of an account: reports, fills and loans.
     void nudge(Instant now, AccountId id);
     bool take_scenario_usage(Instant now, Seat seat, const Usage& usage,
@@ -135,17 +131,9 @@ private:
     void level(Instant now, AccountId id);
     bool add_turns(Instant now);
     void sweep(Instant now);
-    void review_for_prices(Instant now, std::span<const std::uint32_t> places);
+    std::size_t review_for_prices(Instant now, std::span<const std::uint32_t> places);
     void follow_hearing(Instant now);
-    void follow_prices(Instant now);
-    void settle_open_orders(Instant now);
-    void review_for_prices(Instant now, std::uint32_t place);
-    Rules take_rules(Session& session) const;
-    void send_first_update(Instant now, Seat seat);
-    bool add_budget(Seat seat, AccountId id, BudgetUpdate& update);
-    void add_spans(Session& session, BudgetUpdate& update) const;
-    void send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t& rows_left);
-    void send_word(Instant now, Session& session);
+    bool review_for_prices(Instant now, std::uint32_t place);
 
     Office& office_;
     Sessions& sessions_;
@@ -161,7 +149,6 @@ private:
     PowerCalls power_calls_{office_, marks_, limits_.inquests()};
     Leveller leveller_;
     Closings closings_;
-    TermsTeller terms_teller_{office_.books};
     AccountStates states_;
     Covers covers_{office_, sessions_, marks_, states_};
     Lookout lookout_;
@@ -169,23 +156,17 @@ private:
     Holders holders_;
     CreditBookings credit_bookings_{office_, marks_};
     CreditHome credit_home_{office_, sessions_};
+    const std::size_t reviews_max_;  // In one slice.
+    PriceTurn price_turn_;
+    Bulletins bulletins_;
     int valuations_left_ = 0;  // For refused orders, until the next round.
-    Instant look_due_;
-    std::vector<std::uint32_t> found_;       // The places that the last look found,
-    std::span<const std::uint32_t> looked_;  // and those of them that are not reviewed.
-    FeedPlace looked_at_;
-    std::size_t stopped_by_look_ = 0;
-    Vouched vouched_;
+    std::vector<std::uint32_t> found_;
     prices::PlaceAges ages_;
     std::pair<bool, bool> hearing_{true, false};  // Whether prices were fresh, and it was deaf.
     // A leader that began without prices has stopped every account. A gateway is ready once it has
     // the word, so that waits until all have had their turn, and that is saved.
     bool holds_word_ = false;
     std::optional<journal::Index> reopened_by_;
-    std::vector<std::uint32_t> debtors_;  // The places whose open orders have come to need more.
-    FeedPlace settling_;
-    std::size_t debtors_to_settle_ = 0;
-    Instant stormy_until_;
     Agenda waiting_;  // For a confirmation or a sync. No word waits for their reviews.
 
     // When a shock makes all accounts wait to be levelled, those whose next order is due soonest go
@@ -203,14 +184,9 @@ private:
     std::uint64_t hurry_until_review_ = 0;
     Instant turn_due_;
 
-    const std::size_t reviews_max_;  // In one slice.
     std::size_t swept_ = 0;
     std::size_t unswept_ = 0;
     std::optional<std::uint32_t> swept_edition_;
-
-    bool rules_changed_ = false;
-    BudgetUpdate update_;
-    PriceWord word_;
 };
 
 }  // namespace headroom::ledger

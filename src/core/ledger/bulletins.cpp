@@ -1,5 +1,6 @@
-// What gateways are told, and when.
-#include "ledger/budgets.h"
+#include "ledger/bulletins.h"
+
+#include "base/meter.h"
 #include "ledger/traders.h"
 #include "ledger/tuning.h"
 
@@ -8,30 +9,30 @@ namespace headroom::ledger {
 using namespace tuning;
 
 // A session gets all spans once, in slices, and each change besides.
-void Budgets::add_spans(Session& session, BudgetUpdate& update) const {
+void Bulletins::add_spans(Session& session, BudgetUpdate& update) const {
     constexpr std::size_t spans_per_update = 32'768;
-    const Doubts& doubts = marks_.doubts;
-    update.spans = doubt_watch_.changed_spans;
+    const Doubts& doubts = with_.marks.doubts;
+    update.spans = with_.doubt_watch.changed_spans;
     if (session.owes_everything) doubts.list_spans(0, SIZE_MAX, Grade::jump, update.spans);
     session.spans_sent =
         doubts.list_spans(session.spans_sent, spans_per_update, Grade::none, update.spans);
 }
 
-Rules Budgets::take_rules(Session& session) const {
-    const Standing& standing = office_.books.standing();
+Rules Bulletins::take_rules(Session& session) const {
+    const Standing& standing = with_.office.books.standing();
     Rules rules{.controls = standing.controls,
-                .restricted = office_.books.restricted(),
-                .closable = office_.books.closable(),
-                .terms_version = office_.books.terms().book.version(),
-                .additions = office_.books.reference().since(session.told),
-                .edition = office_.books.reference().packed_since(session.edition),
-                .restated = office_.books.reference().restated_since(session.edition)};
+                .restricted = with_.office.books.restricted(),
+                .closable = with_.office.books.closable(),
+                .terms_version = with_.office.books.terms().book.version(),
+                .additions = with_.office.books.reference().since(session.told),
+                .edition = with_.office.books.reference().packed_since(session.edition),
+                .restated = with_.office.books.reference().restated_since(session.edition)};
     session.edition = std::max(session.edition, rules.edition.number);
     // A gateway drops the spans of instruments that it has yet to hear of.
     if (std::exchange(session.told, rules.additions.end()) != rules.additions.end())
         session.spans_sent = 0;
     rules.corrections = standing.corrections;
-    const CreditTree& tree = office_.books.credit().tree;
+    const CreditTree& tree = with_.office.books.credit().tree;
     if (std::exchange(session.credit_edition, tree.edition) != tree.edition ||
         session.owes_everything)
         rules.credit = {tree};
@@ -43,17 +44,17 @@ Rules Budgets::take_rules(Session& session) const {
 }
 
 // True if the seat is a new holder, which gets the terms too.
-bool Budgets::add_budget(Seat seat, AccountId id, BudgetUpdate& update) {
-    AccountState& state = edit(id);
-    leveller_.add_budget(seat, id, state, update);
-    if (!audience_.greets(seat, id, state.allocation)) return false;
+bool Bulletins::add_budget(Seat seat, AccountId id, BudgetUpdate& update) {
+    AccountState& state = with_.holders.wake(id);
+    with_.leveller.add_budget(seat, id, state, update);
+    if (!with_.audience.greets(seat, id, state.allocation)) return false;
     update.terms.push_back({.account = id, .terms = state.safety.told});
     return true;
 }
 
 // It is drafted in slices, and goes once it has every account that the gateway holds.
-void Budgets::send_first_update(Instant now, Seat seat) {
-    Session& session = sessions_.all()[seat];
+void Bulletins::send_first_update(Instant now, Seat seat) {
+    Session& session = with_.sessions.all()[seat];
     BudgetUpdate& draft = session.draft;
     for (const ClosingGrant& grant : std::exchange(session.closings, {})) {
         if (state(grant.key.account).allocation.seats[seat].telling != Telling::to_greet)
@@ -66,9 +67,9 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     // Those that have changed again are mostly at the end, and must not hold up the rest.
     const std::size_t end = due.rend() - std::find_if(due.rbegin(), due.rend(), is_new);
     const std::size_t first = end - std::min(end, drafts_per_review * reviews_max_);
-    ahead().each(std::span(due).subspan(first), seat, std::identity{}, [&](AccountId id) {
+    with_.ahead.each(std::span(due).subspan(first), seat, std::identity{}, [&](AccountId id) {
         if (!add_budget(seat, id, draft)) return;
-        for (const ClosingStake& stake : office_.books.account(id).closings) {
+        for (const ClosingStake& stake : with_.office.books.account(id).closings) {
             if (stake.incarnation == session.incarnation && stake.held() != 0)
                 draft.closings.push_back({stake.key, stake.granted});
         }
@@ -80,21 +81,21 @@ void Budgets::send_first_update(Instant now, Seat seat) {
     BudgetUpdate update = std::exchange(draft, {});
     update.vouched = vouched_;
     update.confirm = 1;
-    update.lends = allotments_.has_lender();
+    update.lends = with_.allotments.has_lender();
     update.rules = {take_rules(session)};
     terms_teller_.catch_up(session);
     terms_teller_.add_slice(session, update);
     session.spans_sent = 0;
     add_spans(session, update);
-    sessions_.send(now, session, update);
+    with_.sessions.send(now, session, update);
 }
 
 // Neither stops nor the look can wait for a sync. But the look rests on books that are not saved,
 // so a stalled journal ends the words too. On a slow network they come late however often they go,
 // and an idle gateway has little use for them.
-void Budgets::send_word(Instant now, Session& session) {
-    const Duration grace = office_.settings.price_grace;
-    const bool is_saved = office_.is_saved(office_.appended());
+void Bulletins::send_word(Instant now, Session& session) {
+    const Duration grace = with_.office.settings.price_grace;
+    const bool is_saved = with_.office.is_saved(with_.office.appended());
     word_.after = session.updates_with_stops;
     if (!word_.bounds.empty()) session.updates_with_stops = session.updates;
     if (is_saved && session.sent_at == now) {
@@ -102,39 +103,40 @@ void Budgets::send_word(Instant now, Session& session) {
         return;
     }
     const bool vouches = is_saved || Sessions::held_for(now, session) < 2 * grace;
-    const bool is_idle = now - session.traded_at > office_.settings.lease_term;
+    const bool is_idle = now - session.traded_at > with_.office.settings.lease_term;
     const Duration pace = session.asks_late || is_idle ? grace / words_per_grace : Duration{};
     const bool owes_look = vouches && session.worded != vouched_ && now - session.word_at >= pace;
     if (word_.bounds.empty() && !owes_look) return;
     if (vouches) session.worded = vouched_;
     session.word_at = now;
-    word_.shard = office_.shard;
+    word_.shard = with_.office.shard;
     word_.incarnation = session.incarnation;
     word_.session = session.number;
     word_.updates = session.updates;
     word_.vouched = session.worded;
     meter::count("sent_bounds", word_.bounds.size());
-    office_.host.send(session.gateway, word_);
+    with_.office.host.send(session.gateway, word_);
 }
 
-void Budgets::send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t& rows_left) {
-    Session& session = sessions_.all()[seat];
-    const Audience::News& news = audience_.news_for(seat);
+void Bulletins::send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t& rows_left) {
+    Session& session = with_.sessions.all()[seat];
+    const Audience::News& news = with_.audience.news_for(seat);
     update_.terms = news.terms;
     update_.sheets = news.sheets;
     word_.bounds = news.bounds;
     update_.budgets.clear();
     update_.stocks.clear();
-    ahead().each(session.changed_budgets, seat, std::identity{},
-                 [&](AccountId id) { add_budget(seat, id, update_); });
+    with_.ahead.each(session.changed_budgets, seat, std::identity{},
+                     [&](AccountId id) { add_budget(seat, id, update_); });
     session.changed_budgets.clear();
     const bool has_news = !update_.terms.empty() || !update_.sheets.empty();
-    audience_.take_dismissals(seat, update_.dismissed);
-    audience_.add_first_sheets(seat, update_.sheets, rows_left);
+    with_.audience.take_dismissals(seat, update_.dismissed);
+    with_.audience.add_first_sheets(seat, update_.sheets, rows_left);
     if (!rules_changed_ && !has_news && update_.sheets.empty() && update_.dismissed.empty() &&
         !session.owes_answer && !terms_teller_.has_slice_for(session) && update_.budgets.empty() &&
-        session.closings.empty() && session.credit.empty() && doubt_watch_.changed_spans.empty() &&
-        session.spans_sent >= marks_.ticks().size()) {
+        session.closings.empty() && session.credit.empty() &&
+        with_.doubt_watch.changed_spans.empty() &&
+        session.spans_sent >= with_.marks.ticks().size()) {
         return;
     }
     update_.rules.assign(rules_changed_ ? 1 : 0, rules_changed_ ? take_rules(session) : Rules{});
@@ -150,34 +152,34 @@ void Budgets::send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t
     meter::count("sent_terms", update_.terms.size());
     meter::count("sent_budgets", update_.budgets.size());
     meter::count("sent_sheet_bytes", update_.sheets.size());
-    sessions_.send(now, session, update_);
+    with_.sessions.send(now, session, update_);
 }
 
-void Budgets::send_updates(Instant now) {
+void Bulletins::send(Instant now, const Progress& progress) {
     const meter::Job job("updates");
-    ages_.meter_age("word_guarded", now, vouched_.guarded);
-    ages_.meter_age("word_settled", now, vouched_.settled);
-    audience_.share_out(limits_.changed_terms, limits_.early_bounds, limits_.sheets().changed);
+    vouched_ = progress.vouched;
+    with_.audience.share_out(with_.limits.changed_terms, with_.limits.early_bounds,
+                             with_.limits.sheets().changed);
     update_.vouched = vouched_;
-    const bool has_stops = std::exchange(limits_.has_new_stops, false);
-    sessions_.publish_version();
-    allotments_.on_appended();
+    const bool has_stops = std::exchange(with_.limits.has_new_stops, false);
+    with_.sessions.publish_version();
+    with_.allotments.on_appended();
     terms_teller_.begin_round();
 
     std::size_t first_updates = 0;
     std::ptrdiff_t rows_left = first_rows_per_call;
-    for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
-        Session& session = sessions_.all()[seat];
-        if (!session.open || reviews_ < session.seeded_at_review) continue;
+    for (Seat seat = 0; seat < with_.sessions.all().size(); ++seat) {
+        Session& session = with_.sessions.all()[seat];
+        if (!session.open || progress.reviews < session.seeded_at_review) continue;
         if (!session.owes_everything) {
             send_update(now, seat, has_stops, rows_left);
             send_word(now, session);
-        } else if (unswept_ == 0 && ++first_updates <= first_updates_per_call) {
+        } else if (progress.is_swept && ++first_updates <= first_updates_per_call) {
             send_first_update(now, seat);
         }
         session.repayments.clear();
     }
-    doubt_watch_.changed_spans.clear();
+    with_.doubt_watch.changed_spans.clear();
     rules_changed_ = false;
 }
 

@@ -1,0 +1,56 @@
+// The work that the shard's word on prices waits for: a look at holdings, and the reviews of the
+// accounts whose open orders may have come to need more.
+#pragma once
+
+#include "ledger/holders/holders.h"
+#include "ledger/lookahead.h"
+
+namespace headroom::ledger {
+
+class PriceTurn {
+public:
+    struct Parts {
+        const Books& books;
+        Marks& marks;
+        const BlindSpots& blind_spots;
+        Lookout& lookout;
+        AccountStates& states;
+        Holders& holders;
+        Lookahead ahead;
+        // Reviews the accounts in these places, and gives how many that has stopped.
+        std::function<std::size_t(Instant, std::span<const std::uint32_t>)> review;
+    };
+
+    PriceTurn(Parts parts, std::size_t reviews_max)
+        : with_(std::move(parts)), reviews_max_(reviews_max) {}
+
+    // The account's open orders have come to need so much more.
+    void on_new_debt(AccountId id, double added, bool is_steeper = false);
+    // One slice of each job. With `holds_word`, no look is vouched for.
+    void work(Instant now, bool holds_word);
+
+    [[nodiscard]] const Vouched& vouched() const { return vouched_; }
+    // The word waits for the next call.
+    [[nodiscard]] bool is_unfinished() const { return !looked_.empty() || !debtors_.empty(); }
+    // Many accounts are being stopped for prices.
+    [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
+
+private:
+    void follow_prices(Instant now, bool holds_word);
+    void settle_open_orders(Instant now);
+
+    Parts with_;
+    const std::size_t reviews_max_;  // In one slice.
+    Vouched vouched_;
+    Instant look_due_;
+    std::vector<std::uint32_t> found_;       // The places that the last look found,
+    std::span<const std::uint32_t> looked_;  // and those of them that are not reviewed.
+    FeedPlace looked_at_;
+    std::size_t stopped_by_look_ = 0;
+    Instant stormy_until_;
+    std::vector<std::uint32_t> debtors_;  // The places whose open orders have come to need more.
+    FeedPlace settling_;
+    std::size_t debtors_to_settle_ = 0;
+};
+
+}  // namespace headroom::ledger
