@@ -61,6 +61,13 @@ ends a shock, and need not end a deficit. The promise suite found two accounts t
 with a deficit; in the simulator, that one account got every run. An idle deficit now counts tenfold. One that has traded keeps
 the old weight, since it may have closed its way out. The price is that a deficit which a small rise in prices has ended is noticed later.
 
+## One ranking for many choices
+
+Each freed slot made the leader rank 4,096 accounts. With 256 slots that slept for a run's time, that took three quarters of its core, and turns of 75 to 346 ms.
+In a trial that kept the best 256 for 100 ms, two pairs of runs of one shard denied 5,674 and 6,229 per million, against 84,787 and 27,503.
+
+That trial would have made a waiting order up to 100 ms late. Voiding the ranking for it brings the old cost back whenever many wait, as after `open-day`. So only its own account is ranked again.
+
 ## No livelock
 
 A result is always accepted, however far prices have moved since its snapshot. It absorbs its fills

@@ -42,6 +42,14 @@ TEST(RunPriority, AmongIdleAccountsALikelyDeficitIsFirstAndThenTheShocked) {
     EXPECT_LT(shocked, orders_unblocked_per_cpu_second(idle));
 }
 
+TEST(RunPriority, ALikelyDeficitNeedsNoOrdersToGoAheadOfAnyOlderRun) {
+    constexpr RunCandidate sound{.spare = 100, .shocked = true, .age_s = 86'400, .cost_s = 1};
+    RunCandidate poor{.spare = -50, .shocked = true, .age_s = 1, .cost_s = 1};
+    EXPECT_GT(orders_unblocked_per_cpu_second(poor), orders_unblocked_per_cpu_second(sound));
+    poor.in_deficit = true;
+    EXPECT_LT(orders_unblocked_per_cpu_second(poor), orders_unblocked_per_cpu_second(sound));
+}
+
 // Their runs find nothing new, however often they come.
 TEST(RunPriority, AnAccountThatHasTradedWaitsForNoRoundOfKnownDeficits) {
     constexpr RunCandidate known_deficit{.spare = -50, .age_s = 10, .cost_s = 1};

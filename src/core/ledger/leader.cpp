@@ -77,6 +77,7 @@ void Leader::on_report(Instant now, NodeId from, const BudgetReport& report) {
     if (report.sequence == 0 && editions_.holds_back(from, report.edition)) return;
     if (report.sequence == 0) work_due_ = now;  // Its gateway waits for a first update.
     intake_.on_report(now, from, report);
+    runs_.on_report(report);
 }
 
 void Leader::on_absence(Instant /*now*/, NodeId from, const AbsenceReport& report) {

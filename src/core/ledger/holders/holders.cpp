@@ -133,13 +133,15 @@ bool Holders::keep_dormant(AccountId id) {
     return true;
 }
 
+std::optional<Cards::Rooms> Holders::rooms_on_card(AccountId id) const {
+    if (!cards_) return std::nullopt;
+    return with_.allotments.till()->cards()->rooms_of(with_.office.books.place_of(id));
+}
+
 Cards::Rooms Holders::rooms_of(AccountId id) const {
     const Books& books = with_.office.books;
     if (books.account(id).run_completed == 0) return {};
-    if (cards_) {
-        if (const auto rooms = with_.allotments.till()->cards()->rooms_of(books.place_of(id)))
-            return *rooms;
-    }
+    if (const auto rooms = rooms_on_card(id)) return *rooms;
     Room room;
     room.value(
         {books.reference(), books.account(id), nullptr, with_.office.settings.price_threshold},

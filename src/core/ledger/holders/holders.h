@@ -57,6 +57,7 @@ public:
     }
     // For showing an account that has no valuation, without waking it.
     [[nodiscard]] Cards::Rooms rooms_of(AccountId id) const;
+    [[nodiscard]] std::optional<Cards::Rooms> rooms_on_card(AccountId id) const;
 
     // Call it after each levelling.
     void on_levelled(Instant now, AccountId id);

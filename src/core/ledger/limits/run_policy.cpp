@@ -4,25 +4,25 @@
 namespace headroom::ledger {
 namespace {
 
-// With no orders to unblock, the oldest goes first. Its age counts for more past the threshold, and
-// for more again if the run is likely to find a deficit, which cancels orders. A deficit that is
-// known already may last for days, so it comes after accounts that have traded.
+// With no orders to unblock, the oldest goes first, and its age counts for more past the threshold.
+// A deficit that is known already may last for days, so it comes after accounts that have traded.
 constexpr double calm_age_weight = 1e-5;
 constexpr double stopped_age_weight = 1e-4;
 constexpr double changed_age_weight = 1e-3;
 constexpr double shocked_age_weight = 1e-2;
-constexpr double overdrawn_age_weight = 1;
 constexpr double idle_orders_per_s = 0.01;
 constexpr double rounding_max = 0.01;
 
+// The run is likely to find a deficit, which alerts and cancels orders. One that is known already
+// matters only with orders, whose close may need the slack that a run at present prices gives.
+bool is_overdrawn(const RunCandidate& candidate) {
+    const bool has_orders = candidate.open > 0 || candidate.flow.orders_per_s > idle_orders_per_s;
+    return candidate.shocked && candidate.spare + candidate.withheld < 0 &&
+           (has_orders || !candidate.in_deficit);
+}
+
 double age_weight_of(const RunCandidate& candidate) {
-    if (candidate.shocked) {
-        // Its close may need the slack that only a run at present prices gives.
-        const bool has_orders =
-            candidate.open > 0 || candidate.flow.orders_per_s > idle_orders_per_s;
-        const bool overdrawn = has_orders && candidate.spare + candidate.withheld < 0;
-        return overdrawn ? overdrawn_age_weight : shocked_age_weight;
-    }
+    if (candidate.shocked) return shocked_age_weight;
     const bool has_traded = candidate.changed || candidate.unabsorbed > rounding_max;
     if (candidate.spare >= 0) return has_traded ? changed_age_weight : calm_age_weight;
     return candidate.changed ? shocked_age_weight : stopped_age_weight;
@@ -51,7 +51,10 @@ double relief_of(const RunCandidate& candidate) {
 double orders_unblocked_per_cpu_second(const RunCandidate& candidate) {
     const double unblocked =
         candidate.flow.orders_per_s * scarcity_of(candidate) * relief_of(candidate);
-    return unblocked / candidate.cost_s + age_weight_of(candidate) * candidate.age_s;
+    // No age puts a sound account ahead of an overdrawn one.
+    const double aged = age_weight_of(candidate) * candidate.age_s;
+    return unblocked / candidate.cost_s +
+           (is_overdrawn(candidate) ? 1 + candidate.age_s : aged / (1 + aged));
 }
 
 }  // namespace headroom::ledger

@@ -27,7 +27,13 @@ constexpr Duration doubt_warning_interval = 10s;
 constexpr std::size_t awake_per_choice = 4096;
 constexpr std::size_t dormant_per_choice = 256;
 // and the best of those before them. Where that is not all, more are ranked between choices.
-constexpr std::size_t best_kept = 64;
+constexpr std::size_t best_kept_max = 256;
+// A ranking takes a millisecond or two, and a large risk tier frees a core more often than that.
+constexpr Duration ranking_stands = 100ms;
+// An account that can't trade without a run outranks any that can, by how much it is missed.
+constexpr double needed_priority = 1e100;
+constexpr double waiting_orders_per_s = 1e9;
+constexpr Duration refusal_memory = 5s;
 constexpr Duration scout_interval = 4ms;
 constexpr std::size_t awake_per_scouting = 128;
 constexpr std::size_t dormant_per_scouting = 32;
@@ -124,7 +130,13 @@ RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
         .changed = book.cash != book.run_cash,
         .age_s = std::abs(seconds_in(Duration{wall_ns - book.run_wall_ns})),
         .cost_s = book.run_cpu == Duration{} ? first_run_cost_s : seconds_in(book.run_cpu)};
-    if (!budgets_.is_awake(id)) return each;
+    each.in_deficit = book.limit < Money{};
+    if (!budgets_.is_awake(id)) {
+        const auto rooms = budgets_.holders().rooms_on_card(id);
+        each.shocked = rooms && rooms->present < 0 && rooms->by_run >= 0;
+        each.spare = each.shocked ? rooms->present : 0;
+        return each;
+    }
     const auto& [safety, allocation] = budgets_.state(id);
     const double open = allocation.used_of(safety.fit.claimed) + safety.least - safety.capacity.all;
     const double filled = to_double(book.limit) - safety.room.by_run().least_without_adopted;
@@ -134,6 +146,7 @@ RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
     each.unabsorbed = std::max(0.0, filled);
     each.withheld = std::max(0.0, safety.room.prospect() - safety.least);
     each.shocked = safety.is_shocked(office_.settings.price_threshold);
+    each.in_deficit = safety.deficit_since != Instant{};
     return each;
 }
 
@@ -159,7 +172,9 @@ std::optional<double> Runs::priority_of(Instant now, AccountId id, const RunCand
     if (budgets_.covers().waits_beyond(id, book.run_completed)) return HUGE_VAL;
     if (book.run_completed == 0 || office_.books.is_outdated(id) ||
         (book.outcome.slack_unknown != 0 && is_short)) {
-        return std::numeric_limits<double>::max();
+        const Instant refused_at = budgets_.state(id).allocation.refused_at;
+        const bool is_awaited = refused_at != Instant{} && now - refused_at < refusal_memory;
+        return needed_priority * (1 + (is_awaited ? waiting_orders_per_s : each.flow.orders_per_s));
     }
     if (!is_awake && !each.changed && book.holdings.empty()) return std::nullopt;
     const bool is_recent =
@@ -169,7 +184,7 @@ std::optional<double> Runs::priority_of(Instant now, AccountId id, const RunCand
 
 bool Runs::waits_for_prices(Instant now, AccountId id, std::span<const Price> market) {
     if (!waits_for_the_feed(now, id, market) && !waits_out_a_doubt(id, market)) return false;
-    doubted_until_.resize(office_.books.size());
+    make_room_for_accounts();
     doubted_until_[office_.books.place_of(id)] = now + doubt_rest;
     return true;
 }
@@ -224,14 +239,17 @@ bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const 
     return std::max(gain, loss) > (has_run ? doubtful_part_max : affordable_part) * worth;
 }
 
-void Runs::rank(Instant now, std::int64_t wall_ns, std::size_t place) {
+bool Runs::may_start(Instant now, AccountId id) const {
     const Books& books = office_.books;
-    const AccountId id = books.account_at(place);
-    if (now < doubted_until_[place] || (books.is_outdated(id) && books.awaits_price(id))) return;
+    return now >= doubted_until_[books.place_of(id)] &&
+           !(books.is_outdated(id) && books.awaits_price(id)) && !is_running(id) &&
+           !batch_.contains(id) && !budgets_.state(id).safety.pending_run;
+}
+
+void Runs::rank(Instant now, std::int64_t wall_ns, std::size_t place) {
+    const AccountId id = office_.books.account_at(place);
+    if (!may_start(now, id)) return;
     const bool is_awake = budgets_.is_awake(id);
-    if (is_running(id) || batch_.contains(id) ||
-        (is_awake && budgets_.state(id).safety.pending_run))
-        return;
     const RunCandidate each = candidate(id, wall_ns);
     const std::optional<double> priority = priority_of(now, id, each);
     if (!priority) return;
@@ -245,8 +263,6 @@ void Runs::rank_next(Instant now, std::size_t awake, std::size_t dormant) {
     const Books& books = office_.books;
     const std::int64_t wall_ns = office_.host.wall_ns();
     const auto places = budgets_.awake_places();
-    last_chosen_.resize(books.size());
-    doubted_until_.resize(books.size());
     for (awake = std::min(awake, places.size()); awake > 0; --awake)
         rank(now, wall_ns, places[next_awake_++ % places.size()]);
     if (places.size() == books.size()) return;
@@ -256,31 +272,72 @@ void Runs::rank_next(Instant now, std::size_t awake, std::size_t dormant) {
     }
 }
 
+std::size_t Runs::best_kept() const {
+    return std::clamp<std::size_t>(policies_.slice_max, 2, best_kept_max);
+}
+
+void Runs::make_room_for_accounts() {
+    last_chosen_.resize(office_.books.size());
+    doubted_until_.resize(office_.books.size());
+}
+
 // The most overdue stays too.
 void Runs::keep_the_best() {
+    const std::size_t best_kept = this->best_kept();
     if (ranked_.size() <= best_kept) return;
+    has_left_out_ = true;
     std::iter_swap(ranked_.begin(), std::ranges::max_element(ranked_, {}, &Ranked::overdue_s));
-    std::ranges::nth_element(ranked_.begin() + 1, ranked_.begin() + best_kept, ranked_.end(),
-                             std::greater{}, &Ranked::priority);
+    std::ranges::nth_element(ranked_.begin() + 1,
+                             ranked_.begin() + static_cast<std::ptrdiff_t>(best_kept),
+                             ranked_.end(), std::greater{}, &Ranked::priority);
     ranked_.resize(best_kept);
 }
 
 void Runs::scout(Instant now) {
     if (now < scout_at_ || !opened()) return;
     scout_at_ = now + scout_interval;
+    make_room_for_accounts();
     const bool are_many = budgets_.awake_places().size() > awake_per_choice;
     rank_next(now, are_many ? awake_per_scouting : 0, dormant_per_scouting);
     keep_the_best();
 }
 
+void Runs::on_report(const BudgetReport& report) {
+    const Books& books = office_.books;
+    for (const Shortage& each : report.shortages) {
+        if (!books.owns(each.account)) continue;
+        const AccountBook& book = books.account(each.account);
+        if (book.run_completed == 0 || book.outcome.slack_unknown != 0 ||
+            books.is_outdated(each.account)) {
+            awaited_.insert(each.account);
+        }
+    }
+    if (source() != model::Source::limit) return;
+    for (const ClosingUsage& each : report.closings) {
+        if (each.wanted > 0 && books.owns(each.key.account)) awaited_.insert(each.key.account);
+    }
+}
+
+// A ranking serves many choices, but an account that an order waits for joins it at once.
+void Runs::renew_ranking(Instant now, std::size_t count) {
+    const Books& books = office_.books;
+    make_room_for_accounts();
+    std::set<AccountId> again = std::exchange(awaited_, {});
+    if (books.size() <= best_kept() || now >= ranking_stands_until_ ||
+        (ranked_.size() < count && has_left_out_)) {
+        ranking_stands_until_ = now + ranking_stands;
+        has_left_out_ = books.size() > awake_per_choice;
+        for (const Ranked& each : std::exchange(ranked_, {})) again.insert(each.id);
+        rank_next(now, awake_per_choice, dormant_per_choice);
+    }
+    const std::int64_t wall_ns = office_.host.wall_ns();
+    for (const AccountId id : again) rank(now, wall_ns, books.place_of(id));
+    if (2 * count < best_kept()) keep_the_best();
+}
+
 std::vector<AccountId> Runs::choose(Instant now, std::size_t count, std::span<const Price> market) {
     const Books& books = office_.books;
-    const std::int64_t wall_ns = office_.host.wall_ns();
-    const std::vector<Ranked> earlier = std::exchange(ranked_, {});
-    rank_next(now, awake_per_choice, dormant_per_choice);
-    std::set<AccountId> again;
-    for (const Ranked& each : earlier) again.insert(each.id);
-    for (const AccountId id : again) rank(now, wall_ns, books.place_of(id));
+    renew_ranking(now, count);
     // Accounts on which the model has hung are tried one at a time.
     bool tries_hung = std::ranges::any_of(jobs_, [&](const auto& each) {
         return each.second.request.is_suspect != 0 && is_running(each.first);
@@ -297,6 +354,7 @@ std::vector<AccountId> Runs::choose(Instant now, std::size_t count, std::span<co
         }
         const AccountId id = next->id;
         std::erase_if(ranked_, [&](const Ranked& each) { return each.id == id; });
+        if (!may_start(now, id)) continue;
         if (waits_for_prices(now, id, market)) {
             ++doubts;
             continue;

@@ -5,6 +5,8 @@
 // wants.
 #pragma once
 
+#include <set>
+
 #include "ledger/budgets.h"
 #include "ledger/limits/failed_runs.h"
 #include "protocol/risk.h"
@@ -19,6 +21,8 @@ public:
     // `market` is empty if the node's prices are stale.
     void on_status(Instant now, NodeId worker, const WorkerStatus& status,
                    std::span<const Price> market);
+    // Some of its orders may be waiting for a run.
+    void on_report(const BudgetReport& report);
     void on_reply(Instant now, const RunReply& reply);
     // True while accounts are still waiting for their opening run.
     bool on_tick(Instant now);
@@ -74,10 +78,14 @@ private:
     [[nodiscard]] bool waits_for_prices(Instant now, AccountId id, std::span<const Price> market);
     [[nodiscard]] bool waits_for_the_feed(Instant now, AccountId id, std::span<const Price> market);
     [[nodiscard]] bool waits_out_a_doubt(AccountId id, std::span<const Price> market) const;
-    // These three add to `ranked_`.
+    [[nodiscard]] bool may_start(Instant now, AccountId id) const;
+    [[nodiscard]] std::size_t best_kept() const;
+    void make_room_for_accounts();
+    // These four add to `ranked_`.
     void rank(Instant now, std::int64_t wall_ns, std::size_t place);
     void rank_next(Instant now, std::size_t awake, std::size_t dormant);
     void scout(Instant now);
+    void renew_ranking(Instant now, std::size_t count);
     void keep_the_best();
     [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count,
                                                 std::span<const Price> market);
@@ -98,6 +106,9 @@ private:
     std::uint32_t batched_ = 0;
     std::map<AccountId, Batched> batch_;
     std::vector<Ranked> ranked_;  // Between calls, the few that most wanted a run when last seen.
+    bool has_left_out_ = false;
+    Instant ranking_stands_until_;
+    std::set<AccountId> awaited_;  // By orders, since the last choice.
     std::size_t next_awake_ = 0;
     std::size_t next_dormant_ = 0;
     Instant scout_at_;
