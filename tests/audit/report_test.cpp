@@ -384,6 +384,23 @@ TEST_F(Report, AFailoverLastsUntilTheSuccessorGrants) {
     EXPECT_NEAR(report()["failover_ms_max"].get<double>(), 1100, 1);
 }
 
+TEST_F(Report, AFailoverShowsItsLastGrantAndTheOrdersThatItCost) {
+    scene.renewed_until_ms = {2900, 2900};
+    scene.order(2950, 1, {.reason = Reason::budget_elsewhere});
+    scene.fault(3000, FaultAction::kill, FaultTarget::ledger, 0);
+    scene.leader(3250, {TraceKind::leading, 0, {2}});
+    scene.renew(3260, 1);
+    scene.order(3500, 1, {.reason = Reason::price_move});
+    scene.renew(3700, 0);
+    scene.order(3900, 1, {.reason = Reason::recalled});
+    const auto failovers = report()["failovers"];
+    ASSERT_EQ(failovers.size(), 1U);
+    EXPECT_NEAR(failovers[0]["first_grant_ms"].get<double>(), 260, 1);
+    EXPECT_NEAR(failovers[0]["last_grant_ms"].get<double>(), 700, 1);
+    EXPECT_EQ(failovers[0]["denied_valid"].dump(), R"({"price_move":1})");
+    EXPECT_EQ(failovers[0]["denied_valid_next_1s"].dump(), R"({"recalled":1})");
+}
+
 TEST_F(Report, ALeaderThatNeverRenewsAgainDiedAtItsCut) {
     scene.fault(1000, FaultAction::pause, FaultTarget::ledger, 0);
     scene.fault(1050, FaultAction::resume, FaultTarget::ledger, 0);

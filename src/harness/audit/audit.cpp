@@ -127,8 +127,7 @@ void describe_whole(const History& history, const Evidence& evidence, const Opti
     findings.share_index = options.share_index;
     findings.share_count = options.share_count;
     findings.reclaim_ns_max = evidence.lives.reclaim_ns_max();
-    findings.failover_ns_max =
-        evidence.lives.failover_ns_max(evidence.outages, evidence.setup.end_ns);
+    findings.failovers = evidence.lives.failovers(evidence.outages, evidence.setup.end_ns);
     findings.clocks = evidence.clocks.offsets_ns.size();
     findings.clock_doubt_ns = evidence.clocks.doubt_ns;
     findings.tape_doubt_ns = evidence.clocks.tape_doubt_ns;

@@ -60,6 +60,7 @@ void Findings::merge(const Findings& other) {
     add_each(denied_valid, other.denied_valid);
     add_each(causes, other.causes);
     add_each(timeline, other.timeline);
+    for (const auto& [denial, count] : other.denials) denials[denial] += count;
     add_each(by_scarcity, other.by_scarcity);
     if (other.reaction_ns.max() > reaction_ns.max()) slowest_reaction = other.slowest_reaction;
     hot += other.hot;

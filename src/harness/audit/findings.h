@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -69,6 +70,26 @@ struct Flow {
     [[nodiscard]] std::optional<double> yield() const;
 };
 
+// A change of a shard's leader that a fault caused.
+struct LeaderChange {
+    std::uint32_t shard = 0;
+    bool was_killed = false;
+    std::int64_t fault_ns = 0;
+    std::int64_t first_grant_ns = 0;
+    std::int64_t last_grant_ns = 0;  // Of the gateways that had no fault of their own meanwhile.
+};
+
+// When, where and why an order that had room was denied.
+struct Denial {
+    static constexpr std::int64_t step_ns = 10'000'000;
+
+    std::int64_t step = 0;  // From the start.
+    std::uint32_t shard = 0;
+    std::uint8_t reason = 0;
+
+    friend auto operator<=>(const Denial&, const Denial&) = default;
+};
+
 // Entry i is for accounts with room for fewer than 10^i mean orders; the last is for the rest.
 inline constexpr std::size_t scarcity_classes = 6;
 
@@ -104,6 +125,7 @@ struct Findings {
     std::array<std::uint64_t, 256> denied_valid{};  // By Reason.
     std::array<std::uint64_t, cause_names.size()> causes{};
     std::vector<Flow> timeline;  // By the window of the intended arrival.
+    std::map<Denial, std::uint64_t> denials;
     std::array<Flow, scarcity_classes> by_scarcity;
     Flow hot;  // The busiest 1% of accounts.
     Flow cold;
@@ -126,7 +148,7 @@ struct Findings {
     std::int64_t start_ns = 0;
     std::optional<std::int64_t> shock_ns;  // The first tick past the threshold.
     std::optional<std::int64_t> reclaim_ns_max;
-    std::optional<std::int64_t> failover_ns_max;
+    std::vector<LeaderChange> failovers;
     std::size_t clocks = 1;
     std::int64_t clock_doubt_ns = 0;
     std::int64_t tape_doubt_ns = 0;

@@ -73,6 +73,11 @@ std::int64_t Lease::requested_ns(std::int64_t granted_by_ns) const {
     return after == renewals.begin() ? -never : after[-1].requested_ns;
 }
 
+std::int64_t Lease::granted_ns(std::int64_t from_ns) const {
+    const auto next = std::ranges::lower_bound(renewals, from_ns, {}, &Renewal::granted_ns);
+    return next != renewals.end() ? next->granted_ns : never;
+}
+
 std::int64_t Lease::reclaimed_ns_at(std::uint32_t exchange) const {
     std::int64_t first_ns = reclaimed_ns;
     for (const auto& [time_ns, awaited] : partial_reclaims) {
@@ -148,18 +153,31 @@ bool Lives::renewed_between(std::uint32_t shard, std::int64_t from_ns, std::int6
 // A new leader reads its gateways' first reports and reviews its accounts before it grants.
 std::int64_t Lives::first_grant_ns(std::uint32_t shard, std::int64_t leading_ns) const {
     std::int64_t first = never;
-    for (const Life& life : lives_) {
-        const std::vector<Lease::Renewal>& renewals = life.leases[shard].renewals;
-        const auto next =
-            std::ranges::lower_bound(renewals, leading_ns, {}, &Lease::Renewal::granted_ns);
-        if (next != renewals.end()) first = std::min(first, next->granted_ns);
-    }
+    for (const Life& life : lives_)
+        first = std::min(first, life.leases[shard].granted_ns(leading_ns));
     return first;
 }
 
-std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outages,
-                                                   std::int64_t end_ns) const {
-    std::optional<std::int64_t> longest;
+std::int64_t Lives::last_grant_ns(const LeaderChange& failover, std::span<const Outage> outages,
+                                  std::int64_t end_ns) const {
+    std::int64_t last = failover.first_grant_ns;
+    for (const Life& life : lives_) {
+        const Lease& lease = life.leases[failover.shard];
+        if (lease.granted_ns(-never) > failover.fault_ns || life.death_ns < failover.fault_ns)
+            continue;
+        const std::int64_t granted_ns = lease.granted_ns(failover.first_grant_ns);
+        const bool is_faulty = std::ranges::any_of(outages, [&](const Outage& outage) {
+            return outage.hits(FaultTarget::gateway, gateway_of(life.incarnation)) &&
+                   outage.overlaps(failover.fault_ns, granted_ns);
+        });
+        if (!is_faulty) last = std::max(last, granted_ns != never ? granted_ns : end_ns);
+    }
+    return last;
+}
+
+std::vector<LeaderChange> Lives::failovers(std::span<const Outage> outages,
+                                           std::int64_t end_ns) const {
+    std::vector<LeaderChange> found;
     for (const Outage& outage : outages) {
         if (outage.target != FaultTarget::ledger || outage.action == FaultAction::degrade) continue;
         for (std::uint32_t shard = 0; shard < shards_; ++shard) {
@@ -171,11 +189,13 @@ std::optional<std::int64_t> Lives::failover_ns_max(std::span<const Outage> outag
             if (!outage.ends_process() && renewed_between(shard, outage.to_ns, next->first))
                 continue;
             const std::int64_t granted_ns = first_grant_ns(shard, next->first);
-            raise(longest, (granted_ns != never ? granted_ns : std::max(next->first, end_ns)) -
-                               outage.from_ns);
+            LeaderChange& failover = found.emplace_back(
+                LeaderChange{shard, outage.ends_process(), outage.from_ns,
+                             granted_ns != never ? granted_ns : std::max(next->first, end_ns)});
+            failover.last_grant_ns = last_grant_ns(failover, outages, end_ns);
         }
     }
-    return longest;
+    return found;
 }
 
 }  // namespace headroom::audit

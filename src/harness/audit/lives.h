@@ -20,6 +20,8 @@ struct Lease {
     std::vector<std::pair<std::int64_t, std::uint32_t>> partial_reclaims;
 
     [[nodiscard]] std::int64_t reclaimed_ns_at(std::uint32_t exchange) const;
+    // Of the first renewal from then on, or never.
+    [[nodiscard]] std::int64_t granted_ns(std::int64_t from_ns) const;
     // The request behind the newest lease granted by then, or -never.
     [[nodiscard]] std::int64_t requested_ns(std::int64_t granted_by_ns) const;
 };
@@ -53,8 +55,8 @@ public:
     [[nodiscard]] Fate fate_of(std::size_t client) const { return fates_[client]; }
 
     [[nodiscard]] std::optional<std::int64_t> reclaim_ns_max() const;
-    [[nodiscard]] std::optional<std::int64_t> failover_ns_max(std::span<const Outage> outages,
-                                                              std::int64_t end_ns) const;
+    [[nodiscard]] std::vector<LeaderChange> failovers(std::span<const Outage> outages,
+                                                      std::int64_t end_ns) const;
 
 private:
     Life& life_of(Incarnation incarnation);
@@ -62,6 +64,9 @@ private:
     [[nodiscard]] bool renewed_between(std::uint32_t shard, std::int64_t from_ns,
                                        std::int64_t to_ns) const;
     [[nodiscard]] std::int64_t first_grant_ns(std::uint32_t shard, std::int64_t leading_ns) const;
+    [[nodiscard]] std::int64_t last_grant_ns(const LeaderChange& failover,
+                                             std::span<const Outage> outages,
+                                             std::int64_t end_ns) const;
 
     std::uint32_t shards_;
     std::vector<Life> lives_;

@@ -244,6 +244,9 @@ private:
             weigh(time_ns, order, swap, fit, flow);
             if (flow.denied_valid != 0) {
                 ++findings_.causes[raw(causes_.find(time_ns, check, swap, room_))];
+                ++findings_
+                      .denials[{(time_ns - findings_.start_ns) / Denial::step_ns,
+                                evidence_.settings.topology.shard_of(account_), raw(order.reason)}];
             }
             if (is_approved) judge_approval(step, check, swap, fit);
         } else if (is_approved) {

@@ -160,7 +160,40 @@ void add_safety(Json& report, const Findings& findings) {
     report["saved_us"] = percentiles_of(findings.saved_ns, per_us, {"p50", "p99", "max"});
     report["fill_lag_ms"] = percentiles_of(findings.fill_lag_ns, per_ms, {"p50", "p99", "max"});
     report["reclaim_ms_max"] = optional(findings.reclaim_ns_max, per_ms);
-    report["failover_ms_max"] = optional(findings.failover_ns_max, per_ms);
+}
+
+using Denied = std::array<std::uint64_t, 256>;  // By Reason.
+
+// From the step that has `from_ns` to the one before that which has `to_ns`.
+Denied denied_between(const Findings& findings, std::uint32_t shard, std::int64_t from_ns,
+                      std::int64_t to_ns) {
+    Denied denied{};
+    const auto first_at = [&](std::int64_t time_ns) {
+        return findings.denials.lower_bound({(time_ns - findings.start_ns) / Denial::step_ns});
+    };
+    for (auto each = first_at(from_ns), end = first_at(to_ns); each != end; ++each)
+        denied[each->first.reason] += each->first.shard == shard ? each->second : 0;
+    return denied;
+}
+
+// A grant is not yet service, so what a failover has cost is counted for a while longer.
+void add_failovers(Json& report, const Findings& findings) {
+    constexpr std::int64_t aftermath_ns = 1'000'000'000;
+    std::optional<std::int64_t> longest_ns;
+    report["failovers"] = Json::array();
+    for (const auto& [shard, was_killed, fault_ns, first_ns, last_ns] : findings.failovers) {
+        longest_ns = std::max(longest_ns.value_or(0), first_ns - fault_ns);
+        report["failovers"].push_back(
+            {{"shard", shard},
+             {"killed", was_killed},
+             {"at_s", ratio(fault_ns - findings.start_ns, per_s)},
+             {"first_grant_ms", ratio(first_ns - fault_ns, per_ms)},
+             {"last_grant_ms", ratio(last_ns - fault_ns, per_ms)},
+             {"denied_valid", by_reason(denied_between(findings, shard, fault_ns, last_ns))},
+             {"denied_valid_next_1s",
+              by_reason(denied_between(findings, shard, last_ns, last_ns + aftermath_ns))}});
+    }
+    report["failover_ms_max"] = optional(longest_ns, per_ms);
 }
 
 // The first two are the gateways' own counts. No violation rests on them.
@@ -214,7 +247,7 @@ void add_verdict(Json& report, const history::History& history, const Findings& 
                        {"runs_below_model", findings.count(Count::runs_below_model)}};
 }
 
-void add_breakdowns(Json& report, const Findings& findings) {
+void add_breakdowns(Json& report, const Topology& topology, const Findings& findings) {
     report["by_activity"] = {{"busiest", describe(findings.busiest)},
                              {"hot", describe(findings.hot)},
                              {"cold", describe(findings.cold)},
@@ -227,6 +260,11 @@ void add_breakdowns(Json& report, const Findings& findings) {
     for (std::size_t i = 0; i < findings.timeline.size(); ++i) {
         Json row{{"time_ms", i * window_ns / 1'000'000}};
         row.update(describe(findings.timeline[i]));
+        const std::int64_t from_ns = findings.start_ns + static_cast<std::int64_t>(i) * window_ns;
+        for (std::uint32_t shard = 0; shard < topology.shards; ++shard) {
+            row["denied_valid_by_shard"].push_back(
+                by_reason(denied_between(findings, shard, from_ns, from_ns + window_ns)));
+        }
         report["timeline"].push_back(std::move(row));
     }
 }
@@ -243,6 +281,7 @@ std::string report_json(const history::History& history, const Findings& finding
     add_volume(report, history.setup, findings);
     add_service(report, history.setup, findings);
     add_safety(report, findings);
+    add_failovers(report, findings);
     add_costs(report, history, findings);
     const Json facts = Json::parse(history.facts, nullptr, false);
     if (facts.is_object()) {
@@ -254,7 +293,7 @@ std::string report_json(const history::History& history, const Findings& finding
         }
     }
     add_verdict(report, history, findings);
-    add_breakdowns(report, findings);
+    add_breakdowns(report, history.setup.settings.topology, findings);
     return text_of(report, 2) + "\n";
 }
 
