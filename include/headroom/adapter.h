@@ -71,7 +71,7 @@ enum class News : std::uint8_t {
     // amend's acceptance while it has the former quantity, limit and stop price.
     described,
     // The venue has it pending, or parked for the night. It counts only if the books lack the
-    // order.
+    // order, or with `is_latest` if they have ended it.
     listed,
     kept,  // A cancel was refused, and the order may still trade.
     // Goes ahead of a fill that completes the order, or of any other end, with its total and limit.
@@ -103,7 +103,8 @@ struct Event {
     Security security;  // Its symbol, or else a derivative's terms.
     Side side = Side::buy;
     // For `accepted`, a bust or a correction: what is now left of the order. For an answer that it
-    // has `ended`: what was left of it then.
+    // has `ended`: what was left of it then. For `kept`, or a `rejected` that may be a repeat's:
+    // above zero if the venue says that the order is open.
     Quantity open = 0;
 
     // The link passes on the venue's words unchecked, and always gives `side`. The order is then
@@ -111,12 +112,16 @@ struct Event {
     // a trade that contradicts what is known is held. `trade` may begin with `venue_id` and "/".
     bool is_verbatim = false;
     Part part = Part::whole;
-    std::string replaces;        // The id that was in force before `id`.
-    Quantity filled = 0;         // For a trade: all that the order has filled with it.
-    std::int32_t day = 0;        // Of a trade, such as 20270319.
-    std::int64_t time_s = 0;     // Of a trade, since 1970.
-    std::string cause;           // Why it is unreadable, or what was missed.
-    bool may_be_repeat = false;  // The venue says so of this trade, and gives no time.
+    std::string replaces;     // The id that was in force before `id`.
+    Quantity filled = 0;      // For a trade: all that the order has filled with it.
+    std::int32_t day = 0;     // Of a trade, such as 20270319.
+    std::int64_t time_s = 0;  // Of a trade, since 1970.
+    // Why it is unreadable, or what was missed. For a fill or correction whose `price` is rounded:
+    // the venue's own digits. It is then held, if those change its value by half a cent.
+    std::string cause;
+    // The venue says so of this trade, and gives no time. For `rejected`: it answers no status
+    // request, and so may be for a repeat of a request that the venue has taken.
+    bool may_be_repeat = false;
     // For `accepted`: it answers an amend or a status request, or restates the order. Any other may
     // be older than a bust that has come by another way. For `rumour`: it has the new terms.
     // For a bust or correction: it has come the way that answers do, and not on a drop copy.

@@ -13,7 +13,9 @@ namespace headroom::broker {
 
 class Game : public BrokerTest {
 public:
-    Game(std::uint64_t seed, bool sends_ahead) : dice_(seed), venue_(dice_) {
+    Game(std::uint64_t seed, bool sends_ahead, ModelVenue::Wording wording = {})
+        : dice_(seed), venue_(dice_) {
+        venue_.wording = wording;
         ledger_.apply(records::AccountOpened{});
         step();
         if (!sends_ahead) return;
@@ -215,7 +217,14 @@ protected:
         if (kind == ReportKind::fill) told.used += report.quantity;
         if (report.is_trade())
             told.standing += kind == ReportKind::busted ? -report.quantity : report.quantity;
-        if (kind == ReportKind::cancelled || kind == ReportKind::rejected) told.has_ended = true;
+        if (kind == ReportKind::cancelled || kind == ReportKind::rejected) {
+            told.has_ended = true;
+            const std::uint64_t first = first_of_.at(report.token.serial);
+            const auto truth =
+                std::ranges::find(venue_.orders, first, &ModelVenue::Order::first_serial);
+            EXPECT_TRUE(truth == venue_.orders.end() || truth->open == 0)
+                << "the order with serial " << first << " is freed while it is open";
+        }
         if (kind == ReportKind::amended || kind == ReportKind::amend_rejected)
             told.is_amending = false;
         if (kind != ReportKind::amended) return;

@@ -16,6 +16,16 @@ TEST(ModelVenue, EachTradeIsBookedOnceOrHeldAndEachReportIsTrue) {
     EXPECT_EQ(play_games([](auto seed) { return needs_an_operator(seed); }).value_or(0), 0);
 }
 
+TEST(ModelVenue, NoWordingOfAReplaceOrARepeatFreesAnOpenOrder) {
+    const auto play = [](std::uint64_t seed) {
+        Game game(seed, /*sends_ahead=*/seed % 4 == 0, ModelVenue::Wording(1 + seed % 5));
+        game.TestBody();
+        return game.needs_operator;
+    };
+    EXPECT_LE(play_games(play).value_or(0), 2);
+    for (const std::uint64_t seed : {1'073, 4'816, 7'043, 17'759, 24'950}) play(seed);
+}
+
 // A reset lost the amend's answer, and a bust changed the totals that could stand in for it.
 TEST(ModelVenue, OnlyTheVenueSettlesAnAmendThatCrossesABust) {
     for (const std::uint64_t seed :

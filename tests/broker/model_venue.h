@@ -38,6 +38,16 @@ public:
         Quantity quantity = 0;
     };
 
+    // How it tells of a replace, beside its Replaced.
+    enum class Wording : std::uint8_t {
+        plain,
+        cancel_first,
+        cancel_first_under_new_name,
+        cancel_after,
+        cancel_after_under_new_name,
+        repeat_refused,  // So is a repeat of each order.
+    };
+
     explicit ModelVenue(std::mt19937_64& random)
         : copy_is_nameless(random() % 2 == 0),
           renames_on_amend(random() % 2 == 0),
@@ -64,6 +74,7 @@ public:
                            {39, order == orders.end() ? "8" : status_of(*order)},
                            {102, order == orders.end() ? "1" : "0"}});
         }
+        const Order former = *order;
         order->names.insert(order->name = request.id);
         order->is_cancelled = !is_amend;
         order->open = is_amend ? request.quantity - order->filled : 0;
@@ -73,7 +84,8 @@ public:
             order->amends.push_back(request.venue_data);
             if (renames_on_amend) order->order_id = next_id("V");
         }
-        tell(report(*order, is_amend ? "5" : "4", {{41, request.replaces}}));
+        if (is_amend) return tell_replace(former, *order);
+        tell(report(*order, "4", {{41, request.replaces}}));
     }
 
     void fill(std::size_t index, Quantity lots) {
@@ -118,6 +130,7 @@ public:
     const bool renames_on_amend;
     const bool leaves_price_out;  // Of trades.
     bool gives_times;
+    Wording wording = Wording::plain;
     bool puts_back = false;  // Undone lots are open again.
     std::string currency;    // Of trades.
     std::int64_t time_s = 1'800'000'000;
@@ -147,6 +160,20 @@ private:
                           .total = request.quantity,
                           .open = request.quantity});
         tell(report(orders.back(), "0"));
+        if (wording == Wording::repeat_refused) answer(report(orders.back(), "8"));
+    }
+
+    void tell_replace(Order former, const Order& order) {
+        former.open = 0;
+        former.is_cancelled = true;
+        const Fields new_name{{11, order.name}, {41, former.name}};
+        if (wording == Wording::cancel_first) tell(report(former, "4"));
+        if (wording == Wording::cancel_first_under_new_name) tell(report(former, "4", new_name));
+        tell(report(order, "5", new_name));
+        if (wording == Wording::cancel_after) tell(report(former, "4"));
+        if (wording == Wording::cancel_after_under_new_name) tell(report(former, "4", new_name));
+        if (wording == Wording::repeat_refused)
+            answer({{35, "9"}, {11, order.name}, {434, "2"}, {39, status_of(order)}, {102, "2"}});
     }
 
     // Of a tag's values the first counts.

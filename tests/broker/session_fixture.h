@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
+#include <numeric>
+
 #include "fix_codec/tags.h"
 #include "fix_venue/session.h"
 #include "support/results.h"
@@ -66,6 +68,15 @@ protected:
     void say(int sequence, const fix::Outgoing& message) {
         const std::string time = fix::timestamp_of(wall_us());
         const std::string text = fix::encode({"VENUE", "FIRM", sequence, time}, message);
+        send(link_.get(), text.data(), text.size(), MSG_NOSIGNAL);
+    }
+    // The same with another text in place of `ours`.
+    void say_but(int sequence, const fix::Outgoing& message, std::string_view ours,
+                 std::string_view other) {
+        const std::string time = fix::timestamp_of(wall_us());
+        std::string text = fix::encode({"VENUE", "FIRM", sequence, time}, message);
+        text.replace(text.find(ours), ours.size(), other).resize(text.rfind("10="));
+        text += fmt::format("10={:03}\x01", std::accumulate(text.begin(), text.end(), 0) % 256);
         send(link_.get(), text.data(), text.size(), MSG_NOSIGNAL);
     }
     void log_on(int sequence, const char* resets = "") {

@@ -40,6 +40,61 @@ TEST_F(VenueSession, TakesATradeThatComesBeforeTheAnswerToItsLogout) {
     EXPECT_THAT(losses_, HasSubstr("were reset"));
 }
 
+TEST_F(VenueSession, CountsNoTradeOfAnotherVersionWithoutTakingIt) {
+    get_in_step();
+    say_but(52, {'8'}, "FIX.4.4", "FIX.4.2");
+    next("5");
+    EXPECT_EQ(session_->place().next_incoming, 53);
+    EXPECT_EQ(reports_, 1);
+}
+
+TEST_F(VenueSession, TakesNothingBehindTheLogonOfAnotherSession) {
+    settings_.is_drop_copy = true;
+    start();
+    next_logon();
+    const fix::Outgoing logon{'A', {{tag::heart_bt_int, "30"}, {tag::test_message_indicator, "N"}}};
+    for (const auto& [sequence, ours, other] : {std::tuple{50, "464=N", "464=Y"},
+                                                {1, "464=N", "464=Y"},
+                                                {50, "FIX.4.4", "FIX.4.2"},
+                                                {7, "VENUE", "OTHER"}}) {
+        say_but(sequence, logon, ours, other);
+        say(sequence + 1, {'8'});
+        EXPECT_FALSE(resets(next_logon())) << other;
+        EXPECT_EQ(reports_, 0) << other;
+        EXPECT_EQ(session_->place().next_incoming, 50) << other;
+    }
+}
+
+TEST_F(VenueSession, TradesOnATestSessionIfItsFileSaysSo) {
+    settings_.is_test = true;
+    start();
+    next_logon();
+    say(50, {'A', {{tag::heart_bt_int, "30"}, {tag::test_message_indicator, "Y"}}});
+    answer_test(51);
+    EXPECT_TRUE(poll_until([&] { return session_->is_in_step(); }));
+}
+
+TEST_F(VenueSession, GivesItsPasswordInTheAnswerToAReset) {
+    settings_.username = "firm";
+    settings_.password = "word";
+    get_in_step();
+    say(1,
+        {'A',
+         {{tag::encrypt_method, "0"}, {tag::heart_bt_int, "30"}, {tag::reset_seq_num_flag, "Y"}}});
+    const fix::Incoming answer = next("A");
+    EXPECT_EQ(answer.field(553), "firm");
+    EXPECT_EQ(answer.field(tag::password), "word");
+}
+
+TEST_F(VenueSession, FillsTheGapThatTheVenuesLogonNames) {
+    start();
+    next_logon();
+    say(50, {'A', {{tag::heart_bt_int, "30"}, {tag::next_expected_msg_seq_num, "40"}}});
+    const fix::Incoming fill = next("4");
+    EXPECT_EQ(fill.field(tag::msg_seq_num), "40");
+    EXPECT_EQ(fill.field(tag::new_seq_no), "51");
+}
+
 TEST_F(VenueSession, TakesATradeThatComesWhileItStops) {
     get_in_step();
     session_->log_out();

@@ -57,6 +57,22 @@ const std::vector<std::pair<const char*, const char*>> other_units{
     {"228=0.01", "Factor"},       {"231=10", "lots are of 10"}, {"231=big", "Multiplier"},
     {"854=0", "lots are of 1 u"}, {"854=2", "QtyType"},         {"465=5", "QuantityType"}};
 
+TEST_F(Units, APriceIsRoundedOnlyIfThatCostsUnderHalfACent) {
+    add("YEN", {.kind = InstrumentKind::future,
+                .multiplier = 12'500'000,
+                .scan_range = 0.04,
+                .opening_price = {6667}});
+    outside("17=a|55=YEN|32=100|31=0.0066675");
+    expect_held("0.0066675, has more than 6 decimals, and rounding would cost 625.00");
+    outside("17=b|55=YEN|32=1|31=0.00666700000000001");
+    outside("17=c|19=b|150=G|55=YEN|32=1|31=0.0066665");
+    expect_held("would cost 6.25");
+    fills("31=449.12345678");
+    trades("32=1000|31=449.00390625");
+    EXPECT_FALSE(is_stopped());
+    EXPECT_EQ(corn(), 1002);
+}
+
 TEST_F(Units, AMarketOrderWhoseCollarWasRoundedToZeroMayFillAtThat) {
     OrderRequest bid = order(3, 10);
     bid.instrument = add_call("FAR", corn_, 1);

@@ -43,7 +43,7 @@ Result<> Engine::check_logon(const Incoming& logon) const {
     }
     if (sequence_in(logon, tag::msg_seq_num) < 1) return failure("MsgSeqNum must be 1 or more");
     if (number_in(logon, tag::encrypt_method) != 0) return failure("EncryptMethod must be 0");
-    if (is_set(logon, tag::test_message_indicator)) {
+    if (is_set(logon, tag::test_message_indicator) && !initiates_) {
         return failure("TestMessageIndicator is Y, but orders here are real");
     }
     const int heartbeat_s = number_in(logon, tag::heart_bt_int);
@@ -74,11 +74,17 @@ void Engine::call(Instant now, std::chrono::seconds heartbeat, bool resets,
     initiates_ = true;
     begin(now, heartbeat);
     if (resets) store_.reset();
+    credentials_ = std::move(fields);
+    send_logon(resets);
+    state_ = State::calling;
+}
+
+void Engine::send_logon(bool resets) {
+    std::vector<Field> fields = credentials_;
     fields.insert(fields.end(), {{tag::encrypt_method, "0"},
-                                 {tag::heart_bt_int, std::to_string(heartbeat.count())},
+                                 {tag::heart_bt_int, std::to_string(heartbeat_ / 1s)},
                                  {tag::reset_seq_num_flag, resets ? "Y" : ""}});
     send({'A', std::move(fields)});
-    state_ = State::calling;
 }
 
 void Engine::on_answer(const Incoming& logon, Sequence sequence) {
@@ -86,6 +92,10 @@ void Engine::on_answer(const Incoming& logon, Sequence sequence) {
     state_ = State::active;
     if (is_set(logon, tag::reset_seq_num_flag)) store_.next_incoming = 1;
     if (sequence < store_.next_incoming) return refuse_low_number(sequence);
+    // A venue that gives this sends no ResendRequest.
+    const Sequence expected = sequence_in(logon, tag::next_expected_msg_seq_num);
+    if (expected > 0 && expected < store_.next_outgoing - 1)
+        resend_.emplace(expected, store_.next_outgoing);
     count_in(sequence);
 }
 
@@ -110,10 +120,7 @@ void Engine::log_on(Instant now, const Incoming& logon) {
     logon_sequence_ = store_.next_outgoing;
     logon_delivered_at_.reset();
     if (expected > 0) confirm_earlier(expected);
-    send({'A',
-          {{tag::encrypt_method, "0"},
-           {tag::heart_bt_int, std::to_string(heartbeat_ / 1s)},
-           {tag::reset_seq_num_flag, resets ? "Y" : ""}}});
+    send_logon(resets);
     if (has_missed) resend_.emplace(expected, store_.next_outgoing);
     count_in(sequence);
 }
@@ -215,6 +222,8 @@ void Engine::receive(Instant now, const Incoming& message) {
     if (state_ != State::active) return;
     if (message.field(tag::begin_string) != begin_string) {
         if (is_next) count_in(sequence);
+        // Once it is counted, nothing would show that a trade in it was lost.
+        if (is_next && initiates_ && !is_session_type(type)) owner_.on_application(message);
         return log_out("Incorrect BeginString");
     }
     if (sequence < 0) return log_out("MsgSeqNum(34) is missing or not a number");

@@ -98,6 +98,7 @@ private:
     void confirm_earlier(Sequence lacked_from);
     [[nodiscard]] std::optional<Flaw> find_fatal_flaw(const Incoming& message) const;
     void begin(Instant now, Duration heartbeat);
+    void send_logon(bool resets);
     void on_answer(const Incoming& logon, Sequence sequence);
     [[nodiscard]] std::optional<Flaw> flaw_in(const Incoming& message) const;
     void on_late(const Incoming& message, Sequence sequence);
@@ -119,6 +120,7 @@ private:
     std::string text_;  // Of the message that is being sent.
     State state_ = State::away;
     bool initiates_ = false;
+    std::vector<Field> credentials_;  // An initiator's, for each of its Logons.
     std::string leaving_cause_;
     Duration heartbeat_{};
     Instant now_;

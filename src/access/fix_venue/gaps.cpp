@@ -42,7 +42,7 @@ void Gaps::on_message(const fix::Incoming& message, fix::Sequence next) {
     }
     const fix::Sequence wanted = first_wanted_by(message);
     if (is_unjudged_ && wanted > 0 && wanted <= notes_.answered) notes_.went_back = true;
-    if (type == "2")
+    if (wanted > 0)
         std::erase_if(notes_.awaited, [&](fix::Sequence each) { return each >= wanted; });
     std::erase_if(notes_.seen, [&](const auto& run) { return run.second < next; });
     early_.erase(early_.begin(), early_.lower_bound(next));

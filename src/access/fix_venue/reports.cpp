@@ -46,7 +46,7 @@ constexpr int trade_report_type = 856;
 
 constexpr std::int64_t one_lot = 1'000'000;
 
-// Digits beyond millionths are rounded. A missing field is zero.
+// Digits beyond millionths are rounded, which a trade then owns up to. A missing field is zero.
 Result<std::int64_t> micros_in(const fix::Incoming& message, int field) {
     const std::string& text = message.field(field);
     if (text.empty()) return 0;
@@ -72,6 +72,9 @@ char letter_in(const fix::Incoming& message, int field) {
     for (const char each : letters) is_found |= each == letter;
     return is_found;
 }
+
+// The OrdStatus of an order that may still trade today.
+bool is_live(char status) { return is_among(status, "015679ADE"); }
 
 bool is_spread(const fix::Incoming& message) {
     return message.field(tag::security_type) == "MLEG" ||
@@ -172,6 +175,10 @@ Result<> read_trade(const fix::Incoming& message, Event& trade) {
     if (!quantity || !price) return tl::unexpected(quantity ? price.error() : quantity.error());
     if (message.field(tag::exec_id).empty()) return failure("it has no ExecID(17)");
     if (trade.news == News::bust) return {};
+    if (const std::string& stated = message.field(tag::last_px);
+        !client::parse_decimal(stated) && !client::parse_price(stated)) {
+        trade.cause = stated;
+    }
     if (!trade.is_verbatim) return failure("its Side(54) is no buy or sale");
     if (message.field(tag::last_px).empty()) return failure("it has no LastPx(31)");
     if (message.field(tag::last_qty).empty()) return failure("it has no LastQty(32)");
@@ -265,13 +272,19 @@ std::optional<News> trade_news_in(const fix::Incoming& message, char type) {
 // OrdStatus alone won't do: a pending change hides an acceptance, and proves none.
 std::optional<News> state_in(const fix::Incoming& message, char type, bool undoes) {
     const char status = letter_in(message, tag::ord_status);
-    if (type == '8' && message.field(tag::ord_rej_reason) == "6" && status != '8') {
+    if (type == '8' && message.field(tag::ord_rej_reason) == "6") {
         return News::rumour;  // A repeat was rejected, and its first may stand.
     }
     if (type == '8' || (type == 'I' && status == '8')) return News::rejected;
-    if (is_among(type, "4C") && is_among(status, "0156AE") &&
-        quantity_in(message, tag::leaves_qty).value_or(0) > 0) {
+    const auto has_leaves = [&] { return quantity_in(message, tag::leaves_qty) != 0; };
+    if (is_among(type, "34C") && is_live(status) &&
+        (has_leaves() || message.field(tag::leaves_qty).empty())) {
         return News::rumour;  // Only a part may have been cancelled.
+    }
+    // Such a status may be that of the terms which are replaced, or of one of the order's parts.
+    if ((type == '5' ? is_among(status, "24C") : is_among(type, "F12") && status == '2') &&
+        has_leaves()) {
+        return News::rumour;
     }
     if ((!undoes && is_among(type, "4C")) || is_among(status, "24C")) return News::ended;
     if (type == '3' || is_among(status, "3B")) return News::day_ended;
@@ -281,14 +294,18 @@ std::optional<News> state_in(const fix::Incoming& message, char type, bool undoe
     return std::nullopt;
 }
 
-// An answer to an OrderMassStatusRequest, for an order that may trade again though it is not open.
-std::optional<Event> listed_in(const fix::Incoming& message) {
-    if (message.field(tag::mass_status_req_id).empty()) return std::nullopt;
+// A status of an order that may trade again though it is not open.
+std::optional<Event> listed_in(const fix::Incoming& message, char type) {
+    if (message.field(tag::mass_status_req_id).empty() &&
+        (type != 'I' || !is_among(letter_in(message, tag::ord_status), "6AE"))) {
+        return std::nullopt;
+    }
     Event order = order_in(message, News::listed);
     const char status = letter_in(message, tag::ord_status);
     const char life = letter_in(message, tag::time_in_force);
     const bool lasts = life == 0 ? order.open > 0 : is_among(life, "156");
     if (!is_among(status, "6AE") && !(is_among(status, "3B") && lasts)) return std::nullopt;
+    order.is_latest = is_among(status, "6AE");
     if (is_among(status, "6E") && !order.replaces.empty()) order.id = order.replaces;
     order.quantity = quantity_in(message, tag::cum_qty).value_or(0);
     order.open =
@@ -317,11 +334,17 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
         message.field(tag::exec_trans_type) == "3" ? 'I' : letter_in(message, tag::exec_type);
     const auto traded = trade_news_in(message, type);
     if (traded) events.push_back(trade_in(message, *traded));
-    if (auto listed = listed_in(message)) events.push_back(std::move(*listed));
+    if (auto listed = listed_in(message, type)) events.push_back(std::move(*listed));
     const auto news = state_in(message, type, traded == News::bust || traded == News::correction);
     if (!news) return events;
     Event state = order_in(message, *news);
-    state.is_latest = is_among(type, "5DI");
+    // A list of all orders may have the end of one that was replaced, beside its replacement.
+    state.is_latest = is_among(type, "5DI") &&
+                      (news != News::ended || message.field(tag::mass_status_req_id).empty());
+    if (news == News::rejected) {
+        state.may_be_repeat = type != 'I';
+        state.open = is_live(letter_in(message, tag::ord_status)) ? 1 : 0;
+    }
     if (traded) {
         state.trade = events.front().trade;
         state.undoes = events.front().undoes;
@@ -418,15 +441,23 @@ std::vector<Event> events_in_cancel_reject(const fix::Incoming& message) {
     // FIX asks for an OrderID even if the venue has no such order.
     const bool is_known = status != '8' && message.field(tag::order_id) != "NONE";
     const std::string venue_id = is_known ? message.field(tag::order_id) : "";
+    const std::string& id = message.field(tag::cl_ord_id);
+    const std::string& reason = message.field(tag::cxl_rej_reason);
+    const Quantity open = is_known && is_live(status) ? 1 : 0;
     if (message.field(tag::cxl_rej_response_to) == "2") {
-        return {{News::rejected, message.field(tag::cl_ord_id), venue_id}};
+        // A repeat was refused, and its first may be pending.
+        if (reason == "6" || (reason == "3" && status == 'E')) return {{News::rumour, id}};
+        return {{.news = News::rejected,
+                 .id = id,
+                 .venue_id = venue_id,
+                 .open = open,
+                 .may_be_repeat = true}};
     }
-    if (is_among(status, "4C") || (message.field(tag::cxl_rej_reason) == "1" && status != '2')) {
+    if (is_among(status, "4C") || (reason == "1" && status != '2' && open == 0)) {
         return {{News::unknown, message.field(tag::orig_cl_ord_id), venue_id}};
     }
-    const bool has_another = status == '6' || message.field(tag::cxl_rej_reason) == "3";
-    if (status == '2' || has_another) return {};
-    return {{News::kept, message.field(tag::cl_ord_id), venue_id}};
+    if (status == '2' || status == '6' || reason == "3") return {};
+    return {{.news = News::kept, .id = id, .venue_id = venue_id, .open = open}};
 }
 
 // Only an order or an amend is undone by being refused.
@@ -437,17 +468,18 @@ std::vector<Event> events_in_reject(const fix::Incoming& message, const Sent& re
     const std::string& named = message.field(tag::business_reject_ref_id);
     const bool goes_by_name = type != refused.type || broker::RequestName::parse(named);
     const std::string& id = goes_by_name ? named : refused.id;
-    if (is_among(type, "DG")) return {{News::rejected, id}};
+    if (is_among(type, "DG")) return {{.news = News::rejected, .id = id, .may_be_repeat = true}};
     if (message.field(tag::business_reject_reason) != "1" || type != refused.type) return {};
     return {{News::unknown, type == 'F' ? refused.replaces : refused.id}};
 }
 
 // FIX 4.4's types that neither tell of a trade nor change one: advertisements, news, lists' states,
-// quotes, market and reference data, position reports, and the answers to mass cancels, lists of
-// trades and users' requests.
+// quotes, market and reference data, position reports, collateral, settlement instructions, and the
+// answers to mass cancels, registrations, lists of trades and users' requests.
 bool is_harmless(std::string_view type) {
     constexpr std::string_view types =
-        " 6 7 B C N R S W X Y Z b d f h r w y AA AG AH AI AO AP AQ BD BF ";
+        " 6 7 B C N R S T W X Y Z b d f h i p r w y AA AG AH AI AO AP AQ AV AX AY AZ BA BC BD BF "
+        "BG ";
     return fix::is_session_type(type) ||
            types.find(fmt::format(" {} ", type)) != std::string_view::npos;
 }

@@ -45,6 +45,23 @@ bool is_sequence_reset(const fix::Incoming* message) {
     return message != nullptr && message->field(tag::msg_type) == "4";
 }
 
+// Nothing of such a session counts: neither its numbers, nor the trades behind its Logon.
+Result<> check_venues_logon(const fix::Incoming& logon, const SessionSettings& settings) {
+    if (logon.field(tag::test_message_indicator) == "Y" && !settings.is_test) {
+        return failure(
+            "its Logon says that it is a test session; to trade on one, set test_session = true");
+    }
+    if (const std::string& version = logon.field(tag::begin_string); version != fix::begin_string)
+        return failure("its Logon has the BeginString {:?}, and not {}", version,
+                       fix::begin_string);
+    if (logon.field(tag::sender_comp_id) != settings.target ||
+        logon.field(tag::target_comp_id) != settings.sender) {
+        return failure("its Logon has the CompIDs of another session: from {:?} to {:?}",
+                       logon.field(tag::sender_comp_id), logon.field(tag::target_comp_id));
+    }
+    return {};
+}
+
 }  // namespace
 
 Session::Session(SessionSettings settings, Place place, Listener& listener, GapNotes notes)
@@ -157,11 +174,15 @@ void Session::read(Instant now) {
 }
 
 void Session::receive(Instant now, const fix::Incoming& message) {
+    const std::string& type = message.field(tag::msg_type);
+    if (type == "A") {
+        if (const auto sound = check_venues_logon(message, settings_); !sound)
+            return on_disconnect(sound.error());
+    }
     if (low_logon_) return receive_behind_low_logon(message);
     unanswered_since_ = Instant::max();
     is_slow_ = false;
     heard_at_ = now;
-    const std::string& type = message.field(tag::msg_type);
     const bool is_next = fix::sequence_in(message, tag::msg_seq_num) == numbers_.next_incoming;
     if (settings_.is_drop_copy) note_answer(message);
     note_clock(message);

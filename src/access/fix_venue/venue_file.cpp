@@ -158,6 +158,7 @@ SessionSettings read_session(Table& top, const char* name, bool is_drop_copy) {
                   seconds);
     session.heartbeat = std::chrono::seconds(heartbeat_s);
     session.reset_on_logon = table.value("reset_on_logon", false, "true or false");
+    session.is_test = table.value("test_session", false, "true or false");
     session.hours = read_hours(table, is_drop_copy);
     session.tls = read_tls(table, session.address);
     table.refuse_others();

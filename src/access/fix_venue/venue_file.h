@@ -25,6 +25,7 @@ struct SessionSettings {
     bool reset_on_logon = false;
     bool is_drop_copy = false;
     Hours hours;
+    bool is_test = false;  // The venue's Logon may say that its trades are not real.
 };
 
 struct VenueFile {

@@ -166,8 +166,9 @@ void Mirror::apply(Order& order, Event event) {
     }
     const bool is_awaited = std::ranges::count(order.awaited, event.id, &Asked::name) != 0;
     if (!is_awaited && event.id == order.in_force.name) {
-        // Only an ExecutionReport is verbatim, and it rejects the whole order.
-        if (event.news == News::rejected && event.is_verbatim) return end(order, News::ended);
+        // Only an ExecutionReport is verbatim, and it rejects the whole order or a repeat of it.
+        if (event.news == News::rejected && event.is_verbatim && event.open == 0)
+            return end(order, News::ended);
         if (is_open(event.news)) drop_pending(order);
     } else if (!event.id.empty()) {
         order.shown[event.id] = stands ? News::accepted : event.news;

@@ -19,8 +19,6 @@ using venue::EventKind;
 using venue::Login;
 using venue::OpenOrder;
 
-constexpr Duration amend_patience = 8s;   // The wait after the third question.
-constexpr Duration answer_patience = 1s;  // And before the first.
 constexpr std::uint64_t versions_skipped = 10;
 
 bool is_named_by_v1(const Ticket& ticket) {
@@ -44,12 +42,9 @@ bool covers_its_amend(const Ticket& ticket) {
     return is_within({.price = amend.price, .open = amend.quantity}, ticket.terms.request, 0);
 }
 
-// Some venues say so of each order that they replace, and others name any end by the first ClOrdID.
-// Only a status tells.
-bool is_end_of_former_terms(const Ticket& ticket, std::uint64_t version,
-                            const adapter::Event& event) {
-    return event.news == News::ended && event.is_verbatim && !event.is_latest &&
-           event.trade.empty() && ticket.is_open() && version < ticket.terms.version;
+bool is_end(const adapter::Event& event) {
+    return event.news == News::ended || event.news == News::day_ended ||
+           event.news == News::completed;
 }
 
 }  // namespace
@@ -450,10 +445,13 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         return orphans_.on_event(said, tickets_.is_an_adapters(said.id));
     }
     // The venue may tell the adapter that it knows no such order, if a caller has sent it.
-    if (said.news == News::listed || (found->is_own && said.news != News::ended)) return;
+    if (found->is_own && said.news != News::ended) return;
     Ticket& ticket = *found;
+    if (said.news == News::listed) return on_pending(now, ticket, said);
     const std::optional<adapter::Event> netted = with_net_count(ticket, said);
     const adapter::Event& event = netted ? *netted : said;
+    const OrderName name = name_in(ticket, event);
+    if (!follows_v5_ && is_end(event) && doubts_end(now, ticket, version, name, event)) return;
     if (!follows_v5_ && !event.venue_id.empty() && event.news != News::rumour &&
         event.news != News::completed) {
         note_venue_id({found, version}, event.venue_id);
@@ -461,12 +459,7 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
         if (event.news == News::unknown && ticket.stage == Stage::sent)
             ticket.stage = Stage::accepted;
     }
-    if (event.news == News::kept) {
-        // Under an amend, one of a cancel's two names is always refused.
-        if (!ticket.is_open() || ticket.is_amending()) return;
-        kept_.insert(ticket.number);
-        return look_again_at(slot_of(ticket));
-    }
+    if (event.news == News::kept) return on_kept(now, ticket, event);
     // If not, an end's total may equal the amend's by chance.
     const bool has_one_count = follows_v5_ || ticket.undone == ticket.left_out_of_amend;
     const bool is_restated = is_as_restated(ticket, version, event);
@@ -513,19 +506,18 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
             on_rejected(now, ticket, version);
         }
     } else if (event.news == News::rejected) {
-        on_rejected(now, ticket, version);
+        if (!doubts_rejection(now, ticket, version, event)) on_rejected(now, ticket, version);
     } else if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
-        on_end_told(now, ticket, version, event);
+        on_end_told(now, ticket, event);
     } else {
+        if (name != OrderName::former || version >= ticket.terms.version)
+            tickets_.set_venue_id(ticket, event.venue_id);
         on_open(now, ticket, shown, event);
     }
     review(now, ticket);
 }
 
-void PlacedOrders::on_end_told(Instant now, Ticket& ticket, std::uint64_t version,
-                               const adapter::Event& event) {
-    if (is_end_of_former_terms(ticket, version, event) && !follows_v5_)
-        return tickets_.make_due(ticket);
+void PlacedOrders::on_end_told(Instant now, Ticket& ticket, const adapter::Event& event) {
     ticket.reported = event.quantity;
     ticket.has_ended = ticket.is_open();
     // An end with more filled than stands may be from before the bust that reopened it.
@@ -616,8 +608,8 @@ void PlacedOrders::on_open(Instant now, Ticket& ticket, std::uint64_t version,
     const Quantity count = may_count_undone ? ticket.booked() : event.quantity;
     ticket.reported = std::max(std::min(count, event.quantity), may_lower ? 0 : ticket.reported);
     ticket.was_unknown = false;
-    tickets_.set_venue_id(ticket, event.venue_id);
     const bool has_terms = adapter::is_open(event.news);
+    if (has_terms && event.open > 0) ticket.count_at_shown_end = -1;
     // The drop copy has already brought fills for all that this shows.
     if (!follows_v2_ && has_terms && ticket.stage == Stage::ended && event.open > 0 &&
         event.quantity + event.open <= ticket.booked()) {
@@ -726,6 +718,7 @@ void PlacedOrders::settle_amend(Instant now, Ticket& ticket, bool accepted) {
     settle_labels(ticket, accepted);
     const bool was_left = std::exchange(ticket.amend_outlives_login, false);
     if (!was_left) stop_waiting_for_amend(ticket);
+    settle_shown_end(ticket, accepted);
     const bool applies =
         accepted && (!follows_v5_ || book_[slot_of(ticket)].filled < amend.request.quantity);
     answer(now, logins_[ticket.login], amend.request,
@@ -810,6 +803,7 @@ void PlacedOrders::finish(Instant now, Ticket& ticket, Stage stage) {
 void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Event& fill,
                            FillRole role) {
     Ticket& ticket = *order.ticket;
+    const bool is_renamed = !follows_v5_ && name_in(ticket, fill) == OrderName::another;
     note_venue_id(order, fill.venue_id);
     proofs_.on_fill(ticket);
     // The drop copy may be ahead of the answers.
@@ -817,7 +811,10 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     const bool accepts = follows_v2_
                              ? order.version == ticket.amend.version
                              : shows_amend(ticket, order.version, fill, follows_v4_, follows_v5_);
-    if (ticket.is_amending() && accepts) settle_amend(now, ticket, true);
+    if (ticket.is_amending() && accepts) {
+        if (is_renamed) tickets_.set_venue_id(ticket, fill.venue_id);
+        settle_amend(now, ticket, true);
+    }
     ticket.reported =
         std::max(ticket.reported, net_count(ticket, fill.filled, ticket.booked() + fill.quantity));
     count_fill(now, ticket,
@@ -1135,7 +1132,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
         if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
         has_own_ = has_own_ || ticket.is_own;
-        if (ticket.count_at_shown_end >= 0) shown_ends_.insert(ticket.number);
+        if (ticket.is_own && ticket.count_at_shown_end >= 0) shown_ends_.insert(ticket.number);
         for (const std::string& name : ticket.own_names)
             own_names_.add(ticket.terms.request, name, ticket.number);
         proofs_.on_restored(ticket);

@@ -175,6 +175,11 @@ public:
 
 private:
     using Slot = venue::Slot;
+    // The OrderID in a report. It is `in_force` if the report or the ticket has none.
+    enum class OrderName : std::uint8_t { in_force, former, another };
+
+    static constexpr Duration amend_patience = 8s;   // The wait after the third question.
+    static constexpr Duration answer_patience = 1s;  // And before the first.
 
     [[nodiscard]] bool can_take(const venue::Login& login, const OrderRequest& request,
                                 const Handling& handling) const override;
@@ -214,8 +219,20 @@ private:
     std::optional<adapter::Event> with_net_count(const Ticket& ticket, const adapter::Event& said);
     // The open orders that a fill may be of, if it names none.
     std::vector<Slot> slots_like(const adapter::Event& fill);
-    void on_end_told(Instant now, Ticket& ticket, std::uint64_t version,
-                     const adapter::Event& event);
+
+    // These are in placed_orders_doubts.cpp. The two that doubt are false if the report stands.
+    [[nodiscard]] OrderName name_in(const Ticket& ticket, const adapter::Event& event) const;
+    bool doubts_end(Instant now, Ticket& ticket, std::uint64_t version, OrderName name,
+                    const adapter::Event& end);
+    [[nodiscard]] bool may_precede_its_amend(const Ticket& ticket, std::uint64_t version,
+                                             OrderName name, const adapter::Event& end) const;
+    static void settle_shown_end(Ticket& ticket, bool is_amend_accepted);
+    bool doubts_rejection(Instant now, Ticket& ticket, std::uint64_t version,
+                          const adapter::Event& event);
+    void on_kept(Instant now, Ticket& ticket, const adapter::Event& event);
+    void on_pending(Instant now, Ticket& ticket, const adapter::Event& event);
+
+    void on_end_told(Instant now, Ticket& ticket, const adapter::Event& event);
     void on_rumour(Instant now, Ticket& ticket, const adapter::Event& event);
     // The version that a report of an open order speaks of, given the one that it names.
     std::uint64_t version_shown(Instant now, Ticket& ticket, std::uint64_t named,

@@ -89,7 +89,8 @@ struct Ticket {
     Price stated_price;
     std::vector<std::string> own_names;  // The latest that its caller has given it.
     bool has_namesake = false;           // The drop copy has shown two new orders that could be it.
-    // With undone lots, if the drop copy has shown its end and its caller has not.
+    // With undone lots, at an end that doesn't count yet: the drop copy has shown it and its caller
+    // has not, or it may be only that of the terms which the unanswered amend replaces.
     Quantity count_at_shown_end = -1;
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }

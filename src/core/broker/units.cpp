@@ -1,5 +1,6 @@
 #include "broker/units.h"
 
+#include "base/parse.h"
 #include "broker/securities.h"
 #include "model/pricing.h"
 
@@ -54,6 +55,18 @@ Result<> check_price_scale(const Contract& contract, double price, const Ticket*
     return failure("its price may be in another unit than its order's, {}", limit);
 }
 
+// The books count in millionths. Less than half a cent is lost in the rounding of a statement too.
+Result<> check_rounding(const Contract& contract, const adapter::Event& trade) {
+    constexpr double error_max = 0.005;
+    const auto stated = trade.cause.empty() ? std::nullopt : parse_number<double>(trade.cause);
+    if (!stated) return {};
+    const double error = std::abs(*stated - to_double(trade.price)) * contract.multiplier *
+                         static_cast<double>(trade.quantity);
+    if (error < error_max) return {};
+    return failure("its price, {}, has more than 6 decimals, and rounding would cost {:.2f}",
+                   trade.cause, error);
+}
+
 }  // namespace
 
 Result<> check_stated_contract(const Reference& reference, InstrumentId id,
@@ -65,6 +78,7 @@ Result<> check_stated_contract(const Reference& reference, InstrumentId id,
         return failure("its lots are of {} units, and those of {:?} of {}", trade.multiplier,
                        symbol, contract.multiplier);
     }
+    if (auto exact = check_rounding(contract, trade); !exact) return exact;
     const std::string_view stated = month_in(trade.security);
     if (stated.empty()) return {};
     const adapter::Security listed = security_of(reference, id);

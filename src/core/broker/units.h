@@ -8,7 +8,8 @@
 
 namespace headroom::broker {
 
-// Fails if the report states a size or a month that the contract doesn't have.
+// Fails if the report states a size or a month that the contract doesn't have, or a price that is
+// too fine for the books.
 Result<> check_stated_contract(const Reference& reference, InstrumentId id,
                                const adapter::Event& trade);
 
