@@ -89,6 +89,20 @@ struct Counter : Desk {
     std::array<Quantity, 2> lots{};  // Open, by side.
 };
 
+TEST(SecondTry, AdviceEndsWithTheLifeThatWasGivenIt) {
+    const auto some = static_cast<std::uint32_t>(model::stand_in.probes[0]);
+    for (const Budget& advice : {Budget{.room = {1, 1, 1, 1}},
+                                 Budget{.room = {1e9, 1e9, 1e9, 1e9}, .other_room = {1, some}}}) {
+        Desk desk;
+        {
+            Purses former(desk.board);
+            former.on_budget(advice);
+            EXPECT_EQ(desk.reason_for(desk.order(100)), Reason::no_headroom);
+        }
+        EXPECT_EQ(desk.reason_for(desk.order(100)), Reason::budget_elsewhere);
+    }
+}
+
 TEST(SecondTry, TwoSidesShareOneBudget) {
     model::on_each_width([] {
         Counter desk;

@@ -438,7 +438,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MisprintGames,
 // The others are in journal/bugs/misprint-games-that-fail.md.
 INSTANTIATE_TEST_SUITE_P(Found, MisprintGames,
                          testing::Values(1967, 6504, 6608, 6855, 8759, 10737, 11480, 12236, 15180,
-                                         31171));
+                                         31171, 60659));
 
 TEST(MisprintGame, ComesToEveryKindOfVerdict) {
     Tally tally;

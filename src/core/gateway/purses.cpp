@@ -47,7 +47,13 @@ Purses::Purses(Board& board)
 Purses::~Purses() {
     board_.slots.for_each([&](AccountId account) {
         const Purse& purse = purses_[raw(account)];
-        if (purse.tally) board_.gap_line(account).publish({}, [] {});
+        if (purse.tally) {
+            board_.gap_line(account).publish({}, [] {});
+            publish(board_.gap_line(account).other_room, ScenarioRoom{});
+        }
+        // No ledger would take this life's advice back from the next.
+        for (std::atomic<float>& room : board_.scenario_lines[raw(account)].room)
+            publish(room, ScenarioLine::any);
         hide_beside(account);
         const Money on_board = purse.free() - purse.unposted;
         if (on_board != Money{})

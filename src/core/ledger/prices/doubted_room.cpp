@@ -1,5 +1,6 @@
 #include "ledger/prices/doubted_room.h"
 
+#include <bitset>
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 
@@ -14,7 +15,10 @@ constexpr int steps_with_options = 6;
 
 constexpr DoubtedRoom::Bounds no_bounds;
 
-using Places = boost::container::static_vector<float, steps_with_options + 2>;
+// For stays that are nearest to one of those steps together.
+constexpr int further_places_max = 2;
+
+using Places = boost::container::static_vector<float, steps_with_options + 2 + further_places_max>;
 
 // Where to look in a span, beside the present figure. Inlined, its rounding would vary by
 // processor.
@@ -31,6 +35,29 @@ using Places = boost::container::static_vector<float, steps_with_options + 2>;
                       static_cast<float>(step) / static_cast<float>(steps)));
     }
     return places;
+}
+
+// The true price is at a stay, and an option's loss may peak between two steps. So each stay takes
+// the place of the step that is nearest to it.
+void move_to_stays(Places& places, const Doubt& doubt, InstrumentId id, const Doubts& doubts) {
+    const float step = (doubt.span.high - doubt.span.low) / steps_with_options;
+    std::bitset<Places::static_capacity> is_fixed;
+    for (std::size_t place = 0; place < places.size(); ++place) {
+        const float at = places[place];
+        is_fixed[place] = at == doubt.left_from || at == doubt.span.low || at == doubt.span.high;
+    }
+    doubts.for_each_left(id, [&](float stay) {
+        const auto distance = [&](float at) { return std::abs(at - stay); };
+        const auto nearest = std::ranges::min_element(places, {}, distance);
+        if (nearest == places.end()) return;
+        if (!is_fixed[nearest - places.begin()]) {
+            is_fixed[nearest - places.begin()] = true;
+            *nearest = stay;
+        } else if (distance(*nearest) > step / 16 && places.size() < Places::static_capacity) {
+            is_fixed[places.size()] = true;
+            places.push_back(stay);
+        }
+    });
 }
 
 // The most that is lost, and gained, in each cell.
@@ -107,13 +134,16 @@ DoubtedRoom::Bounds flat_bounds(double by_jumps, double by_others) {
 
 // Of all that is held on one underlying, at each place of its price and any of its volatilities.
 // With a `base`, it is only the swing beyond that cell's.
-Swing swing_of(std::span<const DoubtedLots> parts, std::optional<model::Cell> base) {
+Swing swing_of(std::span<const DoubtedLots> parts, std::optional<model::Cell> base,
+               const Doubts& doubts) {
     const bool has_options = std::ranges::any_of(
         parts, [](const DoubtedLots& each) { return each.now.contract.is_option(); });
     const Price present = parts.front().now.price;
-    const Places places = places_in(
-        parts.front().doubt.price, static_cast<float>(to_double(present)),
-        has_options && parts.front().doubt.price.grade >= Grade::wide ? steps_with_options : 1);
+    const Doubt& doubt = parts.front().doubt.price;
+    const bool is_curved = has_options && doubt.grade >= Grade::wide;
+    Places places = places_in(doubt, static_cast<float>(to_double(present)),
+                              is_curved ? steps_with_options : 1);
+    if (is_curved) move_to_stays(places, doubt, parts.front().now.contract.underlying, doubts);
     boost::container::static_vector<Swing, Places::static_capacity + 1> sums(places.size() + 1);
     for (const DoubtedLots& part : parts) {
         Contract contract = part.now.contract;
@@ -143,7 +173,7 @@ Swing swing_of(std::span<const DoubtedLots> parts, std::optional<model::Cell> ba
 Swing widest_swing_of(std::span<const DoubtedLots> parts, std::optional<model::Cell> base,
                       const Doubts& doubts) {
     const auto swing_at = [&](std::span<const DoubtedLots> some) {
-        return model::vectorised([&] { return swing_of(some, base); });
+        return model::vectorised([&] { return swing_of(some, base, doubts); });
     };
     const auto doubt_of = [&](const DoubtedLots& part) {
         return QuoteDoubt::of(part.id, part.now, doubts, Grade::sudden);
@@ -260,7 +290,7 @@ model::Losses fear_beyond(std::size_t other, const Basis& basis, const Marks& ma
 MarginSwing MarginSwing::of(std::span<DoubtedLots> parts, const Marks& marks) {
     MarginSwing sums;
     for_each_underlying(parts, [&](std::span<const DoubtedLots> some, Grade /*grade*/) {
-        Swing swing = model::vectorised([&] { return swing_of(some, model::still); });
+        Swing swing = model::vectorised([&] { return swing_of(some, model::still, marks.doubts); });
         swing.lost.set_worst();
         swing.gained.set_worst();
         const model::CellMap& cells = marks.underlyings().cells(some.front().slot);

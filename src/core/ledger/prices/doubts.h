@@ -103,6 +103,13 @@ public:
         return known != nullptr ? doubt_of(*known, figure)
                                 : doubt_of(unticked(index_of(id)), figure);
     }
+    // With the last figure of each stay that it has left, the latest first.
+    void for_each_left(InstrumentId id, auto visit) const {
+        const auto past = past_.find(index_of(id));
+        if (past == past_.end()) return;
+        for (auto each = past->second.rbegin(); each != past->second.rend(); ++each)
+            visit(each->stay.last);
+    }
     [[nodiscard]] float lasted(InstrumentId id) const {
         return figure_at(index_of(id)).left.lasted;
     }
