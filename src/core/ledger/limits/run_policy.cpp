@@ -13,12 +13,13 @@ constexpr double shocked_age_weight = 1e-2;
 constexpr double idle_orders_per_s = 0.01;
 constexpr double rounding_max = 0.01;
 
-// The run is likely to find a deficit, which alerts and cancels orders. One that is known already
-// matters only with orders, whose close may need the slack that a run at present prices gives.
-bool is_overdrawn(const RunCandidate& candidate) {
-    const bool has_orders = candidate.open > 0 || candidate.flow.orders_per_s > idle_orders_per_s;
-    return candidate.shocked && candidate.spare + candidate.withheld < 0 &&
-           (has_orders || !candidate.in_deficit);
+// The run is likely to find a deficit, which alerts and cancels orders. An account with orders is
+// first, even if its deficit is known: its close may need the slack that only a run gives.
+double urgency_of(const RunCandidate& candidate) {
+    if (!candidate.shocked || candidate.spare + candidate.withheld >= 0) return 0;
+    if (candidate.open > 0 || candidate.flow.orders_per_s > idle_orders_per_s)
+        return 2 + candidate.age_s;
+    return candidate.in_deficit ? 0 : 1;
 }
 
 double age_weight_of(const RunCandidate& candidate) {
@@ -53,8 +54,7 @@ double orders_unblocked_per_cpu_second(const RunCandidate& candidate) {
         candidate.flow.orders_per_s * scarcity_of(candidate) * relief_of(candidate);
     // No age puts a sound account ahead of an overdrawn one.
     const double aged = age_weight_of(candidate) * candidate.age_s;
-    return unblocked / candidate.cost_s +
-           (is_overdrawn(candidate) ? 1 + candidate.age_s : aged / (1 + aged));
+    return unblocked / candidate.cost_s + urgency_of(candidate) + aged / (1 + aged);
 }
 
 }  // namespace headroom::ledger
