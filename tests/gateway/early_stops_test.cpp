@@ -10,20 +10,21 @@
 namespace headroom::gateway {
 namespace {
 
-constexpr AccountId stopped_account{3};
 constexpr Terms open{.allowance = Coarse::below(1), .stop = Reason::none};
 
 TEST(EarlyStops, OutlastEveryOlderUpdateButNotTheirOwn) {
-    EarlyStops stops;
-    stops.add({stopped_account, 0, {.allowance = Coarse::below(1), .stop = Reason::price_move}}, 5);
-    stops.add({stopped_account, 0, {.allowance = Coarse::below(0.5), .stop = Reason::none}}, 7);
-    EXPECT_EQ(stops.allow(AccountId{4}, open, 3), open);
+    EarlyStop stop;
+    EXPECT_EQ(stop.allow(open, 3), open);
+    stop.add({.allowance = Coarse::below(1), .stop = Reason::price_move}, 5);
+    stop.add({.allowance = Coarse::below(0.5), .stop = Reason::none}, 7);
     for (const std::uint64_t sequence : {3, 4, 5}) {
-        EXPECT_EQ(stops.allow(stopped_account, open, sequence),
+        EXPECT_EQ(stop.allow(open, sequence),
                   (Terms{.allowance = Coarse::below(0.5), .stop = Reason::price_move}));
     }
-    EXPECT_EQ(stops.allow(stopped_account, open, 6), open);
-    EXPECT_EQ(stops.allow(stopped_account, open, 7), open);
+    EXPECT_EQ(stop.allow(open, 6), open);
+    EXPECT_EQ(stop.allow(open, 7), open);
+    stop.add(open, 9);
+    EXPECT_EQ(stop.allow(open, 7), open);
 }
 
 TEST(EarlyStops, NeverLetAStoppedAccountReduce) {

@@ -13,6 +13,7 @@
 #include "gateway/by_account.h"
 #include "gateway/closing_table.h"
 #include "gateway/credit/table.h"
+#include "gateway/early_stops.h"
 #include "gateway/gap_line.h"
 #include "gateway/instrument_line.h"
 #include "gateway/published_terms.h"
@@ -45,11 +46,12 @@ struct alignas(64) AccountLine {
     std::atomic<Coarse> low_mark{};         // With less free than this, the check asks for more.
     std::atomic<bool> awaits_shard{false};  // See lagging_books.h.
 
-    // The check thread's own, for the duplicate and rate rules.
+    // The check thread's own, for the duplicate rule.
+    std::uint32_t repeats = 0;
     std::uint64_t last_fingerprint = 0;
     Instant last_order_at;
-    Instant rate_paid_until;
-    std::uint32_t repeats = 0;
+
+    EarlyStop early_stop;  // The agent's own.
 };
 static_assert(sizeof(AccountLine) == 64);
 
@@ -102,7 +104,8 @@ struct alignas(64) ShardLine {
 
 struct Board {
     Board(const Topology& topology, const model::Model& model, std::size_t accounts_max,
-          std::size_t instruments_max, std::size_t options_min = 0)
+          std::size_t instruments_max, std::size_t options_min = 0,
+          std::size_t accounts_expected = 0)
         : model(model),
           topology(topology),
           slots(accounts_max),
@@ -112,7 +115,8 @@ struct Board {
           shards(topology.shards),
           lenders(topology.shards),
           moves(instruments_max - options_min, options_min),
-          sheets(slots, instruments_max - options_min) {
+          sheets(slots, instruments_max - options_min),
+          tallies_expected(std::min(accounts_expected / 2, slots.expected())) {
         accounts.on_new(
             [this](AccountLine& line, AccountId id) { line.shard = this->topology.shard_of(id); });
     }
@@ -165,7 +169,10 @@ struct Board {
         if (cell.load(std::memory_order_relaxed) == nullptr) cell.store(gap_lines.make<GapLine>());
         return *cell.load(std::memory_order_relaxed);
     }
-    Arena gap_lines{slots.expected() / tuning::counted_one_in * sizeof(GapLine)};
+    // A shock may have half of the accounts counted by scenario here, and is no time for page
+    // faults.
+    const std::size_t tallies_expected;
+    Arena gap_lines{tallies_expected * sizeof(GapLine)};
 
     [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const {
         return instruments[index_of(id)].exchange.load(std::memory_order_relaxed);

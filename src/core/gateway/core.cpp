@@ -12,7 +12,8 @@ Core::Core(Host& host, const Settings& settings, Reference reference, Ring ring,
       board_(settings.topology, *options.model,
              reference.accounts().size() + settings.additions_max,
              reference.instruments().size() + settings.additions_max,
-             reference.instruments().size() - reference.underlyings().size()),
+             reference.instruments().size() - reference.underlyings().size(),
+             reference.accounts().size()),
       market_(host, settings, std::move(reference), board_),
       around_{.host = host,
               .settings = settings,
@@ -97,6 +98,7 @@ Instant Core::on_tick(Instant now) {
     const PriceGuard::Moved moved = market_.on_tick(now);
     life_->flow().take_reports();
     if (life_->ended()) {
+        while (life_->flow().has_reports()) life_->flow().take_reports();
         const Incarnation ended = board_.incarnation.load();
         around_.host.log(
             Severity::warning,
@@ -111,7 +113,7 @@ Instant Core::on_tick(Instant now) {
         life_->flow().inherit(cancels);
     }
     life_->on_prices(now, moved);
-    const bool behind = life_->read_ring(now);
+    const bool behind = life_->read_ring(now) || life_->flow().has_reports();
     if (now >= flush_due_) life_->recount_more();
     life_->settle();
     for (; !questions_.empty() && questions_.front().position <= around_.first_unseen;

@@ -2,38 +2,32 @@
 // belong to arrives. Older updates that are still on their way must not lift them.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
-#include "protocol/budget.h"
+#include "protocol/terms.h"
 
 namespace headroom::gateway {
 
-class EarlyStops {
+// For one account. It lies beside the terms on the Board, so it costs the agent no cache miss.
+class EarlyStop {
 public:
     // `updates` is how many the session will have had once it has the one that they belong to.
-    void add(const AccountTerms& early, std::uint64_t updates) {
-        Bound& bound = bounds_[early.account];
-        bound = {bound.updates == 0 ? early.terms : stricter_of(bound.terms, early.terms), updates};
+    void add(Terms early, std::uint64_t updates) {
+        bound_ = updates_ == 0 ? early : stricter_of(bound_, early);
+        updates_ = updates;
     }
 
     // What may be published of terms from the update with this sequence.
-    Terms allow(AccountId account, Terms terms, std::uint64_t sequence) {
-        const auto found = bounds_.empty() ? bounds_.end() : bounds_.find(account);
-        if (found == bounds_.end()) return terms;
-        if (sequence + 1 < found->second.updates) return stricter_of(terms, found->second.terms);
-        bounds_.erase(found);
+    Terms allow(Terms terms, std::uint64_t sequence) {
+        if (sequence + 1 < updates_) return stricter_of(terms, bound_);
+        clear();
         return terms;
     }
 
-    void clear() { bounds_.clear(); }
+    // For a new session.
+    void clear() { updates_ = 0; }
 
 private:
-    struct Bound {
-        Terms terms;
-        std::uint64_t updates = 0;
-    };
-
-    boost::unordered_flat_map<AccountId, Bound> bounds_;
+    Terms bound_;
+    std::uint64_t updates_ = 0;
 };
 
 }  // namespace headroom::gateway

@@ -97,12 +97,11 @@ void Life::for_known(const std::vector<Item>& items, auto visit) {
 }
 
 void Life::on_word(const PriceWord& word) {
-    ShardLink& link = links_[word.shard];
-    if (link.is_ahead(word)) {
+    if (links_[word.shard].is_ahead(word)) {
         for_known(word.bounds, [&](const AccountTerms& bound) {
-            link.early_stops().add(bound, word.updates);
-            const Terms terms = around_.board.accounts[raw(bound.account)].terms.load();
-            tighten(bound.account, stricter_of(terms, bound.terms));
+            AccountLine& line = around_.board.accounts[raw(bound.account)];
+            line.early_stop.add(bound.terms, word.updates);
+            tighten(bound.account, stricter_of(line.terms.load(), bound.terms));
         });
     }
     around_.market.guard().moments().on_word(word.shard, word.vouched);
@@ -124,6 +123,7 @@ void Life::forget_last_session(const BudgetUpdate& first) {
     }
     board.slots.for_each([&](AccountId account) {
         if (board.topology.shard_of(account) != first.shard) return;
+        board.accounts[raw(account)].early_stop.clear();
         held.has(account) ? board.sheets.forget(account) : forget(account, /*is_dismissal=*/false);
     });
 }
@@ -198,11 +198,11 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     if (!update.rules.empty()) closings_.give_up_locates(update.shard);
     links_[update.shard].set_terms_version(client_terms_.counted(update.shard));
     if (!update.stocks.empty() || !update.budgets.empty() || !update.rules.empty()) settle();
-    EarlyStops& early = links_[update.shard].early_stops();
     if (update.sequence == 0) market.guard().moments().on_new_leader(update.shard);
     for_known(update.terms, [&](const AccountTerms& each) {
         const auto& [account, padding, terms] = each;
-        board.accounts[raw(account)].terms.publish(early.allow(account, terms, update.sequence));
+        AccountLine& line = board.accounts[raw(account)];
+        line.terms.publish(line.early_stop.allow(terms, update.sequence));
     });
     market.guard().moments().on_word(update.shard, update.vouched);
     for (const Rules& rules : update.rules)
@@ -262,7 +262,7 @@ void Life::flush(Instant now) {
         around_.counts.refill_messages += link.flush(now, sweeper_.priced_to()) ? 1 : 0;
     }
     flow_.flush(now);
-    absences_.on_tick(now, links_);
+    if (!flow_.has_reports()) absences_.on_tick(now, links_);
 }
 
 bool Life::read_ring(Instant now) {

@@ -11,6 +11,7 @@ using namespace tuning;
 constexpr double calm_step_max = 0.02;
 // The way from the feed is taken to grow by at most 10 ms in a second.
 constexpr int age_growth_one_in = 100;
+constexpr Duration age_meter_interval = 10ms;
 // A feed with no ticks proves that it has none at least this often.
 constexpr Duration proof_gap_max = prices::ping_interval + prices::relay_ping_interval;
 
@@ -166,11 +167,19 @@ void Moments::follow_holdings(Instant now, Shard& shard, std::uint32_t edition) 
                           Stretch(model::volatility_stretch(change))};
 }
 
+// While words are prompt, only the last few rungs have a tick that they don't cover.
 void Moments::follow_ladders(Instant now, std::uint32_t edition) {
+    Instant oldest = Instant::max();
+    for (const Shard& shard : shards_)
+        oldest = std::min({oldest, left_at(shard.word.guarded), left_at(shard.word.settled)});
     for (int rung = 0; rung < MoveTable::rungs; ++rung) {
-        const Instant until = now + (rung + 1) * MoveTable::rung_time;
-        const prices::Swings& aged =
-            rung + 1 < MoveTable::rungs ? swings_until(until - blind_max_) : digest_.swings;
+        const Instant old_until = now + (rung + 1) * MoveTable::rung_time - blind_max_;
+        const bool is_last = rung + 1 == MoveTable::rungs;
+        if (!is_last && old_until <= oldest) {
+            for (Shard& shard : shards_) shard.ladder[rung] = {};
+            continue;
+        }
+        const prices::Swings& aged = is_last ? digest_.swings : swings_until(old_until);
         for (Shard& shard : shards_) {
             const prices::Swing held = aged.since(shard.word.guarded, edition);
             const double change = std::min<double>(held.volatility, model::volatility_change_max);
@@ -201,9 +210,11 @@ void Moments::on_tick(Instant now, std::uint32_t edition) {
 }
 
 // The last hop of each word: how long ago the feed left the places that it names.
-void Moments::meter_ages(Instant now) const {
+void Moments::meter_ages(Instant now) {
     if (milestones_.empty() || published_at_ == Instant{}) return;
     meter::wait("between_prices", now - published_at_);
+    if (now < ages_due_) return;
+    ages_due_ = now + age_meter_interval;
     meter::wait("prices", now - milestones_.back().left_at);
     for (const Shard& shard : shards_) {
         if (shard.overdue_at == MoveTable::Shard::unvouched) continue;

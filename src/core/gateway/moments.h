@@ -80,7 +80,7 @@ private:
     void follow_orders(Instant now, Shard& shard, std::uint32_t edition) const;
     void follow_ladders(Instant now, std::uint32_t edition);
     void follow_discounts();
-    void meter_ages(Instant now) const;
+    void meter_ages(Instant now);
     void follow_holdings(Instant now, Shard& shard, std::uint32_t edition) const;
 
     MoveTable& table_;
@@ -103,6 +103,7 @@ private:
     Instant copied_at_;
     Instant opening_until_;
     Instant published_at_;
+    Instant ages_due_;
     Duration least_age_{};  // That prices have lately had.
 };
 

@@ -11,6 +11,10 @@ namespace {
 
 // About a millisecond of work, after which prices and leases get their turn.
 constexpr std::uint64_t records_per_turn = 512;
+// More than those give rise to, so a backlog shrinks even while the ring has one too.
+constexpr std::size_t reports_per_turn = 768;
+// A shock has so many of the open orders cancelled at once, as a part of the ring's records.
+constexpr std::size_t reports_expected_one_in = 8;
 
 OrderRequest foreign_cancel_of(const RingRecord& record) {
     return {.serial = record.related,
@@ -48,6 +52,8 @@ OrderFlow::OrderFlow(Surroundings& around, Incarnation incarnation, Purses& purs
       mass_cancels_(around.host, around.settings, routing.router(), incarnation),
       next_position_(around.ring.tail()) {
     if (around.own_exchange_connection) recorder_.pass_all_labels();
+    reports_.resize(around.ring.capacity() / reports_expected_one_in);
+    reports_.clear();
 }
 
 void OrderFlow::on_message(Instant now, NodeId from, Frame frame) {
@@ -357,8 +363,14 @@ void OrderFlow::on_cancel(std::uint64_t serial) {
 // New orders then take the places of those that ended, while they are still in the cache.
 void OrderFlow::take_reports() {
     const meter::Job job("reports");
-    orders_.for_each_report(reports_, [this](const Report& report) { on_report(report); });
-    reports_.clear();
+    std::span<const Report> some = std::span(reports_).subspan(reports_taken_);
+    some = some.first(std::min(some.size(), reports_per_turn));
+    orders_.for_each_report(some, [this](const Report& report) { on_report(report); });
+    meter::count("reports", some.size());
+    reports_taken_ += some.size();
+    if (2 * reports_taken_ < reports_.size()) return;
+    reports_.erase(reports_.begin(), reports_.begin() + static_cast<std::ptrdiff_t>(
+                                                            std::exchange(reports_taken_, 0)));
 }
 
 void OrderFlow::route_foreign_cancel(const OrderRequest& cancel, bool is_awaited) {

@@ -26,8 +26,9 @@ public:
     [[nodiscard]] Traders& traders() { return traders_; }
     // As if an exchange had sent it.
     void add(const Report& report) { reports_.push_back(report); }
-    // Those that have come since the last turn, from all exchanges together.
+    // Those that have come, from all exchanges together, or as many as a turn has time for.
     void take_reports();
+    [[nodiscard]] bool has_reports() const { return !reports_.empty(); }
     void flush(Instant now);
 
     // A cancel outlives the incarnation that took it.
@@ -75,7 +76,8 @@ private:
     std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
     const Instant predecessor_lapsed_ = around_.lease_asked_at + around_.settings.lease_term;
     std::uint64_t next_position_;
-    std::vector<Report> reports_;
+    Table<Report> reports_;
+    std::size_t reports_taken_ = 0;
     std::vector<Report> early_words_;  // A caller's, until an exchange node says how it sees those.
     bool lost_count_ = false;          // A fill came that it can't charge to any account.
 };

@@ -36,7 +36,7 @@ bool is_worth_posting(Money amount, Money free) {
 
 Purses::Purses(Board& board)
     : board_(board),
-      tallies_(board.slots.expected() / tuning::counted_one_in * sizeof(Tally)),
+      tallies_(board.tallies_expected * sizeof(Tally)),
       purses_(board.slots),
       spares_(board.slots),
       fills_(board.slots, board.topology.exchanges),
@@ -63,7 +63,10 @@ Purses::~Purses() {
 
 Tally& Purses::tally_of(AccountId account) {
     Purse& purse = touch(account);
-    if (!purse.tally) purse.tally = tallies_.make<Tally>();
+    if (!purse.tally) {
+        purse.tally = tallies_.make<Tally>();
+        meter::count("new_tallies");
+    }
     return *purse.tally;
 }
 

@@ -29,7 +29,6 @@ void ShardLink::start_session() {
     report_.sequence = 0;
     report_.applied = 0;
     stops_known_ = 0;
-    early_stops_.clear();
     renewal_due_ = {};
     purses_.report_all(report_.shard);
     closings_.report_all();

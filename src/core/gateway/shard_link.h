@@ -3,7 +3,6 @@
 
 #include "gateway/closings.h"
 #include "gateway/credit/credit.h"
-#include "gateway/early_stops.h"
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
@@ -25,7 +24,6 @@ public:
     [[nodiscard]] bool is_ahead(const PriceWord& word) const {
         return word.updates > report_.applied;
     }
-    [[nodiscard]] EarlyStops& early_stops() { return early_stops_; }
     void set_terms_version(std::uint64_t version) { report_.terms_version = version; }
     [[nodiscard]] std::vector<Executions>& next_executions() { return report_.executions; }
     // Sends a report if there is anything to say. True if it asked for or returned budget. The
@@ -50,7 +48,6 @@ private:
     LenderLine& lender_;
     BudgetReport report_;  // The next one.
     NodeId leader_;
-    EarlyStops early_stops_;
     std::uint64_t stops_known_ = 0;  // Of so many updates, by words.
     bool owes_confirmation_ = false;
     Instant sent_at_;

@@ -51,9 +51,7 @@ inline constexpr std::ptrdiff_t remarks_saved_max = 2048;
 // orders or accounts, and asks for all of a batch's memory first. See journal/cold-turns.md.
 inline constexpr std::size_t batch_max = 64;
 
-// Memory is taken at the start for one account in so many to count by scenario, and for so many
-// deltas for each account.
-inline constexpr std::size_t counted_one_in = 8;
+// Memory is taken at the start for so many deltas for each account.
 inline constexpr std::size_t deltas_expected = 48;
 
 static_assert(reserved_part * reserve_kept_max < 0.5);

@@ -34,6 +34,8 @@ constexpr int vain_looks_max = 3;
 constexpr Duration look_interval_min = 100us;
 // The care of connections may wait so long for a turn that comes anyway.
 constexpr Duration sweep_slack = 5ms;
+// A log that grows holds up its turn for milliseconds, and all gateways' logs would grow together.
+constexpr std::size_t traces_expected = 1 << 15;
 
 std::uint64_t secure_random() {
     std::uint64_t number = 0;
@@ -203,8 +205,8 @@ public:
         if (history_folder_.empty()) return;
         try {
             if (!traces_) {
-                traces_ =
-                    history::Recorder(history_folder_).open<history::TraceRecord>(self_, 1024);
+                traces_ = history::Recorder(history_folder_)
+                              .open<history::TraceRecord>(self_, traces_expected);
             }
             traces_->append({nanos(now()), event});
         } catch (const std::system_error& error) {
