@@ -107,6 +107,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [What a turn costs whatever the orders](a-turns-fixed-cost.md)
 - [A gateway's cost, late answers, and one thread or two](gateway-cost.md)
 - [What an order costs the agent](cost-of-an-order.md)
+- [Giving the agents slack](agent-slack.md)
 - [What a leader's time goes on](leader-cost.md)
 - [What a ledger does when its inputs are large](large-ledgers.md)
 - [A million accounts and two million instruments](large-firm.md)

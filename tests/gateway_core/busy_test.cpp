@@ -48,6 +48,30 @@ struct Busy : Guest, Listener {
     bool has_cancelled = false;
 };
 
+TEST_F(Busy, AFloodOfReportsTakesBoundedTurnsAndLosesNone) {
+    start();
+    place(turn);
+    std::vector<std::pair<NodeId, Buffer>> flood;
+    world().on_send = [&](NodeId from, NodeId to, Frame frame) {
+        if (to != node || frame.type != ReportBatch::type) return true;
+        flood.emplace_back(from, Buffer(frame.body.begin(), frame.body.end()));
+        return false;
+    };
+    ASSERT_TRUE(checker().cancel_all(roomy, InstrumentId{0}));
+    run_for(10ms);
+    world().on_send = nullptr;
+
+    const Instant now = world().clock(node);
+    for (const auto& [from, body] : flood) core->on_message(now, from, {ReportBatch::type, body});
+    for (bool is_behind = true; is_behind;) {
+        const std::size_t before = reports.size();
+        is_behind = core->on_tick(now) == now;
+        while (checker().poll(*this) != 0) continue;
+        EXPECT_LE(reports.size() - before, turn / 4);
+    }
+    EXPECT_EQ(std::ranges::count(reports, ReportKind::cancelled, &Report::kind), turn);
+}
+
 TEST_F(Busy, NewTermsCountOpenOrdersInBoundedTurnsAndAreConfirmedAfterTheLast) {
     start();
     place(4 * turn);
