@@ -60,6 +60,26 @@ Two feeds take 0.24 cores, where one takes 0.10.
 - A standby that had once confirmed a price, and then missed a fall, confirmed the step back to that price when it took over. Such a confirmation is now void.
 - Rooms were valued for a changed dispute at most every 200 ms, so a second dispute waited that long. The rest now goes by the shard's size. Valuing only that name's holders would end it.
 
+## On crowded hosts
+
+The bench has had two feeds by default since 76 separate machines showed what one costs. But there the pair was at first **worse than one feed**. The lead changed about once a second, and one change in three or so refused
+every order for 100 ms, as `unvouched`: the new feed had gone on from a place that some ledger had already passed. That was half of all that `peak` denied in one run, and two thirds in another.
+
+A simulated rig showed the same. It stops each feed and relay, or only its packets, for 2 to 24 ms about 30 times a second, and for 20 to 100 ms once in a hundred. A break counts as 80 ms lost. Six seeds of 20 s:
+
+| Each has the row above | Time without usable prices, per million | Breaks; takeovers |
+| --- | --- | --- |
+| One feed | 9,250 | |
+| Two, with the waits that [distance](bugs/two-feeds-in-far-sites-take-turns.md) needs | 53,775 | 74; 299 |
+| The feed waits up to 120 ms for a relay that it hears, and a relay that has turned stays for as long | 19,433 | 22; 295 |
+| A relay counts as gone after 28 ms of silence, and not 10 (**chosen**) | 3,400 | 0; 279 |
+| Turning at a lag of 14 ms, and not 8 | 3,175 | 0; 111 |
+
+The first design took a break to cost one round trip, and so hurried. It costs a look by every shard and a report from every gateway, so waiting is nearly always cheaper.
+The last row gains nothing that the seeds can show, and would make every real loss 6 ms longer. With stalls half as long, one feed lost 9,750 and the pair 358.
+
+Not built: a standby that declines while the other relay is well served. It would save takeovers, but a relay that goes back makes its earlier pings false, and that needs a lease of its own.
+
 ## What is left
 
 A takeover makes one pass over both tapes, which for two million instruments should add about 15 ms. That was not measured.

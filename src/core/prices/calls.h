@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
+#include "prices/pair_protocol.h"
 #include "prices/protocol.h"
 
 namespace headroom::prices {
@@ -15,13 +17,20 @@ public:
         Ping ping;
     };
 
-    void on_ping(Instant now, NodeId relay, const Ping& ping) { calls_[relay] = {now, ping}; }
+    void on_ping(Instant now, NodeId relay, const Ping& ping) {
+        // A silence of all is this feed's own, or its link's, and says nothing of any relay.
+        if (now - std::exchange(heard_at_, now) > relay_ping_interval * 3 / 2) {
+            for (auto& [other, call] : calls_) call.at = now;
+        }
+        calls_[relay] = {now, ping};
+    }
     // A relay may have gone with the other feed's machine, and is then not waited for. One that has
     // lost step pings less often.
     void forget_silent(Instant now) {
+        if (now - heard_at_ > handover_time_max) calls_.clear();
         std::erase_if(calls_, [&](const auto& each) {
             const auto& [at, ping] = each.second;
-            return now - at > relay_ping_interval * 5 / 2 + (ping.streams != 0) * snapshot_interval;
+            return heard_at_ - at > silence_max + (ping.streams != 0) * snapshot_interval;
         });
     }
     [[nodiscard]] const std::map<NodeId, Call>& all() const { return calls_; }
@@ -40,6 +49,10 @@ public:
             return holds(ping) && (ping.streams == 0 || !place.follows(ping.held));
         });
     }
+    [[nodiscard]] bool is_nearer_to_all(std::size_t relays) const {
+        return calls_.size() == relays &&
+               !any([](const Ping& ping) { return ping.is_nearer == 0; });
+    }
     // Some relay has another feed's prices, and none wants to go on with those at this place.
     [[nodiscard]] bool have_left(FeedPlace place) const {
         return any([&](const Ping& ping) { return holds(ping) && !place.follows(ping.held); }) &&
@@ -54,6 +67,9 @@ public:
     }
 
 private:
+    // Crowded hosts often stall a relay for less. A longer wait would let prices get stale.
+    static constexpr Duration silence_max = 28ms;
+
     static bool holds(const Ping& ping) { return ping.held != FeedPlace{}; }
     [[nodiscard]] bool any(auto is_so) const {
         return std::ranges::any_of(calls_,
@@ -61,6 +77,7 @@ private:
     }
 
     std::map<NodeId, Call> calls_;
+    Instant heard_at_;  // From any.
 };
 
 }  // namespace headroom::prices

@@ -2,6 +2,8 @@
 //
 // Both relays must end at the same feed, with no word between them. So a relay has reasons of its
 // own only to leave a feed that has fallen behind. Otherwise it goes where the other relay went.
+// Distance is no such reason, as each relay may have a feed in its own site. A feed that is the
+// nearer for every relay hears so, and claims them.
 #pragma once
 
 #include <optional>
@@ -24,16 +26,19 @@ public:
 
     // `held` is the relay's own place.
     [[nodiscard]] bool turns(Instant now, FeedPlace held, const Seen& used, const Seen& other);
+    [[nodiscard]] static bool is_nearer(const Seen& used, const Seen& other);
     // It may turn then, with no further message.
     [[nodiscard]] Instant due() const { return turn_at_.value_or(Instant::max()); }
 
 private:
-    [[nodiscard]] bool is_drawn(Instant now, FeedPlace held, const Seen& used,
-                                const Seen& other) const;
+    [[nodiscard]] bool is_drawn(Instant now, const Seen& used, const Seen& other) const;
 
     Duration silence_max_;
     std::optional<Instant> turn_at_;
     Instant turned_at_;
+    FeedPlace left_;  // What it held then, if that was from the feed that it left.
+    Instant looked_at_;
+    Instant informed_at_;
 };
 
 }  // namespace headroom::prices

@@ -209,8 +209,10 @@ Instant Follower::on_tick(Instant now) {
     for (Link& link : links_in_use()) {
         if (now < ping_due(link)) continue;
         const bool streams = &link == &links_[streaming_];
+        const bool is_nearer =
+            relays_ == 0 && FeedChoice::is_nearer(links_[streaming_].seen(), link.seen());
         host_.send(link.node, Ping{id_, now, place_, std::max(pace_of(link), pace_min_), streams,
-                                   link.in_step});
+                                   link.in_step, is_nearer});
         pinged_at_ = link.pinged_at = now;
     }
     ping_at_ = Instant::max();

@@ -9,6 +9,12 @@
 
 namespace headroom::prices {
 
+// A feed that takes over must go on from the last place that any relay has. A gateway or a ledger
+// that had got further refuses all orders until every shard has looked again, which is far worse
+// than a wait. So the feed waits up to this long for a relay that it has just heard from, and a
+// relay that has turned to it waits longer still before it turns back.
+inline constexpr Duration handover_time_max = 120ms;
+
 // A feed that stands by asks a relay to turn to it.
 struct Claim {
     static constexpr MessageType type = 306;

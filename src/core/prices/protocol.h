@@ -97,9 +97,10 @@ struct Ping {
     std::uint64_t follower = 0;  // Random, so that a restarted follower ignores older echoes.
     Instant sent;
     FeedPlace held;
-    Duration pace{};            // The least time that it wants between Moves.
-    std::uint32_t streams = 0;  // It wants Moves between pings.
-    std::uint32_t in_step = 0;  // It has missed none, so those on their way needn't be repeated.
+    Duration pace{};              // The least time that it wants between Moves.
+    std::uint32_t streams = 0;    // It wants Moves between pings.
+    std::uint32_t in_step = 0;    // It has missed none, so those on their way needn't be repeated.
+    std::uint64_t is_nearer = 0;  // This feed stands by, and is far nearer than the one that leads.
 };
 
 struct Stretch {

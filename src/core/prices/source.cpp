@@ -5,9 +5,6 @@
 namespace headroom::prices {
 namespace {
 
-// After this it takes over though a relay may have gone further, whose gateways then refuse orders
-// for a round trip.
-constexpr Duration relays_wait = 10ms;
 constexpr Duration claim_interval = 4ms;
 // So that sources which take turns in being the faster don't change the feed all the time.
 constexpr Duration rest_before_claims = 500ms;
@@ -82,9 +79,10 @@ void Source::step_down(Instant now) {
 Instant Source::stand_by(Instant now, Proof proof) {
     const Instant next = mirror_->on_tick(now, has_source(now, proof));
     const bool is_wanted = calls_.want_a_stream();
-    const bool is_faster = mirror_->faster() == Race::own && mirror_->is_fresh(now) &&
-                           now - stepped_down_at_ > rest_before_claims;
-    if ((is_wanted || is_faster) && now - claimed_at_ >= claim_interval) {
+    const bool is_nearer = calls_.is_nearer_to_all(settings_.topology.price_relays);
+    const bool is_better = (mirror_->faster() ? mirror_->faster() == Race::own : is_nearer) &&
+                           mirror_->is_fresh(now) && now - stepped_down_at_ > rest_before_claims;
+    if ((is_wanted || is_better) && now - claimed_at_ >= claim_interval) {
         claimed_at_ = now;
         for (const auto& [relay, call] : calls_.all()) {
             if (call.ping.streams == 0) host_.send(relay, Claim{});
@@ -94,7 +92,7 @@ Instant Source::stand_by(Instant now, Proof proof) {
         take_over_at_.reset();
         return next;
     }
-    if (!take_over_at_) take_over_at_ = now + relays_wait;
+    if (!take_over_at_) take_over_at_ = now + handover_time_max;
     if (now < *take_over_at_ &&
         !calls_.have_all_stopped_by(mirror_->tape.place(), settings_.topology.price_relays))
         return std::min(next, *take_over_at_);
