@@ -160,6 +160,20 @@ void add_ways_flags(CLI::App& command, bench::WaysOptions& options) {
         ->needs("--via");
 }
 
+void add_mock_flags(CLI::App& command, bench::MockOptions& options) {
+    CLI::Option* mock = command.add_flag("--mock-machines", options.is_used,
+                                         "Give each node a network namespace, as if a machine");
+    for (const char* other : {"--hosts", "--via", "--venue", "--live"}) mock->excludes(other);
+    const auto add = [&](const char* flag, double& value, double most, const char* help) {
+        command.add_option(flag, value, help)->needs(mock)->check(CLI::Range(0.0, most));
+    };
+    add("--jitter-ms", options.jitter_ms, 1000, "Up to this much more is added to a round trip");
+    add("--packet-rate", options.packets_per_s, 1e9,
+        "Packets a second that a machine can send and receive together");
+    add("--stall-rate", options.stalls_per_s, 10,
+        "Times a second that each machine stands still, for 10 to 100 ms");
+}
+
 void add_bench(Commands& commands) {
     auto flags = std::make_shared<Flags<bench::RunOptions>>();
     CLI::App& command =
@@ -214,6 +228,7 @@ void add_bench(Commands& commands) {
         ->check(CLI::Range(0.01, 100.0))
         ->excludes("--hosts");
     add_ways_flags(command, options.ways);
+    add_mock_flags(command, options.mock);
 }
 
 Result<int> run_demo(double seconds) {

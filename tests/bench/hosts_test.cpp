@@ -71,6 +71,7 @@ TEST(Spread, GatewaysHaveMachinesOfTheirOwnAndCopiesAreApart) {
     topology.shards = 4;
     topology.ledgers = 12;
     topology.keepers = 3;
+    file.feeds = 2;
     place_on_hosts(file, options, machines, 0);
     const auto hosts_of = [&](const std::vector<NodeId>& nodes) {
         std::set<std::string> hosts;
@@ -78,6 +79,8 @@ TEST(Spread, GatewaysHaveMachinesOfTheirOwnAndCopiesAreApart) {
         return hosts.size();
     };
     EXPECT_EQ(hosts_of(file.nodes(Role::gateway)), 60);
+    EXPECT_EQ(hosts_of(file.nodes(Role::feed)), 2);
+    EXPECT_EQ(file.host_of("feed:1"), file.host_of("exchange:1"));
     EXPECT_EQ(file.host_of("gateway:0"), "m10");
     EXPECT_EQ(hosts_of(file.nodes(Role::keeper)), 3);
     std::vector<NodeId> leaders;

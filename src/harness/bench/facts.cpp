@@ -70,6 +70,7 @@ void add_measures(Json& facts, const RunFacts& run) {
     CoresUsed cores;
     double floor_orders = 0;
     double floor_late = 0;
+    double stolen = 0;
     std::vector<double> round_trips_us;
     for (Json machine : run.machines) {
         for (const auto& [key, used] : machine["cores_used"].items())
@@ -78,6 +79,7 @@ void add_measures(Json& facts, const RunFacts& run) {
             floor_orders += machine["orders"].get<double>();
             floor_late += machine["orders"].get<double>() * late_ppm.get<double>();
         }
+        stolen += machine["cores_stolen"].get<double>();
         std::ranges::copy(machine["round_trips_us"], std::back_inserter(round_trips_us));
         machine.erase("round_trips_us");
         if (run.machines.size() > 1) facts["machines"].push_back(machine);
@@ -85,6 +87,7 @@ void add_measures(Json& facts, const RunFacts& run) {
     }
     if (floor_orders > 0) facts["floor_late_ppm"] = floor_late / floor_orders;
     facts["cores_used"] = cores;
+    facts["cores_stolen"] = stolen;
     // Runs yield to everything else, so the cores that they may use say little.
     facts["risk_cores"] = cores["risk"];
     Json& links = facts["links"];
@@ -98,6 +101,15 @@ void add_measures(Json& facts, const RunFacts& run) {
     links["floor_trip_us"] =
         std::max(settings.at("round_trip_min_us").get<double>(),
                  added_us + (idle.is_null() ? 0 : idle.at("p50").get<double>()));
+}
+
+void add_mock_network(Json& facts, const RunFacts& run) {
+    facts["settings"].update({{"links", "mock machines"},
+                              {"added_round_trip_ms", 2e3 * seconds_in(run.mock_delay)},
+                              {"jitter_ms", run.mock.jitter_ms},
+                              {"packet_rate", run.mock.packets_per_s},
+                              {"stall_rate", run.mock.stalls_per_s}});
+    facts["links"]["per_s_by_role"] = run.machines.front().at("per_s_by_role");
 }
 
 void add_plan(Json& settings, const CorePlan& plan, const config::ClusterFile& file) {
@@ -144,6 +156,7 @@ std::string facts_json(const Source& source, const config::ClusterFile& file, st
             static_cast<double>(totals.journal_bytes) / static_cast<double>(orders);
     }
     if (run) {
+        if (run->mock.is_used) add_mock_network(facts, *run);
         add_measures(facts, *run);
         facts["set_up_s"] = seconds_in(run->set_up);
         // A run in which they did has failed before it gets here.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/hosts.h"
+#include "bench/mock_network.h"
 #include "bench/prepare.h"
 #include "bench/settle.h"
 #include "config/cluster_file.h"
@@ -13,6 +14,8 @@ struct RunFacts {
     CorePlan plan;      // Of the first machine.
     Duration set_up{};  // From the command to time 0.
     std::vector<double> idle_round_trips_us;
+    MockOptions mock;
+    Duration mock_delay{};
     std::vector<Json> machines;  // What each measured.
 };
 

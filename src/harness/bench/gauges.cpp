@@ -1,5 +1,7 @@
 #include "bench/gauges.h"
 
+#include <unistd.h>
+
 #include <fstream>
 #include <sstream>
 
@@ -13,9 +15,16 @@ namespace {
 constexpr Duration ping_interval = 50ms;
 constexpr Duration ping_patience = 1s;
 
-// The whole machine's, by names such as "Tcp:OutSegs". A line of names precedes each of counts.
-std::map<std::string, double> count_packets() {
+// Its cores' seconds by what they went to, and its packets by names such as "Tcp:OutSegs".
+std::map<std::string, double> count_for_machine() {
     std::map<std::string, double> counts;
+    std::ifstream times("/proc/stat");
+    times.ignore(std::ssize("cpu"));
+    for (const char* name : {"busy", "busy", "busy", "idle", "idle", "busy", "busy", "stolen"}) {
+        if (double ticks = 0; times >> ticks)
+            counts[name] += ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
+    }
+    // A line of names precedes each of counts.
     std::ifstream lines("/proc/net/snmp");
     for (std::string heading, row; std::getline(lines, heading) && std::getline(lines, row);) {
         std::istringstream names(heading);
@@ -30,8 +39,9 @@ std::map<std::string, double> count_packets() {
 
 }  // namespace
 
-Gauges::Gauges(cluster::LocalCluster& cluster, bool pings)
-    : cluster_(cluster), packets_before_(count_packets()) {
+Gauges::Gauges(cluster::LocalCluster& cluster, bool pings, MockNetwork* network)
+    : cluster_(cluster), network_(network), counts_before_(count_for_machine()) {
+    if (network_ != nullptr) network_->restart_counts();
     read_cpus();
     meter_.forget_so_far();
     began_ = cpus_read_at_;
@@ -67,15 +77,19 @@ void Gauges::ping(const std::stop_token& stop) {
 Json Gauges::finish() {
     read_cpus();
     const double seconds = seconds_in(cpus_read_at_ - began_);
-    auto packets = count_packets();
-    pinger_ = {};
+    auto counts = count_for_machine();
     const auto rate = [&](const char* name) {
-        return std::round((packets[name] - packets_before_[name]) / seconds);
+        return (counts[name] - counts_before_[name]) / seconds;
     };
-    return {{"cores_used", meter_.cores_over(seconds)},
-            {"tcp_segments_per_s", rate("Tcp:OutSegs")},
-            {"udp_datagrams_per_s", rate("Udp:OutDatagrams")},
-            {"round_trips_us", round_trips_us_}};
+    Json keys{{"cores_used", meter_.cores_over(seconds)},
+              {"cores_busy", rate("busy")},
+              {"cores_stolen", rate("stolen")},
+              {"tcp_segments_per_s", std::round(rate("Tcp:OutSegs"))},
+              {"udp_datagrams_per_s", std::round(rate("Udp:OutDatagrams"))}};
+    if (network_ != nullptr) keys["per_s_by_role"] = network_->traffic_over(seconds);
+    pinger_ = {};
+    keys["round_trips_us"] = round_trips_us_;
+    return keys;
 }
 
 }  // namespace headroom::bench

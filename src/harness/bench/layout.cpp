@@ -47,7 +47,7 @@ Result<config::ClusterFile> wanted_cluster(const RunOptions& options) {
     topology.price_relays = std::max(topology.price_relays, 2U);
     topology.risk_workers = std::max(topology.risk_workers, 2U);
     file->etcd_members = std::max(file->etcd_members, 3U);
-    file->feeds = std::max(file->feeds, 1U);
+    file->feeds = options.config.empty() ? 2 : std::max(file->feeds, 1U);
     file->settings.archivers = options.archives ? 1 : 0;
     file->settings.trim_after = {};
     if (!options.live) file->consoles = 0;
@@ -70,14 +70,13 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
         topology.ledgers = std::min(3 * topology.shards, shards_max);
     }
     topology.ledgers = std::max(topology.ledgers, 3U);
-    if (std::ranges::count(prepared.faults, "feed", &workload::Fault::role) != 0 &&
-        options.config.empty())
-        file.feeds = 2;
     const auto needed =
         static_cast<std::uint32_t>(std::lround(orders_per_s / exchange_orders_per_s));
     topology.exchanges = options.exchanges != 0
                              ? options.exchanges
                              : std::clamp(needed, topology.exchanges, exchanges_max);
+    // Each feed's machine needs one. See spread.cpp.
+    if (!options.hosts.names.empty()) topology.exchanges = std::max(topology.exchanges, file.feeds);
     // A gateway's ring should hold a second of its orders.
     const double busiest = static_cast<double>(std::ranges::max(prepared.orders_by_gateway)) /
                            static_cast<double>(std::max<std::uint64_t>(1, prepared.orders()));

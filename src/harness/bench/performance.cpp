@@ -8,6 +8,7 @@
 #include "bench/progress.h"
 #include "bench/settle.h"
 #include "bench/spread.h"
+#include "bench/stalls.h"
 #include "bench/turns.h"
 #include "cluster/probes.h"
 #include "console/tokens.h"
@@ -26,7 +27,8 @@ constexpr Duration meter_interval = 250ms;  // While there are faults to come.
 }  // namespace
 
 Performance::Performance(cluster::LocalCluster& cluster, Hosts& hosts, const Stage& stage,
-                         const Prepared& prepared, const RunOptions& options, Ways& ways)
+                         const Prepared& prepared, const RunOptions& options, Ways& ways,
+                         MockNetwork* network)
     : cluster_(cluster),
       file_(cluster.file()),
       hosts_(hosts),
@@ -34,6 +36,7 @@ Performance::Performance(cluster::LocalCluster& cluster, Hosts& hosts, const Sta
       prepared_(prepared),
       options_(options),
       ways_(ways),
+      network_(network),
       gateways_(file_.nodes(Role::gateway)),
       recorder_(file_.history_folder),
       injector_(cluster, recorder_, ways) {
@@ -42,6 +45,8 @@ Performance::Performance(cluster::LocalCluster& cluster, Hosts& hosts, const Sta
 
 Result<> Performance::perform(const CorePlan& plan, Floor& floor, Instant began) {
     facts_.plan = plan;
+    facts_.mock = options_.mock;
+    if (network_ != nullptr) facts_.mock_delay = network_->delay();
     return open()
         .and_then([&] { return check_gateways_apart(); })
         .and_then([&] { return limit_credit(); })
@@ -118,13 +123,22 @@ Result<> Performance::play() {
     auto fault = prepared_.faults.begin();
     Instant line_at = progress ? start_ + 1s : Instant::max();
     std::this_thread::sleep_for(start_ - watch_interval / 2 - runtime::now());
-    Gauges gauges(cluster_, hosts_.are_several() && !gateways_.empty());
+    const bool has_network = hosts_.are_several() || network_ != nullptr;
+    Gauges gauges(cluster_, has_network && !gateways_.empty(), network_);
+    std::optional<Stalls> stalls;
+    if (network_ != nullptr && options_.mock.stalls_per_s != 0) {
+        const auto& recipe = options_.source.recipe;
+        stalls.emplace(cluster_, *network_, options_.mock.stalls_per_s, recipe ? recipe->seed : 0);
+        stalls->let_loose();
+    }
     for (;;) {
         const Instant now = runtime::now();
         const Instant fault_at =
             fault == prepared_.faults.end() ? Instant::max() : at(fault->time_us);
         if (now >= fault_at) {
+            if (stalls) stalls->hold_off();
             if (auto applied = injector_.apply(*fault++); !applied) return applied;
+            if (stalls) stalls->let_loose();
             continue;
         }
         if (progress && now >= line_at)

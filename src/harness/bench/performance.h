@@ -18,7 +18,8 @@ void say(fmt::format_string<Args...> format, Args&&... args) {
 class Performance {
 public:
     Performance(cluster::LocalCluster& cluster, Hosts& hosts, const Stage& stage,
-                const Prepared& prepared, const RunOptions& options, Ways& ways);
+                const Prepared& prepared, const RunOptions& options, Ways& ways,
+                MockNetwork* network);
 
     // `began` is when the command did.
     Result<> perform(const CorePlan& plan, Floor& floor, Instant began);
@@ -41,6 +42,7 @@ private:
     const Prepared& prepared_;
     const RunOptions& options_;
     Ways& ways_;
+    MockNetwork* network_;          // Null on a real one.
     std::vector<NodeId> gateways_;  // On this machine.
     history::Recorder recorder_;
     Injector injector_;

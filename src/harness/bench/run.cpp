@@ -7,6 +7,7 @@
 #include "bench/spread.h"
 #include "bench/verdict.h"
 #include "config/fault_hooks.h"
+#include "config/founding.h"
 #include "csv/reference_files.h"
 #include "history/cut.h"
 #include "runtime/clock.h"
@@ -17,18 +18,22 @@ namespace {
 
 // The cluster's own command starts every role but the three that play the workload.
 cluster::LocalOptions with_players(const Scratch& scratch, const Stage& stage,
-                                   const WaysOptions& ways, bool is_part) {
-    return {.command = [&](const std::string& name) -> std::vector<std::string> {
-                const bool is_gateway = name.starts_with("gateway:");
-                const bool is_simulated = name.starts_with("exchange:") && !ways.has_venues;
-                if (!is_gateway && !is_simulated && !name.starts_with("feed:")) return {};
-                std::vector<std::string> words{std::filesystem::read_symlink("/proc/self/exe"),
-                                               "bench-node", name, scratch.disk() / "cluster.toml",
-                                               stage.folder()};
-                if (is_gateway && ways.via) words.emplace_back("--standalone");
-                return words;
-            },
-            .is_part = is_part};
+                                   const WaysOptions& ways, bool is_part,
+                                   const MockNetwork* network) {
+    cluster::LocalOptions options{
+        .command = [&](const std::string& name) -> std::vector<std::string> {
+            const bool is_gateway = name.starts_with("gateway:");
+            const bool is_simulated = name.starts_with("exchange:") && !ways.has_venues;
+            if (!is_gateway && !is_simulated && !name.starts_with("feed:")) return {};
+            std::vector<std::string> words{std::filesystem::read_symlink("/proc/self/exe"),
+                                           "bench-node", name, scratch.disk() / "cluster.toml",
+                                           stage.folder()};
+            if (is_gateway && ways.via) words.emplace_back("--standalone");
+            return words;
+        },
+        .is_part = is_part};
+    if (network != nullptr) options.way_in = std::bind_front(&MockNetwork::way_into, network);
+    return options;
 }
 
 // The first machine also gets the others' histories, compressed.
@@ -107,16 +112,22 @@ private:
     }
 
     [[nodiscard]] std::uint32_t host_of(NodeId player) const {
-        if (!hosts_.are_several() || player.role != Role::gateway) return 0;
-        return host_of_gateway(options_.hosts, options_.source.gateways, player.index);
+        if (!hosts_.are_several()) return 0;
+        return host_of_player(options_.hosts, options_.source.gateways, player);
     }
 
     // Each machine makes only its own schedules, and learns the others' sizes.
     Result<> prepare_stage() {
         Source source = options_.source;
         source.has_adapters = options_.ways.has_venues;
-        auto prepared = prepare(
-            source, &stage_, [&](NodeId player) { return host_of(player) == options_.hosts.me; });
+        const auto is_played_here = [&](NodeId player) {
+            return host_of(player) == options_.hosts.me;
+        };
+        // Both feeds play the first one's schedule.
+        auto prepared = prepare(source, &stage_, [&](NodeId player) {
+            return is_played_here(player) ||
+                   (player.role == Role::feed && is_played_here({Role::feed, file_.feeds - 1}));
+        });
         if (!prepared) return tl::unexpected(prepared.error());
         prepared_ = std::move(*prepared);
         if (!prepared_.remark.empty()) fmt::print(stderr, "{}\n", prepared_.remark);
@@ -150,6 +161,15 @@ private:
                              : place_on_cores(file_, wishes, plan_);
     }
 
+    Result<> lay_network() {
+        if (!options_.mock.is_used) return {};
+        return MockNetwork::lay(file_, options_.mock).and_then([&](auto network) {
+            network_ = std::move(network);
+            file_.secret_file = scratch_.disk() / "cluster.key";
+            return config::create_cluster_secret(file_);
+        });
+    }
+
     // The nodes inherit the driver's cores, and so stay off the check threads'.
     Result<> perform() {
         std::filesystem::create_directories(file_.reference_folder);
@@ -166,14 +186,17 @@ private:
                     run_on(plan_.service_cpus);
                     return ways.open(file_, plan_);
                 })
+                .and_then([&] { return lay_network(); })
                 .and_then([&] {
                     return cluster::LocalCluster::create(
                         file_, scratch_.disk(),
-                        with_players(scratch_, stage_, options_.ways, hosts_.are_several()));
+                        with_players(scratch_, stage_, options_.ways, hosts_.are_several(),
+                                     network_.get()));
                 })
                 .and_then([&](const auto& cluster) {
                     file_ = cluster->file();
-                    return Performance(*cluster, hosts_, stage_, prepared_, options_, ways)
+                    return Performance(*cluster, hosts_, stage_, prepared_, options_, ways,
+                                       network_.get())
                         .perform(plan_, floor, began_);
                 });
         run_on(all_cpus);
@@ -202,6 +225,7 @@ private:
     std::vector<Descriptor> claims_;
     CorePlan plan_;
     WaysPlan ways_plan_;
+    std::unique_ptr<MockNetwork> network_;
     std::string ways_summary_;
     Path history_;
 };
@@ -213,6 +237,10 @@ Result<bool> run(const RunOptions& options) {
     if (options.ways.tls && !options.ways.is_used()) return failure("--tls needs --via or --venue");
     auto file = check_outputs(options).and_then([&] { return wanted_cluster(options); });
     if (!file) return tl::unexpected(file.error());
+    if (options.mock.is_used) {
+        if (auto left = MockNetwork::leave_real_network(); !left)
+            return tl::unexpected(left.error());
+    }
     const Scratch scratch(options.scratch, own_bulk_bytes(options));
     setenv(config::fault_hooks_variable, "1", 1);
     auto hosts = Hosts::meet(options.hosts);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bench/hosts.h"
+#include "bench/mock_network.h"
 #include "bench/prepare.h"
 #include "bench/ways_options.h"
 #include "config/cluster_file.h"
@@ -17,6 +18,7 @@ struct RunOptions {
     Path config;
     Path scratch;
     HostOptions hosts;
+    MockOptions mock;
     CoreWishes cores;
     WaysOptions ways;
     std::optional<Waiting> waiting;

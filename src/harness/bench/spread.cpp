@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "bench/cores.h"
+#include "bench/mock_network.h"
 
 namespace headroom::bench {
 namespace {
@@ -66,9 +67,12 @@ void place_centre(config::ClusterFile& file, std::span<const Machine> machines) 
         loads[host].link += weight_of(file, name).link;
         loads[host].cores += weight_of(file, name).cores;
     };
-    // The audit can tell the driver's and the feed's clock only by an exchange that shares it.
-    for (const NodeId feed : file.nodes(Role::feed)) place(node_name(feed), 0);
-    place("exchange:0", 0);
+    // The audit can tell the driver's and a feed's clock only by an exchange that shares it.
+    for (const NodeId feed : file.nodes(Role::feed)) {
+        const std::size_t host = feed.index % machines.size();
+        place(node_name(feed), host);
+        place(node_name({Role::exchange, feed.index}), host);
+    }
     std::vector<std::string> names = file.process_names();
     std::erase_if(names, [&](const std::string& name) { return file.placements.contains(name); });
     std::ranges::stable_sort(names, std::greater(),
@@ -88,10 +92,14 @@ void place_centre(config::ClusterFile& file, std::span<const Machine> machines) 
 
 }  // namespace
 
-std::uint32_t host_of_gateway(const HostOptions& options, std::uint32_t gateways,
-                              std::uint32_t gateway) {
+std::uint32_t host_of_player(const HostOptions& options, std::uint32_t gateways, NodeId player) {
     const std::uint32_t centre = centre_hosts(options, gateways);
-    return centre + gateway % (options.names.size() - centre);
+    if (player.role == Role::feed) return player.index % centre;
+    return centre + player.index % (options.names.size() - centre);
+}
+
+bool is_here(const config::ClusterFile& file, const std::string& node) {
+    return file.host_of(node) == file.host || file.host == MockNetwork::own_address;
 }
 
 void place_on_hosts(config::ClusterFile& file, const HostOptions& options,
@@ -103,7 +111,7 @@ void place_on_hosts(config::ClusterFile& file, const HostOptions& options,
     file.shared_memory = false;
     for (const NodeId gateway : file.nodes(Role::gateway)) {
         file.placements[node_name(gateway)].host =
-            machines[host_of_gateway(options, topology.gateways, gateway.index)].address;
+            machines[host_of_player(options, topology.gateways, gateway)].address;
     }
     const auto centre = machines.first(centre_hosts(options, topology.gateways));
     std::uint32_t cores = 0;

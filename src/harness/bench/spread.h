@@ -11,16 +11,15 @@ struct Machine {
     std::uint32_t cores = 1;
 };
 
-// The gateways have the last machines to themselves, and are dealt to them in turn.
-std::uint32_t host_of_gateway(const HostOptions& options, std::uint32_t gateways,
-                              std::uint32_t gateway);
+// For a gateway or a feed. The gateways have the last machines to themselves, and are dealt to them
+// in turn. The feeds have the first.
+std::uint32_t host_of_player(const HostOptions& options, std::uint32_t gateways, NodeId player);
 
 // Afterwards `file.host` is this machine's address. Zero `risk_cores` lets the plan choose.
 void place_on_hosts(config::ClusterFile& file, const HostOptions& options,
                     std::span<const Machine> machines, std::uint32_t risk_cores);
 
-inline bool is_here(const config::ClusterFile& file, const std::string& node) {
-    return file.host_of(node) == file.host;
-}
+// This driver starts it, and applies its faults.
+bool is_here(const config::ClusterFile& file, const std::string& node);
 
 }  // namespace headroom::bench

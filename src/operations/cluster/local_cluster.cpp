@@ -186,6 +186,10 @@ private:
         if (options_.command) {
             if (auto command = options_.command(name); !command.empty()) launch.command = command;
         }
+        if (options_.way_in) {
+            const auto words = options_.way_in(name);
+            launch.command.insert(launch.command.begin(), words.begin(), words.end());
+        }
         paused_.erase(name);
         return boost::asio::post(parent_thread_,
                                  boost::asio::use_future([&] { return Child::start(launch); }))
@@ -234,7 +238,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::create(config::ClusterFile f
     // Going through the text checks the values, and makes the paths absolute.
     auto checked = config::parse(config::to_toml(file), folder / "cluster.toml");
     if (!checked) return tl::unexpected(checked.error());
-    if (!options.is_part && !checked->is_on_one_machine()) {
+    if (!options.is_part && !options.way_in && !checked->is_on_one_machine()) {
         return failure("a local cluster listens only on loopback");
     }
     auto claim = provision(*checked);

@@ -22,6 +22,9 @@ struct LocalOptions {
     // The cluster spans several machines, and this object starts only the nodes on the file's
     // `host`.
     bool is_part = false;
+    // Gives words to go before a node's command line, which put it where its host's address is.
+    // The hosts then need not be loopback.
+    std::function<std::vector<std::string>(const std::string& name)> way_in{};
 };
 
 class LocalCluster {
