@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Starts PROGRAM on the cluster of record_limits.py, and finds each limit as full as it was.
 
-    limits_test.py PROGRAM [unittest's options]
+    limits_test.py PROGRAM ARCHIVE.tar.xz [unittest's options]
 """
 
 import json
@@ -15,6 +15,7 @@ from record_running import ROUNDS, wrong_answers
 from rig import Cluster, unpack
 
 PROGRAM = Path(sys.argv.pop(1)).resolve()
+STORED = sys.argv.pop(1)
 
 
 def records_in(path):
@@ -27,7 +28,7 @@ class Limits(unittest.TestCase):
     maxDiff = None
 
     def setUp(self):
-        self.cluster = unpack(self, PROGRAM, "1fbdca7-limits.tar.xz")
+        self.cluster = unpack(self, PROGRAM, STORED)
         self.folder = self.cluster.folder
         self.give_key("gateway-1.key", self.folder)
 

@@ -186,7 +186,7 @@ def without_owner(entry):
 def pack(folder, archive, *unwanted):
     for name in ("data/logs", "data/run", *unwanted):
         shutil.rmtree(folder / name)
-    for reserve in folder.glob("data/keeper-*/reserve"):
+    for reserve in folder.glob("data/*/reserve"):
         reserve.unlink()
     with tarfile.open(archive, "w:xz", preset=9) as packed:
         packed.add(folder, ".", filter=without_owner)

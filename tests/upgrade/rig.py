@@ -121,6 +121,13 @@ def unpack(test, program, stored):
     return cluster
 
 
+def silence_venue(test, cluster):
+    """Points the adapter at a venue that never answers."""
+    silent = test.enterContext(socket.create_server(("127.0.0.1", 0)))
+    venue = cluster.folder / "venue.toml"
+    venue.write_text(re.sub(r':\d+"', f':{silent.getsockname()[1]}"', venue.read_text()))
+
+
 def assert_rows_kept(test, then, now):
     """A later release may add columns."""
     test.assertCountEqual([{key: row[key] for key in then[0]} for row in now], then)

@@ -9,12 +9,11 @@ It asserts what the books mean, and nothing about how budgets are sized or share
 import json
 import re
 import shutil
-import socket
 import sys
 import unittest
 from pathlib import Path
 
-from rig import assert_rows_kept, holdings, lines_of, unpack, wait_for
+from rig import assert_rows_kept, holdings, lines_of, silence_venue, unpack, wait_for
 
 PROGRAM = Path(sys.argv.pop(1)).resolve()
 ROUNDS = ("1", "2")  # Before the checkpoints, and after.
@@ -234,12 +233,15 @@ class Release1fbdca7(ReleaseBcb2ba6):
     stored = "1fbdca7.tar.xz"
 
 
+class Release3fc5d14(ReleaseBcb2ba6):
+    stored = "3fc5d14.tar.xz"
+    use = {**ReleaseBcb2ba6.use, "WIDE0": 31 * ACME, "WIDE1": 60 * ACME}
+
+
 class Adapters(unittest.TestCase):
     def unpack_with_silent_venue(self, stored):
         cluster = unpack(self, PROGRAM, stored)
-        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
-        venue = cluster.folder / "venue.toml"
-        venue.write_text(re.sub(r':\d+"', f':{silent.getsockname()[1]}"', venue.read_text()))
+        silence_venue(self, cluster)
         return cluster
 
     def check_books(self, cluster):
@@ -249,11 +251,14 @@ class Adapters(unittest.TestCase):
                                   '10 of "S2" with 4 booked'])
 
     def test_books_on_the_keepers_open_whole_and_again_once_they_are_rewritten(self):
-        cluster = self.unpack_with_silent_venue("1fbdca7-adapter.tar.xz")
-        for _ in range(2):
-            cluster.start()
-            self.check_books(cluster)
-            cluster.run("down --only exchange")
+        for release in ("1fbdca7", "3fc5d14"):
+            with self.subTest(release):
+                cluster = self.unpack_with_silent_venue(f"{release}-adapter.tar.xz")
+                for _ in range(2):
+                    cluster.start()
+                    self.check_books(cluster)
+                    cluster.run("down --only exchange")
+                cluster.run("down")
 
     def test_books_move_to_the_keepers_though_their_folder_comes_late(self):
         cluster = self.unpack_with_silent_venue("bcb2ba6-adapter.tar.xz")
