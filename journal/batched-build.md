@@ -22,14 +22,14 @@ files whose local names clash may meet for the first time.
 
 | Option | Verdict |
 | --- | --- |
-| A batch for each folder | The ledger's folders have 1 to 30 files. |
+| A batch for each folder | The ledger's folders have 1 to 22 files. |
 | A hash of the name picks the batch | Stable, but files that are edited together land in different batches. |
 | **Halve the sorted list at the least hash in its middle third, until each part fits** | Neighbours stay together, and a new file seldom moves a cut. |
 
 Only the last was built. A library's batch has at most 28 files, and a test program's 10, as tests are edited one at a time.
 
 Every library of over 20 files and every test program was then parsed as one batch, to find all clashes and not only those of today's
-cuts. That showed about 60 more names, and two faults in headers: two different `headroom::Reach`, and `model/rounded.h`, which
+cuts. That showed about 50 more names, and two faults in headers: two different `headroom::Reach`, and `model/rounded.h`, which
 meant another `ByScenario` if `model/scenarios.h` came first.
 
 ## One pool of jobs

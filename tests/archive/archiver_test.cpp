@@ -202,15 +202,17 @@ private:
 
 TEST_F(Archiving, KeepersStayBoundedThroughManyLivesOfAGateway) {
     start();
-    std::vector<std::uint64_t> sizes;
-    while (sizes.size() < 12) {
-        trade(3s);
-        replace_gateway();
-        sizes.push_back(bytes_on(keeper));
+    // The size falls at each checkpoint, so one look in each life would mostly show its phase.
+    std::array<std::uint64_t, 3> peaks{};  // Of four lives each.
+    for (std::size_t life = 0; life < 12; ++life) {
+        for (int look = 0; look <= 30; ++look) {
+            look < 30 ? trade(100ms) : replace_gateway();
+            peaks[life / 4] = std::max(peaks[life / 4], bytes_on(keeper));
+        }
     }
     const auto ledger = info(journal::journal_of_shard(0));
     EXPECT_GT(ledger.dropped, ledger.last * 9 / 10);
-    EXPECT_LE(sizes.back(), *std::max_element(sizes.begin(), sizes.begin() + 4) + (64 << 10));
+    EXPECT_LE(std::max(peaks[1], peaks[2]), peaks[0] + (64 << 10));
 }
 
 TEST_F(Archiving, NothingIsDroppedThatIsNotOnTheArchiversDisk) {

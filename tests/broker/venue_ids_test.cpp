@@ -145,7 +145,7 @@ TEST_F(VenueNames, ABustCountsTheLaterFillsOfTheSameTerms) {
     says("17=e|19=b|150=H|39=1|14=6|151=2");
     const auto bust = std::ranges::find(drops_[0], DropKind::busted, &DropEvent::kind);
     ASSERT_NE(bust, drops_[0].end());
-    EXPECT_EQ(bust->asker(), 1);
+    EXPECT_EQ(bust->asker, 1);
 }
 
 TEST_F(VenueNames, AFillAndItsBustFindTheirOrderUnderAnyOfThem) {

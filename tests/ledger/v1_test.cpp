@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "checkpoint.h"
-#include "stored.h"
+#include "support/stored.h"
 #include "v1/story.h"
 #include "valuer.h"
 
@@ -25,19 +25,20 @@ Buffer without_stakes(const AccountBook& book) {
 }
 
 TEST(Version1, AnEntryGivesTheRecordsThatWereWritten) {
-    ASSERT_EQ(stored("v1/entry.bin").at(0), 1);
+    ASSERT_EQ(support::stored("v1/entry.bin").at(0), 1);
     Buffer read;
     Buffer written;
-    ASSERT_TRUE(records::for_each_record(
-        stored("v1/entry.bin"), [&](const auto& record) { records::put_record(read, record); }));
+    ASSERT_TRUE(records::for_each_record(support::stored("v1/entry.bin"), [&](const auto& record) {
+        records::put_record(read, record);
+    }));
     story::tell([&](const auto& record) { records::put_record(written, record); });
     EXPECT_EQ(read, written);
 }
 
 TEST(Version1, ACheckpointGivesTheBooksThatWereWritten) {
-    ASSERT_EQ(stored("v1/checkpoint.bin").at(0), 1);
+    ASSERT_EQ(support::stored("v1/checkpoint.bin").at(0), 1);
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
+    ASSERT_TRUE(books.restore(support::stored("v1/checkpoint.bin")));
     // Version 1 kept what a seat holds, where today's books keep the totals behind that.
     const Books expected = told_today();
     ASSERT_EQ(books.size(), expected.size());
@@ -61,7 +62,7 @@ TEST(Version1, ACheckpointGivesTheBooksThatWereWritten) {
 
 TEST(Version1, ACheckpointGivesEachSeatWhatItHeld) {
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
+    ASSERT_TRUE(books.restore(support::stored("v1/checkpoint.bin")));
     const Books expected = told_today();
     for (const AccountId id : {AccountId{0}, AccountId{1}}) {
         for (Seat seat = 0; seat < 2; ++seat) {
@@ -75,7 +76,7 @@ TEST(Version1, ACheckpointGivesEachSeatWhatItHeld) {
 
 TEST(Version1, ACheckpointGivesTheRulesAndTheReferenceData) {
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
+    ASSERT_TRUE(books.restore(support::stored("v1/checkpoint.bin")));
     const Books expected = told_today();
     const Standing& standing = books.standing();
     EXPECT_EQ(wire::encode(standing.controls), wire::encode(expected.standing().controls));
@@ -99,7 +100,7 @@ TEST(Version1, ACheckpointGivesTheRulesAndTheReferenceData) {
 // It kept no quantities for its runs, so they are worked out from the fills since, closing or not.
 TEST(Version1, ACheckpointGivesWhatEachRunSawAndTheSameRoom) {
     Books books = story::new_books();
-    ASSERT_TRUE(books.restore(stored("v1/checkpoint.bin")));
+    ASSERT_TRUE(books.restore(support::stored("v1/checkpoint.bin")));
     const AccountBook& book = books.account({});
     ASSERT_EQ(book.holdings.size(), 1U);
     EXPECT_EQ(book.holdings[0].in_run, 20);
@@ -121,8 +122,8 @@ TEST(Version1, ACheckpointGivesWhatEachRunSawAndTheSameRoom) {
 }
 
 TEST(Version1, WhatIsCutShortOrFromALaterReleaseIsRefused) {
-    Buffer entry = stored("v1/entry.bin");
-    Buffer checkpoint = stored("v1/checkpoint.bin");
+    Buffer entry = support::stored("v1/entry.bin");
+    Buffer checkpoint = support::stored("v1/checkpoint.bin");
     entry.pop_back();
     checkpoint.pop_back();
     EXPECT_FALSE(records::for_each_record(entry, [](const auto&) {}));

@@ -1,14 +1,14 @@
 #include <gtest/gtest.h>
 
 #include "checkpoint.h"
-#include "stored.h"
+#include "support/stored.h"
 #include "v2/story.h"
 
 namespace headroom::ledger {
 namespace {
 
 Books restored() {
-    const Buffer checkpoint = stored("v2/checkpoint.bin");
+    const Buffer checkpoint = support::stored("v2/checkpoint.bin");
     EXPECT_EQ(checkpoint.at(0), 2);
     Books books = story::new_books();
     EXPECT_TRUE(books.restore(checkpoint));
@@ -42,7 +42,7 @@ TEST(Version2, ACheckpointGivesAllOfTheBooksThatWereWritten) {
 }
 
 TEST(Version2, AnEntryGivesTheSameBooksAsItsCheckpoint) {
-    const Buffer entry = stored("v2/entry.bin");
+    const Buffer entry = support::stored("v2/entry.bin");
     ASSERT_EQ(entry.at(0), 2);
     Books books = story::new_books();
     ASSERT_TRUE(records::for_each_record(entry, [&](const auto& record) { books.apply(record); }));
@@ -76,7 +76,7 @@ TEST(Version2, ACheckpointGivesTheFiguresOfItsStory) {
 }
 
 TEST(Version2, ACheckpointThatIsCutShortAnywhereIsRefused) {
-    const Buffer checkpoint = stored("v2/checkpoint.bin");
+    const Buffer checkpoint = support::stored("v2/checkpoint.bin");
     for (std::size_t size = 1; size < checkpoint.size(); ++size) {
         ASSERT_FALSE(story::new_books().restore(Bytes(checkpoint).first(size))) << size;
     }

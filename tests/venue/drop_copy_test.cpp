@@ -234,7 +234,7 @@ TEST_F(DropCopies, UnfitSavedStateIsRefused) {
     Buffer newer = saved;
     ++newer[8];
     EXPECT_THAT(error({}), testing::HasSubstr("not an exchange's"));
-    EXPECT_THAT(error(newer), testing::HasSubstr("has version 9"));
+    EXPECT_THAT(error(newer), testing::HasSubstr("has version 10"));
     EXPECT_THAT(error({saved.begin(), saved.end() - 1}), testing::HasSubstr("damaged"));
     settings_.topology.shards = 3;
     EXPECT_THAT(error(saved), testing::HasSubstr("has 2 shards"));

@@ -66,7 +66,7 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
         Trading& trading = trading_of(event);
         trading.resting = std::max<Quantity>(0, trading.resting - event.quantity);
         trading.is_released = true;
-        trading.cause = event.cause();
+        trading.cause = event.cause;
     } else if (event.kind == DropKind::fill && fills_seen_.emplace(exchange, event.id).second) {
         on_fill(event);
     } else if (event.kind >= DropKind::busted && event.kind <= DropKind::corrected) {
@@ -108,7 +108,7 @@ void Aftermath::on_undoing(const DropEvent& event) {
     trading.trades.push_back(
         {event.token, event.price, event.quantity,
          event.kind == DropKind::corrected ? ReportKind::corrected : ReportKind::busted,
-         trading.is_correcting, 0, event.asker()});
+         trading.is_correcting, 0, event.asker});
 }
 
 const DropEvent* Aftermath::unsaved(const OrderId& id) const {

@@ -75,28 +75,44 @@ void put(Buffer& out, const T& value) {
     return true;
 }
 
+// A Layout says how bytes that were stored earlier differ from today's structs. It may have
+//   bool take(Bytes&, T&) const            for each type that it reads in a way of its own, and
+//   std::size_t fields_of(const T&) const  for each that had only so many fields.
+// Neither is asked about what lies inside a flat struct.
+struct SameLayout {};
+template <class Layout, class T>
+concept Reads = requires(const Layout layout, Bytes in, T value) {
+    layout.take(in, value);
+};
+
 // Reads a value from the front of `in`. False if the bytes run out.
-template <class T>
-[[nodiscard]] bool take(Bytes& in, T& value) {
-    if constexpr (Pair<T>) {
-        return take(in, value.first) && take(in, value.second);
+template <class T, class Layout = SameLayout>
+[[nodiscard]] bool take(Bytes& in, T& value, const Layout& layout = {}) {
+    if constexpr (Reads<Layout, T>) {
+        return layout.take(in, value);
+    } else if constexpr (Pair<T>) {
+        return take(in, value.first, layout) && take(in, value.second, layout);
     } else if constexpr (Flat<T>) {
         return take_bytes(in, &value, sizeof value);
     } else if constexpr (List<T>) {
         using Element = typename T::value_type;
+        constexpr bool is_block = Flat<Element> && !Reads<Layout, Element>;
         std::uint32_t count = 0;
         if (!take(in, count)) return false;
-        if (count > in.size() / (Flat<Element> ? sizeof(Element) : 1)) return false;
+        if (count > in.size() / (is_block ? sizeof(Element) : 1)) return false;
         value.resize(count);
-        if constexpr (Flat<Element>) return take_bytes(in, value.data(), count * sizeof(Element));
+        if constexpr (is_block) return take_bytes(in, value.data(), count * sizeof(Element));
         for (auto& element : value) {
-            if (!take(in, element)) return false;
+            if (!take(in, element, layout)) return false;
         }
         return true;
     } else {
+        std::size_t fields = SIZE_MAX;
+        if constexpr (requires { layout.fields_of(value); }) fields = layout.fields_of(value);
         bool whole = true;
         boost::pfr::for_each_field(value, [&](auto& field, std::size_t number) {
-            if (has_field(value, number)) whole = whole && take(in, field);
+            if (number < fields && has_field(value, number))
+                whole = whole && take(in, field, layout);
         });
         return whole;
     }
@@ -110,10 +126,10 @@ Buffer encode(const T& value) {
 }
 
 // Empty unless `in` is exactly one T.
-template <class T>
-std::optional<T> decode(Bytes in) {
+template <class T, class Layout = SameLayout>
+std::optional<T> decode(Bytes in, const Layout& layout = {}) {
     T value{};
-    if (!take(in, value) || !in.empty()) return std::nullopt;
+    if (!take(in, value, layout) || !in.empty()) return std::nullopt;
     return value;
 }
 

@@ -395,7 +395,8 @@ private:
         host_.dispatch<ReportedStop>(frame, [&](const ReportedStop& shown) {
             on(now, Reported{shown.event}, shown.stop_price);
         });
-        host_.dispatch<Learned>(frame, [&](const Learned& news) { on(now, news); });
+        if (!follows_v5_)
+            host_.dispatch<Learned>(frame, [&](const Learned& news) { on(now, news); });
     }
 
     void replay_v1(Instant now, Frame frame) {
@@ -418,6 +419,7 @@ private:
             v5_night_.on_revised(at.time_s);
             v5_load_.on_revised({reference_.date(), at.time_s});
         });
+        if (Learned news; frame.type == Learned::type && v5::read(frame.body, news)) on(now, news);
         if (frame.type != v5::reported_type && frame.type != v5::reported_stop_type) return;
         ReportedStop shown{.stop_price = no_stop};
         const bool is_whole = frame.type == v5::reported_type ? v5::read(frame.body, shown.event)

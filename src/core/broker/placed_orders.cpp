@@ -908,7 +908,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
         DropEvent told = drop_event_of(*ticket, ticket->terms, kind);
         told.price = said.price;
         told.quantity = said.quantity;
-        if (said.asker != 0) told.set_cause(CancelCause::exchange, said.asker);
+        told.asker = said.asker;
         told.set_role(FillRole::reversal);
         tell_ledger(told);
     };

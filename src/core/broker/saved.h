@@ -11,7 +11,7 @@
 namespace headroom::broker {
 
 inline constexpr std::uint64_t saved_magic = 0x5245'4b4f'5242'5248;  // "HRBROKER"
-inline constexpr std::uint32_t saved_version = 7;
+inline constexpr std::uint32_t saved_version = 8;
 inline constexpr std::uint32_t first_version_in_rows = 6;
 
 struct Saved {

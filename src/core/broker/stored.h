@@ -3,6 +3,7 @@
 #pragma once
 
 #include "broker/late_trades.h"
+#include "protocol/stored_layout.h"
 
 namespace headroom::broker {
 
@@ -15,25 +16,20 @@ constexpr std::size_t fields_stored_by(std::uint32_t version) {
     return SIZE_MAX;
 }
 
+struct BooksLayout : StoredLayout {
+    std::uint32_t version = 0;
+
+    explicit BooksLayout(std::uint32_t stated) : StoredLayout(at(stated, 7)), version(stated) {}
+
+    template <class T>
+    [[nodiscard]] std::size_t fields_of(const T& /*value*/) const {
+        return fields_stored_by<T>(version);
+    }
+};
+
 template <class T>
 [[nodiscard]] bool take_stored(std::uint32_t version, Bytes& in, T& value) {
-    if constexpr (wire::Flat<T> || wire::Pair<T>) {
-        return wire::take(in, value);
-    } else if constexpr (wire::List<T>) {
-        if constexpr (wire::Flat<typename T::value_type>) return wire::take(in, value);
-        std::uint32_t count = 0;
-        if (!wire::take(in, count) || count > in.size()) return false;
-        value.resize(count);
-        return std::ranges::all_of(
-            value, [&](auto& element) { return take_stored(version, in, element); });
-    } else {
-        bool whole = true;
-        boost::pfr::for_each_field(value, [&](auto& field, std::size_t number) {
-            if (number < fields_stored_by<T>(version) && wire::has_field(value, number))
-                whole = whole && take_stored(version, in, field);
-        });
-        return whole;
-    }
+    return wire::take(in, value, BooksLayout(version));
 }
 
 }  // namespace headroom::broker

@@ -1,5 +1,7 @@
 #include "broker/v1.h"
 
+#include "broker/stored.h"
+
 namespace headroom::broker::v1 {
 namespace {
 
@@ -163,7 +165,7 @@ std::vector<Trade> upgrade_trades(const OldSaved& saved) {
 }  // namespace
 
 std::optional<Saved> decode_saved(Bytes bytes) {
-    const auto old = wire::decode<OldSaved>(bytes);
+    const auto old = wire::decode<OldSaved>(bytes, BooksLayout(1));
     if (!old) return std::nullopt;
     Saved saved{.counter = old->counter,
                 .orders = {{old->books, old->last_number, {}, old->ended, old->awaited},
@@ -190,7 +192,7 @@ std::optional<Reported> decode_reported(Bytes bytes) {
 
 std::optional<Learned> decode_shard_view(Bytes bytes) {
     OldShardView view;
-    if (!wire::take(bytes, view)) return std::nullopt;
+    if (!take_stored(1, bytes, view)) return std::nullopt;
     return Learned{std::move(view.additions), std::move(view.edition)};
 }
 

@@ -13,7 +13,7 @@ namespace headroom {
 enum class InstrumentKind : std::uint8_t { stock, future, call, put };
 
 // All that the model needs to know about an instrument. It is stored as it is, so a new field
-// must take bytes that were zero.
+// goes at the end, and is zero in what earlier releases stored. See stored_layout.h.
 struct Contract {
     static constexpr std::chrono::year_month first_named_month = std::chrono::year{2000} / 1;
 
@@ -42,6 +42,7 @@ struct Contract {
     double strike = 0;       // Any other has superseded_price() here.
     double expiry_days = 0;  // From the business date.
     double volatility = 0;
+    std::uint64_t spare = 0;
 
     [[nodiscard]] bool is_option() const { return kind >= InstrumentKind::call; }
     [[nodiscard]] double delivered_part() const {
@@ -58,7 +59,7 @@ struct Contract {
     }
     friend bool operator==(const Contract&, const Contract&) = default;
 };
-static_assert(sizeof(Contract) == 64);
+static_assert(sizeof(Contract) == 72);
 
 // Sets the nearest part that the two fields can hold. False unless it is from 1/65535 to 1.
 [[nodiscard]] bool set_delivered_part(Contract& option, double part);

@@ -228,7 +228,17 @@ struct DropEvent {
     std::uint32_t connection = 0;
     DropKind kind = DropKind::fill;
     Side side = Side::buy;
-    std::uint64_t replaces : 46 = 0;  // For an unsaved amend, the serial that it named.
+    ShortSale short_sale = ShortSale::none;
+    // For a release, as in its Report. A `busted` or `superseded` has its Report's `asker` too.
+    CancelCause cause = CancelCause::unrecorded;
+    std::uint16_t asker = 0;
+    // These four are a fill's notes, which are read and set below.
+    std::uint8_t generation_number = 0;  // One more than the generation, if that is stated.
+    bool surplus : 1 = false;
+    bool for_operator : 1 = false;
+    std::uint8_t unused : 6 = 0;
+    Quantity lots_before = -1;
+    std::uint64_t replaces = 0;  // For an unsaved amend, the serial that it named.
 
     static constexpr std::uint32_t ordinary = 2;
     // A sum of reduce-only stops. Its price is the most that a unit pays beyond its stop.
@@ -248,52 +258,32 @@ struct DropEvent {
     }
     [[nodiscard]] std::uint32_t closing_mark() const { return connection & 0xff; }
 
-    // A release replaces nothing, and holds its cause there. Earlier releases left a zero.
-    void set_cause(CancelCause cause, std::uint16_t asker) {
-        replaces = std::uint32_t{asker} << 8 | (raw(cause) + 1U);
-    }
-    [[nodiscard]] CancelCause cause() const {
-        return replaces == 0 ? CancelCause::unrecorded
-                             : static_cast<CancelCause>((replaces & 255) - 1);
-    }
-    [[nodiscard]] std::uint16_t asker() const { return static_cast<std::uint16_t>(replaces >> 8); }
-
-    // A fill replaces nothing, and has notes there instead. An adapter says which holder of the
-    // account's place it means, as it hears of a new one before or after the shard does. And the
-    // shard's leader marks a fill that only an operator can book.
-    static constexpr std::uint64_t surplus = 1ULL << 36;
-    static constexpr int generation_shift = 37;
-    static constexpr std::uint64_t for_operator = 1ULL << 45;
-    void set_generation(std::uint8_t generation) {
-        replaces = (replaces & (2 * surplus - 1)) | (generation + 1ULL) << generation_shift;
-    }
+    // An adapter says which holder of the account's place a fill means, as it hears of a new one
+    // before or after the shard does.
+    void set_generation(std::uint8_t generation) { generation_number = generation + 1; }
     [[nodiscard]] std::optional<std::uint8_t> generation() const {
-        const auto stated = static_cast<std::uint8_t>(std::uint64_t{replaces} >> generation_shift);
-        if (kind != DropKind::fill || stated == 0) return std::nullopt;
-        return static_cast<std::uint8_t>(stated - 1);
+        if (kind != DropKind::fill || generation_number == 0) return std::nullopt;
+        return static_cast<std::uint8_t>(generation_number - 1);
     }
     // What its order had filled before, under all of its tokens and with any busted lots. So a
     // reader needs none of the earlier fills to know its place. Earlier releases didn't say.
-    void set_filled_before(Quantity lots) {
-        replaces = (replaces & ~(surplus - 1)) | ((lots + 1) & (surplus - 1));
-    }
+    void set_filled_before(Quantity lots) { lots_before = lots; }
     [[nodiscard]] std::optional<Quantity> filled_before() const {
-        const auto stated = static_cast<Quantity>(replaces & (surplus - 1));
-        return kind == DropKind::fill && stated != 0 ? std::optional(stated - 1) : std::nullopt;
+        return kind == DropKind::fill && lots_before >= 0 ? std::optional(lots_before)
+                                                          : std::nullopt;
     }
     // It is beyond what its closed login had open, so its token only names it, and frees nothing.
-    void mark_surplus() { replaces |= surplus; }
-    [[nodiscard]] bool is_surplus() const {
-        return kind == DropKind::fill && (replaces & surplus) != 0;
-    }
+    void mark_surplus() { surplus = true; }
+    [[nodiscard]] bool is_surplus() const { return kind == DropKind::fill && surplus; }
     [[nodiscard]] DropEvent as_booked() const {
         DropEvent event = *this;
         if (is_surplus()) event.token = {.unit_charge = token.unit_charge};
         return event;
     }
-    void leave_to_operator() { replaces |= for_operator; }
+    // The shard's leader marks a fill that only an operator can book.
+    void leave_to_operator() { for_operator = true; }
     [[nodiscard]] bool is_left_to_operator() const {
-        return kind == DropKind::fill && (replaces & for_operator) != 0;
+        return kind == DropKind::fill && for_operator;
     }
 
     // A sum has no serial and no id. They hold the range of its orders' prices instead.
@@ -303,9 +293,8 @@ struct DropEvent {
         token.serial = static_cast<std::uint64_t>(lowest.micros);
         id = static_cast<std::uint64_t>(highest.micros);
     }
-    ShortSale short_sale : 2 = ShortSale::none;
 };
-static_assert(sizeof(DropEvent) == 64);
+static_assert(sizeof(DropEvent) == 80);
 
 // From the shard's leader, whenever more is saved and as a heartbeat. The exchange sends to the
 // sender with the highest `epoch`, and starts again from `saved` when that changes.

@@ -1,6 +1,6 @@
 // What a shard's journal holds. An entry is a version byte and then records, each a tag (its place
 // in ShardRecord, so only ever add to the end) and its fields. A journal may hold entries of
-// older versions, which v1/ and v2/ turn into these.
+// older versions, which upgrade.cpp turns into these.
 #pragma once
 
 #include <utility>
@@ -17,8 +17,8 @@
 
 namespace headroom::records {
 
-inline constexpr std::uint8_t shard_format = 5;
-// From this one on, an earlier format lacks only some kinds of record.
+inline constexpr std::uint8_t shard_format = 6;
+// This one knew nothing of credit limits.
 inline constexpr std::uint8_t shard_format_3 = 3;
 
 // A shard keeps each incarnation that it leases to in a numbered seat, until it has reclaimed it.
@@ -372,11 +372,11 @@ void put_record(Buffer& entry, const Record& record) {
 }
 
 // Calls visit(const R&) for each record, whose tag is its place in the Variant.
-template <class Variant, class Visitor>
-Result<> take_records(Bytes records, Visitor&& visit) {
+template <class Variant, class Visitor, class Layout = wire::SameLayout>
+Result<> take_records(Bytes records, Visitor&& visit, const Layout& layout = {}) {
     std::uint8_t tag = 0;
     const auto take_one = [&]<class Record>(Record record) {
-        if (!wire::take(records, record)) return false;
+        if (!wire::take(records, record, layout)) return false;
         visit(std::as_const(record));
         return true;
     };
@@ -399,8 +399,7 @@ template <class Visitor>
 Result<> for_each_record(Bytes entry, Visitor&& visit) {
     std::uint8_t format = 0;
     if (!wire::take(entry, format)) return failure("a shard's journal entry is empty");
-    if (format >= shard_format_3 && format <= shard_format)
-        return take_records<ShardRecord>(entry, visit);
+    if (format == shard_format) return take_records<ShardRecord>(entry, visit);
     return upgrade_records(format, entry).and_then([&](const Buffer& records) {
         return take_records<ShardRecord>(records, visit);
     });

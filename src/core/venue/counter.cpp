@@ -12,7 +12,6 @@ namespace {
 
 constexpr Duration heartbeat_interval = 100ms;
 constexpr std::uint64_t saved_magic = 0x4843'5845'5244'4548;  // "HEDREXCH"
-constexpr std::uint32_t saved_version = 8;
 
 class NoObserver final : public ExchangeObserver {
 public:
@@ -127,7 +126,7 @@ bool Counter::has_backlog() const {
 }
 
 Buffer Counter::encode(const Saved& saved) {
-    Buffer bytes = wire::encode(std::pair{saved_magic, saved_version});
+    Buffer bytes = wire::encode(std::pair{saved_magic, counter_version});
     wire::put(bytes, saved);
     return bytes;
 }
@@ -166,13 +165,13 @@ Result<> Counter::restore(Instant now, Bytes bytes) {
     if (!wire::take(bytes, format) || format.first != saved_magic) {
         return failure("this is not an exchange's saved state");
     }
-    if (format.second < 1 || format.second > saved_version) {
+    if (format.second < 1 || format.second > counter_version) {
         return failure("the exchange's saved state has version {}, but this program reads {}",
-                       format.second, saved_version);
+                       format.second, counter_version);
     }
     Saved saved;
     const auto take = [&](std::uint32_t since, auto& part) {
-        return format.second < since || wire::take(bytes, part);
+        return format.second < since || wire::take(bytes, part, layout_of(format.second));
     };
     const bool whole = take(2, saved.amends) && take(3, saved.handlings) && take(4, saved.ages) &&
                        take(5, saved.former) && take(6, saved.positions) &&

@@ -2,6 +2,7 @@
 // protocol/exchange.h other than pings. The simulated exchange and the adapters share it.
 #pragma once
 
+#include "protocol/stored_layout.h"
 #include "protocol/trader_cancel.h"
 #include "venue/booking_lag.h"
 #include "venue/exchange.h"
@@ -11,6 +12,9 @@ namespace headroom::venue {
 
 class Counter : public Exchange {
 public:
+    static constexpr std::uint32_t counter_version = 9;
+    static StoredLayout layout_of(std::uint32_t version) { return StoredLayout::at(version, 8); }
+
     // The first lists came with versions 2 to 7, in this order, and the last of those had two.
     struct Saved {
         std::vector<RecentOrders::Amends> amends;

@@ -12,10 +12,11 @@
 namespace headroom::venue {
 namespace {
 
-// Once contracts have been revised or added, the saved books begin with this and with those.
+// Once contracts have been revised or added, the saved books begin with a head that has those. Up
+// to version 8 it lacked this magic and the version after it.
+constexpr std::uint64_t head_magic = 0x4441'4548'5244'4548;        // "HEDRHEAD"
 constexpr std::uint64_t contracts_magic = 0x544e'4f43'5244'4548;   // "HEDRCONT"
 constexpr std::uint64_t amendments_magic = 0x444e'4d41'5244'4548;  // "HEDRAMND"
-// The answer may be large, and a paused exchange finds many notices at once.
 
 // A killed exchange replays the messages that it stored, and release 0.1's end sooner. Zeros do for
 // what they lack.
@@ -30,6 +31,17 @@ std::size_t bytes_lacking(Frame frame) {
     const bool is_batch =
         frame.type == OrderBatch::type && wire::take(rest, numbers) && wire::take(rest, requests);
     return is_batch && rest.size() == requests * sizeof(OrderRequest) ? sizeof requests : 0;
+}
+
+// The stored messages that have contracts, in today's layout. Empty for any other.
+Buffer with_todays_contracts(Frame frame, StoredLayout layout) {
+    const auto anew = [](const auto& message) {
+        return message ? wire::encode(*message) : Buffer{};
+    };
+    if (layout.release == Release::current) return {};
+    if (frame.type == EditionPart::type) return anew(wire::decode<EditionPart>(frame.body, layout));
+    if (frame.type != EditionAnswer::type) return {};
+    return anew(wire::decode<EditionAnswer>(frame.body, layout));
 }
 
 // Those of instruments added while trading are unknown until they tick.
@@ -57,6 +69,8 @@ public:
         if (prices_.on_message(now, from, frame)) return;
         const auto on_ping = [&](ExchangePing ping) { host_.send(from, ExchangePong{ping, now}); };
         if (host_.dispatch<ExchangePing>(frame, on_ping)) return;
+        const Buffer upgraded = with_todays_contracts(frame, inputs_layout_);
+        if (!upgraded.empty()) frame.body = upgraded;
         if (editions_.on_message(host_, from, frame, reference_,
                                  [&](const auto& all) { take(all); }))
             return;
@@ -96,7 +110,7 @@ public:
     [[nodiscard]] Buffer save(Instant now) const override {
         Buffer books = Counter::save(now);
         if (!is_amended_ && contracts_.empty() && editions_.gathered.rest_from == 0) return books;
-        Buffer head;
+        Buffer head = wire::encode(std::pair{head_magic, counter_version});
         if (!contracts_.empty()) {
             wire::put(head, std::pair{contracts_magic, known_});
             wire::put(head, contracts_);
@@ -109,22 +123,31 @@ public:
     }
 
     Result<> restore(Instant now, Bytes bytes) override {
-        std::uint64_t magic = 0;
-        if (Bytes rest = bytes; wire::take(rest, magic) && magic == contracts_magic) {
-            if (!wire::take(rest, known_) || !wire::take(rest, contracts_)) {
-                return failure("the exchange's saved contracts are damaged");
-            }
+        const auto skip = [&](std::uint64_t wanted) {
+            std::uint64_t magic = 0;
+            Bytes rest = bytes;
+            if (!wire::take(rest, magic) || magic != wanted) return false;
             bytes = rest;
+            return true;
+        };
+        std::uint32_t version = 0;
+        const auto take_part = [&](auto& part) {
+            return wire::take(bytes, part, layout_of(version));
+        };
+        if (skip(head_magic) && (!take_part(version) || version > counter_version)) {
+            return failure(
+                "the exchange's saved contracts have version {}, but this program reads {}",
+                version, counter_version);
         }
-        if (Bytes rest = bytes; wire::take(rest, magic) && magic == amendments_magic) {
-            Amendments all;
-            if (!wire::take(rest, all) || !wire::take(rest, editions_) || !take(all))
-                return failure("the exchange's saved contracts are damaged");
-            bytes = rest;
+        Amendments all;
+        if ((skip(contracts_magic) && !(take_part(known_) && take_part(contracts_))) ||
+            (skip(amendments_magic) && !(take_part(all) && take_part(editions_) && take(all)))) {
+            return failure("the exchange's saved contracts are damaged");
         }
         std::pair<std::uint64_t, std::uint32_t> format;
         Bytes rest = bytes;
         follows_v7_ = wire::take(rest, format) && format.second <= 7;
+        inputs_layout_ = layout_of(format.second);
         return Counter::restore(now, bytes);
     }
 
@@ -242,6 +265,8 @@ private:
     bool has_news_ = false;
     // The inputs that follow such books are replayed as then, when a silent shard's positions aged.
     bool follows_v7_ = false;
+    StoredLayout
+        inputs_layout_;  // Of the messages that follow the books that it was restored from.
 };
 
 }  // namespace

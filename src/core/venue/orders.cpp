@@ -212,7 +212,8 @@ void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
     const auto cause = rejects ? CancelCause::exchange : static_cast<CancelCause>(order.cause);
     const std::uint16_t asker = rejects ? 0 : order.asker;
     DropEvent event = drop_event(order, DropKind::released);
-    event.set_cause(cause, asker);
+    event.cause = cause;
+    event.asker = asker;
     observer_.on_event(now, {event.token, order.price, 0, 0, order.account, order.instrument,
                              event.quantity, kind, order.side});
     Login& login = logins_[order.login];

@@ -220,8 +220,8 @@ Result<std::string> describe_books(Session& session, const Record& answer,
                                .report = ReportKind::cancelled,
                                .token = event.token,
                                .wall_us = dropped.wall_ns / 1000,
-                               .cause = event.cause(),
-                               .asker = event.asker()});
+                               .cause = event.cause,
+                               .asker = event.asker});
         }
     };
     const auto visit = [&](Bytes entry) {

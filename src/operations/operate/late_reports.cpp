@@ -102,8 +102,8 @@ Record report_of(const DropEvent& event, ReportKind kind, std::int64_t wall_ns) 
             .quantity = event.quantity,
             .price = event.price,
             .wall_us = wall_ns / 1000,
-            .cause = is_trade ? CancelCause::exchange : event.cause(),
-            .asker = is_trade ? std::uint16_t{0} : event.asker()};
+            .cause = is_trade ? CancelCause::exchange : event.cause,
+            .asker = is_trade ? std::uint16_t{0} : event.asker};
 }
 
 template <class Visit>

@@ -14,7 +14,7 @@ namespace headroom::config {
 namespace {
 
 // Raise it when the layout of a Reference changes, or what the files are taken to mean.
-constexpr std::uint64_t image_format = 1;
+constexpr std::uint64_t image_format = 2;
 constexpr std::uint64_t file_bytes_min = 1 << 20;
 // The clock that stamps files moves in steps, so a change this soon after another may not show.
 constexpr Duration settling_time = 20ms;

@@ -1,5 +1,7 @@
 #include "history/documents.h"
 
+#include "protocol/stored_layout.h"
+
 namespace headroom::history {
 namespace {
 
@@ -86,7 +88,7 @@ struct Books {
 }  // namespace stored
 
 // The audit reads these, so a change of their layout needs a migration here.
-static_assert(sizeof(Topology) == 36 && sizeof(Contract) == 64 && sizeof(Position) == 16);
+static_assert(sizeof(Topology) == 36 && sizeof(Position) == 16);
 
 template <class SetupType, class Visitor>
 void visit_named(SetupType& setup, Visitor&& visit) {
@@ -113,8 +115,8 @@ const Named& named(const Named& list) { return list; }
 
 // A setting that the history lacks keeps its default.
 template <class Settings>
-Result<Setup> decode_as(Bytes bytes) {
-    auto old = wire::decode<stored::Setup<Settings>>(bytes);
+Result<Setup> decode_as(Bytes bytes, Release release) {
+    auto old = wire::decode<stored::Setup<Settings>>(bytes, StoredLayout{release});
     if (!old) return failure("the setup is damaged, or from another version");
     Setup setup{.instruments = std::move(old->instruments),
                 .accounts = std::move(old->accounts),
@@ -185,7 +187,9 @@ Buffer encode(const Setup& setup) {
 Buffer encode(const Books& books) { return wire::encode(convert_books<stored::Books>(books)); }
 
 Result<Setup> decode_setup(Document document, Bytes bytes) {
-    return document == Document::setup ? decode_as<Named>(bytes) : decode_as<stored::Block>(bytes);
+    const Release release = document == Document::setup ? Release::current : Release::up_to_0_5;
+    return document == Document::first_setup ? decode_as<stored::Block>(bytes, release)
+                                             : decode_as<Named>(bytes, release);
 }
 
 Result<Books> decode_books(Bytes bytes) {

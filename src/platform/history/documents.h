@@ -10,7 +10,8 @@ Buffer encode(const Setup& setup);  // As a Document::setup.
 Buffer encode(const Books& books);
 
 [[nodiscard]] constexpr bool is_setup(Document document) {
-    return document == Document::setup || document == Document::first_setup;
+    return document == Document::setup || document == Document::second_setup ||
+           document == Document::first_setup;
 }
 Result<Setup> decode_setup(Document document, Bytes bytes);
 Result<Books> decode_books(Bytes bytes);

@@ -57,8 +57,8 @@ struct Books {
 };
 
 // A Setup or the Books is a log of single bytes, and the node's index says which. Release 4b40c14
-// wrote a `first_setup`.
-enum class Document : std::uint32_t { first_setup, books, facts, setup };
+// wrote a `first_setup`, and those up to 0.5 a `second_setup`.
+enum class Document : std::uint32_t { first_setup, books, facts, second_setup, setup };
 
 // Appends records of one type. For one thread at a time.
 template <class Record>

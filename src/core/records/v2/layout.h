@@ -1,5 +1,4 @@
-// The records of version 2 that differ from today's. Whoever changes a struct that these name, or
-// another record, first copies it here as it was.
+// The records of version 2 that differ from those of version 5.
 #pragma once
 
 #include <boost/mp11/algorithm.hpp>

@@ -1,6 +1,7 @@
-// Turns version 2's records into today's, and picks the way for an entry of any older version.
+// Turns the records of versions 2 to 5 into today's, and picks the way for any older entry.
 #include "records/v1/upgrade.h"
 
+#include "protocol/stored_layout.h"
 #include "records/v2/layout.h"
 
 namespace headroom::records {
@@ -54,14 +55,17 @@ Command upgrade(const v2::Command& old) {
 }  // namespace
 
 Result<Buffer> upgrade_records(std::uint8_t format, Bytes old) {
-    if (format != v1::format && format != v2::format) {
+    if (format < v1::format || format >= shard_format) {
         return failure("a shard's journal entry has format {}, which this release can't read",
                        format);
     }
     Buffer records;
     const auto put = [&](const auto& record) { put_record(records, upgrade(record)); };
-    const Result<> read = format == v1::format ? v1::upgrade_entry(old, records)
-                                               : take_records<v2::ShardRecord>(old, put);
+    const StoredLayout layout{Release::up_to_0_5};
+    // From version 3 on, an earlier one lacks only some kinds of record.
+    const Result<> read = format == v1::format   ? v1::upgrade_entry(old, records)
+                          : format == v2::format ? take_records<v2::ShardRecord>(old, put, layout)
+                                                 : take_records<ShardRecord>(old, put, layout);
     return read.map([&] { return std::move(records); });
 }
 

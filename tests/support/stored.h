@@ -4,12 +4,12 @@
 
 #include "base/wire.h"
 
-namespace headroom::ledger {
+namespace headroom::support {
 
-// A file that a release wrote.
+// A file that a release wrote, in the test program's STORED_FOLDER.
 inline Buffer stored(const std::string& name) {
     std::ifstream file(STORED_FOLDER "/" + name, std::ios::binary);
     return {std::istreambuf_iterator<char>(file), {}};
 }
 
-}  // namespace headroom::ledger
+}  // namespace headroom::support
