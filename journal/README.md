@@ -100,6 +100,7 @@ One file for each key decision, with the options that were tried and their numbe
 
 ## Speed
 
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [Following the bottleneck](bottlenecks.md)
 - [The gateway's two threads](gateway-hot-path.md)
