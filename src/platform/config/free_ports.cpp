@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <fstream>
+
 #include "config/files.h"
 #include "config/founding.h"
 #include "runtime/socket.h"
@@ -9,8 +11,15 @@
 namespace headroom::config {
 namespace {
 
-// The ranges lie below the kernel's ephemeral ports, so no outgoing connection takes one.
-constexpr std::uint32_t first_port = 4096, range_size = 1024, ranges = 28;
+constexpr std::uint32_t first_port = 4096, range_size = 1024, ranges_max = 28;
+
+// Those below the kernel's ephemeral ports, if there are any, so no outgoing connection takes one.
+std::uint32_t count_ranges() {
+    std::uint32_t ephemeral = 0;
+    std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> ephemeral;
+    if (ephemeral < first_port + range_size) return ranges_max;
+    return std::min((ephemeral - first_port) / range_size, ranges_max);
+}
 
 // It holds the path of a data folder. Empty if there is no safe place for it.
 Path note_on(std::uint16_t base_port) {
@@ -27,6 +36,7 @@ bool is_reserved(std::uint16_t base_port) {
 
 Result<Descriptor> pick_ports(ClusterFile& file) {
     const auto names = file.process_names();
+    const std::uint32_t ranges = count_ranges();
     const std::uint32_t start = randombytes_uniform(ranges);
     std::string obstacle;
     // The second round settles for the range of a cluster that is stopped.
