@@ -59,5 +59,19 @@ TEST_F(Failover, ALeaderThatWakesAndTracesItsLastEntryLateMovesNoClock) {
     }
 }
 
+TEST_F(Failover, TheDriversReadingsPlaceAFeedThatCausesNothing) {
+    lead(0, 1000, 3000);
+    recorder.set_clock({9, 0});
+    auto ticks = recorder.open<TickRecord>({Role::feed, 0});
+    ticks.append({});
+    EXPECT_GT(align_clocks(support::must(recorder.history())).tape_doubt_ns, 200 * ms);
+
+    recorder.write_facts(R"({"machines": [{"clock": 3}, {"clock": 1, "clock_lead_ns": [1, "x"]},
+                                          {"clock": 9, "clock_lead_ns": [99000000, 101000000]}]})");
+    const Clocks clocks = align_clocks(support::must(recorder.history()));
+    EXPECT_LE(clocks.tape_doubt_ns, 2 * ms);
+    EXPECT_NEAR(clocks.offsets_ns.at(9) - clocks.offsets_ns.at(3), -100 * ms, ms);
+}
+
 }  // namespace
 }  // namespace headroom::audit

@@ -37,6 +37,8 @@ TEST_F(Bench, OneCommandOnEachMachineMakesOneRunWithItsFaults) {
     EXPECT_GT(report.at("approved"), 4000);
     EXPECT_GT(report.at("failover_ms_max"), 0);
     EXPECT_EQ(report.at("machines").at(2).at("nodes"), nlohmann::json({"gateway:0", "gateway:2"}));
+    EXPECT_LT(report.at("machines").at(2).at("clock_lead_ns").at(0), 0);
+    EXPECT_GT(report.at("machines").at(2).at("clock_lead_ns").at(1), 0);
     EXPECT_GT(report.at("cores_used").at("agents"), 0);
     EXPECT_GT(report.at("links").at("ledger_round_trip_us").at("p50"), 0);
     EXPECT_GE(report.at("links").at("floor_trip_us"),
@@ -80,7 +82,6 @@ TEST(Spread, GatewaysHaveMachinesOfTheirOwnAndCopiesAreApart) {
     };
     EXPECT_EQ(hosts_of(file.nodes(Role::gateway)), 60);
     EXPECT_EQ(hosts_of(file.nodes(Role::feed)), 2);
-    EXPECT_EQ(file.host_of("feed:1"), file.host_of("exchange:1"));
     EXPECT_EQ(file.host_of("gateway:0"), "m10");
     EXPECT_EQ(hosts_of(file.nodes(Role::keeper)), 3);
     std::vector<NodeId> leaders;
@@ -89,7 +90,7 @@ TEST(Spread, GatewaysHaveMachinesOfTheirOwnAndCopiesAreApart) {
         leaders.push_back(file.replicas(shard).front());
     }
     EXPECT_EQ(hosts_of(leaders), 4);
-    EXPECT_TRUE(is_here(file, "feed:0") && is_here(file, "exchange:0"));
+    EXPECT_TRUE(is_here(file, "feed:0"));
 
     options.centre = 5;
     file.placements.clear();

@@ -1,6 +1,7 @@
 #include "audit/clocks.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <nlohmann/json.hpp>
 
 #include "audit/clients.h"
 
@@ -37,6 +38,11 @@ bool tighten(Bounds& bounds) {
     return true;
 }
 
+// No sum of such can overflow.
+bool is_lead(const nlohmann::json& value) {
+    return value.is_number_integer() && std::abs(value.get<double>()) < 1e18;
+}
+
 class Aligner {
 public:
     Aligner(const History& history, std::vector<ClockId> clocks)
@@ -51,6 +57,7 @@ public:
     }
 
     Clocks solve() {
+        the_driver_read_them();
         approvals_precede_acceptance();
         fills_precede_saving();
         entries_precede_updates();
@@ -92,6 +99,23 @@ private:
             const std::size_t clock = clock_of(*log.header);
             for (const TraceRecord& record : log.records) {
                 if (record.trace.kind == kind) visit(record.trace, Stamp{clock, record.time_ns});
+            }
+        }
+    }
+
+    void the_driver_read_them() {
+        using Json = nlohmann::json;
+        const Json facts = Json::parse(history_.facts, nullptr, false);
+        if (!facts.contains("machines")) return;
+        for (const Json& machine : facts.at("machines")) {
+            if (!machine.contains("clock") || !machine.contains("clock_lead_ns")) continue;
+            const Json& lead = machine.at("clock_lead_ns");
+            if (!lead.is_array() || lead.size() != 2) continue;
+            if (!std::ranges::all_of(lead, is_lead)) continue;
+            for (std::size_t clock = 0; clock < clocks_.size(); ++clock) {
+                if (machine.at("clock") != clocks_[clock].id) continue;
+                precedes({clock, lead[0]}, {0, 0});
+                precedes({0, 0}, {clock, lead[1]});
             }
         }
     }

@@ -2,7 +2,8 @@
 //
 // Wall clocks differ by more than the effects being measured, so they are only a first guess. Each
 // cause that precedes its effect on another machine bounds the difference of two clocks; the
-// shortest paths through those bounds give every clock a range, and it is set to the middle.
+// shortest paths through those bounds give every clock a range, and it is set to the middle. A
+// driver that read the other clocks before and after the run gives more bounds, in its facts.
 #pragma once
 
 #include <map>

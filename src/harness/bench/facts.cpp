@@ -90,8 +90,17 @@ void add_measures(Json& facts, const RunFacts& run) {
     facts["cores_stolen"] = stolen;
     // Runs yield to everything else, so the cores that they may use say little.
     facts["risk_cores"] = cores["risk"];
+    std::vector<double> idle_round_trips_us;
+    // Clocks drift, so these hold all through the run. See audit/clocks.h.
+    for (std::size_t other = 0; other < run.leads_before.size(); ++other) {
+        const Hosts::Lead before = run.leads_before[other];
+        const Hosts::Lead after = run.leads_after[other];
+        idle_round_trips_us.push_back(seconds_in(before.most - before.least) * 1e6);
+        facts["machines"][other + 1]["clock_lead_ns"] = {
+            std::min(before.least, after.least).count(), std::max(before.most, after.most).count()};
+    }
     Json& links = facts["links"];
-    links["idle_round_trip_us"] = spread_of(run.idle_round_trips_us);
+    links["idle_round_trip_us"] = spread_of(idle_round_trips_us);
     links["ledger_round_trip_us"] = spread_of(round_trips_us);
     const Json& idle = links["idle_round_trip_us"];
     const Json& settings = facts.at("settings");

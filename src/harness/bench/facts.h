@@ -11,9 +11,10 @@ namespace headroom::bench {
 
 // What `bench` knows, and `settle` does not.
 struct RunFacts {
-    CorePlan plan;      // Of the first machine.
-    Duration set_up{};  // From the command to time 0.
-    std::vector<double> idle_round_trips_us;
+    CorePlan plan;                          // Of the first machine.
+    Duration set_up{};                      // From the command to time 0.
+    std::vector<Hosts::Lead> leads_before;  // Of the other machines' clocks, with idle links.
+    std::vector<Hosts::Lead> leads_after;
     MockOptions mock;
     Duration mock_delay{};
     std::vector<Json> machines;  // What each measured.

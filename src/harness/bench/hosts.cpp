@@ -135,40 +135,46 @@ Result<Json> Hosts::pool(const Json& own) {
     return all;
 }
 
-Result<Hosts::Start> Hosts::agree_on_start(Duration notice) {
-    if (is_first()) return set_start(notice);
+// By the quickest of a few round trips.
+Result<Hosts::Lead> Hosts::read_clock(std::uint32_t host) {
+    std::vector<Lead> leads;
     for (int reading = 0; reading < clock_readings; ++reading) {
+        const Instant asked = runtime::now();
+        const auto time_ns = send(host, nullptr).and_then([&] { return receive(host); });
+        if (!time_ns) return tl::unexpected(time_ns.error());
+        const Instant theirs(Duration(time_ns->get<std::int64_t>()));
+        leads.push_back({theirs - runtime::now(), theirs - asked});
+    }
+    return std::ranges::min(leads, {}, [](const Lead& lead) { return lead.most - lead.least; });
+}
+
+Result<std::vector<Hosts::Lead>> Hosts::compare_clocks() {
+    std::vector<Lead> leads;
+    for (int reading = 0; !is_first() && reading < clock_readings; ++reading) {
         const auto told =
             receive(0).and_then([&](auto&&) { return send(0, nanos(runtime::now())); });
         if (!told) return tl::unexpected(told.error());
     }
-    return receive(0).map(
-        [](const Json& time_ns) { return Start{Instant(Duration(time_ns.get<std::int64_t>()))}; });
+    for (std::uint32_t host = 1; is_first() && host <= links_.size(); ++host) {
+        const auto lead = read_clock(host);
+        if (!lead) return tl::unexpected(lead.error());
+        leads.push_back(*lead);
+    }
+    return leads;
 }
 
-// A clock is taken to have been read halfway through the quickest round trip.
-Result<Hosts::Start> Hosts::set_start(Duration notice) {
-    Start start;
-    std::map<std::uint32_t, std::int64_t> ahead_ns;
-    for (const auto& entry : links_) {
-        const std::uint32_t host = entry.first;
-        Duration quickest = Duration::max();
-        for (int reading = 0; reading < clock_readings; ++reading) {
-            const Instant asked = runtime::now();
-            const auto time_ns = send(host, nullptr).and_then([&] { return receive(host); });
-            if (!time_ns) return tl::unexpected(time_ns.error());
-            const Duration trip = runtime::now() - asked;
-            if (trip >= quickest) continue;
-            quickest = trip;
-            ahead_ns[host] = time_ns->get<std::int64_t>() - nanos(asked + trip / 2);
-        }
-        start.round_trips_us.push_back(seconds_in(quickest) * 1e6);
+Result<Hosts::Start> Hosts::agree_on_start(Duration notice) {
+    const auto leads = compare_clocks();
+    if (!leads) return tl::unexpected(leads.error());
+    if (!is_first()) {
+        return receive(0).map([](const Json& time_ns) {
+            return Start{Instant(Duration(time_ns.get<std::int64_t>()))};
+        });
     }
-    start.time = runtime::now() + notice;
-    for (const auto& [host, ahead] : ahead_ns) {
-        if (auto sent = send(host, nanos(start.time) + ahead); !sent) {
+    const Start start{runtime::now() + notice, *leads};
+    for (std::uint32_t host = 0; const Lead& lead : start.leads) {
+        if (auto sent = send(++host, nanos(start.time + (lead.least + lead.most) / 2)); !sent)
             return tl::unexpected(sent.error());
-        }
     }
     return start;
 }

@@ -35,9 +35,17 @@ public:
     // Gives every machine the values of all, in their order.
     Result<Json> pool(const Json& own);
 
+    // How far another machine's clock is ahead of the first one's. The two differ by a round trip.
+    struct Lead {
+        Duration least;
+        Duration most;
+    };
+    // For each of the others in turn. Only the first machine gets any.
+    Result<std::vector<Lead>> compare_clocks();
+
     struct Start {
-        Instant time;                          // On this machine's clock.
-        std::vector<double> round_trips_us{};  // From the first machine to each other, if idle.
+        Instant time;  // On this machine's clock.
+        std::vector<Lead> leads{};
     };
     // The same instant on all, whatever their clocks say, and at least `notice` from now.
     Result<Start> agree_on_start(Duration notice);
@@ -55,7 +63,7 @@ private:
     Result<> join_first(const runtime::TlsKey& key);
     Result<> send(std::uint32_t host, const Json& value);
     Result<Json> receive(std::uint32_t host);
-    Result<Start> set_start(Duration notice);
+    Result<Lead> read_clock(std::uint32_t host);
     Result<> send_files(const std::filesystem::path& folder);
     Result<> receive_files(std::uint32_t host, const std::filesystem::path& folder);
 

@@ -75,8 +75,6 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
     topology.exchanges = options.exchanges != 0
                              ? options.exchanges
                              : std::clamp(needed, topology.exchanges, exchanges_max);
-    // Each feed's machine needs one. See spread.cpp.
-    if (!options.hosts.names.empty()) topology.exchanges = std::max(topology.exchanges, file.feeds);
     // A gateway's ring should hold a second of its orders.
     const double busiest = static_cast<double>(std::ranges::max(prepared.orders_by_gateway)) /
                            static_cast<double>(std::max<std::uint64_t>(1, prepared.orders()));

@@ -95,7 +95,7 @@ Result<> Performance::begin(Floor& floor, Instant began) {
     return hosts_.agree_on_start(start_notice).map([&](const Hosts::Start& start) {
         start_ = start.time;
         facts_.set_up = start_ - began;
-        facts_.idle_round_trips_us = start.round_trips_us;
+        facts_.leads_before = start.leads;
         stage_.board().start_ns = nanos(start_);
         floor.begin(start_);
         say("Playing {} orders and {} faults over {:.1f} s", prepared_.orders(),
@@ -179,11 +179,15 @@ Result<> Performance::record_facts(Floor& floor) {
     const auto late_ppm =
         wait_for_all([] { return Result<>(); }).and_then([&] { return floor.finish(); });
     if (!late_ppm) return tl::unexpected(late_ppm.error());
+    const auto leads = hosts_.compare_clocks();
+    if (!leads) return tl::unexpected(leads.error());
+    facts_.leads_after = *leads;
     std::vector<std::string> nodes = file_.process_names();
     std::erase_if(nodes, [&](const std::string& name) { return !is_here(file_, name); });
     std::uint64_t orders = 0;
     for (const NodeId gateway : gateways_) orders += prepared_.orders_by_gateway[gateway.index];
     Json own{{"address", file_.host},
+             {"clock", history::this_machine_clock().id},
              {"cores", facts_.plan.cores},
              {"nodes", nodes},
              {"orders", orders},

@@ -30,7 +30,7 @@ Weight weight_of(const config::ClusterFile& file, const std::string& name) {
     const std::string role = config::role_of(name);
     if (role == "risk") return {0, static_cast<double>(file.risk_slots)};
     if (role == "etcd") return {0, 0.1};
-    if (role == "feed") return {0.3, 2};  // With the driver. A late feed makes every price stale.
+    if (role == "feed") return {0.8, 1};  // It sends little, but must never queue behind others.
     if (role == "keeper") return {0.6, 1};
     if (role == "prices") return {0.5, 1};
     if (role == "exchange") return {0.4, 1};
@@ -67,12 +67,8 @@ void place_centre(config::ClusterFile& file, std::span<const Machine> machines) 
         loads[host].link += weight_of(file, name).link;
         loads[host].cores += weight_of(file, name).cores;
     };
-    // The audit can tell the driver's and a feed's clock only by an exchange that shares it.
-    for (const NodeId feed : file.nodes(Role::feed)) {
-        const std::size_t host = feed.index % machines.size();
-        place(node_name(feed), host);
-        place(node_name({Role::exchange, feed.index}), host);
-    }
+    for (const NodeId feed : file.nodes(Role::feed))
+        place(node_name(feed), feed.index % machines.size());
     std::vector<std::string> names = file.process_names();
     std::erase_if(names, [&](const std::string& name) { return file.placements.contains(name); });
     std::ranges::stable_sort(names, std::greater(),
