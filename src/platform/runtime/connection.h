@@ -8,6 +8,7 @@
 #include "runtime/handshake.h"
 #include "runtime/poller.h"
 #include "runtime/shared_pipe.h"
+#include "runtime/socket.h"
 #include "runtime/stream.h"
 
 namespace headroom::runtime {
@@ -81,6 +82,7 @@ public:
     // The peer was there, but the two can't work together.
     [[nodiscard]] bool was_refused() const { return refused_; }
     [[nodiscard]] bool stalled() const;
+    [[nodiscard]] RoundTrips round_trips() const { return round_trips_of(socket_.get()); }
 
 private:
     void enter(State state);

@@ -89,6 +89,9 @@ public:
             meter_.emplace(history_folder_, self_, secure_random());
     }
 
+    // Its owner may have ended with a turn().
+    ~SocketLoop() override { network_.flush_held(); }
+
     Result<> start(const std::map<NodeId, Address>& addresses) {
         if (!poller_.is_open() || !waker_) return failure("no event loop: {}", last_error());
         watch(waker_.get(), [this] { run_tasks(); });
@@ -123,6 +126,7 @@ public:
             looks_left = has_news_ ? looks_max : std::max(0, looks_left - 1);
         }
         flush();
+        network_.flush_held();
     }
 
     void turn(Node& node, Instant deadline) override { turn(node, deadline, Wakers::all); }
@@ -131,7 +135,7 @@ public:
     void turn(Node& node, Instant deadline, Wakers wakers) {
         if (std::exchange(node_, &node) != &node) tick_at_ = {};
         const Instant sweep_at = flush() + (wakers == Wakers::all ? Duration{} : sweep_slack);
-        const Instant wake_at = std::min({deadline, sweep_at, release_at_});
+        const Instant wake_at = std::min({deadline, sweep_at, release_at_, network_.held_until()});
         const Instant before = now();
         const Duration timeout = std::min(wake_at - before, tick_at_ - faults_.node_time(before));
         has_news_ = false;

@@ -75,8 +75,9 @@ public:
     // cost.
     virtual void run(Node& node, Duration gather, Instant deadline) = 0;
     void run(Node& node, Duration gather = {}) { run(node, gather, Instant::max()); }
-    // One turn: sends what is queued, waits for input but not beyond `deadline` or the instant that
-    // the node asked for, delivers it, calls on_tick and sends again. A past deadline polls.
+    // One turn: sends what is queued (but see pace.h), waits for input but not beyond `deadline` or
+    // the instant that the node asked for, delivers it, calls on_tick and sends again. A past
+    // deadline polls.
     virtual void turn(Node& node, Instant deadline) = 0;
     // The same, but ordinary input waits for the instant that the node asked for.
     virtual void turn_when_due(Node& node) = 0;

@@ -174,10 +174,37 @@ void Network::serve_pipes() {
     }
 }
 
+// The centre's own links are few, and everything waits for them. Prices set their own pace.
+bool Network::is_paced(const Peer& peer) const {
+    if (peer.route == nullptr || peer.route->has_pipe()) return false;
+    const auto is_hub = [](Role role) {
+        return role == Role::ledger || role == Role::keeper || role == Role::exchange;
+    };
+    return self_.node.role == Role::gateway
+               ? is_hub(peer.id.role)
+               : peer.id.role == Role::gateway && is_hub(self_.node.role);
+}
+
+void Network::flush_held() {
+    if (held_until_ == Instant::max()) return;
+    for (Peer* peer : with_output_) peer->pace = {};
+    flush(now());
+}
+
 Instant Network::flush(Instant now) {
+    std::size_t held = 0;
+    held_until_ = Instant::max();
     // A route that fails here puts its peer on the list again, for the spare that takes its place.
     for (std::size_t next = 0; next < with_output_.size();) {
         Peer* peer = with_output_[next++];
+        if (is_paced(*peer)) {
+            if (peer->pace.holds(now, peer->route->output().size())) {
+                held_until_ = std::min(held_until_, peer->pace.write_at());
+                with_output_[held++] = peer;
+                continue;
+            }
+            peer->pace.on_write(now, [&] { return peer->route->round_trips(); });
+        }
         peer->has_output = false;
         peer->sent_since_heard = true;
         if (peer->route != nullptr) {
@@ -186,7 +213,7 @@ Instant Network::flush(Instant now) {
             dial(now, *peer);
         }
     }
-    with_output_.clear();
+    with_output_.resize(held);
     if (now >= sweep_at_) sweep(now);
     return sweep_at_;
 }

@@ -11,6 +11,7 @@
 
 #include "runtime/connection.h"
 #include "runtime/hop.h"
+#include "runtime/pace.h"
 #include "runtime/socket.h"
 
 namespace headroom::runtime {
@@ -43,6 +44,10 @@ public:
     // Sends what is queued, with one call for each peer, and looks after the connections. Returns
     // when it next wants to be called. Never call it from within poll().
     Instant flush(Instant now);
+    // When the first of what that held back for its link's pace is due. See pace.h.
+    [[nodiscard]] Instant held_until() const { return held_until_; }
+    // Sends that at once.
+    void flush_held();
     // The peers whose last open connection has ended since the last call.
     std::vector<NodeId> take_hangups() { return std::exchange(hangups_, {}); }
     [[nodiscard]] std::string refusal(NodeId node) const;
@@ -70,6 +75,7 @@ private:
         std::string refusal;
         std::uint64_t process = 0;
         std::uint64_t sequence_seen = 0;
+        Pace pace;
         bool has_output = false;
         bool sent_since_heard = false;
         std::unique_ptr<KeyCertificate> key;  // The last that it showed.
@@ -90,6 +96,7 @@ private:
                   Frame frame) override;
 
     [[nodiscard]] bool is_urgent(NodeId from) const;
+    [[nodiscard]] bool is_paced(const Peer& peer) const;
     void serve_pipes();
     Peer& peer(NodeId id);
     Connection* adopt(Descriptor socket, std::optional<NodeId> dialled);
@@ -126,6 +133,7 @@ private:
     std::size_t turn_bytes_ = 0;  // Delivered since poll() began.
     std::uint64_t sequence_ = 0;
     Instant sweep_at_;
+    Instant held_until_ = Instant::max();
     Instant warn_after_;
     bool listener_paused_ = false;
 };

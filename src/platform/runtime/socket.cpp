@@ -2,7 +2,7 @@
 
 #include <arpa/inet.h>
 #include <fcntl.h>
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -17,6 +17,14 @@ constexpr int socket_flags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
 void set_option(int socket, int level, int name, int value) {
     setsockopt(socket, level, name, &value, sizeof value);
+}
+
+// All zeros unless it is a TCP socket.
+tcp_info tcp_info_of(int socket) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info;
 }
 
 // The timeouts only clear away sockets whose peer is gone for good. Replacing a stalled
@@ -187,11 +195,11 @@ void widen_window(int socket) {
     set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
-bool is_stalled(int socket) {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-           info.tcpi_retransmits > 0;
+RoundTrips round_trips_of(int socket) {
+    const tcp_info info = tcp_info_of(socket);
+    return {std::min(info.tcpi_min_rtt, info.tcpi_rtt) * 1us, info.tcpi_rtt * 1us};
 }
+
+bool is_stalled(int socket) { return tcp_info_of(socket).tcpi_retransmits > 0; }
 
 }  // namespace headroom::runtime

@@ -6,6 +6,7 @@
 
 #include "base/descriptor.h"
 #include "base/result.h"
+#include "base/units.h"
 #include "base/wire.h"
 #include "runtime/host_names.h"
 
@@ -40,6 +41,13 @@ ssize_t receive_with_descriptor(int socket, std::span<std::uint8_t> space, Descr
 // MTU. The sender then waits 200 ms for each segment, though nothing is lost and the reader is
 // idle. This prevents it, and lets the peer fill megabytes of our memory, so not for strangers.
 void widen_window(int socket);
+
+struct RoundTrips {
+    Duration least{};  // Of the last few minutes.
+    Duration usual{};  // Of the last few packets. Never less.
+};
+// As TCP has timed them. Zero for any other socket.
+RoundTrips round_trips_of(int socket);
 
 // The peer's machine has stopped acknowledging. A peer that is only slow to read is not stalled.
 bool is_stalled(int socket);

@@ -1,0 +1,42 @@
+# Pacing the links to gateways
+
+## The question for separate machines
+
+With a machine for each of 60 gateways, a round trip of 1.3 ms became 11 to 26 ms under load. Is that the packets' queue, or the leader's turn? Does holding small writes back help, and at what gap?
+And whose stall makes prices stale: the feed's, a relay's or the gateway's own? One machine could not tell, as its packets cost next to nothing.
+
+## What they showed
+
+76 virtual machines: 60 of three cores, and 16 of four. Single runs of 6 s, on seeds 7511 and 7513. The hosts stole 0.1 to 1.5 cores from each, so only large steps and repeated ones mean anything.
+The trial wrote to a link at most once in twice its queue's delay plus its least round trip, which was nearly always the cap of 5 ms. Per million:
+
+| | Denied | Of which `prices_stale` | Packets/s out: gateway; exchange; leader | TCP's round trip at a gateway, ms |
+| --- | --- | --- | --- | --- |
+| `peak`, not paced; the same with Cubic for BBR | 219,938; 115,277 | 45,714; 19,455 | 4,745; 11,715 to 21,721; 20,124 | 9.7; 11.0 |
+| `peak`, paced; with Cubic | 37,586; 94,675 | 6,983; 14,560 | 3,190; 11,655; 19,417 | 8.0; 8.3 |
+| `full`, not paced | 606,801 | 90,049 | 4,717; 24,033; 26,354 | 12.1 |
+| `full`, paced; with Cubic | 437,719; 389,310 | 10,397; 6,583 | 3,627; 12,807; 23,013 | 7.9; 12.1 |
+| `full`, only gateways' links paced, with Cubic | 474,297 | 11,912 | 3,517; 14,760; 22,117 | 10.1 |
+
+Three of the runs lost a leader with no fault given, the first and third of `peak` among them.
+
+- **It is both.** TCP alone took 8 to 12 ms, and a leader's turn 7 ms at the median. A tunnel took about 1.1 cores on each central machine.
+- **Pacing mostly relieves exchanges and gateways.** A leader that turns 126 times a second is paced already. It will matter more as leaders get quicker.
+- **What is left is not TCP's.** Loans by UDP are 6,000 to 19,000 packets a second at a ledger, and 1,000 to 2,000 at a gateway. A gateway's twelve paced links make 2,300 at this gap, and prices 400.
+- **Prices were stale for all three reasons,** but most was lost to [rough changes of feed](two-feeds.md#on-crowded-hosts). Each feed shared its tunnel with an exchange, because only that let the audit tell its clock.
+  The bench now reads every clock before and after a run, so feeds stand apart. That is the bench's gain, and not the system's.
+
+## The rule
+
+It is written once, in the runtime, from the round trips that TCP has timed. So it needs no message and no setting.
+
+| Option | Outcome |
+| --- | --- |
+| Each sender's own pace, as relays have | Not built. Relays gain by it because prices conflate. Orders, reports and records don't, so one rule below them all does as well. |
+| Nagle's algorithm | Not built. It waits for an acknowledgement, which a silent peer delays by 40 ms, and on fast links too. |
+| Twice the queue's delay, plus the distance | The trial. TCP's round trip counts half of the peer's gap, so this ends at the cap on any slow link, even an empty one. |
+| **The queue's delay, up to four round trips and 5 ms** | Chosen. Under 250 us of round trip, nothing is held. |
+| The centre's links too | No clear gain in the table. They are a twentieth of the packets, and every update waits for a save. |
+| Cubic in place of BBR | No difference that these runs can show. |
+
+The tick of 3 ms that an operator had to set for such a network did the same on every link, fast or not, and made prices older too.

@@ -1,0 +1,57 @@
+// How long one link's small writes are held back, so that they share a packet.
+//
+// Every ledger, keeper and exchange talks to every gateway. On a network where packets are dear,
+// writing to each in every turn fills its queues, and then all messages are late. So a link is
+// written at most once in the time that its packets now spend in queues. A queue then thins out the
+// packets that cause it, while a link that is only long is hardly held at all.
+// journal/paced-links.md has the measurements.
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/socket.h"
+
+namespace headroom::runtime {
+
+class Pace {
+public:
+    // On a faster link nothing is ever held.
+    static constexpr Duration slow_trip_min = 250us;
+    // A word on prices has `blind_max` for several hops.
+    static constexpr Duration gap_max = 5ms;
+    // More than this fills a packet of any size.
+    static constexpr std::size_t held_bytes_max = 48 << 10;
+
+    // TCP's round trip also counts the wait for the peer's next write, which carries the
+    // acknowledgement. That is half of its gap, so two ends that multiplied the time in queues by
+    // two or more would drive each other to the longest gap.
+    static constexpr Duration gap_for(RoundTrips trips) {
+        if (trips.least < slow_trip_min) return {};
+        return std::min({trips.usual - trips.least, 4 * trips.least, gap_max});
+    }
+
+    [[nodiscard]] bool holds(Instant now, std::size_t bytes) const {
+        return now < write_at_ && bytes < held_bytes_max;
+    }
+    [[nodiscard]] Instant write_at() const { return write_at_; }
+
+    // `measure` gives the link's RoundTrips, and is called only now and then.
+    void on_write(Instant now, const auto& measure) {
+        if (now >= measure_at_) {
+            measure_at_ = now + measure_interval;
+            gap_ = gap_for(measure());
+        }
+        write_at_ = now + gap_ - (now + gap_).time_since_epoch() % grid;
+    }
+
+private:
+    static constexpr Duration measure_interval = 20ms;
+    // Links come due together, so that a node with many wakes seldom for them.
+    static constexpr Duration grid = 500us;
+
+    Duration gap_{};
+    Instant measure_at_;
+    Instant write_at_;
+};
+
+}  // namespace headroom::runtime
