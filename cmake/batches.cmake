@@ -1,16 +1,15 @@
 # Compiles a target's sources in batches, each of which parses the headers once. So names that are
 # local to a file must still be unique within the target. See journal/batched-build.md.
 
-# A planted bug replaces a whole object file, so the source that it patches is compiled alone.
-if(HEADROOM_TESTS AND NOT HEADROOM_SANITIZE)
-    file(GLOB patches CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/planted/*.patch
-         ${PROJECT_SOURCE_DIR}/tests/planted/*.also)
-    foreach(patch ${patches})
-        file(STRINGS ${patch} header REGEX "^--- a/")
-        string(REPLACE "--- a/" ${PROJECT_SOURCE_DIR}/ source ${header})
-        list(APPEND planted_sources ${source})
-    endforeach()
-endif()
+# A planted bug replaces a whole object file, so the source that it patches is compiled alone. That
+# holds in every kind of build, so that no clash of names can show in only one.
+file(GLOB patches CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/planted/*.patch
+     ${PROJECT_SOURCE_DIR}/tests/planted/*.also)
+foreach(patch ${patches})
+    file(STRINGS ${patch} header REGEX "^--- a/")
+    string(REPLACE "--- a/" ${PROJECT_SOURCE_DIR}/ source ${header})
+    list(APPEND planted_sources ${source})
+endforeach()
 
 # Cuts the sorted names in two, and so on until each part fits. Each cut is at the name with the
 # least hash in the middle third. So a new file seldom moves one, and other batches stay cached.

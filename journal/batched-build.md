@@ -32,6 +32,12 @@ Every library of over 20 files and every test program was then parsed as one bat
 cuts. That showed about 50 more names, and two faults in headers: two different `headroom::Reach`, and `model/rounded.h`, which
 meant another `ByScenario` if `model/scenarios.h` came first.
 
+A source that a planted bug patches, or that has options of its own, is compiled alone. At first that held only in the build that needs it,
+so a sanitizer's build had other batches, and a clash of names could have shown only there. Every kind of build now has the same ones.
+
+`make build` then took 25 core-minutes, by the sum of its jobs' times: 19 for 54 batches, and 6 for 60 single files. The longest job took 59 s.
+The machine was less busy than for the table above, so the two can't be compared closely.
+
 ## One pool of jobs
 
 CI compiled, linted and compiled twice more, in turn, and each stage ended with most cores idle: the longest batch takes a minute or more.
