@@ -205,6 +205,25 @@ TEST_F(DeficitProof, NoTransferOrFailoverTurnsADipIntoOne) {
     EXPECT_FALSE(has_alerted(tight));
 }
 
+class DipBesideASlowRun : public DeficitProof, public testing::WithParamInterface<int> {};
+
+// It is shorter than a run, so none can both begin and end in it.
+TEST_P(DipBesideASlowRun, IsNoDeficitWheneverItComes) {
+    blueprint.run_time = 2s;
+    blueprint.settings.topology.risk_workers = 8;
+    start();
+    const Ticket& bid = rest(order(tight, 100));
+    world().run_for(5s + GetParam() * 170ms);
+    move_to(98.2, 1s);
+    move_to(100, 5s);
+    EXPECT_TRUE(is_open(bid));
+    EXPECT_FALSE(has_alerted(tight));
+    move_to(98.2, 7s);
+    EXPECT_FALSE(is_open(bid));
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, DipBesideASlowRun, testing::Range(0, 12));
+
 // Together they need 1,950, where ALFA falls and DELTA rises. That is no probe.
 TEST_F(DeficitProof, APairOfOrdersHidesNone) {
     const AccountId account = add_account(blueprint.firm, 2500, {});

@@ -235,7 +235,7 @@ void Limits::settle_limit(Case& each) {
     }
     if (safety.pending_run && run) {
         safety.pending_run->limit = limit;
-        safety.run_at = each.now;
+        if (run->run > safety.run_before_suspicion) safety.run_at = each.now;
         office_.commit(*safety.pending_run);
         safety.pending_run.reset();
     } else {

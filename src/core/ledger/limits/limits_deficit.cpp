@@ -77,8 +77,8 @@ void Limits::set_deficit(const Case& each, double excess) {
     }
 }
 
-// Prices alone only stop an account. A run finds a deficit at present prices. After anything else
-// that may have lowered the limit, one must show without what prices have done.
+// Prices alone only stop an account. A run that began after that finds a deficit at present prices.
+// After anything else that may have lowered the limit, one must show without what prices have done.
 void Limits::watch_deficit(Case& each) {
     Safety& safety = each.safety;
     const Instant now = each.now;
@@ -99,7 +99,13 @@ void Limits::watch_deficit(Case& each) {
     if (safety.moved_at == Instant{})
         safety.moved_at = is_suspect && used + held > 0 ? now : now - doubtful_deficit_wait;
     const bool was_in_deficit = safety.deficit_since != Instant{};
+    if (is_suspect && !safety.run_before_suspicion) {
+        const bool is_by_run = safety.run_at == now;
+        safety.run_before_suspicion = is_by_run ? 0 : each.book.run_started;
+        if (!is_by_run) safety.run_at = {};
+    }
     if (!is_suspect) {
+        safety.run_before_suspicion.reset();
         if (safety.inquest_at != Instant{}) inquests_.drop(each.id);
         if (now - safety.run_at > reckoning_time) safety.run_at = {};
         note_wait(office_, each.id, {});

@@ -83,7 +83,9 @@ struct Safety {
 
     Instant reckoned_at;  // When an operator, a fill with no token or a takeover last called for a
     Instant judged_at;    // ruling, and when the orders of the last whole one were asked for.
-    Instant run_at;       // When a run completed, until a ruling has followed.
+    Instant run_at;       // When a run confirmed its prices, until a ruling has followed.
+    // While it is suspect: the last run that began before it was. That one confirms no prices.
+    std::optional<std::uint64_t> run_before_suspicion;
     Instant inquest_at;
     double proved_excess = 0;  // By the last ruling, unless the positions alone explain it.
     std::uint8_t proved_in = 0;
