@@ -417,6 +417,19 @@ TEST_F(Console, ThePageRepeatsNoWithdrawalAndKeepsNoFalseFigure) {
     EXPECT_EQ(std::ranges::count_if(read("actions")["actions"], withdraws), 1);
 }
 
+TEST_F(Console, ThePageNamesWhatBindsAnAccountAndCountsEachLossOnce) {
+    config::ClusterFile file{.etcd_members = 0};
+    file.ticks_per_s = 0;
+    file.settings.gain_wait = 10min;
+    start(25, file);
+    ASSERT_EQ(browse("see_true_figures"), 0);
+}
+
+TEST_F(Console, AProposerHearsOfARejectionOrARefusal) {
+    start(4, {.etcd_members = 0, .second_operator = true});
+    ASSERT_EQ(browse("hear_what_became_of_a_proposal"), 0);
+}
+
 TEST_F(Console, ItsKillReachesAShardThatAnAddedLedgerLeads) {
     config::ClusterFile file{.etcd_members = 1};
     file.settings.topology.shards = 1;

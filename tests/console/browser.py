@@ -461,7 +461,7 @@ def see_what_blocked_an_order(page):
     page.find("#search").send_keys("A001")
     page.shows("#range", "1–1 of 1")
     page.click("#accounts tbody tr")
-    page.shows("#account-denials", "credit limit–––")
+    page.matches("#account-denials", r"credit limit\d\d0 now–the margin limit 1 of group FUNDS")
     page.matches("#account-note", r"The group FUNDS is [\d,]+ over.*The desk equities has")
     page.matches("#desks", r"equities[\d.KM]+ of credit")
     page.shows("#actions", "new group FUNDS")
@@ -568,6 +568,120 @@ def get_round_no_second_operator(page):
     propose("cap", account="A003", amount="500000")
 
 
+def open_account(page, name):
+    page.find("#search").send_keys(Keys.CONTROL + "a")
+    page.find("#search").send_keys(name)
+    page.wait(lambda: page.text("#accounts tbody td") == name, "it was never listed")
+    page.click("#accounts tbody tr")
+    page.shows("#account-name", name)
+
+
+def see_denial(page, account, order, reason, pattern):
+    line = f"order buy {account} {order} --patience-ms 1000"
+    page.wait(lambda: reason in page.run(line), f"{order} never got {reason}")
+    open_account(page, account)
+    page.matches("#account-denials tbody tr", pattern)
+    page.close("account")
+
+
+def see_limits_other_than_equity(page):
+    """The accounts with an N have only cash."""
+    folder = Path(page.cluster).parent
+    (folder / "new.csv").write_text("account,desk,kind,equity\n" + "".join(
+        f"N{number},{'new' if number < 5 else 'small'},client,1000000\n" for number in range(1, 6)))
+    page.run(f"import --accounts {folder}/new.csv --why test")
+    (folder / "credit.csv").write_text(
+        "name,level,parent,margin,daily_value\nFUNDS,group,,150000,\nN1,account,FUNDS,,\n"
+        "N2,account,FUNDS,,\nN3,account,,,50000\nN5,account,,32000,\nsmall,desk,,33000,\n")
+    page.run(f"set-credit {folder}/credit.csv --confirm --why test")
+    page.run("set-terms --account N4 --margin 50% --why test")
+    for order in ["N1 ACME 8000", "N5 ACME 2660"]:
+        line = f"order buy {order} --price 100 --patience-ms 1000"
+        page.wait(lambda: "approve" in page.run(line), "the order never passed")
+    page.matches("#accounts tbody tr", r"^N5.*[78]\d of credit99\.[78]%.*alarm")
+    page.matches("#desks tbody tr", r"^small.*of credit.*96\.7%")
+    see_denial(page, "N2", "ACME 6000 --price 100", "credit_limit", "72,00054,000 now–the margin")
+    see_denial(page, "N3", "ACME 600 --price 100", "daily_value", "60,00050,000 now–the daily")
+    see_denial(page, "N4", "ACME 30000 --price 100", "buying_power", "1,500,0001,000,000–its")
+    for account, lots, limit in [("N2", 6000, "the margin limit of group FUNDS"),
+                                 ("N3", 600, "the daily value limit of account N3"),
+                                 ("N4", 30000, "its buying power")]:
+        open_account(page, account)
+        page.browser.execute_script("document.querySelector('#what-if').reset()")
+        page.enter("#what-if", symbol="ACME", quantity=f"{lots}\n")
+        page.shows("#what-if-result", f"FitsNo{limit} leaves no room")
+        page.close("account")
+
+
+def see_which_rule_it_was(page):
+    page.run("set-terms --symbol BOLT --quantity-max 30 --why test")
+    page.matches("#controls", r"symbol BOLT.*quantity.max 30")
+    see_denial(page, "A002", "BOLT 50", "order_too_large", "quantity_max 30 of the symbol")
+    page.run("kill desk futures --why test")
+    see_denial(page, "A002", "ACME 1", "kill_switch", "the kill of desk futures")
+    page.run("close-day --why test")
+    see_denial(page, "A003", "ACME 1", "kill_switch", "the close of the day")
+    page.run("open-day --why test")
+
+
+def count_each_loss_once(page):
+    page.act("cap", account="A007", amount="100", why="a test\n")
+    page.matches("#command-result .warn", r"the account is now [\d,.]+ over its limit")
+    page.close("command")
+    page.run("withdraw A013 1100000 --confirm --why test")
+    page.run("move-prices 0.7 ACME")
+    open_account(page, "A013")
+    page.matches("#account-tiles", r"Limit(-13\d,\d+).*Lost to prices0largest.*Left\1")
+    page.close("account")
+
+
+def see_true_figures(page):
+    page.open("--login ann")
+    for step in [see_limits_other_than_equity, see_which_rule_it_was, count_each_loss_once]:
+        step(page)
+
+
+def hear_what_became_of_a_proposal(page):
+    """Bob has a window of his own."""
+    def settle(button):
+        page.browser.switch_to.window(bobs)
+        page.wait(lambda: page.find("#proposals button").is_enabled(), "it stayed paused")
+        button()
+
+    page.run("cap A003 10000 --why test")
+    page.open("--login bob")
+    bobs = page.browser.current_window_handle
+    page.browser.switch_to.new_window("window")
+    anns = page.browser.current_window_handle
+    page.open("--login ann")
+    page.act("deposit", account="A001", amount="5", why="a wire\n")
+    page.shows("#command-result", "waits for a second operator")
+    page.browser.switch_to.window(bobs)
+    page.shows("#proposals", "A001")
+    page.browser.set_network_conditions(offline=True, latency=0, throughput=0)
+    page.click("#proposals button")
+    page.shows("#settled", "may or may not be saved")
+    page.browser.delete_network_conditions()
+    settle(lambda: page.click("#proposals button:last-child"))
+    page.shows("#settled", "A001: rejected")
+    page.browser.get_log("browser")
+    page.browser.switch_to.window(anns)
+    page.shows("#command-result .bad", "It was rejected by bob.")
+    page.close("command")
+    page.act("cap", account="A003", amount="900000", until="close", why="a test\n")
+    page.shows("#command-result", "waits for a second operator")
+    page.close("command")
+    page.run("close-day --why test")
+    page.browser.switch_to.window(bobs)
+    page.shows("#proposals", "A003")
+    settle(lambda: page.click("#proposals button"))
+    page.matches("#actions", "proposal of ann to .*A003.*refused when bob approved it")
+    page.browser.get_log("browser")
+    page.browser.switch_to.window(anns)
+    page.shows("#unsettled", "It was refused when bob approved it")
+    page.browser.get_log("browser")
+
+
 def see_no_ledger(page):
     page.open("")
     page.shows("#state", "Trading stopped")
@@ -630,7 +744,8 @@ def main(story, program, cluster):
             approve_with_a_double_click, see_an_ended_gateways_order,
             point_through_a_crash, set_controls_and_revive, get_around, load_a_statement,
             set_credit_limits, see_only_what_is_so, get_round_no_second_operator, see_no_ledger,
-            start_with_no_ledger, kill_beside_a_dead_exchange, watch_a_bench]
+            start_with_no_ledger, kill_beside_a_dead_exchange, watch_a_bench, see_true_figures,
+            hear_what_became_of_a_proposal]
     stories = {each.__name__: each for each in told}
     with open_browser() as browser:
         stories[story](Page(browser, program, cluster))

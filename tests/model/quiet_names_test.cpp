@@ -50,6 +50,12 @@ TEST_F(FirstTicks, AreOneForANameThatDoesNot) {
     EXPECT_LT(guesses_[0], -0.09);
 }
 
+TEST_F(FirstTicks, AreNoneForANameThatMovesLessAndStopsWithAllTheOthers) {
+    for (float& price : prices_) price *= &price == prices_.data() ? 0.8F : 0.7F;
+    pass_a_second();
+    EXPECT_EQ(guesses_, std::vector<float>(11, 0));
+}
+
 using DriftedNames = FirstTicks;
 
 TEST_F(DriftedNames, TakeAQuietOneInTheirMiddleWithThem) {

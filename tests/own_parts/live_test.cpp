@@ -245,6 +245,31 @@ TEST_F(OwnParts, AFeedIsRefusedBesideTheSimulatedOne) {
                 testing::ThrowsMessage<std::runtime_error>(HasSubstr("set feeds = 0")));
 }
 
+// A004 has 250,000, and each further share costs it 200. The check charges about 15.
+TEST_F(OwnParts, AWhatIfSaysNoToAnOrderWhoseFillTheModelWouldFindInDeficit) {
+    std::ofstream(folder_ / "model.py") << R"(
+import json, sys
+for line in sys.stdin:
+    question = json.loads(line)
+    lots = sum(abs(each["quantity"]) for each in question["holdings"])
+    limit = question["equity"] - 200 * max(lots - 1300, 0)
+    print(json.dumps({"id": question["id"], "limit": limit}), flush=True)
+)";
+    begin({.risk_model = model::Source::limit, .risk_command = "exec python3 model.py"});
+    ASSERT_TRUE(trades("A004"));
+    using Verdict = operate::OrderFit::Verdict;
+    const auto fit_of = [&](const char* lots) {
+        const std::map<std::string, std::string> fields{
+            {"account", "A004"}, {"side", "buy"}, {"symbol", "FUND"}, {"quantity", lots}};
+        return must(operate::what_if(*session_, fields, 30s)).order.value_or(operate::OrderFit{});
+    };
+    ASSERT_TRUE(eventually([&] { return fit_of("1000").verdict() == Verdict::yes; }));
+    const operate::OrderFit large = fit_of("2000");
+    EXPECT_EQ(large.verdict(), Verdict::no);
+    EXPECT_EQ(large.bound_by, "the firm's model");
+    EXPECT_LT(large.largest.min, 1400);
+}
+
 // They are the first accounts of both shards, and there is only one slot.
 TEST_F(OwnParts, PortfoliosThatBreakTheModelCostOnlyTheirOwnAccounts) {
     std::ofstream(folder_ / "model.py") << R"(

@@ -80,6 +80,13 @@ public:
         return (need.added() > slot.free_max.load() ? need.lots : need.added()) > order_max &&
                bid.covers(slot.refused.load()) && slot.state.load().generation == generation;
     }
+    // The most lots that the ledger has said an order may get.
+    [[nodiscard]] std::optional<Quantity> order_max(const ClosingKey& key) const {
+        const Slot& slot = slots_[place_of(key)];
+        const Quantity most = slot.order_max.load();
+        if (slot.key.load() != word_of(key) || most == any_quantity) return std::nullopt;
+        return most;
+    }
     // For an amend that goes towards the market, and takes `dropped` lots off. See excess.h.
     [[nodiscard]] Reason may_chase(const ClosingKey& key, Quantity dropped) const {
         if (!may_have_excess(key)) return Reason::none;

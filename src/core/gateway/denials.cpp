@@ -52,7 +52,31 @@ void Denials::add(const RingRecord& denial, Money free, const Blocker& blocker) 
     List& list = lists_[raw(denial.account) % lists_.size()];
     const bool is_advised = denial.reason == Reason::no_headroom;
     list.kept[list.count++ % list.kept.size()] = {
-        denial, free, is_advised ? advice_on(board_, denial.account) : Probes{}, blocker};
+        denial, free, is_advised ? advice_on(board_, denial.account) : Probes{}, blocker,
+        left_for(denial)};
+}
+
+std::int64_t Denials::left_for(const RingRecord& denial) const {
+    if (denial.reason == Reason::buying_power) {
+        const ClosingKey key{denial.account, denial.instrument, denial.side, Right::trade};
+        return board_.closings.order_max(key).value_or(-1);
+    }
+    if (denial.reason != Reason::credit_limit && denial.reason != Reason::daily_value_limit)
+        return -1;
+    const auto block = credit_block(board_.credit, denial.account, denial.reason);
+    return block ? std::max<std::int64_t>(block->room.micros, 0) : -1;
+}
+
+// In the terms of the limit that blocked it. For buying power they are whole values.
+void Denials::add_figures(const Kept& kept, DenialRow& row) const {
+    const RingRecord& record = kept.record;
+    row.room = Money{kept.left};
+    if (record.reason == Reason::credit_limit) return;
+    const InstrumentLine& line = board_.instruments[index_of(record.instrument)];
+    const Money lot = value_of_lot(record.side, record.price, board_.value_of(record.instrument),
+                                   line.multiplier());
+    if (record.reason == Reason::buying_power) row.room = for_lots(lot, kept.left);
+    row.charge = for_lots(lot, record.quantity);
 }
 
 std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t wall_ns) const {
@@ -74,6 +98,7 @@ std::vector<DenialRow> Denials::of(AccountId account, Instant now, std::int64_t 
                         .side = record.side,
                         .reason = record.reason,
                         .blocker = kept.blocker});
+        if (kept.left >= 0) add_figures(kept, rows.back());
         if (kept.blocker.control == Control::credit_margin ||
             kept.blocker.control == Control::daily_value)
             rows.back().limit_of =

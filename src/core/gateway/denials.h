@@ -42,11 +42,15 @@ private:
         Money free;
         Probes advice{};
         Blocker blocker;
+        std::int64_t left = -1;  // Of a credit limit in millionths, or of buying power in lots.
     };
     struct List {
         std::uint64_t count = 0;
         std::array<Kept, 8> kept;
     };
+
+    [[nodiscard]] std::int64_t left_for(const RingRecord& denial) const;
+    void add_figures(const Kept& kept, DenialRow& row) const;
 
     const Board& board_;
     const std::int64_t began_ns_;

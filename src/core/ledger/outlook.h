@@ -35,6 +35,8 @@ public:
     [[nodiscard]] Left room_after(const model::Outcome& run);
     // In the leader's present room, so these must be its prices.
     [[nodiscard]] LargestOrder largest(InstrumentId instrument, Side side, Price price) const;
+    // What one lot of it counts for against a margin limit.
+    [[nodiscard]] double charge(InstrumentId instrument, Side side, Price price) const;
 
 private:
     void add(const OpenLots& order, model::Losses& losses) const;

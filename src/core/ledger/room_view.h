@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/books/account_book.h"
+#include "protocol/open_lots.h"
 
 namespace headroom::ledger {
 
@@ -11,6 +12,7 @@ struct RoomQuery {
     AccountId account{};
     std::vector<Incarnation> listed;        // The asker has the open orders of these.
     std::vector<InstrumentId> instruments;  // Those of these orders, and of the one in question.
+    std::vector<OpenLots> asked;            // That one, if there is one.
 };
 
 struct RoomView {
@@ -33,6 +35,7 @@ struct RoomView {
     Backing backing;
     std::vector<Lot> adopted;
     std::vector<ClosingStake> closings;
+    Quantity lots_by_power = order_quantity_max;  // Its buying power leaves no more of that order.
 };
 
 }  // namespace headroom::ledger

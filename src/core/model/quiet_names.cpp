@@ -106,7 +106,7 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
         Name& name = names_[slot];
         if (states_[slot] == State::ticked || prices[slot] != name.price) {
             name.changed_at = now;
-            name.has_ticked = true;
+            name.has_ticked_again = std::exchange(name.has_ticked, true);
             name.move_to(prices[slot]);
         }
         if (!name.has_ticked || name.stated == 0) continue;
@@ -170,12 +170,15 @@ void QuietNames::take_inherited(Instant now) {
 std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<const float> prices) {
     changed_.clear();
     if (now < due_) return changed_;
-    swept_at_ = now;
+    const Instant swept_before = std::exchange(swept_at_, now);
     due_ = now + age_max_ / sweeps_per_age;
     follow_markets(now, prices);
-    for (std::size_t slot = 0; slot < names_.size(); ++slot) {
-        Name& name = names_[slot];
+    const bool is_all_still = std::ranges::find(names_, now, &Name::changed_at) == names_.end();
+    for (Name& name : names_) {
         const Group& sector = sectors_[name.sector];
+        // It stopped only when all others did, so its market has gone nowhere without it.
+        if (is_all_still && name.has_ticked_again && name.changed_at == swept_before)
+            name.followed = sector.level;
         if (name.changed_at == now) {
             // It may have stopped anywhere since the last sweep, so it is given what it has moved.
             name.followed =

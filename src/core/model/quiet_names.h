@@ -76,6 +76,7 @@ private:
         float guess = 0;
         Instant changed_at;
         bool has_ticked = false;
+        bool has_ticked_again = false;  // The first may be an old price, which a new node is sent.
         bool awaits_stated = false;
         bool is_superseded = false;  // Its price is from before the stated one.
 

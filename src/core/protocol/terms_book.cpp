@@ -60,7 +60,9 @@ public:
         for (std::size_t each = 0; each < term_count; ++each) {
             if (own_reach_[each] <= reach_[each]) continue;
             reach_[each] = own_reach_[each];
-            tighten(each, own_.all[each], rows.front().key.scope);
+            const Scope scope = rows.front().key.scope;
+            const bool is_symbols = scope == Scope::firm && reach_[each] > raw(Reach::symbol);
+            tighten(each, own_.all[each], is_symbols ? Scope::instrument : scope);
         }
     }
 
@@ -234,6 +236,12 @@ TermsList TermsBook::by_hand(std::size_t rows_max) const {
         if (page(number).is_all_file) continue;
         std::ranges::remove_copy_if(page(number).rows, std::back_inserter(found.rows), is_of_file,
                                     &TermsRow::key);
+    }
+    constexpr std::size_t firms_rows_max = 100;
+    if (const Rows firms = rows_of(Scope::firm, 0); firms.size() <= firms_rows_max) {
+        std::ranges::copy_if(firms, std::back_inserter(found.rows), [](const TermsRow& row) {
+            return is_of_file(row.key) && row.key.instrument != any_instrument;
+        });
     }
     found.rows.resize(std::min(found.rows.size(), rows_max));
     return found;

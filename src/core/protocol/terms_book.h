@@ -54,7 +54,7 @@ public:
     std::uint32_t list(std::uint32_t number, std::size_t rows_max,
                        const std::function<bool(const TermsKey&)>& wanted,
                        std::vector<TermsRow>& rows) const;
-    // The first so many that are timed, or not of the file.
+    // The first so many that are timed or not of the file, and the firm's few for single names.
     [[nodiscard]] TermsList by_hand(std::size_t rows_max) const;
     // What would turn an earlier copy into this one, ascending.
     [[nodiscard]] std::vector<TermsRow> changes_from(const TermsBook& earlier) const;

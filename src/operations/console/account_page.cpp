@@ -33,8 +33,16 @@ const std::map<std::string, double (*)(Row)> sort_keys{
     {"room", [](Row row) { return to_double(row.room); }},
     {"run_age_s", [](Row row) { return seconds_in(row.run_age); }}};
 
-bool has_flag(Row row, const Levels& levels, std::string_view flag) {
-    return std::ranges::count(flags_of(row, levels), flag) != 0;
+bool has_flag(Row row, const Snapshot& snapshot, std::string_view flag) {
+    const OwnCredit credit = snapshot.credit_of(row.account);
+    return std::ranges::count(flags_of(row, snapshot.levels, credit), flag) != 0;
+}
+
+double with_credit(std::string_view key, double rank, OwnCredit credit) {
+    if (key == "room") return std::min(rank, to_double(credit.left));
+    if (key != "usage" || credit.usage == 0) return rank;
+    return std::max(
+        rank, credit.left < Money{} ? 1 - to_double(credit.left) : std::min(credit.usage, 1.0));
 }
 
 Result<std::set<AccountId>> ids_in(const std::string& list) {
@@ -50,10 +58,11 @@ Result<std::set<AccountId>> ids_in(const std::string& list) {
 
 }  // namespace
 
-std::vector<std::string_view> flags_of(const AccountRow& row, const Levels& levels) {
+std::vector<std::string_view> flags_of(const AccountRow& row, const Levels& levels,
+                                       OwnCredit credit) {
     auto flags = operate::flags_of(row);
-    if (levels.warns(row)) flags.emplace_back("warning");
-    if (levels.alarms(row)) flags.emplace_back("alarm");
+    if (levels.warns(row) || credit.usage >= levels.warn_at) flags.emplace_back("warning");
+    if (levels.alarms(row) || credit.usage >= levels.alarm_at) flags.emplace_back("alarm");
     return flags;
 }
 
@@ -88,13 +97,14 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot,
     }
     std::vector<const AccountRow*> rows;
     for (Row row : snapshot.accounts) {
-        if (is_sought(row.account) && (flag.empty() || has_flag(row, snapshot.levels, flag))) {
+        if (is_sought(row.account) && (flag.empty() || has_flag(row, snapshot, flag))) {
             rows.push_back(&row);
         }
     }
     const auto rank = [&](const AccountRow* row) {
-        return std::pair<double, std::string_view>(key->second(*row),
-                                                   reference.account_name(row->account));
+        return std::pair<double, std::string_view>(
+            with_credit(key->first, key->second(*row), snapshot.credit_of(row->account)),
+            reference.account_name(row->account));
     };
     const auto first = rows.begin() + std::min(*offset, rows.size());
     const auto last = first + std::min<std::size_t>(*count, rows.end() - first);

@@ -16,6 +16,7 @@ Result<AccountPage> select_accounts(const Snapshot& snapshot,
                                     std::map<std::string, std::string> query);
 
 // Those of operate::flags_of(), and `warning` and `alarm`.
-std::vector<std::string_view> flags_of(const AccountRow& row, const Levels& levels);
+std::vector<std::string_view> flags_of(const AccountRow& row, const Levels& levels,
+                                       OwnCredit credit = {});
 
 }  // namespace headroom::console

@@ -3,6 +3,8 @@
 #include "base/parse.h"
 #include "console/documents.h"
 #include "console/footing.h"
+#include "console/json.h"
+#include "operate/account.h"
 #include "operate/adapters.h"
 #include "operate/credit_change.h"
 #include "operate/repeats.h"
@@ -77,6 +79,17 @@ Result<> check_footing(operate::Session& session, const Proposal& proposal) {
         });
 }
 
+// Empty unless it takes room, and has left its account with too little.
+std::string shortfall_after(operate::Session& session, const operate::Request& request) {
+    const auto name = request.fields.find("account");
+    if ((request.action != "cap" && request.action != "withdraw") || name == request.fields.end())
+        return {};
+    const auto detail = operate::account_named(session, name->second, note_timeout);
+    const Money room = detail ? detail->row.room + detail->row.unaccounted : Money{};
+    if (room >= Money{}) return {};
+    return fmt::format("the account is now {} over its limit", operate::money_text(Money{} - room));
+}
+
 HttpResponse not_waiting() {
     return error_response(404, "no such proposal waits to be approved or rejected");
 }
@@ -140,7 +153,9 @@ HttpResponse Commands::act(operate::Session& session, Proposal asked, Instant as
         }
         request.seconded = *is_repeat;
     }
-    const auto receipt = perform(session, request, command_timeout);
+    auto receipt = perform(session, request, command_timeout);
+    if (receipt && receipt->state == CommandState::in_force)
+        receipt->warning = shortfall_after(session, request);
     return receipt ? answer(*receipt, asked_at) : session_error(session, 400, receipt.error());
 }
 
@@ -218,7 +233,13 @@ HttpResponse Commands::settle(const std::string& path, const HttpRequest& reques
     HttpResponse response = !stands           ? session_error(*session, 400, stands.error())
                             : proposal->lines ? change(*session, *proposal, asked_at)
                                               : act(*session, *proposal, asked_at);
-    if (response.status < 500) proposals_.remove(proposal->id);
+    if (response.status < 400) {
+        proposals_.on_approved(proposal->id, caller.login);
+    } else if (response.status < 500) {
+        proposals_.on_refused(proposal->id, caller.login,
+                              Json::parse(response.body).value("error", ""));
+        note_dropped(*session);
+    }
     if (response.status == 503) proposals_.withdraw_approval(proposal->id);
     return response;
 }

@@ -25,6 +25,7 @@ public:
     bool note_dropped(operate::Session& session);
     Result<> recall_proposals() { return proposals_.keep_in(file_.data_folder / "proposals"); }
     [[nodiscard]] std::vector<Proposal> proposals() { return proposals_.list(); }
+    [[nodiscard]] std::vector<SettledProposal> settled() { return proposals_.settled(); }
 
 private:
     std::optional<Proposal> proposal_named(const std::string& id);

@@ -51,24 +51,7 @@ Json credit_left(const std::vector<CreditLine>& lines, std::string_view desk) {
 
 Json credit_over(const CreditView& credit, const Reference& reference, AccountId account,
                  const Levels& levels) {
-    std::set<const CreditRow*> above;
-    const auto parent_of = [&](const CreditRow& child) {
-        const auto found = std::ranges::find_if(credit.rows, [&](const CreditRow& row) {
-            return row.level != CreditLevel::account && row.name == child.parent;
-        });
-        return found == credit.rows.end() ? nullptr : &*found;
-    };
-    for (const CreditRow& row : credit.rows) {
-        const bool has_it =
-            row.level == CreditLevel::firm ||
-            (row.level == CreditLevel::desk && row.name == reference.desk_of(account)) ||
-            (row.level == CreditLevel::account && row.account == reference.full_id_at(account));
-        for (const CreditRow* at = &row; has_it && at != nullptr && above.insert(at).second;)
-            at = parent_of(*at);
-    }
-    std::vector<CreditLine> lines = operate::lines_of(credit);
-    std::erase_if(lines, [&](const CreditLine& line) { return !above.contains(line.row); });
-    return lines_json(std::move(lines), SIZE_MAX, levels);
+    return lines_json(operate::lines_over(credit, reference, account), SIZE_MAX, levels);
 }
 
 Json credit_summary(const Snapshot& snapshot) {

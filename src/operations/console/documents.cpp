@@ -238,13 +238,16 @@ Json json_of(const Shard& shard) {
             {"commands_lacking", shard.commands_lacking}};
 }
 
-Json json_of(const AccountRow& row, const Reference& reference, const Levels& levels) {
+Json json_of(const AccountRow& row, const Reference& reference, const Levels& levels,
+             OwnCredit credit = {}) {
     const Account& account = reference.account(row.account);
     const auto figure = [&](Money amount) { return known_if(row.valued != 0, to_double(amount)); };
     return {{"id", raw(row.account)},
             {"name", account.name},
             {"desk", account.desk},
-            {"flags", flags_of(row, levels)},
+            {"flags", flags_of(row, levels, credit)},
+            {"credit_left", known_if(credit.left != money_max, to_double(credit.left))},
+            {"credit_usage", credit.usage},
             {"stop", known_if(row.stop != Reason::none, name_of(row.stop))},
             {"why_stopped", known_if(row.stop != Reason::none, operate::why_stopped(row.stop))},
             {"equity", figure(row.equity)},
@@ -267,7 +270,20 @@ Json json_of(const AccountRow& row, const Reference& reference, const Levels& le
             {"run_age_s", seconds_in(row.run_age)}};
 }
 
-Json json_of(const operate::Activity& activity, const Reference& reference) {
+// A gateway knows only a bound on what a credit limit had left. While the limit would still block
+// the order, its present figure says more.
+Json left_now(const DenialRow& denial, std::span<const operate::CreditLine> credit) {
+    for (const operate::CreditLine& line : credit) {
+        const Money left = std::max(line.limit - line.used(), Money{});
+        if (block_for(line.kind) == denial.reason && left < denial.charge &&
+            operate::limit_name(line).ends_with(" of " + denial.limit_of))
+            return to_double(left);
+    }
+    return nullptr;
+}
+
+Json json_of(const operate::Activity& activity, const Reference& reference,
+             std::span<const operate::CreditLine> credit) {
     const auto order_json = [&](const std::pair<std::uint32_t, OpenOrderRow>& each) {
         const auto& [gateway, order] = each;
         return Json{{"gateway", gateway},
@@ -291,7 +307,9 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
                     {"reason", name_of(denial.reason)},
                     {"meaning", operate::meaning_of(denial.reason)},
                     {"limit", known_if(!limit.empty(), limit)},
-                    {"needed", known_if(is_of_margin, to_double(denial.charge))},
+                    {"left_now", left_now(denial, credit)},
+                    {"needed",
+                     known_if(is_of_margin || denial.room != money_max, to_double(denial.charge))},
                     {"gateway_free", known_if(is_of_margin, to_double(denial.free))},
                     {"room", known_if(denial.room != money_max, to_double(denial.room))}};
     };
@@ -306,7 +324,8 @@ Json json_of(const operate::Activity& activity, const Reference& reference) {
 }  // namespace
 
 std::string overview_json(const Snapshot& snapshot, const Caller& caller,
-                          const std::vector<Proposal>& proposals) {
+                          const std::vector<Proposal>& proposals,
+                          const std::vector<SettledProposal>& settled) {
     std::vector<operate::CreditLine> credit = operate::lines_of(snapshot.credit);
     std::erase_if(credit, [](const auto& line) { return line.row->level < CreditLevel::desk; });
     Json firm = json_of(snapshot.firm);
@@ -317,6 +336,8 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
     const auto desk_json = [&](const auto& each) {
         Json json = json_of(each.second);
         json["credit_left"] = credit_left(credit, each.first);
+        const auto own = snapshot.desks_credit.find(each.first);
+        json["credit_usage"] = own != snapshot.desks_credit.end() ? own->second.usage : 0;
         json["name"] = each.first;
         return json;
     };
@@ -325,6 +346,10 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
         json.update({{"age_s", seconds_in(Duration{snapshot.wall_ns - sample.wall_ns})},
                      {"shocked", sample.shocked}});
         return json;
+    };
+    const auto settled_json = [](const SettledProposal& each) {
+        return Json{
+            {"id", operate::id_text(each.id)}, {"approved", each.is_approved}, {"how", each.how}};
     };
     const auto node_json = [&](const NodeHealth& node) {
         const std::int64_t left_s = node.certificate_end_s - Duration{snapshot.wall_ns} / 1s;
@@ -342,6 +367,7 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
          {"levels", {{"warn_at", snapshot.levels.warn_at}, {"alarm_at", snapshot.levels.alarm_at}}},
          {"kills", kills_of(snapshot)},
          {"proposals", list_of(proposals, [](const Proposal& each) { return json_of(each); })},
+         {"settled", list_of(settled, settled_json)},
          {"firm", firm},
          {"doubted", list_of(snapshot.doubted, symbol)},
          {"credit", credit_summary(snapshot)},
@@ -359,7 +385,8 @@ std::string overview_json(const Snapshot& snapshot, const Caller& caller,
 Result<std::string> accounts_json(const Snapshot& snapshot, const Query& query) {
     return select_accounts(snapshot, query).map([&](const AccountPage& page) {
         const auto row_json = [&](const AccountRow* row) {
-            return json_of(*row, *snapshot.reference, snapshot.levels);
+            return json_of(*row, *snapshot.reference, snapshot.levels,
+                           snapshot.credit_of(row->account));
         };
         return text_of({{"matching", page.matching},
                         {"unknown", page.unknown},
@@ -371,7 +398,8 @@ std::string account_json(const operate::AccountReport& report, const Reference& 
                          const Levels& levels, const CreditView& credit) {
     Json json = json_of(report.detail.row, reference, levels);
     json["credit"] = credit_over(credit, reference, report.detail.row.account, levels);
-    json.update(json_of(report.activity, reference));
+    json.update(json_of(report.activity, reference,
+                        operate::lines_over(credit, reference, report.detail.row.account)));
     json["holders"] = list_of(report.detail.holders, [](const HolderRow& row) {
         return holder_json(row.incarnation, row.state, {to_double(row.held), to_double(row.free)});
     });
@@ -455,6 +483,7 @@ std::string what_if_json(const operate::WhatIf& what_if) {
         const auto& [min, max] = order.largest;
         return Json{{"quantity", order.lots},
                     {"fits", verdicts.at(raw(order.verdict()))},
+                    {"bound_by", known_if(!order.bound_by.empty(), order.bound_by)},
                     {"largest_sure", min},
                     {"largest", known_if(max.has_value(), max.value_or(0))}};
     };
@@ -494,7 +523,7 @@ std::string with_lines(const std::string& document, std::span<const std::string>
 std::string receipt_json(const operate::Receipt& receipt) {
     const bool in_force = receipt.state == CommandState::in_force;
     const bool has_warning = !in_force || receipt.changed_nothing || receipt.may_be_mistyped ||
-                             !receipt.still_stopped_by.empty() ||
+                             !receipt.warning.empty() || !receipt.still_stopped_by.empty() ||
                              !receipt.not_cancelled_at.empty() || !receipt.shards_keeping.empty();
     return text_of({{"id", operate::id_text(receipt.id)},
                     {"state", !receipt.state ? "unknown"

@@ -12,7 +12,8 @@ namespace headroom::console {
 using Query = std::map<std::string, std::string>;
 
 std::string overview_json(const Snapshot& snapshot, const Caller& caller,
-                          const std::vector<Proposal>& proposals);
+                          const std::vector<Proposal>& proposals,
+                          const std::vector<SettledProposal>& settled = {});
 // One page of the accounts that match, in the order asked for.
 Result<std::string> accounts_json(const Snapshot& snapshot, const Query& query);
 std::string account_json(const operate::AccountReport& report, const Reference& reference,

@@ -133,7 +133,8 @@ private:
             return {200, metrics_text(*look, runtime::wall_ns()), "text/plain; version=0.0.4"};
         }
         if (path == "/api/v1/overview")
-            return {200, overview_json(*monitor_.latest(), caller, commands_.proposals())};
+            return {200, overview_json(*monitor_.latest(), caller, commands_.proposals(),
+                                       commands_.settled())};
         if (path == "/api/v1/accounts")
             return page_of(accounts_json(*monitor_.latest(), request.query));
         if (path == "/api/v1/credit")

@@ -73,7 +73,10 @@ std::unique_lock<std::mutex> Proposals::lock_unexpired() {
     std::unique_lock lock(mutex_);
     std::erase_if(waiting_, [&, now = runtime::wall_ns()](const Proposal& each) {
         const bool has_lapsed = Duration{now - each.wall_ns} > age_max;
-        if (has_lapsed && each.approvals == 0) dropped_.push_back({each, {}, now});
+        if (has_lapsed && each.approvals == 0) {
+            dropped_.push_back({each, {}, now});
+            note_settled({each.id, false, "dropped, as nobody approved it"});
+        }
         return has_lapsed;
     });
     return lock;
@@ -96,10 +99,35 @@ Result<> Proposals::add(Proposal proposal) {
     return {};
 }
 
-void Proposals::remove(std::uint64_t id) {
+void Proposals::note_settled(SettledProposal settled) {
+    if (settled_.size() == count_max) settled_.erase(settled_.begin());
+    settled_.push_back(std::move(settled));
+}
+
+void Proposals::on_approved(std::uint64_t id, const std::string& who) {
     const auto lock = lock_unexpired();
     std::erase_if(waiting_, [&](const Proposal& each) { return each.id == id; });
+    note_settled({id, true, "approved by " + who});
     save();
+}
+
+void Proposals::on_refused(std::uint64_t id, const std::string& who, const std::string& cause) {
+    const auto lock = lock_unexpired();
+    const auto found = std::ranges::find(waiting_, id, &Proposal::id);
+    if (found == waiting_.end()) return;
+    const std::string how = fmt::format("refused when {} approved it: {}", who, cause);
+    if (found->approvals == 1) {
+        found->what += ", as it was " + how;
+        dropped_.push_back({std::move(*found), "the console", runtime::wall_ns()});
+    }
+    waiting_.erase(found);
+    note_settled({id, false, how});
+    save();
+}
+
+std::vector<SettledProposal> Proposals::settled() {
+    const auto lock = lock_unexpired();
+    return settled_;
 }
 
 Proposals::Rejection Proposals::reject(std::uint64_t id, const std::string& who) {
@@ -108,6 +136,7 @@ Proposals::Rejection Proposals::reject(std::uint64_t id, const std::string& who)
     if (found == waiting_.end()) return Rejection::not_waiting;
     if (found->approvals != 0) return Rejection::too_late;
     dropped_.push_back({std::move(*found), who, runtime::wall_ns()});
+    note_settled({id, false, "rejected by " + who.substr(0, who.find(" ("))});
     waiting_.erase(found);
     save();
     return Rejection::done;

@@ -29,6 +29,13 @@ struct DroppedProposal {
     std::int64_t wall_ns = 0;
 };
 
+// What became of one, for its proposer's page.
+struct SettledProposal {
+    std::uint64_t id = 0;
+    bool is_approved = false;
+    std::string how;  // Such as "rejected by bob".
+};
+
 // For any thread.
 class Proposals {
 public:
@@ -40,7 +47,9 @@ public:
 
     // A repeat changes nothing, and an id can't be given to anything else.
     Result<> add(Proposal proposal);
-    void remove(std::uint64_t id);
+    // These two end an approval. A refusal is to be recorded, unless another may have gone through.
+    void on_approved(std::uint64_t id, const std::string& who);
+    void on_refused(std::uint64_t id, const std::string& who, const std::string& cause);
     enum class Rejection : std::uint8_t { done, too_late, not_waiting };
     Rejection reject(std::uint64_t id, const std::string& who);
     // From here on it can't be rejected. False if it no longer waits.
@@ -50,10 +59,12 @@ public:
     [[nodiscard]] std::optional<Proposal> find(std::uint64_t id);
     [[nodiscard]] std::vector<Proposal> list();  // Oldest first.
     [[nodiscard]] std::vector<DroppedProposal> dropped();
+    [[nodiscard]] std::vector<SettledProposal> settled();  // The last `count_max`.
     void on_noted(std::uint64_t id);
 
 private:
     std::unique_lock<std::mutex> lock_unexpired();
+    void note_settled(SettledProposal settled);
     // Commands must go on beside a full disk, so what can't be saved goes with the next change.
     void save() const;
 
@@ -61,6 +72,7 @@ private:
     std::mutex mutex_;
     std::vector<Proposal> waiting_;
     std::vector<DroppedProposal> dropped_;
+    std::vector<SettledProposal> settled_;
     std::set<std::uint64_t> used_ids_;
 };
 

@@ -55,6 +55,19 @@ void sum_up(Snapshot& snapshot) {
     count_unknown(snapshot);
 }
 
+void note_own_credit(Snapshot& snapshot) {
+    for (const operate::CreditLine& line : operate::lines_of(snapshot.credit)) {
+        const CreditRow& row = *line.row;
+        const bool is_accounts =
+            row.level == CreditLevel::account && snapshot.reference->is_current(row.account);
+        if (!is_accounts && row.level != CreditLevel::desk) continue;
+        OwnCredit& own = is_accounts ? snapshot.accounts_credit[without_generation(row.account)]
+                                     : snapshot.desks_credit[row.name];
+        own.usage = std::max(own.usage, line.used_part());
+        if (line.kind == CreditKind::margin) own.left = line.limit - line.used();
+    }
+}
+
 void add_sample(Snapshot& snapshot, const Snapshot& before, Duration elapsed) {
     Sample sample{.wall_ns = snapshot.wall_ns,
                   .traffic = {.seconds = seconds_in(elapsed)},
@@ -184,6 +197,7 @@ void Snapshot::derive(const Snapshot& before, Duration elapsed) {
         shards[i].last_halts = recalls ? before.shards[i].last_halts : shards[i].view.halts;
     }
     sum_up(*this);
+    note_own_credit(*this);
     storm_peak = firm.shocked == 0 ? 0 : std::max(firm.shocked, before.storm_peak);
     // After a long time with nobody looking, an average would pass for the present rate.
     if (before.shards.size() == shards.size() && elapsed < trend_span / 4)
@@ -195,6 +209,11 @@ const ShardView* Snapshot::standing() const {
         if (shard.leader) return &shard.view;
     }
     return nullptr;
+}
+
+OwnCredit Snapshot::credit_of(AccountId account) const {
+    const auto found = accounts_credit.find(account);
+    return found != accounts_credit.end() ? found->second : OwnCredit{};
 }
 
 bool Snapshot::hears_every_shard() const {

@@ -118,6 +118,12 @@ struct Totals {
     void add(const AccountRow& row, const Levels& levels);
 };
 
+// What an account's or a desk's own credit limits leave, which may be less than its equity does.
+struct OwnCredit {
+    Money left = money_max;  // Of its margin limit.
+    double usage = 0;        // Of the fuller one.
+};
+
 struct Holding {
     double held = 0;
     double free = 0;
@@ -139,6 +145,8 @@ struct Snapshot {
 
     // These follow from the above and from the snapshot before.
     std::vector<AccountRow> accounts;
+    std::map<AccountId, OwnCredit> accounts_credit;
+    std::map<std::string, OwnCredit> desks_credit;
     Totals firm;
     std::map<std::string, Totals> desks;
     std::map<std::pair<Incarnation, HolderState>, Holding> holdings;  // Summed over the shards.
@@ -150,6 +158,7 @@ struct Snapshot {
     void derive(const Snapshot& before, Duration elapsed);
     // What is the same on every shard, from the first that answered. Null if none did.
     [[nodiscard]] const ShardView* standing() const;
+    [[nodiscard]] OwnCredit credit_of(AccountId account) const;
     [[nodiscard]] bool hears_every_shard() const;
     [[nodiscard]] bool is_unknown(AccountId account) const;  // Its shard is silent.
     [[nodiscard]] bool is_killed(std::uint32_t gateway) const;

@@ -2,6 +2,7 @@
 
 #include "model/run.h"
 #include "model/underlyings.h"
+#include "operate/blockers.h"
 #include "operate/fields.h"
 
 namespace headroom::operate {
@@ -157,6 +158,7 @@ Result<AccountReport> report_on(Session& session, const std::string& name, Durat
     if (!activity.silent.empty()) {
         if (auto later = value_account(session, name, timeout)) report = std::move(later);
     }
+    for (DenialRow& denial : activity.denials) complete(denial, session, report->detail);
     report->activity = std::move(activity);
     return report;
 }

@@ -158,7 +158,9 @@ std::string fit_text(const OrderFit& order) {
         case OrderFit::Verdict::yes:
             return fmt::format("yes: there is room for {}", lots);
         case OrderFit::Verdict::no:
-            return fmt::format("no: there is no room for {}", lots);
+            return fmt::format("no: {} no room for {}",
+                               order.bound_by.empty() ? "there is" : order.bound_by + " leaves",
+                               lots);
         case OrderFit::Verdict::maybe:
             break;
     }
@@ -185,6 +187,8 @@ std::vector<std::string> notes_on(const WhatIf& what_if) {
     if (!what_if.prices_fresh) notes.emplace_back("The shard's prices are stale.");
     if (what_if.stop != Reason::none && what_if.stop != Reason::prices_stale)
         notes.push_back(fmt::format("No order passes now, as {}.", why_stopped(what_if.stop)));
+    if (what_if.lacks_credit)
+        notes.emplace_back("Credit limits are left out, as shard 0 is silent.");
     if (what_if.has_doubts) notes.emplace_back("A price is in doubt, so an order may need more.");
     return notes;
 }

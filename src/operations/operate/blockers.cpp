@@ -3,6 +3,7 @@
 #include "client/names.h"
 #include "operate/cancellers.h"
 #include "operate/words.h"
+#include "protocol/client_terms.h"
 #include "protocol/labels.h"
 
 namespace headroom::operate {
@@ -74,11 +75,35 @@ std::vector<std::string> stops_over(const Session& session, const Record& denial
 
 std::string limit_behind(const DenialRow& denial) {
     const Blocker& blocker = denial.blocker;
-    if (blocker.control <= Control::kill) return {};
+    if (denial.reason == Reason::buying_power) return "its buying power";
+    if (blocker.control <= Control::kill) return denial.limit_of;
     return fmt::format("{} of {}", control_text(blocker),
                        denial.limit_of.empty()
                            ? fmt::format("the {}", scope_names.at(raw(blocker.scope)))
                            : denial.limit_of);
+}
+
+void complete(DenialRow& denial, const Session& session, const AccountDetail& detail) {
+    const Reference& reference = *session.reference();
+    const auto terms = wire::decode<AccountTermsView>(detail.terms);
+    if (denial.reason == Reason::buying_power && denial.room != money_max && terms &&
+        terms->general.has_buying_power() && reference.is_listed(denial.instrument) &&
+        !reference.contract(denial.instrument).is_option()) {
+        const double part = 1 - to_double(Money{terms->general[Term::margin]});
+        for (Money* value : {&denial.charge, &denial.room})
+            *value = money_above(to_double(*value) * part);
+    }
+    if (denial.reason != Reason::kill_switch) return;
+    if (denial.blocker.scope == Scope::trader && denial.blocker.control == Control::kill) {
+        denial.limit_of = "the kill of its trader";
+        return;
+    }
+    Record record;
+    record.account = reference.full_id_at(detail.row.account);
+    record.token.incarnation = denial.incarnation;
+    record.instrument = denial.instrument;
+    record.wall_us = denial.wall_ns / 1000;
+    denial.limit_of = fmt::format("{}", fmt::join(stops_over(session, record), ", and "));
 }
 
 bool is_for_want_of_budget(const DenialRow& denial) {

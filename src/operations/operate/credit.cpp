@@ -131,6 +131,34 @@ std::vector<CreditLine> lines_of(const CreditView& view) {
     return lines;
 }
 
+std::vector<CreditLine> lines_over(const CreditView& credit, const Reference& reference,
+                                   AccountId account) {
+    std::set<const CreditRow*> above;
+    const auto parent_of = [&](const CreditRow& child) {
+        const auto found = std::ranges::find_if(credit.rows, [&](const CreditRow& row) {
+            return row.level != CreditLevel::account && row.name == child.parent;
+        });
+        return found == credit.rows.end() ? nullptr : &*found;
+    };
+    for (const CreditRow& row : credit.rows) {
+        const bool has_it =
+            row.level == CreditLevel::firm ||
+            (row.level == CreditLevel::desk && row.name == reference.desk_of(account)) ||
+            (row.level == CreditLevel::account && row.account == reference.full_id_at(account));
+        for (const CreditRow* at = &row; has_it && at != nullptr && above.insert(at).second;)
+            at = parent_of(*at);
+    }
+    std::vector<CreditLine> lines = lines_of(credit);
+    std::erase_if(lines, [&](const CreditLine& line) { return !above.contains(line.row); });
+    return lines;
+}
+
+std::string limit_name(const CreditLine& line) {
+    return fmt::format("the {} limit of {}",
+                       line.kind == CreditKind::margin ? "margin" : "daily value",
+                       title_of(*line.row));
+}
+
 std::string describe(const CreditView& view) {
     const std::vector<CreditLine> lines = lines_of(view);
     if (lines.empty()) return "no credit limits are set\n";

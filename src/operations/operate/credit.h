@@ -38,6 +38,11 @@ struct CreditLine {
 };
 // The fullest first.
 std::vector<CreditLine> lines_of(const CreditView& view);
+// Of those, the ones that bind the account.
+std::vector<CreditLine> lines_over(const CreditView& credit, const Reference& reference,
+                                   AccountId account);
+// Such as "the margin limit of group FUNDS".
+std::string limit_name(const CreditLine& line);
 std::string describe(const CreditView& view);
 
 }  // namespace headroom::operate

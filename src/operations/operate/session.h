@@ -42,6 +42,7 @@ struct Receipt {
     std::set<std::uint32_t> shards_keeping;  // Their ledgers keep a kill that may not be saved.
     bool is_shadow = false;
     bool may_be_mistyped = false;  // No gateway has said that it has the killed login.
+    std::string warning;           // Of what it has brought about.
 };
 
 // One thread at a time.

@@ -2,11 +2,14 @@
 
 #include "ledger/books/account_book.h"
 #include "model/own.h"
+#include "operate/credit.h"
 #include "operate/fields.h"
 #include "runtime/ping.h"
 
 namespace headroom::operate {
 namespace {
+
+constexpr Duration credit_patience = 2s;
 
 struct AskedOrder {
     InstrumentId instrument{};
@@ -59,7 +62,12 @@ Result<Held> ask_what_is_held(Session& session, const AccountDetail& detail,
     const AccountId id = detail.row.account;
     ledger::RoomQuery query{.shard = session.file().settings.topology.shard_of(id), .account = id};
     std::set<InstrumentId> instruments;
-    if (question.order) instruments.insert(question.order->instrument);
+    if (const auto& order = question.order) {
+        instruments.insert(order->instrument);
+        query.asked = {{.price = order->price.value_or(Price{}),
+                        .instrument = order->instrument,
+                        .side = order->side}};
+    }
     const Gateways gateways = gateways_of(session, detail);
     std::vector<NodeId> leased;
     std::ranges::set_difference(gateways.all, gateways.unleased, std::back_inserter(leased));
@@ -78,6 +86,10 @@ Result<Held> ask_what_is_held(Session& session, const AccountDetail& detail,
     if (!reply) return failure("shard {} did not answer", query.shard);
     held.room = std::move(reply->message);
     return held;
+}
+
+Price market_of(const model::Holding& lot) {
+    return price_near(model::value_of(lot.contract, lot.underlying_price));
 }
 
 Result<> add_fill(model::Portfolio& portfolio, model::Holding fill, Price price) {
@@ -122,6 +134,93 @@ Figures figures_of(const model::Outcome& outcome, ledger::Outlook& outlook, Acco
             money_below(std::clamp(room.min, -bound, bound)), usage_of(backing_of(row), room.max)};
 }
 
+// What silent gateways hold may yet be free.
+void bound_by_credit(OrderFit& fit, std::span<const CreditLine> lines, bool is_whole, ByKind lot) {
+    for (const CreditLine& line : lines) {
+        if (lot[line.kind] <= Money{}) continue;
+        const auto lots_in = [&](Money left) {
+            return std::max<Quantity>(0, left.micros / lot[line.kind].micros);
+        };
+        // Gateways charge a little more than the model's loss.
+        const Money left = line.limit - line.used();
+        const Money sure = money_below(to_double(left - line.held) * (1 - 1e-4));
+        fit.bound(is_whole ? lots_in(sure) : 0, lots_in(left), limit_name(line));
+    }
+}
+
+// A firm's model may ask for more than the check charges. The order then passes, and its fill makes
+// a deficit. `spare_after` gives the room after so many lots, beyond any deficit that there is.
+Result<> bound_by_model(OrderFit& fit, double spare_now,
+                        const std::function<Result<double>(Quantity)>& spare_after) {
+    constexpr int runs_max = 3;
+    const auto refuse = [&](Quantity lots) { fit.bound(lots - 1, lots - 1, "the firm's model"); };
+    for (int run = 0; fit.largest.min > 0; ++run) {
+        const Quantity lots = fit.largest.min;
+        const auto spare = spare_after(lots);
+        if (!spare) return tl::unexpected(spare.error());
+        if (*spare >= 0) break;
+        refuse(lots);
+        const double part = run + 1 < runs_max ? spare_now / (spare_now - *spare) : 0;
+        fit.largest.min =
+            std::min(lots - 1, static_cast<Quantity>(part * static_cast<double>(lots)));
+    }
+    if (fit.verdict() != OrderFit::Verdict::maybe || fit.lots == 0) return {};
+    return spare_after(fit.lots).map([&](double spare) {
+        if (spare < 0) refuse(fit.lots);
+    });
+}
+
+// The order in question, at any size.
+struct Trial {
+    Session& session;
+    AccountId account{};
+    const model::Portfolio& portfolio;
+    model::Holding lot;
+    Side side = Side::buy;
+    Price price;
+    Duration timeout{};
+
+    [[nodiscard]] Result<model::Portfolio> with_fill(Quantity lots) const {
+        model::Portfolio filled = portfolio;
+        model::Holding fill = lot;
+        fill.quantity = signed_quantity(side, lots);
+        return add_fill(filled, fill, price).map([&] { return std::move(filled); });
+    }
+};
+
+Result<OrderFit> fit_of(const Trial& trial, std::optional<Quantity> lots,
+                        const ledger::RoomView& room, ledger::Outlook& outlook,
+                        const model::Outcome& before, bool& lacks_credit) {
+    Session& session = trial.session;
+    const InstrumentId id = trial.lot.instrument;
+    OrderFit fit{lots.value_or(0), outlook.largest(id, trial.side, trial.price)};
+    fit.bound(room.lots_by_power, room.lots_by_power, "its buying power");
+    const auto credit = look_at_credit(session, std::min(trial.timeout, credit_patience));
+    lacks_credit = !credit;
+    if (credit) {
+        const Price traded =
+            trial.side == Side::buy ? trial.price : std::max(trial.price, market_of(trial.lot));
+        bound_by_credit(fit, lines_over(*credit, *session.reference(), trial.account),
+                        credit->is_whole != 0,
+                        {money_above(outlook.charge(id, trial.side, trial.price)),
+                         lot_value(traded, trial.lot.contract.multiplier)});
+    }
+    if (session.file().risk_model != model::Source::built_in) {
+        const double now = outlook.room_after(before).max;
+        const double least = std::min(now, 0.0) - 0.005;
+        const auto bounded = bound_by_model(fit, now - least, [&](Quantity quantity) {
+            return trial.with_fill(quantity)
+                .and_then([&](const auto& filled) {
+                    return outcome_of(session, trial.account, filled, trial.timeout);
+                })
+                .map([&](const auto& run) { return outlook.room_after(run).max - least; });
+        });
+        if (!bounded) return tl::unexpected(bounded.error());
+    }
+    fit.lots = lots.value_or(fit.largest.min);
+    return fit;
+}
+
 }  // namespace
 
 Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> texts,
@@ -135,15 +234,17 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
     const Prices& prices = report->prices;
     const AccountRow& row = detail.row;
     if (row.valued == 0) return failure("the account has had no risk run yet");
-    const auto question = read_question(fields, reference);
+    auto question = read_question(fields, reference);
     if (!question) return tl::unexpected(question.error());
-    const auto held = ask_what_is_held(session, detail, *question, timeout);
-    if (!held) return tl::unexpected(held.error());
-
     const auto holding_of = [&](InstrumentId id, Quantity quantity) {
         const Contract contract = prices.live(id, reference.contract(id));
         return model::Holding{id, 0, quantity, prices.of(contract), contract};
     };
+    if (auto& order = question->order; order && !order->price)
+        order->price = market_of(holding_of(order->instrument, 0));
+    const auto held = ask_what_is_held(session, detail, *question, timeout);
+    if (!held) return tl::unexpected(held.error());
+
     model::Portfolio portfolio{.cash = row.cash};
     for (const Position& each : detail.positions)
         portfolio.holdings.push_back(holding_of(each.instrument, each.quantity));
@@ -160,15 +261,17 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
                   .has_doubts = held->room.has_doubts != 0};
 
     if (const auto& order = question->order) {
-        model::Holding fill = holding_of(order->instrument, 0);
-        const Price price = order->price.value_or(
-            price_near(model::value_of(fill.contract, fill.underlying_price)));
-        const ledger::LargestOrder largest =
-            outlook->largest(order->instrument, order->side, price);
-        answer.order = {order->lots.value_or(largest.min), largest};
-        fill.quantity = signed_quantity(order->side, answer.order->lots);
-        if (auto added = add_fill(portfolio, fill, price); !added)
-            return tl::unexpected(added.error());
+        const Trial trial{session,     row.account,
+                          portfolio,   holding_of(order->instrument, 0),
+                          order->side, order->price.value_or(Price{}),
+                          timeout};
+        const auto fit =
+            fit_of(trial, order->lots, held->room, *outlook, *before, answer.lacks_credit);
+        if (!fit) return tl::unexpected(fit.error());
+        auto filled = trial.with_fill(fit->lots);
+        if (!filled) return tl::unexpected(filled.error());
+        answer.order = *fit;
+        portfolio = std::move(*filled);
     }
     if (question->move != 0) {
         move_prices(*question, reference, ticks);

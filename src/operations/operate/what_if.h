@@ -14,12 +14,20 @@ struct Figures {
     double usage = 0;
 };
 
-// By margin alone: no control is applied.
+// By margin, credit limits and buying power. No control is applied.
 struct OrderFit {
     enum class Verdict : std::uint8_t { yes, maybe, no };
 
     Quantity lots = 0;
     ledger::LargestOrder largest;
+    std::string bound_by;  // What gives `largest.max`, unless that is the account's room.
+
+    void bound(Quantity sure, Quantity most, std::string cause) {
+        largest.min = std::min({largest.min, sure, most});
+        if (most >= largest.max.value_or(order_quantity_max)) return;
+        largest.max = most;
+        bound_by = std::move(cause);
+    }
 
     [[nodiscard]] Verdict verdict() const {
         if (lots > 0 && lots <= largest.min) return Verdict::yes;
@@ -37,6 +45,7 @@ struct WhatIf {
     Money unlisted;              // Both rooms may be up to this much too low.
     Reason stop = Reason::none;  // These two are as in a RoomView.
     bool has_doubts = false;
+    bool lacks_credit = false;  // The shard that has the credit limits did not answer.
 };
 
 // `texts` has `account`; `side`, `symbol` and perhaps `quantity` and `price`, for an order; and

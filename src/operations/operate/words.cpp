@@ -161,7 +161,12 @@ std::string describe(const TraderRow& trader) {
 }
 
 std::string describe(const DenialRow& denial) {
-    if (const std::string limit = limit_behind(denial); !limit.empty()) return "beyond " + limit;
+    if (const std::string limit = limit_behind(denial); !limit.empty()) {
+        if (denial.reason == Reason::kill_switch) return "stopped by " + limit;
+        if (denial.room == money_max) return "beyond " + limit;
+        return fmt::format("beyond {}: it needed {}, and at most {} was left", limit,
+                           money_text(denial.charge), money_text(denial.room));
+    }
     if (!is_for_want_of_budget(denial)) return "margin had no part in it";
     return fmt::format(
         "needed {}; the gateway had {} free{}", money_text(denial.charge), money_text(denial.free),
@@ -244,6 +249,11 @@ std::string describe(const Command& command, const Reference& reference) {
 }
 
 std::string describe(const Receipt& receipt) {
+    if (!receipt.warning.empty()) {
+        Receipt rest = receipt;
+        rest.warning.clear();
+        return describe(rest) + "; but " + receipt.warning;
+    }
     if (receipt.may_be_mistyped && receipt.state != CommandState::rejected) {
         Receipt rest = receipt;
         rest.may_be_mistyped = false;

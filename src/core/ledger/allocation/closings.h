@@ -33,6 +33,8 @@ public:
     void trim(Instant now);
     // See BuyingPower::excess(). Empty while any order or fill of the account is unknown.
     [[nodiscard]] std::optional<double> excess_of(AccountId id) const;
+    // With the orders that gateways have reported, and at the best of any doubt.
+    [[nodiscard]] BuyingPower resting_power(AccountId id) const;
 
 private:
     // With all that is granted.
@@ -49,7 +51,6 @@ private:
 
     [[nodiscard]] ClientTerms terms_of(const ClosingKey& key) const;
     // With what rests for sure.
-    [[nodiscard]] BuyingPower resting_power(AccountId id) const;
     [[nodiscard]] bool knows_all_of(AccountId id) const;
     [[nodiscard]] GrantedPower granted_power(AccountId id) const;
     void add_granted(std::span<const ClosingStake> stakes, GrantedPower& granted) const;

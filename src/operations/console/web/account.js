@@ -62,9 +62,9 @@ const showDenials = table(
     ["Order", "", orderText],
     ["Reason", "", (each) => element("span", { title: each.meaning }, spaced(each.reason))],
     ["Needed", "number", (each) => whole(each.needed)],
-    ["Room left", "number", (each) => whole(each.room)],
+    ["Room left", "number", (each) => (each.left_now === null ? whole(each.room) : `${whole(each.left_now)} now`)],
     ["Free at its gateway", "number", (each) => whole(each.gateway_free)],
-    ["Beyond", "", (each) => each.limit ?? ""],
+    ["Blocked by", "", (each) => each.limit ?? ""],
   ],
 );
 
@@ -163,11 +163,11 @@ export async function openAccount(name) {
   if (!dialog.open) dialog.showModal();
 }
 
-function orderTiles({ quantity, fits, largest, largest_sure }) {
+function orderTiles({ quantity, fits, bound_by, largest, largest_sure }) {
   const [answer, why, tone] = {
-    yes: ["Yes", `${whole(quantity)} lots, by margin`, ""],
+    yes: ["Yes", `${whole(quantity)} lots, before controls`, ""],
     maybe: ["Maybe", "a gateway may refuse it", "warn"],
-    no: ["No", "there is no room for it", "bad"],
+    no: ["No", `${bound_by ? `${bound_by} leaves` : "there is"} no room for it`, "bad"],
   }[fits];
   const sure = largest === largest_sure ? "lots, now" : `at most; ${whole(largest_sure)} are sure to pass`;
   return [

@@ -2,6 +2,7 @@
 
 import { openAccount } from "./account.js";
 import { call } from "./api.js";
+import { fullerUsage, isHeldByCredit } from "./credit.js";
 import { age, percent, plural, whole } from "./format.js";
 import { isAimedAt, markSorted, sortedBy, table } from "./table.js";
 import { byId, element, fill, meter, pills, signed } from "./widgets.js";
@@ -12,6 +13,8 @@ let shownQuery = "";
 let shownIds = [];
 
 const figure = (show) => (each) => (each.flags.includes("opening") ? "–" : show(each));
+const leftOf = (each) =>
+  isHeldByCredit(each) ? element("span", {}, signed(each.credit_left), " of credit") : signed(each.room);
 
 const showAccounts = table(
   "accounts",
@@ -24,8 +27,8 @@ const showAccounts = table(
     ["Limit", "number spare", figure((each) => whole(each.limit)), "limit"],
     ["Exposure", "number spare", figure((each) => whole(each.exposure)), "exposure"],
     ["Lost to prices", "number spare", figure((each) => whole(each.price_cost))],
-    ["Left", "number", figure((each) => signed(each.room)), "room"],
-    ["Used", "number", figure((each) => meter(each.usage)), "usage"],
+    ["Left", "number", figure(leftOf), "room"],
+    ["Used", "number", figure((each) => meter(fullerUsage(each))), "usage"],
     ["Move", "number spare", figure((each) => percent(each.move)), "move"],
     ["Run age", "number spare", figure((each) => age(each.run_age_s)), "run_age_s"],
     ["State", "state", (each) => pills(each.flags)],

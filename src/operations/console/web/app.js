@@ -12,6 +12,7 @@ import { showOverview } from "./overview.js";
 import { refreshPrices } from "./prices.js";
 import { showProposals } from "./proposals.js";
 import { holdHeights } from "./table.js";
+import { learnSettled } from "./sending.js";
 import { byId, fill, levels } from "./widgets.js";
 
 const refreshEveryMs = 1000;
@@ -43,7 +44,7 @@ async function refresh() {
     holdHeights();
     Object.assign(levels, overview.levels);
     const parts = [showRights, showProposals, showAlerts, showOverview, learnNames, learnKills];
-    for (const show of parts) show(overview);
+    for (const show of [...parts, learnSettled]) show(overview);
     const panels = [refreshAccounts, refreshAccount, refreshCredit, refreshPrices, refreshActions];
     await Promise.all(panels.map((refreshPanel) => refreshPanel()));
     byId("offline").hidden = true;

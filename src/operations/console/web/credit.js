@@ -27,6 +27,11 @@ const showLimits = table("credit", [
   ["Used", "", (each) => meter(each.used)],
 ]);
 
+// An account's or a desk's credit limit may leave less than its equity does. A null is over all.
+export const isHeldByCredit = ({ room, credit_left }) => credit_left !== null && credit_left < room;
+export const fullerUsage = ({ usage, credit_usage }) =>
+  usage === null || credit_usage === null ? null : Math.max(usage, credit_usage);
+
 export function creditText({ level, name, kind, limit, booked, open }) {
   const left = limit - booked - open;
   const amount = left < 0 ? `is ${whole(-left)} over` : `has ${whole(left)} left of`;

@@ -2,6 +2,7 @@
 
 import { holderName } from "./account.js";
 import { listDesks, showDesk } from "./accounts.js";
+import { fullerUsage, isHeldByCredit } from "./credit.js";
 import { age, compact, exact, few, latency, percent, spaced, whole } from "./format.js";
 import { markSorted, sortedBy, table } from "./table.js";
 import { byId, chart, element, fill, meter, pill, tile, toned } from "./widgets.js";
@@ -13,8 +14,6 @@ const ordersOf = (rates) => rates.approved_per_s + rates.blocked_per_s + rates.r
 const flagged = (count, tone) => toned(count > 0 ? tone : "quiet", whole(Math.ceil(count)));
 // A sum that lacks some accounts would pass for the whole.
 const ifWhole = (show) => (totals) => (totals.unknown > 0 ? "–" : show(totals));
-// A credit limit may leave less than the accounts have.
-const isHeldByCredit = ({ room, credit_left }) => credit_left !== null && credit_left < room;
 const leftText = (totals) => compact(isHeldByCredit(totals) ? totals.credit_left : totals.room);
 const ifUp = (show) => (gateway) => (gateway.state === "down" ? "–" : show(gateway));
 const ifKnown = (show) => ifUp((gateway) => (gateway.held === null ? "unknown" : show(gateway)));
@@ -47,7 +46,7 @@ const showDesks = table(
     ["Exposure", "number spare", ifWhole((each) => compact(each.exposure)), "exposure"],
     ["Left", "number", ifWhole((each) => leftText(each) + (isHeldByCredit(each) ? " of credit" : "")), "room"],
     ["Lacking", "number", ifWhole((each) => flagged(each.shortfall, "bad")), "shortfall"],
-    ["Used", "number", (each) => (each.unknown > 0 ? "unknown" : meter(each.usage)), "usage"],
+    ["Used", "number", (each) => (each.unknown > 0 ? "unknown" : meter(fullerUsage(each))), "usage"],
     ["Deficits", "number spare", ifWhole((each) => flagged(each.deficits, "bad")), "deficits"],
   ],
   {
@@ -61,9 +60,13 @@ const showDesks = table(
 
 function sortDesks(options) {
   const { sort, order } = deskView;
+  const keyOf = (desk) => {
+    if (sort === "usage") return fullerUsage(desk);
+    return sort === "room" && isHeldByCredit(desk) ? desk.credit_left : desk[sort];
+  };
   const compare = (a, b) => {
     if (sort === "name") return a.name.localeCompare(b.name);
-    return (sort === "usage" && a.deficit - b.deficit) || (a[sort] ?? 1e9) - (b[sort] ?? 1e9);
+    return (sort === "usage" && a.deficit - b.deficit) || (keyOf(a) ?? 1e9) - (keyOf(b) ?? 1e9);
   };
   const sorted = latestDesks.toSorted((a, b) => (order === "asc" ? compare(a, b) : compare(b, a)));
   showDesks(sorted, options);

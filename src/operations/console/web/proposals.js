@@ -22,7 +22,9 @@ async function settle(proposal, verb) {
   pause();
   fill(byId("settled"), `${proposal.what}: waiting…`);
   const reply = await call(`proposals/${proposal.id}/${verb}`, {}).catch((error) => error);
-  fill(byId("settled"), `${proposal.what}: ${reply.message}`);
+  const isLost = reply instanceof Error && !reply.status;
+  const lost = `no answer came, so it may or may not be ${verb === "approve" ? "saved" : "rejected"}`;
+  fill(byId("settled"), `${proposal.what}: ${isLost ? lost : reply.message}`);
   announceChange();
 }
 

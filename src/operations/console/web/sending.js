@@ -7,6 +7,7 @@ import { button, byId, element, notice } from "./widgets.js";
 
 const repeatAfterMs = 500;
 const unwatched = new Set();
+const proposed = new Map(); // By id.
 let shownKey = "";
 
 export const announceChange = () => document.dispatchEvent(new Event("commanded"));
@@ -26,11 +27,12 @@ async function withFilesRead(body) {
 
 async function give(action, body) {
   try {
-    const { state, message, has_warning, lines } = await call(`commands/${action}`, await body);
+    const { id, state, message, has_warning, lines } = await call(`commands/${action}`, await body);
     const tone = state === "in_force" && !has_warning ? "good" : "warn";
     const isSentence = /^nothing/i.test(message);
     const text = isSentence ? `N${message.slice(1)}.` : `It is ${message}.`;
-    return { tone, text, lines, isFinal: state !== "saved", isDone: state !== "unchanged" };
+    const proposal = state === "proposed" ? id : null;
+    return { tone, text, lines, proposal, isFinal: state !== "saved", isDone: state !== "unchanged" };
   } catch (error) {
     const { unreadField } = error;
     if (unreadField) return { tone: "bad", text: error.message, unreadField, isFinal: true };
@@ -61,6 +63,7 @@ export class Command {
   news = { tone: "warn", text: "Waiting for every gateway…" };
   repeats = false;
   #isRunning = false;
+  #isWatched = true;
   #sent = null;
 
   // `body` has the id, so a repeat takes effect once.
@@ -86,11 +89,20 @@ export class Command {
     while (this.repeats) {
       this.news = await give(this.action, (this.#sent ??= withFilesRead(this.body)));
       this.repeats &&= !this.news.isFinal && (this.action === "kill" || !unwatched.has(this));
+      if (this.news.proposal) proposed.set(this.news.proposal, this);
       announceChange();
       this.#tell();
       if (this.repeats) await new Promise((resume) => setTimeout(resume, repeatAfterMs));
     }
     this.#isRunning = false;
+  }
+
+  onSettled({ approved, how }) {
+    this.news = { tone: approved ? "good" : "bad", text: `It was ${how}.`, isFinal: true, isDone: approved };
+    if (this.#isWatched) return this.#tell();
+    if (approved) return;
+    unwatched.add(this);
+    showUnwatched();
   }
 
   giveUp() {
@@ -99,12 +111,14 @@ export class Command {
   }
 
   watch() {
+    this.#isWatched = true;
     unwatched.delete(this);
     showUnwatched();
     this.#tell();
   }
 
   unwatch() {
+    this.#isWatched = false;
     if (this.news.isFinal) return;
     unwatched.add(this);
     this.repeats &&= this.action === "kill";
@@ -114,6 +128,13 @@ export class Command {
   #tell() {
     if (unwatched.has(this)) showUnwatched();
     else this.onNews(this);
+  }
+}
+
+export function learnSettled({ settled }) {
+  for (const each of settled) {
+    proposed.get(each.id)?.onSettled(each);
+    proposed.delete(each.id);
   }
 }
 
