@@ -42,6 +42,8 @@ public:
         add("--shock-fall", recipe_.shock_fall, "How far prices fall; negative for a rise");
         shaping_.push_back(add_choice(command, "--shock-shape", recipe_.shock_shape,
                                       workload::shock_shapes_by_name(), "How prices move"));
+        shaping_.push_back(add_choice(command, "--rush", recipe_.rush, workload::rushes_by_name(),
+                                      "A burst far beyond the usual ones"));
         shaping_.push_back(
             command.add_flag("--life-speed", recipe_.life_speed,
                              "Play a stretch of the day, and not all of it compressed"));

@@ -142,6 +142,8 @@ Json workload_of(const Source& source) {
     if (recipe.kind == workload::Kind::fragmentation) keys["hot_limit"] = recipe.hot_limit_orders;
     if (recipe.kind == workload::Kind::day) keys["life_speed"] = recipe.life_speed;
     if (recipe.kind == workload::Kind::large) keys["instruments"] = recipe.instruments;
+    if (recipe.rush != workload::Rush::none)
+        keys["rush"] = name_in(workload::rushes_by_name(), recipe.rush);
     if (recipe.routed) keys["routed"] = true;
     if (recipe.has_shock()) {
         keys["shock_shape"] = name_in(workload::shock_shapes_by_name(), recipe.shock_shape);

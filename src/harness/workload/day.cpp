@@ -57,6 +57,7 @@ std::vector<Part> draw_seats(Dice& dice, const Recipe& recipe, double swell) {
     }
     for (Part& seat : seats) seat.orders *= recipe.orders_per_s * recipe.seconds * swell / total;
     if (recipe.kind == Kind::full) fill_a_tenth(seats);
+    if (recipe.rush == Rush::makers) let_three_makers_lead(seats);
     return seats;
 }
 
@@ -104,8 +105,9 @@ double draw_limit(Dice& dice, const Need& need, double order_risk, double tight_
 }
 
 // In `full`, where the others stay clear of their limits.
-double draw_full_limit(Dice& dice, const Need& need, double order_risk, bool full) {
-    if (full && need.most() > 0) return need.most() * draw_fullness(dice);
+double draw_full_limit(Dice& dice, const Need& need, double order_risk, const Part& part) {
+    if (part.full && need.most() > 0)
+        return need.most() * (part.leads ? leading_fullness : draw_fullness(dice));
     return 1.2 * draw_limit(dice, need, order_risk, 0);
 }
 
@@ -126,7 +128,8 @@ Day::Day(const Recipe& recipe, Reference& reference)
     std::vector<Account> accounts(recipe.accounts);
     std::vector<std::vector<Burst>> planned(recipe.accounts);
     on_all_cores(seats.size(), [&](std::size_t index) {
-        const auto& [style, orders, full] = seats[index];
+        const Style style = seats[index].style;
+        const double orders = seats[index].orders;
         const Habits& habits = habits_of(style);
         const std::uint32_t id = id_of_seat[index];
         Dice dice(recipe.seed, Stream::account, id);
@@ -154,7 +157,7 @@ Day::Day(const Recipe& recipe, Reference& reference)
         });
         set_limit(account, reference,
                   recipe.kind == Kind::full
-                      ? draw_full_limit(dice, need, trader.order_risk, full)
+                      ? draw_full_limit(dice, need, trader.order_risk, seats[index])
                       : draw_limit(dice, need, trader.order_risk, tight_chance));
     });
     enrol(accounts, reference);

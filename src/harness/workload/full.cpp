@@ -11,6 +11,8 @@ constexpr std::size_t full_every = 10;
 constexpr double full_order_share = 0.25;
 constexpr double option_order_share = 0.2;
 constexpr int fitting_rounds = 20;
+constexpr std::size_t leading_makers = 3;
+constexpr double leading_order_share = 0.5;
 
 // Of a style's orders, on average. The rest of an option trader's are hedges.
 double option_share_of(Style style) {
@@ -33,14 +35,20 @@ void fit(std::span<Part> parts, const Chosen& chosen, const Share& share_of, dou
     for (Part& part : parts) part.orders *= chosen(part) ? shortfall / excess : 1;
 }
 
+double orders_of_all(std::span<const Part> parts) {
+    return std::accumulate(parts.begin(), parts.end(), 0.0,
+                           [](double sum, const Part& part) { return sum + part.orders; });
+}
+
+void scale_to(std::span<Part> parts, double orders) {
+    const double scale = orders / orders_of_all(parts);
+    for (Part& part : parts) part.orders *= scale;
+}
+
 }  // namespace
 
 void fill_a_tenth(std::span<Part> parts) {
-    const auto total = [&] {
-        return std::accumulate(parts.begin(), parts.end(), 0.0,
-                               [](double sum, const Part& part) { return sum + part.orders; });
-    };
-    const double orders = total();
+    const double orders = orders_of_all(parts);
     for (std::size_t index = 0; index < parts.size(); index += full_every) {
         parts[index].full = true;
         if (parts[index].style == Style::maker) parts[index].style = Style::wholesaler;
@@ -52,8 +60,18 @@ void fill_a_tenth(std::span<Part> parts) {
             [](const Part& part) { return option_share_of(part.style); }, option_order_share);
         fit(parts, is_full, is_full, full_order_share);
     }
-    const double scale = orders / total();
-    for (Part& part : parts) part.orders *= scale;
+    scale_to(parts, orders);
+}
+
+void let_three_makers_lead(std::span<Part> parts) {
+    const double orders = orders_of_all(parts);
+    for (Part& part : parts.first(std::min(parts.size(), leading_makers))) {
+        if (part.style == Style::maker || part.style == Style::wholesaler)
+            part = {Style::wholesaler, 1, /*full=*/true, /*leads=*/true};
+    }
+    const auto leads = [](const Part& part) { return part.leads; };
+    fit(parts, leads, leads, leading_order_share);
+    scale_to(parts, orders);
 }
 
 std::vector<Position> open_wholesaler(Dice& dice, const DayMarket& market, DayTrader& trader,

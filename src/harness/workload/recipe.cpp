@@ -36,6 +36,14 @@ const std::map<std::string, ShockShape>& shock_shapes_by_name() {
     return shapes;
 }
 
+const std::map<std::string, Rush>& rushes_by_name() {
+    static const std::map<std::string, Rush> rushes{{"bell", Rush::bell},
+                                                    {"requote", Rush::requote},
+                                                    {"fills", Rush::fills},
+                                                    {"makers", Rush::makers}};
+    return rushes;
+}
+
 Result<> validate(const Recipe& recipe) {
     struct Range {
         std::string_view flag;
@@ -56,6 +64,13 @@ Result<> validate(const Recipe& recipe) {
     }
     if (recipe.life_speed && recipe.kind != Kind::day)
         return failure("--life-speed is only for day");
+    if (recipe.rush == Rush::makers) {
+        if (recipe.kind != Kind::full) return failure("--rush makers is only for full");
+    } else if (recipe.rush != Rush::none && recipe.kind != Kind::peak &&
+               recipe.kind != Kind::tight && recipe.kind != Kind::shock &&
+               recipe.kind != Kind::chaos) {
+        return failure("--rush bell, requote and fills are only for peak, tight, shock and chaos");
+    }
     if (recipe.routed && (recipe.kind == Kind::fragmentation || recipe.kind == Kind::hostile ||
                           recipe.kind == Kind::large)) {
         return failure("--routed is not for fragmentation, hostile or large");

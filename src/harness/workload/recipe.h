@@ -33,6 +33,15 @@ enum class ShockShape : std::uint8_t {
     gap,         // The busiest sector is halted for a second, and reopens twice as far down.
 };
 
+// The first three come a third of the way in, like a shock.
+enum class Rush : std::uint8_t {
+    none,
+    bell,     // Hardly any orders, and then eight times the usual rate at once.
+    requote,  // Each second, all resting orders are cancelled, and new ones flood in.
+    fills,    // Resting orders fill at thirty times the usual rate, for 100 ms.
+    makers,   // Only for `full`: three market makers at 95% of their limits send half of all.
+};
+
 struct Recipe {
     Kind kind = Kind::peak;
     std::uint64_t seed = 1;
@@ -46,7 +55,8 @@ struct Recipe {
     ShockShape shock_shape = ShockShape::market;
     double shock_fall = 0.05;  // Negative for a rise.
     bool life_speed = false;   // Day: a stretch of it as long as the run, and not all of it.
-    bool routed = false;       // Clients send each account's orders to its home gateway.
+    Rush rush = Rush::none;
+    bool routed = false;  // Clients send each account's orders to its home gateway.
 
     [[nodiscard]] bool has_shock() const {
         return kind == Kind::shock || kind == Kind::chaos || kind == Kind::large;
@@ -63,6 +73,7 @@ Recipe large_recipe(std::uint32_t accounts = 1'000'000);
 
 const std::map<std::string, Kind>& kinds_by_name();
 const std::map<std::string, ShockShape>& shock_shapes_by_name();
+const std::map<std::string, Rush>& rushes_by_name();
 
 // Names the flag that is out of range.
 Result<> validate(const Recipe& recipe);
