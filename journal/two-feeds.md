@@ -78,6 +78,9 @@ A simulated rig showed the same. It stops each feed and relay, or only its packe
 The first design took a break to cost one round trip, and so hurried. It costs a look by every shard and a report from every gateway, so waiting is nearly always cheaper.
 The last row gains nothing that the seeds can show, and would make every real loss 6 ms longer. With stalls half as long, one feed lost 9,750 and the pair 358.
 
+On one machine the second feed protects nothing, and takes 0.15 of the centre's cores. Two pairs of full-size runs of `shock` denied 160,438 and 108,491 per million with one feed, and 185,437 and 128,035 with two.
+No takeover broke the line in them. The host stole more in both of the later runs (3.6 and 1.3 cores, against 0.4 and 0.9), so that is the most that it costs.
+
 Not built: a standby that declines while the other relay is well served. It would save takeovers, but a relay that goes back makes its earlier pings false, and that needs a lease of its own.
 
 ## What is left

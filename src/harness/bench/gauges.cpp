@@ -86,7 +86,10 @@ Json Gauges::finish() {
               {"cores_stolen", rate("stolen")},
               {"tcp_segments_per_s", std::round(rate("Tcp:OutSegs"))},
               {"udp_datagrams_per_s", std::round(rate("Udp:OutDatagrams"))}};
-    if (network_ != nullptr) keys["per_s_by_role"] = network_->traffic_over(seconds);
+    if (network_ != nullptr) {
+        keys["per_s_by_role"] = network_->traffic_over(seconds);
+        keys["cores_used"]["network"] = seconds_in(network_->cpu_used()) / seconds;
+    }
     pinger_ = {};
     keys["round_trips_us"] = round_trips_us_;
     return keys;

@@ -28,7 +28,7 @@ constexpr std::uint32_t stations_mask = 0xffff'0000;
 constexpr int packet_bytes_max = 60'000;
 constexpr int device_queue_packets = 10'000;
 constexpr Duration tunnel_queue_max = 1s;
-constexpr std::size_t stations_per_carrier = 16;
+constexpr std::size_t stations_per_carrier = 6;
 constexpr int reads_per_turn_max = 64;
 constexpr std::uint16_t stations_base_port = 7000;
 
@@ -219,12 +219,14 @@ Result<std::unique_ptr<MockNetwork>> MockNetwork::lay(config::ClusterFile& file,
     file.base_port = stations_base_port;
     file.shared_memory = false;
     const std::size_t carriers =
-        std::min(stations.size() / stations_per_carrier, allowed_cpus().size() / 4) + 1;
+        std::min(stations.size() / stations_per_carrier, allowed_cpus().size() / 2) + 1;
     for (std::size_t first = 0; first < carriers; ++first) {
         network->carriers_.emplace_back(
             [&it = *network, first, carriers](const std::stop_token& stop) {
                 Carrier(it, first, carriers).run(stop);
             });
+        pthread_getcpuclockid(network->carriers_.back().native_handle(),
+                              &network->carriers_clocks_.emplace_back());
     }
     return network;
 }
@@ -241,7 +243,17 @@ std::vector<std::string> MockNetwork::way_into(const std::string& node) const {
 
 Tunnel& MockNetwork::tunnel_of(const std::string& node) { return station_of(node).tunnel; }
 
+Duration MockNetwork::cpu_in_all() const {
+    Duration sum{};
+    for (const clockid_t clock : carriers_clocks_) {
+        if (timespec time{}; clock_gettime(clock, &time) == 0)
+            sum += time.tv_sec * 1s + time.tv_nsec * 1ns;
+    }
+    return sum;
+}
+
 void MockNetwork::restart_counts() {
+    cpu_before_ = cpu_in_all();
     for (const auto& station : stations_) {
         for (auto* flow : {&station->out, &station->in}) flow->packets = flow->bytes = 0;
     }

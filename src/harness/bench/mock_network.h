@@ -40,6 +40,8 @@ public:
     [[nodiscard]] Duration delay() const { return delay_; }
 
     void restart_counts();
+    // The CPU time that carrying has taken since then.
+    [[nodiscard]] Duration cpu_used() const { return cpu_in_all() - cpu_before_; }
     // By role, for its mean machine and its busiest, in each of those seconds.
     [[nodiscard]] Json traffic_over(double seconds) const;
 
@@ -49,10 +51,13 @@ private:
 
     MockNetwork(Duration delay, const MockOptions& options);
     [[nodiscard]] Station& station_of(const std::string& node) const;
+    [[nodiscard]] Duration cpu_in_all() const;
 
     Duration delay_;
     Duration jitter_;
     std::vector<std::unique_ptr<Station>> stations_;  // By address, from `own_address`.
+    Duration cpu_before_{};
+    std::vector<clockid_t> carriers_clocks_;
     std::vector<std::jthread> carriers_;
 };
 

@@ -174,15 +174,15 @@ void Network::serve_pipes() {
     }
 }
 
-// The centre's own links are few, and everything waits for them. Prices set their own pace.
+// The links among ledgers and keepers are few, and every update waits for them. Prices set their
+// own pace.
 bool Network::is_paced(const Peer& peer) const {
     if (peer.route == nullptr || peer.route->has_pipe()) return false;
-    const auto is_hub = [](Role role) {
-        return role == Role::ledger || role == Role::keeper || role == Role::exchange;
-    };
-    return self_.node.role == Role::gateway
-               ? is_hub(peer.id.role)
-               : peer.id.role == Role::gateway && is_hub(self_.node.role);
+    const auto is_outer = [](Role role) { return role == Role::gateway || role == Role::exchange; };
+    const auto is_inner = [](Role role) { return role == Role::ledger || role == Role::keeper; };
+    const Role own = self_.node.role;
+    const Role other = peer.id.role;
+    return is_outer(own) ? is_outer(other) || is_inner(other) : is_inner(own) && is_outer(other);
 }
 
 void Network::flush_held() {
