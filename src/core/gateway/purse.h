@@ -34,18 +34,22 @@ struct alignas(64) Purse {
     float spared = 0;  // As in a Usage.
     float keep = -1;   // A recall that waits for the next settling.
     bool recalled = false;
+    bool has_turns = false;
     bool has_advance : 1 = false;     // It may have.
     bool has_new_orders : 1 = false;  // Since the last settling.
+    bool is_asked : 1 = false;        // It was pressed just before this settling.
     bool blocked = false;             // An order was, for want of room, since the last report.
-    bool is_asked = false;            // It was pressed just before this settling.
     bool has_reported_use = false;
     bool is_dismissed = false;  // The journal has all that it could report.
-    bool has_turns = false;
     std::uint8_t pressed_turns = 0;
+    Coarse pad_part;  // As in a Budget.
 
     [[nodiscard]] Money free() const { return (granted - returned) - used; }
     // It is short of budget, or is being recalled.
     [[nodiscard]] bool is_scarce() const { return is_short || keep >= 0; }
+    [[nodiscard]] double pad() const {
+        return is_scarce() || watched ? 0 : pad_part.value() * to_double(stand_alone());
+    }
     [[nodiscard]] bool counts() const { return counting; }
     [[nodiscard]] Money stand_alone() const {
         return {static_cast<std::int64_t>(std::min<WideMicros>(charges, 2 * money_max.micros))};

@@ -27,6 +27,8 @@ constexpr std::int64_t posted_one_in = 32;
 
 // What is beyond free_max goes back once it is this part of that.
 constexpr double excess_part_min = 0.25;
+// Of the pad.
+constexpr double debt_lead_part = 0.5;
 
 bool is_worth_posting(Money amount, Money free) {
     return amount < Money{} || amount.micros > free.micros / posted_one_in;
@@ -194,6 +196,7 @@ void Purses::on_budget(const Budget& budget) {
     purse.watched = budget.watched != 0;
     purse.is_pressed = purse.is_pressed || purse.watched;
     purse.free_max = budget.free_max;
+    purse.pad_part = budget.pad;
     AccountLine& line = board_.accounts[raw(account)];
     publish(line.low_mark, Coarse::below(budget.free_max * (low_mark_part / free_max_targets)));
     spares_[raw(account)].elsewhere = budget.spare_elsewhere;
@@ -282,11 +285,12 @@ Money Purses::take_from_board(AccountId account, Money keep) {
 
 bool Purses::has_news(const Purse& purse) {
     const Money free = purse.free();
-    if (free < Money{} && free != purse.free_reported) return true;
-    const double band = purse.watched ? 0 : report_band * to_double(purse.free_reported);
-    if (std::abs(to_double(free - purse.free_reported)) > std::max(band, 0.0)) return true;
+    if (free < Money{} && free < purse.free_reported) return true;
+    const double band =
+        purse.watched ? 0 : std::max(report_band * to_double(purse.free_reported), purse.pad());
+    if (std::abs(to_double(free - purse.free_reported)) > band) return true;
     // Until it hears of a fill, the ledger counts it twice.
-    if (purse.unreported_fills > (purse.charges == 0 ? 0 : std::max(band / 4, 0.0))) return true;
+    if (purse.unreported_fills > (purse.charges == 0 ? 0 : band / 4)) return true;
     // Orders that were blocked change nothing, but the ledger hears of them now and then, so that
     // it knows where the demand is and which runs would help.
     return purse.orders >= 64 && purse.demand > 256 * band;
@@ -309,7 +313,7 @@ void Purses::publish_gaps(AccountId account, Purse& purse) {
     };
     if (purse.watched) tally.press();
     const Money unseen = unseen_overdraft();
-    const bool trims = tally.plan_trim(purse.settled, to_double(unseen), trim_);
+    const bool trims = tally.plan_trim(purse.settled, {to_double(unseen), purse.pad()}, trim_);
     Gaps gaps;
     tally.fill_gaps(purse.settled, gaps, trims ? &trim_ : nullptr);
     bool was_overtaken = false;
@@ -348,9 +352,11 @@ void Purses::give_back(AccountId account, Purse& purse) {
         purse.recalled = true;
     } else if (const Money advance = is_busy ? Money{} : advance_of(account, purse);
                purse.free_max >= 0 &&
-               to_double(purse.free() + advance) > (1 + excess_part_min) * purse.free_max) {
+               to_double(purse.free() + advance) >
+                   (1 + excess_part_min) * purse.free_max + 2 * purse.pad()) {
         post(account, purse);
-        purse.returned += take_from_board(account, money_above(purse.free_max) - advance);
+        purse.returned +=
+            take_from_board(account, money_above(purse.free_max + purse.pad()) - advance);
         make_due(account);
     }
     if (purse.returned == before) return;
@@ -498,6 +504,10 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
         free -= std::clamp(free - purse.unposted - on_board, Money{}, given_up);
         if (free != purse.free()) touch(account).is_overdrawn = true;
     }
+    // A debt that grows is stated ahead, or each further tick would be another report.
+    const bool grows = free < Money{} && free < purse.free_reported && !purse.recalled;
+    const Money lead = grows ? money_below(debt_lead_part * purse.pad()) : Money{};
+    free -= lead;
     purse.free_reported = free;
     purse.unreported_fills = 0;
     purse.has_reported_use = purse.counts() && purse.charges != 0;
@@ -505,7 +515,7 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .orders = std::exchange(purse.orders, 0),
             .returned = purse.returned,
             .used = (purse.granted - purse.returned) - free,
-            .reserved = money_above(spares_[raw(account)].reserved),
+            .reserved = money_above(spares_[raw(account)].reserved) + lead,
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
             .overheld = purse.has_reported_use ? float_above(purse.tally->overheld()) : 0,
             .demand = std::exchange(purse.demand, 0.0F),

@@ -65,8 +65,12 @@ public:
         float slope = 0;
         model::RoughLosses held;
     };
-    // Orders that it has yet to see may rest on so much of each gap. False if it isn't worth it.
-    [[nodiscard]] bool plan_trim(Money used, double unseen, Trim& trim);
+    struct Leave {
+        double unseen = 0;  // Orders that it has yet to see may rest on so much of each gap.
+        double pad = 0;     // Less than this is not worth a trim.
+    };
+    // False if it isn't worth it.
+    [[nodiscard]] bool plan_trim(Money used, Leave leave, Trim& trim);
     // Call it only once the check has the smaller gaps.
     void make(const Trim& trim);
 

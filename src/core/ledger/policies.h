@@ -18,6 +18,7 @@ struct Share {
     double wanted = 0;       // An order that it had to refuse, and that is expected again.
     bool is_idle = false;    // It is one of many, and has had no order lately.
     bool has_right = false;  // Under a position limit, its wanted order may pass.
+    double pad = 0;          // Of `free`. It is kept beside the target.
 
     double target = 0;      // The answer: the free budget that it should hold,
     double low = HUGE_VAL;  // and how low that may run before a refill is worth its messages.
@@ -36,6 +37,7 @@ struct Pot {
     double round_trip_s = 0;
     Flow flow;
     Loans loans = Loans::far;
+    bool is_fragile = false;  // A shock would have all of it recalled.
 };
 
 struct RunCandidate {

@@ -54,7 +54,11 @@ struct Budget {
     Total granted;
     Probes room{};  // An order that loses more than one of these can't fit anywhere.
     ScenarioRoom other_room;
-    std::uint32_t watched = 0;  // If set, report every change.
+    std::uint8_t watched = 0;  // If set, report every change.
+    // This part of its open orders' charges is for what prices add to them. It stays free beside
+    // `free_max`, and a smaller change in use is no news, unless it is a debt.
+    Coarse pad;
+    std::uint16_t padding = 0;
     // Unless it is negative: hold by scenario what open orders use, and about this much beyond.
     float gap_max = -1;
     // Unless it is negative: whenever much more than this is free, return the excess unasked.

@@ -31,7 +31,8 @@ struct SeatState {
     bool converts = false;        // if anything.
     bool reported : 1 = false;    // `free` is known.
     bool changed : 1 = false;     // Its budget goes out with the next update.
-    bool knows_room : 1 = false;  // It has the sharp advice.
+    bool is_advised : 1 = false;  // It has the plain advice,
+    bool knows_room : 1 = false;  // or the sharp.
     bool watched : 1 = false;     // It reports every change.
     bool recalling : 1 = false;   // A recall has not been answered yet.
     bool blocked : 1 = false;     // It has told a client the room, since that was last checked.
@@ -96,6 +97,7 @@ struct Allocation {
     bool has_surged = false;  // Some gateway's use has changed much since the last levelling.
     Counting counting = Counting::money;
     Habit habit = Habit::everywhere;
+    Coarse pad;               // As in a Budget.
     std::uint8_t orders = 0;  // Since it was last quiet, as far as that matters.
     // Stocks that could not be granted need this much of the room for money, and of slope.
     double wanted_money = 0;

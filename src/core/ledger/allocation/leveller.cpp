@@ -20,6 +20,20 @@ constexpr Duration near_round_trip = 2ms;
 constexpr Duration far_round_trip = 3ms;
 // A gateway that gives back this part of the spare is told the room again.
 constexpr double unnoticed_part = 0.01;
+// Gateways' pads come to at most this part of the spare, and the second of their open orders.
+constexpr double pads_spare_part = 0.25;
+constexpr double pad_part_max = 0.3;
+
+// Far beyond its room, an account's debts may be stated ahead too, as long as nobody pays them.
+Coarse pad_for(const Safety& safety, const Allocation& allocation, double spare) {
+    const Fit& fit = safety.fit;
+    if (fit.pace == Pace::one_of_few || allocation.habit == Habit::casual ||
+        (spare < 0 && fit.is_sure))
+        return {};
+    const double open = fit.capacity - spare + safety.least - safety.capacity.all;
+    const double afforded = pads_spare_part * std::abs(spare);
+    return Coarse::below(afforded < pad_part_max * open ? afforded / open : pad_part_max);
+}
 
 void set_use(Allocation& allocation, Seat seat, const Stake& stake, Money used, Money reserved) {
     SeatState& seated = allocation.seats[seat];
@@ -222,6 +236,8 @@ void Leveller::on_shortage(Instant now, Seat seat, const Shortage& shortage,
                            const model::CellMap& cells, AccountState& state) {
     Allocation& allocation = state.allocation;
     allocation.split.settled = false;
+    if (!std::as_const(allocation).seats[seat].is_advised && allocation.seats.has(seat))
+        mark_changed(seat, shortage.account, allocation);
     const Fit& fit = state.safety.fit;
     double spare = fit.capacity - allocation.used_of(fit.claimed);
     allocation.habit = std::min(allocation.habit, Habit::regular);
@@ -332,6 +348,7 @@ void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allo
     // The Fit knows nothing of the moves below, and they leave this as it is.
     const double spare = fit.capacity - allocation.used_of(fit.claimed);
     allocation.flow.used_max = std::max(allocation.flow.used_max, fit.capacity - spare);
+    allocation.pad = pad_for(safety, allocation, spare);
     const bool is_casual = allocation.habit == Habit::casual;
     if (!is_casual && !split_stands(now, allocation, pool)) split(now, id, fit, allocation, pool);
     restock(id, fit, allocation,
@@ -375,14 +392,18 @@ void Leveller::add_budget(Seat seat, AccountId id, AccountState& state,
     seated.spare_told = advice.spare;
     seated.converts = allocation.counting == Counting::whole;
     seated.gap_told = seated.gap_max;
+    seated.is_advised =
+        state.safety.fit.pace == Pace::one_of_few || seated.orders > 0 || seated.knows_room;
+    const Probes plain =
+        advice.plain && seated.is_advised ? *advice.plain : Probes{any, any, any, any};
     update.budgets.push_back(
         {.account = id,
          .keep = std::exchange(seated.keep, -1.0F),
          .granted = office_.books.account(id).stake_of(seat).granted,
-         .room =
-             seated.knows_room ? advice.sharp : advice.plain.value_or(Probes{any, any, any, any}),
+         .room = seated.knows_room ? advice.sharp : plain,
          .other_room = seated.knows_room ? advice.other : ScenarioRoom{},
          .watched = seated.watched,
+         .pad = allocation.pad,
          .gap_max = seated.converts ? static_cast<float>(seated.gap_max.value()) : -1,
          .free_max = seated.free_max,
          .spare_elsewhere =

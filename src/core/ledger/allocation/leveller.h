@@ -85,6 +85,7 @@ private:
     [[nodiscard]] static double pool_of(const Fit& fit, const Allocation& allocation);
     [[nodiscard]] bool split_stands(Instant now, const Allocation& allocation, double pool) const;
     double fill_shares(AccountId id, const Allocation& allocation);
+    double set_pads(AccountId id, const Allocation& allocation, double spare);
     Needs set_marks(Allocation& allocation, double spare) const;
     void split(Instant now, AccountId id, const Fit& fit, Allocation& allocation, double pool);
     void recall(AccountId id, Allocation& allocation, const Needs& needs, double least,

@@ -4,6 +4,8 @@
 // room for. The plain advice leaves open orders out, and so seldom changes. A gateway that has
 // refused an order which can't fit is given a sharp figure between that order and the room that is
 // left. It then blocks such orders without asking, until the room passes that figure.
+//
+// Among many accounts, only a gateway that has had an order of one is advised on it.
 #include "ledger/allocation/leveller.h"
 #include "ledger/tuning.h"
 
@@ -54,7 +56,10 @@ void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& al
         for (float& each : room) each += lead;
     }
     advice.plain = room;
-    for (const auto& [seat, seated] : allocation.seats) mark_changed(seat, id, allocation);
+    for (const auto& [seat, seated] : allocation.seats) {
+        if (seated.is_advised || seated.orders > 0 || safety.fit.pace == Pace::one_of_few)
+            mark_changed(seat, id, allocation);
+    }
 }
 
 // An order that the probes let pass gets a figure for the scenario in which it lacks most.

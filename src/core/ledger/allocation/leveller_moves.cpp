@@ -25,6 +25,10 @@ constexpr double large_surplus_part = 1.0 / 8;
 constexpr double idle_keep_part = 0.5;
 // Orders spend some of what is recalled on its way, and a second recall would come too late.
 constexpr double pressing_margin = 1.25;
+// Pads take at most this part of what is handed out.
+constexpr double pads_part_max = 0.5;
+// In place of `lender_extra_part`, when money is slow to come back.
+constexpr double late_extra_part = 0.7;
 
 bool is_low(const Share& share) { return share.free < share.low_mark(); }
 
@@ -99,6 +103,22 @@ double Leveller::fill_shares(AccountId id, const Allocation& allocation) {
     return all_free;
 }
 
+// Pads are left where they are, unless an order is waiting. Returns their sum.
+double Leveller::set_pads(AccountId id, const Allocation& allocation, double spare) {
+    if (allocation.pad == Coarse{} || !allocation.wants.all().empty()) return 0;
+    double all = 0;
+    for (std::size_t place = 0; place < roster_.seats.size(); ++place) {
+        Share& share = shares_[place];
+        if (share.free == 0) continue;
+        const double open = std::max(share.spent, 0.0) + escrow_.slope_of(id, roster_.seats[place]);
+        all += share.pad = std::min(share.free, allocation.pad.value() * open);
+    }
+    const double most = pads_part_max * spare;
+    if (all <= most) return all;
+    for (Share& share : shares_) share.pad *= most / all;
+    return most;
+}
+
 Leveller::Needs Leveller::set_marks(Allocation& allocation, double spare) const {
     Needs needs{.reserve = spare};
     for (const Share& share : shares_) needs.reserve -= share.target;
@@ -135,9 +155,15 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     double spare = std::max(pool + fill_shares(id, allocation), 0.0);
     // An account that holds a hair too much must not be left so by rounding.
     if (pool < 0) spare *= 1 - 100 * float_error;
-    policies_.split({spare, seconds_in(sessions_.round_trip()), allocation.flow, roster_.loans},
+    const double unpadded = spare - set_pads(id, allocation, spare);
+    policies_.split({unpadded, seconds_in(sessions_.round_trip()), allocation.flow, roster_.loans,
+                     fit.is_fragile && fit.pace != Pace::one_of_few},
                     shares_);
-    const Needs needs = set_marks(allocation, spare);
+    const Needs needs = set_marks(allocation, unpadded);
+    for (Share& share : shares_) {
+        share.low = share.low_mark();
+        share.target += share.pad;
+    }
     if (allocation.counting == Counting::whole) tell_gaps(id, allocation);
     const double dry = allocation.flow.mean > 0 ? dry_part * needs.reserve : 0;
     const double lacking = needs.urgent + dry - pool;
@@ -262,9 +288,11 @@ Money Leveller::grant(AccountId id, const Fit& fit, Allocation& allocation, Mone
 
 double Leveller::claims_max(const Fit& fit, const Allocation& allocation) {
     if (!fit.may_grant()) return -HUGE_VAL;
-    const double unleased = std::clamp(fit.capacity - fit.ceiling, 0.0, std::max(0.0, fit.ceiling));
+    const double unleased =
+        std::clamp(fit.capacity - fit.unleasable - fit.ceiling, 0.0, std::max(0.0, fit.ceiling));
     const bool has_bursts = allocation.flow.surge > burst_orders * allocation.flow.mean;
-    return std::min(fit.ceiling + (has_bursts ? lender_extra_part * unleased : 0), unpledged(fit));
+    const double extra_part = fit.swing > 0 ? late_extra_part : lender_extra_part;
+    return std::min(fit.ceiling + (has_bursts ? extra_part * unleased : 0), unpledged(fit));
 }
 
 // The claims come to no more than before the report, so this needs no review. What was recalled for

@@ -22,11 +22,9 @@ constexpr Duration slack_after_refusal = 5s;
 // can.
 constexpr double dear_part = 0.01;
 
-// Stocks get this part of the slack. The rest bears fills and prices, so that they stop nothing.
+// Without quick loans, stocks get this part of the slack. The rest bears fills and prices, so that
+// they stop nothing.
 constexpr double slow_stocked_part = 0.8;
-constexpr double quick_stocked_part = 0.35;
-// A busier account's stocks are out of date when they come, and take half of its room meanwhile.
-constexpr double stocked_orders_per_s_max = 1000;
 // A scenario with less than this part of the largest slack may be the next to be full.
 constexpr double unstocked_part = 0.01;
 // Stocks are looked at this often, and one is changed if it is off by this part.
@@ -98,9 +96,8 @@ Counting Stocker::counting_for(Instant now, const Safety& safety,
 }
 
 double Stocker::stocked_part(const Allocation& allocation) const {
-    if (allocation.counting == Counting::money) return 0;
-    if (roster_.loans != Loans::quick) return slow_stocked_part;
-    return allocation.flow.orders_per_s < stocked_orders_per_s_max ? quick_stocked_part : 0;
+    const bool is_stocked = allocation.counting != Counting::money && roster_.loans != Loans::quick;
+    return is_stocked ? slow_stocked_part : 0;
 }
 
 void Stocker::begin_plans(const Pool& pool, const Safety& safety, const Allocation& allocation) {

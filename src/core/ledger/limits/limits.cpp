@@ -197,6 +197,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
     set_ceiling(each);
     offer(each);
     set_fit(each);
+    if (spare_allowance(each, state.allocation)) set_fit(each);
 }
 
 // What the lender has not lent is the first to go, and needs neither a stop nor a recall.
@@ -370,13 +371,16 @@ void Limits::set_fit(Case& each) const {
     fit.is_sure = fit.has_prices && (fit.is_open || may_reduce);
 
     const std::uint32_t gateways = office_.settings.topology.gateways;
+    fit.pace = pace_of(each.allocation.flow, each.allocation.habit != Habit::everywhere ||
+                                                 office_.books.size() * gateways > many_stakes);
     const Use use{.used = each.allocation.used_of(each.claimed),
                   .spare = std::max(0.0, each.spare() - fit.by_scenario),
                   .beside = beside_claims(each.id) + safety.listing.off,
                   .slide = safety.slide_max,
                   .gateways = gateways,
-                  .is_one_of_many = each.allocation.habit != Habit::everywhere ||
-                                    office_.books.size() * gateways > many_stakes};
+                  .loans_are_quick = loans_are_quick_,
+                  .pace = fit.pace};
+    fit.is_fragile = fragile_stretch * safety.room.gross() > use.spare;
     const Handout handout = hand_out(use, each.allocation.flow, lag_);
     fit.cushion = handout.cushion;
     fit.unleasable = use.spare - handout.most;

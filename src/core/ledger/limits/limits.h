@@ -116,6 +116,7 @@ private:
     void inherit_pledge(const Case& each);
     [[nodiscard]] double slope_out(const Case& each) const;  // All that is on no sheet.
     void fit_to_pledge(const Case& each) const;
+    bool spare_allowance(Case& each, Allocation& allocation);
     void follow_sheet(const Case& each, double tolerated);
     void tell(const Case& each);
 

@@ -73,6 +73,19 @@ void Limits::fit_to_pledge(const Case& each) const {
     if (fit.pledged > 0) fit.ceiling = std::min(fit.ceiling, unpledged);
 }
 
+// New terms cost every gateway, so a loss first takes what the lender has too much. True if it has.
+bool Limits::spare_allowance(Case& each, Allocation& allocation) {
+    const Fit& fit = each.safety.fit;
+    const double allowance = each.safety.terms.allowance.value();
+    const double left = each.left() - std::max(fit.with_lender, fit.by_scenario);
+    if (!fit.is_open || left >= allowances_left_min * allowance) return false;
+    const double most = std::min(each.claimed - fit.leasable, allowances_left * allowance - left);
+    if (most <= allotment_band * to_double(allocation.allotted)) return false;
+    const Money taken = allotments_.take_back(each.id, allocation, money_below(most));
+    each.claimed -= to_double(taken);
+    return taken != Money{};
+}
+
 void Limits::follow_sheet(const Case& each, double tolerated) {
     const double audience = static_cast<double>(each.allocation.seats.count()) /
                             std::max(office_.settings.topology.gateways, 1U);
@@ -106,6 +119,7 @@ void Limits::set_amounts(const Case& each, double left) {
         .unlisted = each.claimed + to_go + beside_claims(each.id) + safety.listing.off,
         .listed_lately = safety.listed_lately,
         .large_order = each.allocation.flow.large,
+        .pace = fit.pace,
         .age = safety.terms_changed ? Duration::max() : each.now - safety.terms_set_at};
     const Terms next = restated(safety.terms, amounts, lag_);
     INVARIANT(next.allowance.value() <= left);

@@ -6,6 +6,7 @@
 #include "ledger/escrow/pool.h"
 #include "ledger/prices/sheets.h"
 #include "ledger/statements/pledge.h"
+#include "ledger/statements/sizing.h"
 
 namespace headroom::ledger {
 
@@ -22,6 +23,8 @@ struct Fit {
     double capacity = 0;  // What they may come to, beside what is held by scenario.
     double ceiling = 0;   // How much of that is worth leasing.
     double cushion = 0;
+    Pace pace = Pace::one_of_few;
+    bool is_fragile = false;  // A shock could take all of its spare.
     double swing = 0;        // What each unit of slope takes of the allowance, as the word is late.
     double by_scenario = 0;  // So much of the capacity is meant to go out by scenario,
     double with_lender = 0;  // and so much is in the lender's drawer.

@@ -26,34 +26,46 @@ constexpr double ample_part_min = 0.6;
 constexpr double ample_times_max = 4;
 // And never less than this part, as small orders say nothing of a large one or a burst to come.
 constexpr double burst_part_min = 0.1;
-
-// In a large shard this part of the spare beyond so many large orders stays back, so that small
-// moves need no review and no new terms.
+// In a large shard this part of the spare beyond an ample stock for one gateway stays back, so that
+// small moves need no review and no new terms.
 constexpr double resting_part = 0.3;
-constexpr double resting_beyond_orders = 4;
 
-// With a late word, the rest of the spare is to bear the usual swing so many times, and so many
-// slides. If that leaves less than this part, some orders are better than none.
-constexpr double borne_swings = 2;
-constexpr double borne_slides = 3;
-constexpr double handed_part_min = 0.2;
+// A quick lender there needs just what the account may want before the leader can add more: such a
+// stock, a burst, so many surges and this part of what is in use.
+constexpr double wanted_surges = 4;
+constexpr double wanted_use_part = 0.5;
+// That is kept between these parts of the spare, but the largest recent order must fit.
+constexpr double lent_part_min = 0.3;
+constexpr double busy_part_max = 0.75;
+constexpr double slow_part_max = 0.6;
+constexpr double largest_lead = 1.1;
+// Slower accounts are most of a large firm, and send few of its orders. Terms that followed a late
+// word would cost every gateway more than they save.
+constexpr double busy_orders_per_s = 50;
+
+// With a late word, the rest of the spare is to bear the usual swing. If that leaves less than this
+// part, some orders are better than none.
+constexpr double late_part_min = 0.2;
 // Beyond so many large orders for each gateway, it is to bear a crash.
 constexpr double needed_orders = 0.5;
 constexpr double crash_swing = 1;
+// Bursts may have more than that: their surges, and this part of what is in use.
+constexpr double late_use_part = 0.7;
 
 // Amounts are stated with these factors to spare, so that they seldom change.
 struct Spares {
     double allowance = 0;
     double allowance_min = 0;  // With less, it is cut.
     double unlisted = 0;
+    double gross = 0;
     double far_off = 0;  // It is eased once that gains this factor,
     Duration rest{};     // and after this time.
 };
-constexpr Spares loose{1.7, 1.3, 1.2, 1.9, 250ms};
+constexpr Spares steady{2, 1.1, 1.5, 1.3, 2, 500ms};  // For a slow account.
+constexpr Spares loose{1.7, 1.3, 1.2, 1.1, 1.9, 250ms};
 // For an account whose loose terms would not bear so many usual swings.
-constexpr Spares tight{1.12, 1.02, 1.05, 1.2, 30ms};
+constexpr Spares tight{1.12, 1.02, 1.05, 1.1, 1.2, 30ms};
 constexpr double loose_swings_min = 6;
-constexpr double gross_spare = 1.1;  // It changes least.
 
 // An allowance is not worth its messages below this stretch of all that is at stake, or this part
 // of a large order.
@@ -62,9 +74,9 @@ constexpr double allowance_orders_min = 0.1;
 
 constexpr bool is_sound(Spares spares) {
     return spares.allowance > spares.allowance_min && spares.allowance_min >= 1 &&
-           spares.unlisted >= 1 && spares.far_off > 1;
+           spares.unlisted >= 1 && spares.gross >= 1 && spares.far_off > 1;
 }
-static_assert(is_sound(loose) && is_sound(tight) && gross_spare >= 1);
+static_assert(is_sound(steady) && is_sound(loose) && is_sound(tight));
 
 }  // namespace
 
@@ -81,32 +93,53 @@ void Lag::on_tick(Instant now, Duration round_trip, const prices::Swings& swings
                            : std::max(swing_ - step / (exceeded_one_in - 1) - swing_min, size);
 }
 
-Handout hand_out(const Use& use, const Flow& flow, const Lag& lag) {
+Pace pace_of(const Flow& flow, bool is_one_of_many) {
+    if (!is_one_of_many) return Pace::one_of_few;
+    return flow.orders_per_s < busy_orders_per_s ? Pace::slow : Pace::busy;
+}
+
+static double for_stocks(const Use& use, const Flow& flow) {
     const double spare = use.spare;
     const double ample = flow.large > 0 ? ample_orders * flow.large * use.gateways : spare;
-    const double cushion = std::min(cushion_slides * use.slide, cushion_part_max * spare);
     const double part = std::clamp(ample_times_max * (ample + use.used), burst_part_min * spare,
                                    ample_part_min * spare);
     const double resting =
-        use.is_one_of_many ? resting_part * (spare - resting_beyond_orders * flow.large) : 0;
-    const double prompt = std::min(spare - std::max(cushion, resting),
-                                   std::max({ample, part, flow.burst(use.used, spare)}));
-    if (lag.lateness() == 0) return {prompt, spare, cushion};
+        use.pace != Pace::one_of_few ? resting_part * (spare - ample_orders * flow.large) : 0;
+    return std::min(spare - resting, std::max({ample, part, flow.burst(use.used, spare)}));
+}
+
+static double for_lender(const Use& use, const Flow& flow) {
+    const double wanted = ample_orders * flow.large + wanted_surges * flow.surge +
+                          wanted_use_part * use.used + flow.burst(use.used, use.spare);
+    const double part_max = use.pace == Pace::slow ? slow_part_max : busy_part_max;
+    const double part_min = flow.large > 0 ? lent_part_min : part_max;
+    return std::max(std::clamp(wanted, part_min * use.spare, part_max * use.spare),
+                    largest_lead * flow.remembered.largest);
+}
+
+Handout hand_out(const Use& use, const Flow& flow, const Lag& lag) {
+    const double spare = use.spare;
+    const double cushion = std::min(cushion_slides * use.slide, cushion_part_max * spare);
+    const bool is_lent = use.loans_are_quick && use.pace != Pace::one_of_few;
+    const double prompt =
+        std::min(spare - cushion, is_lent ? for_lender(use, flow) : for_stocks(use, flow));
+    if (lag.lateness() == 0 || use.pace == Pace::slow) return {prompt, spare, cushion};
 
     const auto bearing = [&](double swing) {
-        const double slid = lag.lateness() * borne_slides * use.slide;
-        return std::max(handed_part_min * spare, spare - slid - swing * (use.used + use.beside)) /
+        return std::max(late_part_min * spare, spare - swing * (use.used + use.beside)) /
                (1 + swing);
     };
     const double needed = flow.large > 0 ? needed_orders * flow.large * use.gateways : spare;
-    const double most = bearing(borne_swings * lag.swing());
     const double late = std::max(needed, bearing(crash_swing * lag.lateness()));
+    const double for_bursts = late_use_part * use.used + wanted_surges * flow.surge;
+    const double most = std::min(bearing(lag.swing()), std::max(late, for_bursts));
     return {std::min({prompt, most, late}), most, cushion};
 }
 
 Terms restated(Terms told, const Amounts& amounts, const Lag& lag) {
     const double left = std::max(amounts.left, 0.0);
-    const Spares& spares = left < loose_swings_min * lag.swing() * amounts.unlisted ? tight : loose;
+    const bool is_pressed = left < loose_swings_min * lag.swing() * amounts.unlisted;
+    const Spares& spares = amounts.pace == Pace::slow ? steady : is_pressed ? tight : loose;
     const double allowance = left / spares.allowance;
     const double least = std::max(allowance_stretch_min * (amounts.gross + amounts.unlisted),
                                   allowance_orders_min * amounts.large_order);
@@ -114,7 +147,7 @@ Terms restated(Terms told, const Amounts& amounts, const Lag& lag) {
     const double for_fills =
         (1 - lag.lateness()) * std::min(amounts.listed_lately, amounts.unlisted);
     const Terms fresh{Coarse::below(allowance >= least * (1 - lag.lateness()) ? allowance : 0),
-                      Coarse::above(amounts.gross * gross_spare),
+                      Coarse::above(amounts.gross * spares.gross),
                       Coarse::above(amounts.vega * loose.allowance),
                       Coarse::above(amounts.unlisted * spares.unlisted + for_fills)};
     const bool is_far_off = fresh.allowance.value() > spares.far_off * told.allowance.value() ||

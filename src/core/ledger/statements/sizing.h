@@ -1,7 +1,7 @@
 // How much of an account's room is handed out, and how much of the rest is stated as its allowance.
 //
 // This is policy. A poor choice refuses orders, for want of budget or for want of allowance.
-// journal/swing.md has the measurements.
+// journal/swing.md and journal/quiet-accounts.md have the measurements.
 #pragma once
 
 #include "ledger/allocation/flow.h"
@@ -30,13 +30,18 @@ private:
     double swing_ = 0;
 };
 
+// A shard of many accounts can't afford to review or restate them all at every look.
+enum class Pace : std::uint8_t { one_of_few, busy, slow };
+[[nodiscard]] Pace pace_of(const Flow& flow, bool is_one_of_many);
+
 struct Use {
     double used = 0;
     double spare = 0;
     double beside = 0;  // Slope that takes no money, and is not on the sheet.
     double slide = 0;   // The most that prices have lately cost it at once.
     std::uint32_t gateways = 0;
-    bool is_one_of_many = false;  // Its shard can't afford to review all such at every look.
+    bool loans_are_quick = false;
+    Pace pace = Pace::one_of_few;
 };
 
 struct Handout {
@@ -54,6 +59,7 @@ struct Amounts {
     double unlisted = 0;
     double listed_lately = 0;  // By sheets, in about a lease's term.
     double large_order = 0;
+    Pace pace = Pace::one_of_few;
     Duration age{};  // Of the terms.
 };
 // Each change costs every gateway, so an amount is eased only once it is far off and has rested.
