@@ -91,6 +91,9 @@ public:
     [[nodiscard]] std::uint64_t names_version();
     // Empty for an unknown account. Valid until the next of these look-ups.
     [[nodiscard]] std::string_view desk_of(AccountId account);
+    // So too for these. An account has the name of its place's present holder.
+    [[nodiscard]] std::string_view name_of(AccountId account);
+    [[nodiscard]] std::string_view symbol_of(InstrumentId instrument);
     // The gateway that the account's orders are best sent to. Empty for an unknown account.
     [[nodiscard]] std::optional<std::uint32_t> home_of(AccountId account);
     // "stock", "future", "call" or "put". Empty for an unknown instrument.
@@ -174,6 +177,9 @@ public:
     // are at most `last`'s. So begin with a sequence of zero, and end with the largest. One that
     // waits for half a lease term is rejected. False if the gateway's queue is full: call again.
     [[nodiscard]] bool send_through(const OrderId& last);
+    // For such a caller, before an order's check. That one needn't wait, except behind another of
+    // its connection in the same instrument. Name them in the order of their ids.
+    [[nodiscard]] bool send_ahead(const OrderId& id);
     // For such a caller. Once the second has caught up with a reading of the first, the orders that
     // had been let go by then are at their exchanges, unless those are slow or out of reach.
     [[nodiscard]] std::uint64_t requests_made() const;

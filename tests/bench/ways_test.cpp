@@ -112,5 +112,19 @@ TEST_P(BenchVia, PlaysBadOrdersRetriesAnAmendAndADeadGateway) {
 INSTANTIATE_TEST_SUITE_P(Ways, BenchVia,
                          testing::Values("--via binary --tls", "--via fix --venue fix --tls"));
 
+// Nothing can be saved for a tenth of a second, so only the venue remembers its orders.
+TEST_F(Bench, LosingAGatewayAndItsAdapterAheadOfTheirSavesDoublesNoOrderAndHidesNoFill) {
+    write("faults.csv",
+          "time_us,action,node\n"
+          "1900000,kill,keeper:0\n1900000,kill,keeper:1\n"
+          "2000000,wipe,exchange:0\n2000000,wipe,gateway:0\n"
+          "2050000,start,keeper:0\n2050000,start,keeper:1\n"
+          "4000000,start,gateway:0\n4000000,start,exchange:0\n");
+    const auto report = bench(
+        "peak --via fix --venue fix --failover --gateways 2 --exchanges 1 --shards 1 "
+        "--accounts 200 --rate 3000 --tick-rate 2000 --seconds 6 --faults faults.csv");
+    EXPECT_GT(report.at("fills"), 0);
+}
+
 }  // namespace
 }  // namespace headroom::bench

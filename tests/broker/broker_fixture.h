@@ -101,6 +101,7 @@ protected:
     void send(adapter::Request request, std::uint32_t /*expires*/) override {
         constexpr std::array asks{"order", "amend", "cancel", "status"};
         books_ = request.id.substr(0, 7);
+        last_id_ = request.id;
         last_quantity_ = request.quantity;
         last_labels_ = request.labels;
         const auto in_short = [](const std::string& id) -> std::string {
@@ -117,6 +118,7 @@ protected:
     Rows rows_;
     const venue::Exchange* rows_owner_ = nullptr;
     Reference listed_;
+    std::string last_id_;
     std::string books_;
     Lines requests_;
     Quantity last_quantity_ = 0;

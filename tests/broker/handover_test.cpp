@@ -1,6 +1,9 @@
 // Orders that go to the venue ahead of their save, and what a successor makes of them. The rules
 // are those of spec/adapters.pml.
+#include <random>
+
 #include "broker/broker_fixture.h"
+#include "broker/id_blocks.h"
 #include "broker/kept_broker.h"
 
 namespace headroom::broker {
@@ -23,9 +26,20 @@ protected:
 
     void pass() { tell(venue::ledger, DropConfirm{0, 1, drops_[0].size()}), run_for(5ms); }
     void set_up() { tell(self, StateChanged{State::up}), pass(); }
-    std::uint64_t tagged(std::uint64_t serial) {
-        const OrderRequest own = order(serial, 1);
-        return with_tag(serial, tag_of(own.connection, own.client_sequence));
+    // Their ids are all in the first block.
+    static std::uint64_t tagged(std::uint64_t serial) {
+        return with_tag(serial, 1 + order(serial, 1).client_sequence);
+    }
+    // Its ClOrdID, if it leaves at once.
+    std::string place_as(std::uint64_t serial, IdBlocks::Id id, InstrumentId instrument = {}) {
+        OrderRequest own = order(serial, 10);
+        own.connection = id.connection;
+        own.client_sequence = id.sequence;
+        own.instrument = instrument;
+        request({own}), pass();
+        const Lines left = new_requests();
+        const bool has_left = std::ranges::count(left, fmt::format("order {}", serial)) != 0;
+        return has_left ? last_id_ : "";
     }
     void says(Event event) {
         pass();
@@ -34,6 +48,9 @@ protected:
         RequestName name = RequestName::parse(untagged).value_or(RequestName{});
         name.number = tagged(name.number);
         event.id = name.text();
+        says_by_name(std::move(event));
+    }
+    void says_by_name(Event event) {
         event.price = price_near(100);
         event.account = "A";
         event.security = {"S"};
@@ -150,11 +167,69 @@ TEST_F(Ahead, AnOrderThatOnlyTheVenueRemembersIsListedBookedAndCancelled) {
     EXPECT_EQ(new_drops(), (Lines{"doubted 0 x0", "fill 7 x4", "unsaved 7 x10", "resting 1 x10",
                                   "resting 7 x6", "login_closed 0 x0"}));
     EXPECT_TRUE(std::ranges::find(drops_[0], DropKind::fill, &DropEvent::kind)->is_surplus());
-    EXPECT_EQ(std::ranges::find(drops_[0], DropKind::unsaved, &DropEvent::kind)->id, tagged(7));
+    const DropEvent listed = *std::ranges::find(drops_[0], DropKind::unsaved, &DropEvent::kind);
+    EXPECT_EQ(listed.connection, order(7, 10).connection);
+    EXPECT_EQ(listed.id, order(7, 10).client_sequence);
     EXPECT_EQ(new_requests().back(), "cancel 7-11 7");
     says({.news = News::ended, .id = "7", .quantity = 4});
     EXPECT_EQ(new_drops(), (Lines{"released 7 x6", "cleared 0 x0"}));
 }
+
+TEST_F(Ahead, AnOrderWhoseIdItsNameCouldNotTellWaitsButHoldsUpNoOtherInstrument) {
+    EXPECT_EQ(place_as(2, {8, 1}), "");
+    EXPECT_NE(place_as(3, {7, 1003}, InstrumentId{1}), "");
+    kept_->save_all();
+    EXPECT_EQ(new_requests(), Lines{"order 2"});
+    EXPECT_NE(place_as(4, {8, 2}), "");
+}
+
+TEST_F(Ahead, ABusyConnectionNeverWaitsNorMakesAQuietOneWait) {
+    place_as(2, {8, 1});
+    std::uint64_t serial = 2;
+    constexpr std::uint64_t step = IdBlocks::ids_per_block / 3;
+    for (std::uint64_t sequence = step; sequence < 2 * id_tags; sequence += step) {
+        kept_->save_all();
+        ASSERT_NE(place_as(++serial, {7, sequence}), "") << sequence;
+    }
+    EXPECT_NE(place_as(++serial, {8, 2}), "");
+}
+
+class AheadGames : public Ahead, public testing::WithParamInterface<int> {};
+
+// There are more connections than slots, and some skip far ahead.
+TEST_P(AheadGames, EachOrderThatOnlyTheVenueRemembersIsListedUnderItsClientsId) {
+    std::mt19937_64 random(GetParam());
+    std::map<std::uint64_t, std::uint64_t> sequences;
+    std::map<std::uint64_t, IdBlocks::Id> ids;
+    std::vector<std::string> unsaved;
+    const std::uint64_t count = 20 + random() % 900;
+    for (std::uint64_t serial = 2; serial < count; ++serial) {
+        if (serial + 12 < count && random() % 3 == 0) kept_->save_all(), unsaved.clear();
+        const std::uint64_t connection = 10 + random() % (random() % 2 == 0 ? 3 : 1000);
+        const std::uint64_t step = 1 + random() % (random() % 8 == 0 ? 50'000 : 50);
+        const IdBlocks::Id id = ids[serial] = {connection, sequences[connection] += step};
+        const std::string name = place_as(serial, id, InstrumentId(random() % 2));
+        if (!name.empty()) unsaved.push_back(name);
+    }
+    pass();
+    kept_->take_over(now_, random() % 3);
+    kept_->saves_at_once = true;
+    for (const std::string& name : unsaved)
+        says_by_name({.news = News::accepted, .id = name, .venue_id = name, .open = 10});
+    set_up();
+    tell(venue::ledger, CloseLogin{0, venue::login, 1}), pass();
+    std::set<std::uint64_t> listed;
+    for (const DropEvent& event : drops_[0]) {
+        if (event.kind != DropKind::unsaved) continue;
+        listed.insert(event.token.serial);
+        EXPECT_TRUE((IdBlocks::Id{event.connection, event.id} == ids.at(event.token.serial)))
+            << "misnamed: " << event.token.serial;
+    }
+    for (const std::string& name : unsaved)
+        EXPECT_TRUE(
+            listed.contains(serial_in(RequestName::parse(name).value_or(RequestName{}).number)));
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, AheadGames, testing::Range(1, 25));
 
 TEST(RequestNames, WithATagReadBackAndFitInTwentyCharacters) {
     const std::string books = RequestName::draw_books(1);
@@ -167,6 +242,19 @@ TEST(RequestNames, WithATagReadBackAndFitInTwentyCharacters) {
         }
     }
     EXPECT_FALSE(RequestName::parse("MANUAL-ORDER17"));
+}
+
+TEST_F(Ahead, ANameOfAnEarlierReleaseIsStillListedUnderItsTag) {
+    const std::uint64_t number = with_tag(7, id_tags);
+    const std::string name = RequestName{std::string_view(books_).substr(0, 6), number}.text();
+    lose_adapter();
+    says_by_name({.news = News::accepted, .id = name, .venue_id = "V7", .open = 10});
+    set_up();
+    tell(venue::ledger, CloseLogin{0, venue::login, 1}), pass();
+    const auto listed = std::ranges::find(drops_[0], DropKind::unsaved, &DropEvent::kind);
+    ASSERT_NE(listed, drops_[0].end());
+    EXPECT_EQ(listed->connection, unknown_connection);
+    EXPECT_EQ(listed->id, number);
 }
 
 TEST_F(Ahead, NothingIsAtRestWhileAFillIsParked) {

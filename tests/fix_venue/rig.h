@@ -87,11 +87,7 @@ protected:
         file.settings.topology.exchanges = reference.contract(embr).exchange_number != 0 ? 2 : 1;
         file.placements["exchange:0"].command = command;
         if (command.empty()) file.placements["exchange:0"].venue_file = venue.file();
-        if (!has_standby) return file;
-        file.placements["standby:0"];
-        const std::string keys =
-            "send_before_saving = true\n" + must(config::read_file(venue.file()));
-        must(config::replace_file(venue.file(), keys, config::Readers::owner));
+        if (has_standby) file.placements["standby:0"];
         return file;
     }
 
@@ -137,13 +133,15 @@ protected:
     // Sends it again for as long as it is refused.
     Token approved(const Order& order) {
         std::optional<OrderId> id;
+        Reason last = Reason::gateway_down;
         const bool is_approved = wait([&] {
             const auto answer = id ? answers.find(*id) : answers.end();
+            if (answer != answers.end()) last = answer->second.reason;
             if (answer != answers.end() && answer->second.verdict == Verdict::approve) return true;
             if (!id || answer != answers.end()) id = client.submit(order, 500ms);
             return false;
         });
-        if (!is_approved) throw std::runtime_error("no approval");
+        if (!is_approved) throw std::runtime_error(fmt::format("no approval: {}", name_of(last)));
         return answers[*id].token;
     }
 

@@ -198,6 +198,7 @@ TEST_F(FixMissed, ATradeThatASuccessorRepeatsKeepsItsFlagThroughAnotherCrash) {
     crash();
     start(103);
     log_on();
+    pass(1s), feed("");  // The records say nothing of its next names.
     replies();
     send('2', fmt::format("7={}|16=0|", heard + 1));
     EXPECT_THAT(replies({97, 150}), testing::Contains("8 Y F"));

@@ -407,6 +407,7 @@ TEST_F(FixTakeover, ABatchOfManyEntriesCountsWholeOrNotAtAll) {
         lose_the_machine();
         sequence = 0;
         log_on("141=Y|");
+        pass(1s), feed("");  // The records say nothing of its next names.
         replies();
         EXPECT_EQ(status_of("0"), "8 A 0");
     }
@@ -508,20 +509,23 @@ private:
     void reconnect() {
         finish_syncs();
         sequence = 0;
-        log_on("141=Y|");
         tell_records();
+        log_on("141=Y|");
+        for (int tick = 0; tick < 16 && session->output.empty(); ++tick) run(), feed("");
     }
     void tell_records() {
         for (auto& [id, outcome] : records_) {
             outcome.reclaimed = id.connection.incarnation != backend->life;
         }
         backend->records = records_;
+        backend->unrecorded = {Fate::absent, true};
+        for (const auto& [id, outcome] : records_) backend->terms[id] = {.quantity = 10};
         backend->trades = trades_;
     }
     void note_departures() {
         for (std::size_t index = 0; index < backend->checked.size(); ++index) {
             const OrderId id = backend->checked[index].id;
-            if (id.sequence > backend->sent_through[id.connection]) continue;
+            if (!backend->has_left(id)) continue;
             left_[backend->labels[index].cl_ord_id].insert(id);
             records_.try_emplace(
                 id, Outcome{Fate::approved, false, {.token = backend->token(index + 1)}, 10});

@@ -59,6 +59,11 @@ public:
         }
         return std::nullopt;
     }
+    std::string_view name_of(AccountId place) override { return names_.at(raw(place)); }
+    std::string_view symbol_of(InstrumentId instrument) override {
+        if (raw(instrument) >= instruments.size()) return {};
+        return instruments[raw(instrument)].first;
+    }
     std::string_view desk_of(AccountId account) override {
         return raw(account) < desks_.size() ? desks_[raw(account)] : "";
     }
@@ -105,6 +110,12 @@ public:
         ++releases_;
         return true;
     }
+    bool send_ahead(const OrderId& id) override { return let_ahead.insert(id).second; }
+    [[nodiscard]] bool has_left(const OrderId& id) const {
+        const auto line = sent_through.find(id.connection);
+        return let_ahead.contains(id) ||
+               (line != sent_through.end() && id.sequence <= line->second);
+    }
     [[nodiscard]] std::uint64_t requests_made() const override { return releases_; }
     [[nodiscard]] std::uint64_t requests_passed() const override {
         return passed.value_or(releases_);
@@ -134,7 +145,10 @@ public:
             const auto first = changed.begin() + std::ptrdiff_t(*question.changes_from);
             return {.changed = {first, changed.end()}, .changes_end = changed.size()};
         }
-        lookup::Reply reply{records[question.id]};
+        const auto recorded = records.find(question.id);
+        lookup::Reply reply{recorded != records.end() ? recorded->second : unrecorded};
+        if (const auto asked = terms.find(question.id); asked != terms.end())
+            reply.terms = asked->second;
         if (!question.sender.empty() && question.sender != sender &&
             reply.outcome.fate != Fate::absent)
             return {};
@@ -201,11 +215,14 @@ public:
     std::set<Connection> open;
     std::vector<Order> checked;
     std::map<Connection, std::uint64_t> sent_through;
+    std::set<OrderId> let_ahead;
     std::optional<std::uint64_t> passed;  // If not all.
     Standing last_replaced;
     std::vector<Token> cancelled;
     std::vector<AccountId> cancelled_for;
     std::map<OrderId, Outcome> records;
+    Outcome unrecorded;  // Of any other id.
+    std::map<OrderId, lookup::Terms> terms;
     std::map<OrderId, std::vector<lookup::Amendment>> amends;
     std::map<OrderId, std::vector<Report>> trades;  // If none, its record's total is one fill.
     std::string sender;                             // Of every recorded order.

@@ -1,6 +1,7 @@
 // Orders that are answered at once, and leave only when their caller says so.
 #include <gmock/gmock.h>
 
+#include "gateway/orders/holdback.h"
 #include "gateway/orders/mass_cancels.h"
 #include "guest.h"
 
@@ -52,6 +53,44 @@ TEST_F(Holdbacks, OrdersLeaveUpToTheOneThatIsNamedAndNoOtherConnectionWaits) {
     EXPECT_EQ(resting_after(third.id), 3U);
     approve(third);
     EXPECT_EQ(resting_after(first.id), 4U) << "one that was let go before its approval";
+}
+
+TEST_F(Holdbacks, OneThatIsLetAheadLeavesAtOnceButNotAheadOfAnotherInItsInstrument) {
+    begin();
+    const auto approve_ahead = [&](const Order& next) {
+        ASSERT_TRUE(checker().send_through(next.id, /*alone=*/true));
+        approve(next);
+    };
+    approve_ahead(order(roomy, 10));
+    EXPECT_EQ(resting_after({connection}), 1U);
+    const Order waiting = order(roomy, 10);
+    approve(waiting);
+    approve_ahead(order(roomy, 10));
+    approve(order(roomy, 10));
+    EXPECT_EQ(resting_after({connection}), 1U);
+    EXPECT_EQ(resting_after(waiting.id), 3U);
+}
+
+// Or in a steady flow of amends, a busy instrument's orders would never catch up.
+TEST(Holdback, OneThatIsLetAheadWaitsForNoOtherInstrument) {
+    gateway::Holdback holdback;
+    holdback.send_through(1, 0);
+    const auto hold = [&](std::uint64_t sequence, InstrumentId instrument) {
+        ASSERT_TRUE(holdback.holds(1, sequence, instrument));
+        holdback.add({{.serial = sequence,
+                       .client_sequence = sequence,
+                       .connection = 1,
+                       .instrument = instrument}});
+    };
+    hold(1, InstrumentId{1});
+    hold(2, InstrumentId{2});
+    for (const std::uint64_t sequence : {3, 4, 5}) holdback.let_ahead(1, sequence);
+    hold(3, InstrumentId{1});
+    hold(4, InstrumentId{2});
+    EXPECT_FALSE(holdback.holds(1, 5, InstrumentId{3}));
+    std::vector<std::uint64_t> freed;
+    for (const auto& each : holdback.send_through(1, 1)) freed.push_back(each.request.serial);
+    EXPECT_THAT(freed, ElementsAre(1, 3));
 }
 
 TEST_F(Holdbacks, AnOrderHasPassedOnceItsExchangeHasItOrHasBeenSilentForAWhile) {

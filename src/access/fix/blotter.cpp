@@ -25,6 +25,9 @@ const char* const maybe_forgotten =
 const char* const long_ended =
     "an order may have had this ClOrdID, but has ended too long ago to be described";
 
+const char* const maybe_left =
+    "; an order may have left under this ClOrdID before a restart, and if so will be reported and "
+    "cancelled";
 const char* const never_left = "; it may be from before a restart, and never left";
 
 const char* why_unknown(const Store& store) {
@@ -56,18 +59,30 @@ Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, S
     : switchboard_(switchboard),
       permit_(permit),
       store_(store),
+      pulse_(pulse),
       lifecycle_(store, pulse, std::move(send), switchboard.backend().holds_answers(),
                  switchboard.backend().is_shadow()),
       orphans_(switchboard, permit, store, lifecycle_),
+      recovery_(switchboard, permit, store, lifecycle_,
+                std::bind_front(&Blotter::follow_recovered, this)),
       departures_(switchboard.backend(), store.log(), notebook, session) {
     switchboard_.name_heir(*this);
     for (Ticket* ticket : store_.tickets_at_hand()) {
         if (ticket->closed()) continue;
         if (ticket->expires_us != 0) expiries_.emplace(ticket->expires_us, ticket->number);
+        if (ticket->origin == Origin::records) expiring_.push_back(ticket->number);
         open_.add(*ticket);
     }
     for (Notebook::Note& note : notebook.take_after(session, store_.inherited_exec_id()))
         reject_unsaved(std::move(note));
+}
+
+void Blotter::follow_recovered(Ticket& ticket) {
+    ticket.of_account.unlink();
+    ticket.of_instrument.unlink();
+    open_.add(ticket);
+    orphans_.adopt(ticket);
+    expiring_.push_back(ticket.number);
 }
 
 void Blotter::reject_unsaved(Notebook::Note note) {
@@ -75,6 +90,17 @@ void Blotter::reject_unsaved(Notebook::Note note) {
     const std::string name = note.leg.name;
     // One that waited for its answer may have been saved without it. The records settle that.
     if (store_.can_find(name) && store_.find(name) != nullptr) return;
+    if (note.went_ahead) {
+        const auto place = store_.doubted().find(name);
+        if (!place) return;
+        Ticket& ticket = recovery_.expect(*place, name);
+        ticket.account = std::move(note.account);
+        ticket.symbol = std::move(note.symbol);
+        ticket.side = std::move(note.side);
+        ticket.legs.front().quantity = note.leg.quantity;
+        ticket.legs.front().price = note.leg.price;
+        return store_.save(ticket);
+    }
     if (note.original.empty()) {
         note.leg.token = {};
         Ticket& ticket = store_.add_ticket({.number = note.number,
@@ -123,6 +149,8 @@ bool Blotter::on_request(const Incoming& message, std::int64_t wall_us) {
     } else if (is_too_long(message)) {
         turn_away(message, Reason::invalid_order,
                   "Account, Symbol or a term of the instrument is too long");
+    } else if (store_.doubted().any() && answer_if_doubted(message)) {
+        return true;
     } else if (type == "D") {
         on_new_order(message);
     } else if (type == "H") {
@@ -149,6 +177,32 @@ void Blotter::record_denial(const Incoming& message, Reason reason, const std::s
 void Blotter::turn_away(const Incoming& message, Reason reason, const std::string& why) {
     record_denial(message, reason, why);
     lifecycle_.send(business_reject(message, why));
+}
+
+// No cancel is refused for its own ClOrdID, which is mostly the next of the same counter.
+bool Blotter::answer_if_doubted(const Incoming& message) {
+    const auto doubt_of = [&](int tag) {
+        const std::string& name = message.field(tag);
+        const auto place = store_.doubted().find(name);
+        return place && store_.find(name) == nullptr && !store_.may_have_had(name) ? place
+                                                                                   : std::nullopt;
+    };
+    const std::string_view type = message.field(tag::msg_type);
+    const bool is_old = past_.may_hold(message);
+    const bool needs_own_name = type == "D" || type == "H" || (type == "G" && !is_old);
+    const auto place = needs_own_name ? doubt_of(tag::cl_ord_id) : std::nullopt;
+    if (place && type == "D" && is_old) {
+        Ticket& ticket = recovery_.expect(*place, message.field(tag::cl_ord_id));
+        ticket.account = message.field(tag::account);
+        ticket.symbol = message.field(tag::symbol);
+        ticket.side = message.field(tag::side);
+        read_sound_terms(message, ticket.legs.front());
+        store_.save(ticket);
+        return true;
+    }
+    if (!place && !doubt_of(tag::orig_cl_ord_id)) return false;
+    turn_away(message, Reason::gateway_down, text_of(Reason::gateway_down) + maybe_left);
+    return true;
 }
 
 // A ClOrdID is acted on at most once.
@@ -194,7 +248,9 @@ void Blotter::on_new_order(const Incoming& message) {
     if (store_.is_full()) {
         return turn_away(message, Reason::too_many_orders, text_of(Reason::too_many_orders));
     }
-    Ticket& ticket = store_.add_ticket(message.field(tag::cl_ord_id));
+    const std::string& name = message.field(tag::cl_ord_id);
+    const auto place = store_.ahead().take(name);
+    Ticket& ticket = place ? store_.add_ticket(name, *place) : store_.add_ticket(name);
     ticket.account = message.field(tag::account);
     ticket.symbol = message.field(tag::symbol);
     ticket.side = message.field(tag::side);
@@ -235,7 +291,13 @@ void Blotter::on_new_order(const Incoming& message) {
         record_denial(message, Reason::invalid_order, fresh.error());
         return lifecycle_.deny_as_stale(ticket, fresh.error());
     }
-    check(ticket, instruction);
+    check(ticket, instruction, place);
+    // Under a stricter answer setting an order waits for a save anyway, and a shadow sends none.
+    const frontend::Backend& backend = switchboard_.backend();
+    if (!connection_ || store_.doubted().any() || backend.holds_answers() || backend.is_shadow())
+        return;
+    store_.ahead().look_ahead(name, {*connection_, sequence_});
+    departures_.note_progress(store_.ahead().stretch());
 }
 
 Result<> Blotter::read(const Incoming& message, Instruction& instruction) {
@@ -505,12 +567,24 @@ bool Blotter::join() {
 }
 
 void Blotter::leave() {
+    store_.ahead().end();
     departures_.end(*connection_);
     switchboard_.leave(*std::exchange(connection_, std::nullopt));
 }
 
+// A holder that may have been taken over lets nothing go, as its client may be gone.
+bool Blotter::take_sequence(const std::optional<Stretch::Place>& place) {
+    NamesAhead& ahead = store_.ahead();
+    const bool goes_ahead = place && place->id.sequence > sequence_ && ahead.is_saved(*place) &&
+                            pulse_.is_sure() && departures_.let_ahead(place->id);
+    if (goes_ahead) departures_.note_progress(ahead.stretch());
+    sequence_ = goes_ahead ? place->id.sequence : ahead.free_sequence_after(sequence_);
+    return goes_ahead;
+}
+
 // Checks the ticket's last leg.
-void Blotter::check(Ticket& ticket, Instruction& instruction) {
+void Blotter::check(Ticket& ticket, Instruction& instruction,
+                    const std::optional<Stretch::Place>& place) {
     const auto deny = [&](Reason reason) {
         switchboard_.record_denial(permit_, ticket.account, ticket.listed_symbol(),
                                    instruction.order, reason, instruction.labels);
@@ -526,7 +600,8 @@ void Blotter::check(Ticket& ticket, Instruction& instruction) {
     if (!join()) return deny(Reason::gateway_down);
 
     Order& order = instruction.order;
-    order.id = ticket.legs.back().id = {*connection_, ++sequence_};
+    const bool goes_ahead = take_sequence(place);
+    order.id = ticket.legs.back().id = {*connection_, sequence_};
     order.account = ticket.account_id = *account;
     order.instrument = ticket.instrument = *instrument;
     ticket.has_instrument = true;
@@ -540,7 +615,7 @@ void Blotter::check(Ticket& ticket, Instruction& instruction) {
         unanswered_[sequence_] = ticket.number;
         store_.save(ticket);
     }
-    departures_.add(order.id);
+    departures_.add(order.id, goes_ahead);
     const Leg& last = ticket.legs.back();
     if (last.id == order.id && last.token != Token{})
         departures_.note(ticket, store_.last_exec_id());
@@ -684,6 +759,7 @@ void Blotter::on_restart(Incarnation /*incarnation*/) {
 }
 
 void Blotter::on_disconnect() {
+    store_.ahead().end();
     if (connection_) switchboard_.on_disconnect(*connection_);
 }
 
@@ -706,6 +782,7 @@ void Blotter::cancel_expired(std::int64_t wall_us) {
 }
 
 void Blotter::on_tick(bool logged_on, std::int64_t wall_us) {
+    recovery_.on_tick();
     orphans_.on_tick();
     cancel_expired(wall_us);
     // An order is live until its last event has been passed on, and so until its approval is saved.

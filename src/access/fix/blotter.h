@@ -1,9 +1,9 @@
 // One FIX client's orders: takes its requests to the switchboard, and the switchboard's events
 // back.
 //
-// An order is checked and answered at once, but leaves for its exchange only once its ticket is
-// saved. So whoever takes the session over, every ClOrdID is either unknown and never left, or has
-// an id whose outcome the cluster's records give.
+// An order is checked and answered at once, but leaves for its exchange only once its ClOrdID is
+// saved: in its ticket, or ahead of that. So whoever takes the session over, every ClOrdID is
+// either unknown and never left, or has an id whose outcome the cluster's records give.
 #pragma once
 
 #include <set>
@@ -12,6 +12,7 @@
 #include "fix/open_tickets.h"
 #include "fix/orphans.h"
 #include "fix/past.h"
+#include "fix/recovery.h"
 
 namespace headroom::fix {
 
@@ -24,7 +25,10 @@ public:
     Blotter(const Blotter&) = delete;
     Blotter& operator=(const Blotter&) = delete;
 
-    void set_questions_max(std::size_t count) { orphans_.set_questions_max(count); }
+    void set_questions_max(std::size_t count) {
+        orphans_.set_questions_max(count);
+        recovery_.set_questions_max(count);
+    }
     // False while it may be about an order in annals that are still being read.
     [[nodiscard]] bool can_take(const Incoming& message) const;
     // False if the type is not supported.
@@ -37,7 +41,7 @@ public:
     // Whether the gateway's present incarnation has had any of its orders.
     [[nodiscard]] bool has_joined() const { return has_joined_; }
     [[nodiscard]] bool has_orders_to_expire() const {
-        return !expiries_.empty() || !expiring_.empty();
+        return !expiries_.empty() || !expiring_.empty() || store_.doubted().any();
     }
 
 private:
@@ -54,6 +58,8 @@ private:
     // amend.
     void record_denial(const Incoming& message, Reason reason, const std::string& why);
     void turn_away(const Incoming& message, Reason reason, const std::string& why);
+    void follow_recovered(Ticket& ticket);
+    [[nodiscard]] bool answer_if_doubted(const Incoming& message);
     void reject_unsaved(Notebook::Note note);
     void spend_name(Ticket& ticket, const std::string& name);
     void on_new_order(const Incoming& message);
@@ -74,7 +80,10 @@ private:
     Reason if_leased(Reason unknown_name);
     bool join();
     void leave();
-    void check(Ticket& ticket, Instruction& instruction);
+    // True if the order may leave ahead of its ticket.
+    bool take_sequence(const std::optional<Stretch::Place>& place);
+    void check(Ticket& ticket, Instruction& instruction,
+               const std::optional<Stretch::Place>& place = {});
     void pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<Report>& report);
     void apply(const Event& event, const Report& report);
     bool names_renamed(const Ticket& ticket, const Incoming& message);
@@ -89,8 +98,10 @@ private:
     frontend::Switchboard& switchboard_;
     frontend::Permit& permit_;
     Store& store_;
+    const Pulse& pulse_;
     Lifecycle lifecycle_;
     Orphans orphans_;
+    Recovery recovery_;
     Past past_{store_};
     Departures departures_;
     std::optional<Connection> connection_;
@@ -114,8 +125,8 @@ private:
     std::map<std::uint64_t, std::vector<Report>> corrections_;
     OpenTickets open_;
     std::set<std::pair<std::int64_t, std::uint64_t>> expiries_;  // Tickets by ExpireTime.
-    std::deque<std::uint64_t>
-        expiring_;  // Those whose cancel has been sent, until they are seen to end.
+    // Those and the recovered ones, from their cancel until they are seen to end.
+    std::deque<std::uint64_t> expiring_;
 };
 
 }  // namespace headroom::fix

@@ -21,6 +21,7 @@ Counterparty::Counterparty(frontend::Switchboard& switchboard, frontend::Permit&
       store_(std::move(store)),
       engine_(own_name, name_, store_->outbox(), *this, [this] { return turn_wall_us_; }),
       wall_us_(options.wall_us),
+      lease_term_(options.lease_term),
       pulse_(store_->log(), options.lease_term),
       blotter_(
           switchboard, permit, *store_, pulse_, [this](const Letter& letter) { send(letter); },
@@ -33,6 +34,11 @@ Counterparty::Counterparty(frontend::Switchboard& switchboard, frontend::Permit&
 Counterparty::~Counterparty() {
     if (connection_ == nullptr) return;
     connection_->refuse(fmt::format("FIX: {}: another gateway has taken its session", name_));
+}
+
+bool Counterparty::is_settling(Instant now) {
+    if (!settles_until_) settles_until_ = now + lease_term_;
+    return store_->doubted().any() && !store_->doubted().are_narrowed() && now < *settles_until_;
 }
 
 Result<> Counterparty::attach(Instant now, frontend::Session& connection, const Incoming& logon) {
@@ -69,9 +75,20 @@ void Counterparty::on_logon(const Incoming& logon) {
 // Nothing but the client knows their ClOrdIDs, so unless it resends them they have only numbers.
 void Counterparty::on_skipped(Sequence first) {
     if (first >= std::exchange(lacks_before_, 0)) return;
-    const Outgoing notice =
-        store_->may_have_forgotten_any() ? doubt_notice(first) : void_notice(first);
-    store_->outbox().owe({type_of(notice.type), Body().add_fields(notice).text()});
+    store_->doubted().note_skip(first);
+    tell_of_skips();
+}
+
+// Each order that is recovered has had its New by then.
+void Counterparty::tell_of_skips() {
+    DoubtedNames& doubted = store_->doubted();
+    for (const Sequence first : doubted.take_skips()) {
+        const Outgoing notice = store_->may_have_forgotten_any() ? doubt_notice(first)
+                                : doubted.has_recovered()        ? settled_notice(first)
+                                                                 : void_notice(first);
+        store_->outbox().owe({type_of(notice.type), Body().add_fields(notice).text()});
+    }
+    if (store_->outbox().next_incoming >= lacks_before_) doubted.forget_recovered();
 }
 
 void Counterparty::detach(const frontend::Session& connection) {
@@ -134,6 +151,7 @@ void Counterparty::on_tick(Instant now) {
     engine_.tick(now);
     count_receipts();
     blotter_.on_tick(connection_ != nullptr, turn_wall_us_);
+    tell_of_skips();
     if (!closing_) return;
     if (!closed_by_) closed_by_ = now + logout_waits_max;
     if (now >= *closed_by_) drop_connection();

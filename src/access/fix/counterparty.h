@@ -17,6 +17,9 @@ public:
     Counterparty(const Counterparty&) = delete;
     Counterparty& operator=(const Counterparty&) = delete;
 
+    // For a moment after a takeover, a Logon is best left waiting: its client's next ClOrdIDs are
+    // doubted, and would be refused.
+    [[nodiscard]] bool is_settling(Instant now);
     Result<> attach(Instant now, frontend::Session& connection, const Incoming& logon);
     void detach(const frontend::Session& connection);
     // Sends a Logout, and takes nothing more from its connection.
@@ -58,6 +61,7 @@ private:
     bool post_owed();
     void publish();
     [[nodiscard]] bool is_output_full() const;
+    void tell_of_skips();
     void count_receipts();
     void count_last_receipts();
     void drop_connection();
@@ -77,6 +81,8 @@ private:
     std::int64_t turn_wall_us_ = 0;
     std::int64_t attached_us_ = 0;
     std::int64_t heard_us_ = 0;
+    const Duration lease_term_;
+    std::optional<Instant> settles_until_;
     Pulse pulse_;
     Blotter blotter_;
     // An earlier holder may have answered requests that the journal lacks, with numbers below this.

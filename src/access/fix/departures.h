@@ -2,11 +2,13 @@
 // they have reached their exchanges.
 //
 // An exchange knows an order by its id, and not by its ClOrdID. If an order could leave first, a
-// successor might find a trade with no name, and take its ClOrdID for a new one.
+// successor might find a trade with no name, and take its ClOrdID for a new one. So only an
+// order whose name was saved ahead is let go at once.
 #pragma once
 
 #include "fix/notebook.h"
 #include "fix/session_log.h"
+#include "fix/stretch.h"
 #include "frontend/backend.h"
 
 namespace headroom::fix {
@@ -23,14 +25,21 @@ public:
     void note_name(std::string_view name, std::uint64_t stamp) {
         notebook_.add_name(session_, stamp, name);
     }
+    // Before that of an order whose place is saved. False if it must wait all the same.
+    [[nodiscard]] bool let_ahead(const OrderId& id) { return backend_.send_ahead(id); }
+    void note_progress(const Stretch& stretch) {
+        notebook_.set_mark(session_, {stretch.first_id, stretch.from});
+    }
     // Its ticket has been appended. It may be approved before it is saved, or after.
-    void add(const OrderId& id) { unsaved_.push_back({id, log_.appended()}); }
+    void add(const OrderId& id, bool goes_ahead) {
+        unsaved_.push_back({id, log_.appended(), goes_ahead});
+    }
     // For a ticket whose last leg has been added and approved, before its client hears of that.
     void note(const StoredTicket& ticket, std::uint64_t stamp) {
         const OrderId& id = ticket.legs.back().id;
         const auto order = std::ranges::lower_bound(unsaved_, id, {}, &Unsaved::id);
         if (order != unsaved_.end() && order->id == id)
-            order->note = notebook_.add(session_, stamp, ticket);
+            order->note = notebook_.add(session_, stamp, ticket, order->goes_ahead);
     }
     void let_saved_leave() {
         const auto end = std::ranges::partition_point(
@@ -60,6 +69,7 @@ private:
     struct Unsaved {
         OrderId id;
         SessionLog::Position needs = 0;
+        bool goes_ahead = false;
         Notebook::Place note;
     };
     struct Batch {

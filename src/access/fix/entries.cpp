@@ -9,7 +9,10 @@
 namespace headroom::fix {
 namespace {
 
-constexpr std::uint8_t format = 5;  // Up to 4, a session was a file.
+// Up to 4, a session was a file. Format 5 has no names that are saved ahead, and is otherwise the
+// same. Its reader would pass over those, and call a live order void.
+constexpr std::uint8_t oldest_format = 5;
+constexpr std::uint8_t format = 6;
 constexpr std::size_t header_bytes = sizeof(journal::BatchPart);
 
 }  // namespace
@@ -49,11 +52,12 @@ Bytes Entry::pack() {
 
 Result<> unpack(Bytes packed, Buffer& plain) {
     journal::BatchPart part;
-    if (!wire::take(packed, part) || part.format != format) {
+    if (!wire::take(packed, part) || part.format < oldest_format || part.format > format) {
         return failure("its journal has format {}, which this release can't read", part.format);
     }
     if (std::uint32_t size = 0; wire::take(packed, size) && size <= journal::entry_bytes_max) {
         plain.resize(header_bytes + size);
+        part.format = format;
         std::memcpy(plain.data(), &part, header_bytes);
         char* const to = reinterpret_cast<char*>(plain.data()) + header_bytes;
         if (LZ4_decompress_safe(text_in(packed).data(), to, int(packed.size()), int(size)) ==

@@ -36,6 +36,8 @@ enum class Kind : std::uint8_t {
     pulse,
     page,
     holder,
+    names_ahead,
+    doubted_names,
 };
 
 // The check's thread fills `plain`. The keepers' thread makes `packed`, which the first may read

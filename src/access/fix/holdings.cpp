@@ -116,7 +116,11 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
         if (is_home) beginning = {old_file_of(name), options_.has_lost_no_file};
         std::vector<Notebook::Name> used;
         if (holding.journal->follows_accepted_loss()) used = notebook_.names_of(name.journal());
-        holding.store = std::async(options_.reading, Store::open, name, std::move(holding.journal),
+        const auto open = [](auto... arguments) {
+            auto store = Store::open(std::move(arguments)...);
+            return store ? Opened{std::move(*store)} : Opened{nullptr, store.error()};
+        };
+        holding.store = std::async(options_.reading, open, name, std::move(holding.journal),
                                    beginning, Moment{now, options_.wall_us() * 1000},
                                    Annals::Options{[&keepers = keepers_, name] {
                                                        return keepers.take(name.annals(), true);
@@ -126,13 +130,13 @@ Result<> Holdings::take(Instant now, const SessionName& name, Holding& holding) 
     }
     if (!holding.read) {
         if (holding.store.wait_for(0s) == std::future_status::timeout) return {};
-        auto store = holding.store.get();
+        auto [store, error] = holding.store.get();
         if (!store) {
-            options_.log(Severity::alert, fmt::format("FIX: can't open {}'s session: {}",
-                                                      name.client, store.error()));
-            return tl::unexpected(store.error());
+            options_.log(Severity::alert,
+                         fmt::format("FIX: can't open {}'s session: {}", name.client, error));
+            return tl::unexpected(error);
         }
-        holding.read = std::move(*store);
+        holding.read = std::move(store);
     }
     // The keepers let a gateway take its own session at once. But a process on another ring may
     // still be running under this number, and is sure of the session for a term. See Pulse.
@@ -160,6 +164,11 @@ void Holdings::serve(const SessionName& name, Holding& holding, std::unique_ptr<
         holding.permit = &removed_clients_.emplace_back(
             frontend::Credentials{.name = store->client(), .accounts = {"*"}},
             switchboard_.backend());
+    }
+    const Holder last = store->holder();
+    if (last.gateway == options_.gateway && last.ring_identity == options_.ring_identity) {
+        const Notebook::Mark mark = notebook_.mark_of(name.journal());
+        store->doubted().narrow(mark.first_id, mark.end);
     }
     store->set_holder({options_.gateway, options_.ring_identity});
     holding.claim->counterparty = std::make_unique<Counterparty>(

@@ -26,6 +26,10 @@ public:
     bool wind_up();
 
 private:
+    struct Opened {
+        std::unique_ptr<Store> store;
+        std::string error;  // If there is none.
+    };
     struct Holding {
         frontend::Permit* permit = nullptr;
         bool is_awaited = false;
@@ -33,7 +37,7 @@ private:
         std::shared_ptr<Claim> claim = std::make_shared<Claim>();
         // It has one of these three at a time, and then none.
         std::unique_ptr<SessionJournal> journal;
-        std::future<Result<std::unique_ptr<Store>>> store;
+        std::future<Opened> store;
         std::unique_ptr<Store> read;
         Instant taken_at;
     };

@@ -2,8 +2,8 @@
 // live events and what is learned from the records after a restart.
 //
 // An answer is sent at once, as a successor that lacks it can still say what is true: that its
-// order never left. So is New, which a successor repeats under the same ExecID. All else about a
-// ticket is owed until it is saved.
+// order never left, or what the records have of it. So is New, which a successor repeats under the
+// same ExecID. All else about a ticket is owed until it is saved.
 #pragma once
 
 #include <functional>
@@ -44,7 +44,8 @@ public:
     void reject(Ticket& ticket, Reason reason, std::string text) {
         reject(ticket, ord_rej_reason(reason), std::move(text), News::change);
     }
-    void accept(Ticket& ticket);  // Its approval is saved, and so is its ticket since.
+    void accept(Ticket& ticket);         // Its approval is saved, and so is its ticket since.
+    void accept_orphan(Ticket& ticket);  // The records have its approval.
     void begin_cancel(Ticket& ticket, const Labels& labels);
     void refuse_cancel(Ticket& ticket, Objection objection, std::string text);
     void apply(Ticket& ticket, const Report& report);
@@ -66,7 +67,6 @@ private:
     void announce(Ticket& ticket, ExecType type, const Particulars& particulars = {},
                   News news = News::change);
     void reject(Ticket& ticket, int reject_reason, std::string text, News news);
-    void accept_orphan(Ticket& ticket);
     void fill(Ticket& ticket, Quantity quantity, Price price);
     void undo(Ticket& ticket, const Report& report);
     void correct(Ticket& ticket, const Report& report);

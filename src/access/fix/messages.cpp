@@ -365,6 +365,15 @@ Outgoing void_notice(Sequence first) {
              {tag::headline, fmt::format("void from {}", first)}}};
 }
 
+Outgoing settled_notice(Sequence first) {
+    return {'B',
+            {{tag::no_lines_of_text, "1"},
+             {tag::text, fmt::format("each order or replacement from MsgSeqNum {} on that was sent "
+                                     "before the gateway restarted is void, unless it has had New",
+                                     first)},
+             {tag::headline, fmt::format("settled from {}", first)}}};
+}
+
 Outgoing doubt_notice(Sequence first) {
     return {'B',
             {{tag::no_lines_of_text, "1"},

@@ -58,6 +58,8 @@ Outgoing business_reject(const Incoming& message, std::string text);
 Outgoing not_acted_on(char request_type, std::string_view name, std::string_view text);
 // Says that the requests from this number on, which an earlier holder may have answered, are void.
 Outgoing void_notice(Sequence first);
+// In its place, if some of those had left, and have been reported.
+Outgoing settled_notice(Sequence first);
 // In its place, from a session that may have lost records: those requests may have acted.
 Outgoing doubt_notice(Sequence first);
 Outgoing unsupported_type(const Incoming& message);

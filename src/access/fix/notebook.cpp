@@ -29,7 +29,7 @@ Result<> Notebook::open(const std::filesystem::path& file) {
 }
 
 Notebook::Place Notebook::add(journal::JournalId session, std::uint64_t stamp,
-                              const StoredTicket& ticket) {
+                              const StoredTicket& ticket, bool goes_ahead) {
     if (!mapping_) return {};
     static const std::string none;
     Packer put(room_);  // In the order of Note.
@@ -39,6 +39,7 @@ Notebook::Place Notebook::add(journal::JournalId session, std::uint64_t stamp,
     put(ticket.account);
     put(ticket.symbol);
     put(ticket.side);
+    put(goes_ahead);
     Line& line = pages().pending[next_line_];
     if (put.bytes().size() > line.packed.size()) return {};
     // The process may end between any two stores.
@@ -70,6 +71,22 @@ void Notebook::add_name(journal::JournalId session, std::uint64_t stamp, std::st
     if (!mapping_) return;
     auto& names = pages().names;
     names[pages().names_added++ % names.size()] = {stamp, session, NameSpan::of_only(name)};
+}
+
+// A mark that is half written has the right end, or an id that is no stretch's of this session.
+void Notebook::set_mark(journal::JournalId session, const Mark& mark) {
+    if (!mapping_) return;
+    Mark& kept = pages().marks[raw(session) % pages().marks.size()];
+    if (kept.first_id != mark.first_id) kept.first_id.sequence = 0;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    kept.end = mark.end;
+    kept.first_id.connection = mark.first_id.connection;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    kept.first_id.sequence = mark.first_id.sequence;
+}
+
+Notebook::Mark Notebook::mark_of(journal::JournalId session) const {
+    return mapping_ ? pages().marks[raw(session) % pages().marks.size()] : Mark{};
 }
 
 std::vector<Notebook::Name> Notebook::names_of(journal::JournalId session) const {

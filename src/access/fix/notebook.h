@@ -1,10 +1,11 @@
 // The requests that have been answered as pending, but that their sessions have yet to save.
 //
 // Only the client would know their ClOrdIDs after a crash, and it may never ask. So they are noted
-// in shared memory, beside the ring. A note is struck out before its order may leave, so the next
-// process can reject any that it finds.
+// in shared memory, beside the ring. A note is struck out once its ticket is saved. So the next
+// process can reject any that it finds, unless its order went ahead of that.
 //
-// It also has the ClOrdIDs that were checked last, for a session whose journal loses them.
+// It also has the ClOrdIDs that were checked last, for a session whose journal loses them, and how
+// far each session has come in the names that it has saved ahead.
 #pragma once
 
 #include <filesystem>
@@ -28,6 +29,12 @@ public:
         std::string account;
         std::string symbol;
         std::string side;
+        bool went_ahead = false;
+    };
+    // No order has gone ahead from this place on, in the stretch that begins with this id.
+    struct Mark {
+        OrderId first_id;
+        std::uint32_t end = 0;
     };
     struct Place {
         std::size_t line = 0;
@@ -44,13 +51,18 @@ public:
     Result<> open(const std::filesystem::path& file);
 
     // A session's stamps ascend. The oldest note makes way, and one that is too long is left out.
-    Place add(journal::JournalId session, std::uint64_t stamp, const StoredTicket& ticket);
+    Place add(journal::JournalId session, std::uint64_t stamp, const StoredTicket& ticket,
+              bool goes_ahead);
     void strike_out(journal::JournalId session, Place place);
     // Those that earlier processes left with a later stamp, oldest first. It gives them only once.
     std::vector<Note> take_after(journal::JournalId session, std::uint64_t stamp);
 
     void add_name(journal::JournalId session, std::uint64_t stamp, std::string_view name);
     [[nodiscard]] std::vector<Name> names_of(journal::JournalId session) const;
+
+    // Before the check of each order that goes ahead. Another session's may take its place.
+    void set_mark(journal::JournalId session, const Mark& mark);
+    [[nodiscard]] Mark mark_of(journal::JournalId session) const;
 
 private:
     static constexpr std::size_t lines = 8192;
@@ -65,6 +77,7 @@ private:
         std::array<Line, lines> pending;
         std::array<Name, 1 << 16> names;
         std::uint64_t names_added = 0;
+        std::array<Mark, 1021> marks;
     };
 
     [[nodiscard]] Pages& pages() const { return *mapping_.as<Pages>(); }

@@ -90,6 +90,7 @@ void Orphans::adopt_some_ended() {
 
 // Null if nothing more can be expected of it.
 Orphans::Round* Orphans::round_for(const StoredTicket& ticket) {
+    if (ticket.origin == Origin::doubt && store_.doubted().any()) return nullptr;
     if (!ticket.closed()) return &open_;
     if (was_denied(ticket)) return nullptr;
     if (ticket.filled != 0) return &filled_;
@@ -181,8 +182,12 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
     turn.orphan.was_settled = true;
     lifecycle_.reconcile(ticket, replies);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
-    if (ticket.cancel_name.empty() || turn.orphan.cancel_repeated) return true;
-    turn.orphan.cancel_repeated = cancel(ticket, ticket.labels_of_cancel()) == Reason::none;
+    const bool is_asked = !ticket.cancel_name.empty();
+    const bool is_unwanted = ticket.origin == Origin::records && !ticket.ended();
+    if (!(is_asked || is_unwanted) || turn.orphan.cancel_repeated) return true;
+    const Labels labels = is_asked ? ticket.labels_of_cancel()
+                                   : Labels{.text = "its gateway was lost before it had saved it"};
+    turn.orphan.cancel_repeated = cancel(ticket, labels) == Reason::none;
     return true;
 }
 

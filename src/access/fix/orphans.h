@@ -24,6 +24,7 @@ public:
     void set_questions_max(std::size_t count) { open_.legs_max = count; }
     // Takes every ticket of the store that may yet change.
     void adopt_all();
+    void adopt(const StoredTicket& ticket);
     // Reason::none if the request is on its way.
     Reason cancel(const Ticket& ticket, const Labels& labels);
     void on_tick();
@@ -63,7 +64,6 @@ private:
 
     void note_tokens(const StoredTicket& ticket);
     void ask_for_changes();
-    void adopt(const StoredTicket& ticket);
     void adopt_some_ended();
     Round* round_for(const StoredTicket& ticket);
     void advance(Round& round);

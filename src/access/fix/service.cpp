@@ -153,6 +153,7 @@ private:
     bool log_on(Instant now) {
         Result<> attached = failure("{}", claim_->refusal);
         if (claim_->counterparty) {
+            if (claim_->counterparty->is_settling(now)) return false;
             attached = claim_->counterparty->attach(now, *this, *logon_);
         } else if (claim_->refusal.empty()) {
             if (now - logon_came_ < logon_waits_max) return false;

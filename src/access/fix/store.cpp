@@ -47,6 +47,7 @@ Result<std::unique_ptr<Store>> Store::open(const SessionName& name,
         return tl::unexpected(begun.error());
     }
     if (follows_loss) {
+        store->doubted_.give_up();
         store->numbers_.unsure = 1;
         store->numbers_.loss_ns = store->counters_.clock_ns;
         for (const Notebook::Name& each : used) {
@@ -84,6 +85,8 @@ void Store::replay(Kind kind, Bytes record) {
         counters_ = wire::decode<Counters>(record).value_or(counters_);
     } else if (kind == Kind::names) {
         names_.replay(record);
+    } else if (kind == Kind::names_ahead || kind == Kind::doubted_names) {
+        doubted_.replay(kind, record);
     } else if (kind == Kind::holder) {
         holder_ = wire::decode<Holder>(record).value_or(holder_);
     } else if (kind == Kind::owner) {
@@ -106,6 +109,10 @@ void Store::resume(const SessionName& name, Moment moment) {
     outbox_.next_incoming = numbers_.next_incoming;
     outbox_.resume(moment.wall_ns);
     annals_.set_owner(wire::encode(*owner_));
+    doubted_.resume([this](std::uint64_t number) {
+        const auto ticket = replayed_.find(number);
+        return ticket != replayed_.end() && ticket->second.origin != Origin::doubt;
+    });
     for (auto& [number, ticket] : std::exchange(replayed_, {})) {
         if (ticket.closed() && expired(ticket.changed_ns)) continue;
         Ticket& added = tickets_.add(std::move(ticket));
@@ -271,7 +278,7 @@ void Store::append_numbers(bool even_unchanged) {
 
 void Store::discard_if_spent() {
     if (is_discarded_ || tickets_.size() != 0 || names_.size() != 0 || !annals_.is_ready() ||
-        !annals_.is_empty() || log_.saved() != log_.appended())
+        doubted_.any() || !annals_.is_empty() || log_.saved() != log_.appended())
         return;
     is_discarded_ = true;
     annals_.drop_before(annals_.first_needed());
@@ -313,6 +320,8 @@ void Store::begin_rewrite() {
     log_.append(Kind::owner, wire::encode(*owner_));
     set_holder(holder_);
     append_numbers(true);
+    ahead_.rewrite();
+    doubted_.rewrite();
     outbox_.begin_rewrite();
 }
 

@@ -7,6 +7,8 @@
 // one holder's last write until the next takes over.
 #pragma once
 
+#include "fix/doubted_names.h"
+#include "fix/names_ahead.h"
 #include "fix/notebook.h"
 #include "fix/old_file.h"
 #include "fix/outbox.h"
@@ -47,7 +49,8 @@ public:
     [[nodiscard]] Holder holder() const { return holder_; }
     void set_holder(Holder holder) { log_.append(Kind::holder, bytes_of(holder_ = holder)); }
     [[nodiscard]] OldFile old_file() const { return old_file_; }
-    // An earlier holder may have answered requests that the journal lacks. None of those left.
+    // An earlier holder may have answered requests that the journal lacks. Any of those that left
+    // has a doubted name.
     [[nodiscard]] bool was_taken_over() const { return was_taken_over_; }
     // An earlier release's file may have been lost, damaged or an older copy. So an order that the
     // store doesn't know may be live.
@@ -69,6 +72,9 @@ public:
 
     [[nodiscard]] bool is_full() const;
     Ticket& add_ticket(const std::string& name) { return tickets_.add(++counters_.order_id, name); }
+    Ticket& add_ticket(const std::string& name, const Stretch::Place& place) {
+        return tickets_.add(place.number, name);
+    }
     // One that an earlier holder had numbered, but not saved.
     Ticket& add_ticket(StoredTicket unsaved) { return tickets_.add(std::move(unsaved)); }
     void add_name(Ticket& ticket, const std::string& name) { tickets_.add_name(ticket, name); }
@@ -100,6 +106,8 @@ public:
     [[nodiscard]] Duration age_of(const StoredTicket& ticket) const {
         return Duration{counters_.clock_ns - ticket.changed_ns};
     }
+    [[nodiscard]] NamesAhead& ahead() { return ahead_; }
+    [[nodiscard]] DoubtedNames& doubted() { return doubted_; }
     [[nodiscard]] Annals& annals() { return annals_; }
     [[nodiscard]] Outbox& outbox() { return outbox_; }
     [[nodiscard]] SessionLog& log() { return log_; }
@@ -178,6 +186,8 @@ private:
     Counters counters_;
     Counters counters_logged_;
     NameSpans names_{counters_.clock_ns};
+    NamesAhead ahead_{log_, counters_.order_id, counters_.clock_ns};
+    DoubtedNames doubted_{log_};
     Annals annals_;
     Outbox outbox_{log_, annals_};
     Tickets replayed_;

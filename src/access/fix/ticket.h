@@ -35,6 +35,13 @@ constexpr bool is_trade_or_end(ExecType type) {
            (type >= ExecType::trade && type <= ExecType::trade_cancel);
 }
 
+// What a ticket's terms are from. The numbers are stored.
+enum class Origin : std::uint8_t {
+    request,
+    doubt,    // Its ClOrdID is doubted, and it waits for Recovery.
+    records,  // Its order left ahead of a ticket that was then lost.
+};
+
 // Earlier releases' files have its fields in this order.
 struct StoredTicket {
     std::uint64_t number = 0;  // The OrderID.
@@ -80,6 +87,7 @@ struct StoredTicket {
     std::uint64_t stands_for = 0;
     // Those of a pending cancel, packed, if it has any but its ClOrdID. It may be sent again.
     std::string cancel_labels;
+    Origin origin = Origin::request;
 
     void note_cancel(const Labels& labels) {
         cancel_name = labels.cl_ord_id;

@@ -27,10 +27,10 @@ auto usual_of(auto& ticket) {
                     ticket.new_exec_id);
 }
 
-// These come next, unless they are all empty or zero. Last are `stands_for` and
-// `cancel_labels`, as far as they are needed.
+// These come next, unless they are all empty or zero. Last are `stands_for`,
+// `cancel_labels` and `origin`, as far as they are needed.
 auto others_of(auto& ticket) {
-    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 30);
+    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 31);
     return std::tie(ticket.filled, ticket.value, ticket.executions, ticket.replacing,
                     ticket.cancel_name, ticket.text, ticket.listed, ticket.naming, ticket.handlings,
                     ticket.undone, ticket.undone_value, ticket.expires_us, ticket.undoing_count,
@@ -61,6 +61,7 @@ std::optional<StoredTicket> unpack_ticket(Bytes record, Unchanged& unchanged) {
     if (!take.rest.empty()) visit_each(others_of(ticket), take);
     if (!take.rest.empty()) take(ticket.stands_for);
     if (!take.rest.empty()) take(ticket.cancel_labels);
+    if (!take.rest.empty()) take(ticket.origin);
     if (!take.is_sound || ticket.legs.empty()) return std::nullopt;
     return ticket;
 }
@@ -87,11 +88,14 @@ void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>&
     packer(unchanged);
     visit_each(usual_of(ticket), packer);
     const auto are_blank = [](const auto&... each) { return (is_blank(each) && ...); };
-    const bool has_last = ticket.stands_for != 0 || !ticket.cancel_labels.empty();
+    const bool has_origin = ticket.origin != Origin::request;
+    const bool has_labels = has_origin || !ticket.cancel_labels.empty();
+    const bool has_last = has_labels || ticket.stands_for != 0;
     if (has_last || !std::apply(are_blank, others_of(ticket)))
         visit_each(others_of(ticket), packer);
     if (has_last) packer(ticket.stands_for);
-    if (!ticket.cancel_labels.empty()) packer(ticket.cancel_labels);
+    if (has_labels) packer(ticket.cancel_labels);
+    if (has_origin) packer(ticket.origin);
     return packer.bytes();
 }
 

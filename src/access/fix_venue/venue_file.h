@@ -35,11 +35,8 @@ struct VenueFile {
     std::string currency;  // As the venue spells that of the books. Empty if the file doesn't say.
     bool asks_for_open_orders = true;
     bool asks_for_trades = true;
-    // It spares each order the wait for a save, which is most of its time to the venue. It is off
-    // because an order then loses its client's id and its charge if its gateway's and its adapter's
-    // machines go together. Turn it on where they share no power. See
-    // journal/adapter-on-the-keepers.md.
-    bool sends_ahead = false;
+    // It spares each order the wait for a save, which is most of its time to the venue.
+    bool sends_ahead = true;
     adapter::DropCopy sharing = adapter::DropCopy::unstated;
     std::vector<std::string> whole_symbols;  // Futures whose names only look like a root and month.
     bool is_shadow = false;

@@ -20,6 +20,8 @@ public:
     virtual std::uint64_t names_version() = 0;
     virtual std::optional<AccountId> find_account(std::string_view name) = 0;
     virtual std::optional<InstrumentId> find_instrument(std::string_view symbol) = 0;
+    virtual std::string_view name_of(AccountId place) = 0;
+    virtual std::string_view symbol_of(InstrumentId instrument) = 0;
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
     virtual std::optional<std::uint32_t> home_of(AccountId account) = 0;
     virtual std::string_view kind_of(InstrumentId instrument) = 0;
@@ -46,6 +48,7 @@ public:
     virtual std::optional<Money> room_left(const Order& order, const Answer& answer) = 0;
     virtual std::string limit_named(const Order& /*order*/, const Answer& /*answer*/) { return {}; }
     virtual bool send_through(const OrderId& last) = 0;
+    virtual bool send_ahead(const OrderId& id) = 0;
     [[nodiscard]] virtual std::uint64_t requests_made() const = 0;
     [[nodiscard]] virtual std::uint64_t requests_passed() const = 0;
     virtual bool cancel(const Token& token, AccountId account) = 0;

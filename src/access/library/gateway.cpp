@@ -219,6 +219,17 @@ std::string_view Gateway::desk_of(AccountId account) {
     if (!reference.is_current(account)) return {};
     return reference.desk_of(without_generation(account));
 }
+std::string_view Gateway::name_of(AccountId account) {
+    const Reference& reference = parts_->latest_reference();
+    const AccountId place = without_generation(account);
+    if (raw(place) >= reference.extent().accounts) return {};
+    return reference.account_name(place);
+}
+std::string_view Gateway::symbol_of(InstrumentId instrument) {
+    const Reference& reference = parts_->latest_reference();
+    if (!reference.is_listed(instrument)) return {};
+    return reference.symbol(instrument);
+}
 std::optional<std::uint32_t> Gateway::home_of(AccountId account) {
     const Reference& reference = parts_->latest_reference();
     if (!reference.is_current(account)) return std::nullopt;
@@ -319,6 +330,9 @@ std::optional<Answer> Gateway::submit(const Order& amend, Duration patience,
 void Gateway::expect(const Order& order) const { parts_->core.checker().expect(order); }
 bool Gateway::send_through(const OrderId& last) {
     return !parts_->is_forked() && parts_->core.checker().send_through(last);
+}
+bool Gateway::send_ahead(const OrderId& id) {
+    return !parts_->is_forked() && parts_->core.checker().send_through(id, /*alone=*/true);
 }
 std::uint64_t Gateway::requests_made() const { return parts_->ring.head(); }
 std::uint64_t Gateway::requests_passed() const { return parts_->core.passed_serial(); }

@@ -188,7 +188,11 @@ Reply Inquest::reply_from(const Search& search, const Question& question, std::u
     if (fate == Fate::unknown) return {};
 
     Reply reply{{.fate = fate, .reclaimed = reclaimed}};
-    if (record) reply.outcome.answer = answer_of(*record);
+    if (record) {
+        reply.outcome.answer = answer_of(*record);
+        reply.terms = {record->account, record->instrument, record->quantity, record->side,
+                       record->short_sale};
+    }
     if (fate != Fate::approved) return reply;
     if (!has_every_trade && !question.with_trades) reply.outcome.reclaimed = false;
     if (reply.outcome.reclaimed) shard.aftermath.add_trading(reply.outcome);

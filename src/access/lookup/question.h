@@ -60,6 +60,15 @@ struct Amendment {
 // came into force, though nothing rests or has traded under it.
 enum class LateAnswer : std::uint8_t { none, awaited, amended, rejected, was_in_force };
 
+// What was asked for, beside Answer::worst_price.
+struct Terms {
+    AccountId account{};  // Only its place, if only an exchange knew of the order.
+    InstrumentId instrument{};
+    Quantity quantity = 0;
+    Side side = Side::buy;
+    ShortSale short_sale = ShortSale::none;
+};
+
 struct Reply {
     Outcome outcome;
     std::vector<Amendment> amends;  // Oldest first.
@@ -74,6 +83,7 @@ struct Reply {
     std::optional<std::vector<std::uint64_t>> traded_earlier;
     std::vector<std::uint64_t> changed;  // Serials,
     std::uint64_t changes_end = 0;       // and the place after theirs.
+    Terms terms;                         // If it was searched for by its id, and has a record.
 };
 
 }  // namespace headroom::lookup

@@ -44,6 +44,10 @@ public:
     std::optional<InstrumentId> find_instrument(std::string_view symbol) override {
         return gateway_.find_instrument(symbol);
     }
+    std::string_view name_of(AccountId place) override { return gateway_.name_of(place); }
+    std::string_view symbol_of(InstrumentId instrument) override {
+        return gateway_.symbol_of(instrument);
+    }
     std::string_view desk_of(AccountId account) override { return gateway_.desk_of(account); }
     std::string_view kind_of(InstrumentId instrument) override {
         return gateway_.kind_of(instrument);
@@ -124,6 +128,7 @@ public:
         return answer;
     }
     bool send_through(const OrderId& last) override { return gateway_.send_through(last); }
+    bool send_ahead(const OrderId& id) override { return gateway_.send_ahead(id); }
     [[nodiscard]] std::uint64_t requests_made() const override { return gateway_.requests_made(); }
     [[nodiscard]] std::uint64_t requests_passed() const override {
         return gateway_.requests_passed();

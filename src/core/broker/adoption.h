@@ -1,5 +1,5 @@
 // Puts together, from the venue's reports, the orders that went ahead of the books just before both
-// their adapter and their gateway were lost. Nothing knows their charges or their clients' ids.
+// their adapter and their gateway were lost. Nothing knows their charges.
 #pragma once
 
 #include "broker/handover.h"
@@ -7,9 +7,13 @@
 
 namespace headroom::broker {
 
+struct Adopted {
+    OrderRequest order;
+    std::uint64_t number = 0;  // In its name.
+};
+
 // By ascending serial. One is left out if no report names a known account and instrument.
-std::vector<OrderRequest> orders_told_in(std::span<const Handover::Parked> parked,
-                                         std::uint32_t login, const Reference& reference,
-                                         SecurityIndex& securities);
+std::vector<Adopted> orders_told_in(const Handover& handover, std::uint32_t login,
+                                    const Reference& reference, SecurityIndex& securities);
 
 }  // namespace headroom::broker

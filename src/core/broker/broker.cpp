@@ -144,7 +144,7 @@ public:
         wire::put(bytes, SavedSince5{{}, orders_.habits(), early_fills_, unclaimed_.save()});
         wire::put(bytes, SavedSince6{orders_.order_ids(), late_trades_to_save(), overtaking_fills_,
                                      names_to_save(), bookings_.undoing_order().save(),
-                                     orders_.handover().save(/*with_letters=*/true)});
+                                     orders_.handover().save(/*with_names=*/true)});
         return bytes;
     }
 
@@ -274,7 +274,7 @@ private:
                 orders_.unasked(),
                 orders_.uncounted(),
                 orders_.unfinished_lists(),
-                orders_.handover().save(/*with_letters=*/false),
+                orders_.handover().save(/*with_names=*/false),
                 held_.last_number(),
                 stops_.save(),
                 circumstances_,
@@ -299,10 +299,11 @@ private:
     // Its gateway will repeat nothing more.
     void before_closing(Instant now, venue::Login& login) override {
         const auto adopted =
-            orders_told_in(orders_.handover().parked(), login.place, reference_, securities_);
-        for (const OrderRequest& order : adopted) orders_.on_request(now, login, order, {}, {});
+            orders_told_in(orders_.handover(), login.place, reference_, securities_);
+        for (const auto& [order, number] : adopted) orders_.adopt(now, login, order, number);
+        orders_.handover().blocks().forget(login.place);
         unpark(now);
-        for (const OrderRequest& order : adopted) {
+        for (const auto& [order, number] : adopted) {
             if (Ticket* ticket = ticket_of({login.place, order.serial}))
                 orders_.give_up_adopted(now, *ticket);
         }

@@ -83,6 +83,10 @@ public:
     [[nodiscard]] virtual bool sends_ahead() const { return false; }
     // No later order may leave before all that has changed so far is saved.
     virtual void hold_back() {}
+    // The save that will have all that has changed so far. They are counted from 1.
+    [[nodiscard]] virtual std::uint64_t coming_save() const { return 0; }
+    // Only the next order waits for that one.
+    virtual void hold_next_order(std::uint64_t /*save*/) {}
     // The ledgers have booked more than these books ever sent them. They must not be used.
     virtual void on_books_lost(std::uint32_t shard) = 0;
 };

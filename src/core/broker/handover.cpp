@@ -24,6 +24,21 @@ const std::string& Handover::give_letters(const venue::Login& login) {
     return letters_[login.place];
 }
 
+std::uint64_t Handover::give_number(const venue::Login& login, const OrderRequest& order) {
+    if (!outlet_.sends_ahead()) return number_of(login, order);
+    const auto [tag, save] =
+        blocks_.give(login.place, {order.connection, order.client_sequence}, outlet_.coming_save());
+    outlet_.hold_next_order(save);
+    return with_tag(order.serial, tag);
+}
+
+// With no block, only an earlier release can have sent it ahead.
+std::uint64_t Handover::number_of(const venue::Login& login, const OrderRequest& order) const {
+    const auto tagged = blocks_.find(login.place, {order.connection, order.client_sequence});
+    return with_tag(order.serial,
+                    tagged ? tagged->tag : tag_of(order.connection, order.client_sequence));
+}
+
 Handover::Doubt Handover::doubt_of(std::uint32_t login) {
     return {.end = logins_[login].requests_wanted + unsaved_requests_max};
 }
@@ -114,10 +129,13 @@ std::vector<Handover::Parked> Handover::take_parked(
     return taken;
 }
 
-Handover::Saved Handover::save(bool with_letters) const {
+Handover::Saved Handover::save(bool with_names) const {
     Saved saved{.parked = parked_, .starts = starts_, .is_ahead = is_ahead_};
-    if (with_letters) saved.letters = letters_;
-    if (with_letters) saved.letters.resize(logins_.size());
+    if (with_names) {
+        saved.letters = letters_;
+        saved.letters.resize(logins_.size());
+        saved.blocks = {blocks_.all().begin(), blocks_.all().end()};
+    }
     for (const auto& [place, doubt] : doubts_) saved.doubted.push_back(place);
     return saved;
 }
@@ -125,6 +143,7 @@ Handover::Saved Handover::save(bool with_letters) const {
 void Handover::restore(Saved saved) {
     letters_ = std::move(saved.letters);
     letters_.resize(logins_.size());
+    blocks_.restore(saved.blocks);
     parked_ = std::move(saved.parked);
     starts_ = saved.starts;
     is_ahead_ = saved.is_ahead;

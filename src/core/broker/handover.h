@@ -7,6 +7,7 @@
 #pragma once
 
 #include "broker/broker.h"
+#include "broker/id_blocks.h"
 #include "protocol/requests_end.h"
 
 namespace headroom::broker {
@@ -24,6 +25,7 @@ public:
         std::vector<Parked> parked;
         std::uint32_t starts = 0;
         bool is_ahead = false;
+        IdBlocks::Saved blocks;
     };
 
     Handover(Host& host, venue::Logins& logins, Outlet& outlet, Duration lease_term)
@@ -34,6 +36,14 @@ public:
     [[nodiscard]] std::string letters_of(std::uint32_t login) const {
         return login < letters_.size() ? letters_[login] : "";
     }
+    // What follows those letters in the name of an order that is about to be sent, which may then
+    // have to wait.
+    std::uint64_t give_number(const venue::Login& login, const OrderRequest& order);
+    // For one that this adapter won't send. It is the number under which a predecessor may have.
+    [[nodiscard]] std::uint64_t number_of(const venue::Login& login,
+                                          const OrderRequest& order) const;
+    IdBlocks& blocks() { return blocks_; }
+    [[nodiscard]] const IdBlocks& blocks() const { return blocks_; }
     // Each of these starts may have followed cancels that went ahead.
     [[nodiscard]] std::uint32_t starts() const { return starts_; }
 
@@ -59,7 +69,7 @@ public:
     // Those whose logins are no longer in doubt, and those that pass the test.
     std::vector<Parked> take_parked(const std::function<bool(const Parked&)>& is_wanted);
 
-    [[nodiscard]] Saved save(bool with_letters) const;
+    [[nodiscard]] Saved save(bool with_names) const;
     void restore(Saved saved);
 
 private:
@@ -78,6 +88,7 @@ private:
     Outlet& outlet_;
     Duration lease_term_;
     std::vector<std::string> letters_;
+    IdBlocks blocks_;
     std::map<std::uint32_t, Doubt> doubts_;
     std::vector<Parked> parked_;
     std::uint32_t starts_ = 0;

@@ -44,7 +44,8 @@ void Outgate::send(adapter::Request request, std::uint32_t expires) {
     const std::uint64_t own = ask_for_batch();
     std::uint64_t batch = !sends_ahead_ || request.ask == adapter::Ask::amend ? own : 0;
     if (request.ask == adapter::Ask::order) {
-        batch = std::max(batch, unsaved_requests_ > unsaved_requests_max ? own : orders_wait_for_);
+        batch = std::max({batch, std::exchange(next_order_waits_for_, 0),
+                          unsaved_requests_ > unsaved_requests_max ? own : orders_wait_for_});
     }
     const std::string& symbol = request.security.symbol;
     if (const auto queue = queues_.empty() ? queues_.end() : queues_.find(symbol);

@@ -49,6 +49,8 @@ public:
     void send(adapter::Request request, std::uint32_t expires) override;
     [[nodiscard]] bool sends_ahead() const override { return sends_ahead_; }
     void hold_back() override { orders_wait_for_ = ask_for_batch(); }
+    [[nodiscard]] std::uint64_t coming_save() const override { return written_ + 1; }
+    void hold_next_order(std::uint64_t save) override { next_order_waits_for_ = save; }
     void on_books_lost(std::uint32_t shard) override { lacks_ = shard; }
     // The shard that has heard of more than the books hold. Nothing leaves from then on.
     [[nodiscard]] std::optional<std::uint32_t> lacks() const { return lacks_; }
@@ -78,6 +80,7 @@ private:
     std::uint64_t written_ = 0;
     std::size_t unsaved_requests_ = 0;
     std::uint64_t orders_wait_for_ = 0;
+    std::uint64_t next_order_waits_for_ = 0;
     std::vector<Departure> departures_;
     std::map<std::uint64_t, std::vector<Departure>> waiting_;  // By batch.
     // By symbol, the batch of its last waiting request.

@@ -76,8 +76,7 @@ bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
 }
 
 bool PlacedOrders::may_have_started(const Login& login, const OrderRequest& request) const {
-    return !takes_own_ &&
-           (handover_.may_have_gone(login) || request.connection == unknown_connection) &&
+    return !takes_own_ && (handover_.may_have_gone(login) || adopted_number_ != 0) &&
            request.quantity > 0 && is_known(request);
 }
 
@@ -90,15 +89,21 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling) {
     const Login& login = logins_[book_[slot].login];
     const bool may_have_gone = may_have_started(login, request);
-    if (request.connection == unknown_connection)
-        book_[slot].cause = raw(CancelCause::gateway_lost);
+    const bool is_adopted = adopted_number_ != 0;
+    if (is_adopted) book_[slot].cause = raw(CancelCause::gateway_lost);
     const std::string& letters = handover_.give_letters(login);
+    std::uint64_t number = adopted_number_;
+    if (!is_adopted && !letters.empty()) {
+        number = may_have_gone || takes_own_ ? handover_.number_of(login, request)
+                                             : handover_.give_number(login, request);
+    }
     const Ticket& ticket = tickets_.add({.login = login.place,
                                          .terms = {request, handling},
                                          .books = letters,
                                          .labels = std::string(labels_),
-                                         .first_serial = letters.empty() ? 0 : request.serial,
-                                         .starts = handover_.starts() - (may_have_gone ? 1 : 0)},
+                                         .first_serial = number,
+                                         .starts = handover_.starts() - (may_have_gone ? 1 : 0),
+                                         .is_adopted = is_adopted},
                                         host_.random(), follows_v1_);
     if (slot >= numbers_.size()) numbers_.resize(slot + 1);
     numbers_[slot] = ticket.number;
@@ -126,6 +131,13 @@ std::uint64_t PlacedOrders::next_version(Ticket& ticket) {
     const std::uint32_t starts = handover_.starts();
     return ticket.last_version +=
            1 + versions_skipped * (starts - std::exchange(ticket.starts, starts));
+}
+
+void PlacedOrders::adopt(Instant now, Login& login, const OrderRequest& order,
+                         std::uint64_t number) {
+    adopted_number_ = number;
+    on_request(now, login, order, {}, {});
+    adopted_number_ = 0;
 }
 
 void PlacedOrders::give_up_adopted(Instant now, Ticket& ticket) {
@@ -847,8 +859,7 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill, F
     OpenOrder* order = ticket.is_open() ? &book_[slot_of(ticket)] : nullptr;
     const std::int32_t within = std::min(fill.quantity, order ? order->open_quantity() : 0);
     // Under a closed login's token, a fill would free the charge of that much of its open orders.
-    const bool is_adopted = terms.connection == unknown_connection;
-    const std::int32_t covered = is_adopted ? 0 : login.session ? fill.quantity : within;
+    const std::int32_t covered = ticket.is_adopted ? 0 : login.session ? fill.quantity : within;
     for (const bool is_covered : {true, false}) {
         DropEvent part{.token = fill.token,
                        .price = fill.price,
@@ -862,7 +873,7 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill, F
         if (!is_covered) part.mark_surplus();
         const bool is_further = role == FillRole::trade && !is_covered && covered > 0;
         part.set_role(is_further ? FillRole::further_part : role);
-        if (is_adopted) part.token.unit_charge = Money{-1};  // The ledger works one out.
+        if (ticket.is_adopted) part.token.unit_charge = Money{-1};  // The ledger works one out.
         if (part.quantity > 0) clearing_.on_fill(now, part);
     }
     ticket.filled += fill.quantity;

@@ -139,7 +139,9 @@ public:
     // For such an order, whatever the venue's count lacks was undone.
     void take_first_count(Ticket& ticket, Quantity filled);
 
-    // For an order that only its venue remembered, once it has been given that one's reports.
+    // For an order that only its venue remembered, with this number in its name.
+    void adopt(Instant now, venue::Login& login, const OrderRequest& order, std::uint64_t number);
+    // Once it has been given that one's reports.
     void give_up_adopted(Instant now, Ticket& ticket);
     // On an operator's word. False unless the order waits for the venue.
     bool end(Instant now, std::string_view id);
@@ -302,6 +304,7 @@ private:
     std::set<std::uint64_t> shown_ends_;  // See Ticket::count_at_shown_end.
     bool has_own_ = false;                // Some ticket is, or has been.
     bool takes_own_ = false;              // During on_request().
+    std::uint64_t adopted_number_ = 0;    // During adopt().
     bool follows_v1_ = false;
     bool follows_v2_ = false;
     bool follows_v4_ = false;

@@ -90,6 +90,7 @@ void Scribe::write(Instant now, Changes& changes) {
         login = write_login(*login, changes) ? login + 1 : logins_.erase(login);
     }
     for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) write_shard(shard, changes);
+    write_touched(books_.orders.handover().blocks(), table::id_blocks, changes);
     write_tickets(changes);
     write_trades(changes);
     if (now >= positions_due_) write_positions(now, changes);

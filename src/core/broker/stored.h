@@ -12,6 +12,8 @@ constexpr std::size_t fields_stored_by(std::uint32_t version) {
     if (std::is_same_v<T, adapter::Security> && version <= 6) return version <= 5 ? 5 : 6;
     if (std::is_same_v<T, adapter::Event> && version <= 6) return version <= 5 ? 20 : 21;
     if (std::is_same_v<T, Ticket> && version <= 6) return version <= 5 ? 20 : 27;
+    if (std::is_same_v<T, Ticket> && version == 7) return 38;
+    if (std::is_same_v<T, Handover::Saved> && version <= 7) return 5;
     if (std::is_same_v<T, LateTrades::Saved> && version <= 6) return 4;
     return SIZE_MAX;
 }

@@ -17,6 +17,9 @@ public:
         counter_.counted_traders =
             decode<std::vector<TraderKey>>(rows_.row(singles, counted_traders));
         each<LoginRow>(logins, [&](auto place, LoginRow row) { read_login(place, row); });
+        each<IdBlocks::Id>(id_blocks, [&](auto row, IdBlocks::Id first) {
+            all_.sixth.handover.blocks.emplace_back(row, first);
+        });
         all_.first.orders.tickets.tickets.reserve(rows_.table(tickets).size());
         for (const auto& [number, row] : rows_.table(tickets)) read_ticket(number, row.bytes);
         all_.first.orders.tickets.ended = tail<std::uint64_t>(ended_tickets);
@@ -104,6 +107,7 @@ private:
         const auto take = [&](auto& field) { is_sound_ = is_sound_ && wire::take(bytes, field); };
         for_each_stored(ticket, take, fields_stored_by<Ticket>(books_.version));
         take(row);
+        if (ticket.terms.request.connection == unknown_connection) ticket.is_adopted = true;
         if (!row.amend.empty()) ticket.amend = row.amend.front();
         if (ticket.is_open()) read_order(decode<venue::Orders::Whole>(bytes));
         Tickets::Saved& saved = all_.first.orders.tickets;

@@ -28,6 +28,7 @@ enum Kind : TableId {
     drops,  // and these of() each shard.
     drop_names,
     positions,  // No Tail: KnownPositions::Saved with no time, by account and instrument.
+    id_blocks,  // Nor is this: see IdBlocks::all().
 };
 
 constexpr TableId of(Kind kind, std::uint32_t owner) { return owner << 8 | kind; }
@@ -55,7 +56,7 @@ struct Rest {
     PlacedOrders::Unasked unasked;
     std::vector<std::uint64_t> uncounted;
     std::vector<venue::Orders::UnfinishedList> lists;
-    Handover::Saved handover;  // With no letters.
+    Handover::Saved handover;  // With no letters or blocks.
     std::uint64_t last_held = 0;
     std::vector<AccountId> stopped;
     Circumstances circumstances;

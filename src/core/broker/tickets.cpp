@@ -8,7 +8,6 @@
 #include "base/invariant.h"
 #include "base/prefetch.h"
 #include "broker/trades.h"
-#include "protocol/requests_end.h"
 #include "protocol/tagged_serial.h"
 
 namespace headroom::broker {
@@ -41,12 +40,6 @@ std::uint64_t read_tag(std::string_view books, std::string_view rest) {
     std::uint64_t tag = 0;
     for (std::size_t at = tag_letters; at-- > 0;) tag = tag * letters.size() + (rest[at] - 'A');
     return tag + 1;
-}
-
-// An order that only the venue remembered has its name's number in place of a sequence.
-std::uint64_t tagged_serial_of(const OrderRequest& order) {
-    if (order.connection == unknown_connection) return order.client_sequence;
-    return with_tag(order.serial, tag_of(order.connection, order.client_sequence));
 }
 
 }  // namespace
@@ -105,7 +98,6 @@ Ticket& Tickets::add(Ticket ticket, std::uint64_t random, bool is_v1) {
     }
     ticket.number = ++last_number_;
     if (ticket.books.empty()) ticket.books = books_;
-    if (ticket.first_serial != 0) ticket.first_serial = tagged_serial_of(ticket.terms.request);
     return put(std::move(ticket));
 }
 

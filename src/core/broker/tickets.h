@@ -92,6 +92,7 @@ struct Ticket {
     // With undone lots, at an end that doesn't count yet: the drop copy has shown it and its caller
     // has not, or it may be only that of the terms which the unanswered amend replaces.
     Quantity count_at_shown_end = -1;
+    bool is_adopted = false;  // Only its venue remembered it, so its charge is not known.
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }

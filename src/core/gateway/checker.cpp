@@ -392,10 +392,11 @@ std::string Checker::limit_named(const Order& order, const Answer& answer) const
     return block ? name_of(board_.credit, block->key.node) : std::string();
 }
 
-bool Checker::send_through(const OrderId& last) {
+bool Checker::send_through(const OrderId& last, bool alone) {
     if (!ring_.has_room(waiting_.capacity() + 1)) return false;
     ring_.push({.incarnation = last.connection.incarnation,
                 .sequence = last.sequence,
+                .quantity = alone ? 1 : 0,
                 .connection = last.connection.number,
                 .entry = Entry::release});
     return true;

@@ -54,7 +54,7 @@ public:
     [[nodiscard]] bool is_killed(std::string_view login) const {
         return board_.traders.is_killed_on_any_shard(login_key(login));
     }
-    [[nodiscard]] bool send_through(const OrderId& last);
+    [[nodiscard]] bool send_through(const OrderId& last, bool alone = false);
     [[nodiscard]] bool can_record() { return ring_.has_room(reserve_ + 1); }
     // For an order that was not judged.
     bool record_denial(const Order& order, Reason reason, Instant decided,

@@ -22,8 +22,8 @@ namespace headroom::gateway {
 enum class Entry : std::uint8_t {
     answer,         // An approval or a denial.
     held_approval,  // The order may not leave until a `release` names it.
-    release,        // With no serial in `related`: of the connection's orders up to `sequence`. See
-                    // Holdback.
+    release,        // With no serial in `related`: of the connection's orders up to `sequence`, or
+                    // with a `quantity` of that one alone. See Holdback.
     withdrawal,     // The held approval was turned into a refusal.
     wish,           // An order is waiting for budget.
     cancel,

@@ -17,7 +17,8 @@ struct RequestsEnd {
     std::uint64_t end = 0;  // No request from this place on had been made when the query came.
 };
 
-// In place of the connection of an order that only its venue remembers. No client has it.
+// In place of the connection of an order that an earlier release sent ahead, and that only its
+// venue remembered. No client has it.
 inline constexpr std::uint32_t unknown_connection = UINT32_MAX;
 
 }  // namespace headroom

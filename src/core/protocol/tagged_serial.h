@@ -1,7 +1,6 @@
 // The number in the name of an order that goes to its venue ahead of any save. Only the venue may
-// then remember the order, so beside the token's serial it has a tag of the client's id.
-//
-// Ids of one connection have the same tag only if they are millions apart. Others do by chance.
+// then remember the order, so beside the token's serial it has a tag of the client's id. See
+// broker/id_blocks.h.
 #pragma once
 
 #include <cstdint>
@@ -11,7 +10,8 @@ namespace headroom {
 inline constexpr int tagged_serial_bits = 40;
 inline constexpr std::uint64_t id_tags = 26ULL * 26 * 26 * 26 * 26;
 
-// From 1. Zero is for the names of earlier releases.
+// Tags are from 1, and zero is for a name with none. These are the ones that release 0.5 gave, and
+// that its records may have in place of an id. Two connections' ids may have the same.
 constexpr std::uint64_t tag_of(std::uint32_t connection, std::uint64_t sequence) {
     return 1 + (connection * 7'343'095ULL + sequence % id_tags) % id_tags;
 }

@@ -15,7 +15,7 @@ public:
                  AnswerWhen answer_when)
         : log_(recorder, gateway, stage.orders(gateway).rows.size() + 1),
           refusals_(stage, gateway),
-          waiting_max_(answer_when == AnswerWhen::recorded ? 1 << 14 : 1 << 20) {}
+          waiting_max_(answer_when == AnswerWhen::recorded ? 1 << 17 : 1 << 20) {}
 
 private:
     void on_label(const OrderId& id, const Labels& labels) override {
@@ -43,7 +43,7 @@ private:
 
     history::ClientLog log_;
     Refusals refusals_;
-    std::size_t waiting_max_;  // So many orders may come while one waits for its answer.
+    std::size_t waiting_max_;  // So many ids may be given while one waits for its answer.
     std::map<std::uint32_t, std::vector<outside::OrderName>> names_;  // By connection and sequence.
 };
 

@@ -1,11 +1,12 @@
 // Approved orders whose caller must first save something of its own, such as their names.
 //
 // Only connections that have asked for it wait, and none waits for another. Each one's orders
-// leave in the order of their approvals. No cancel waits: one
-// for an order that is still here ends it here. An amend stays, and its exchange then rejects it.
-// What is not let go in time ends here too.
+// leave in the order of their approvals, but one that is let ahead waits only for those in its own
+// instrument. No cancel waits: one for an order that is still here ends it here. An amend stays,
+// and its exchange then rejects it. What is not let go in time ends here too.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <vector>
@@ -19,10 +20,21 @@ public:
     using Parcel = Router::Parcel;
 
     [[nodiscard]] bool is_used() const { return !lines_.empty(); }
-    [[nodiscard]] bool holds(std::uint32_t connection, std::uint64_t sequence) const {
+    [[nodiscard]] bool holds(std::uint32_t connection, std::uint64_t sequence,
+                             InstrumentId instrument) const {
+        const auto found = lines_.find(connection);
+        if (found == lines_.end()) return false;
+        const Line& line = found->second;
+        if (!line.is_let_ahead(sequence))
+            return sequence > line.sent_through || !line.parcels.empty();
+        return line.parcels.size() > overtaken_max ||
+               std::ranges::any_of(line.parcels, [&](const auto& each) {
+                   return each.second.request.instrument == instrument;
+               });
+    }
+    void let_ahead(std::uint32_t connection, std::uint64_t sequence) {
         const auto line = lines_.find(connection);
-        return line != lines_.end() &&
-               (sequence > line->second.sent_through || !line->second.parcels.empty());
+        if (line != lines_.end()) line->second.ahead.push_back(sequence);
     }
     // The highest serial, up to `last`, below which nothing waits here.
     [[nodiscard]] std::uint64_t passed_of(std::uint64_t last) const {
@@ -41,6 +53,7 @@ public:
         line.sent_through = std::max(line.sent_through, sequence);
         std::vector<Parcel> free;
         line.move_free(free);
+        line.ahead.erase(line.ahead.begin(), std::ranges::upper_bound(line.ahead, sequence));
         if (sequence == UINT64_MAX) lines_.erase(connection);
         return free;
     }
@@ -54,7 +67,7 @@ public:
     std::vector<OrderRequest> take_older(Instant came_by, Instant now) {
         std::vector<OrderRequest> taken;
         for (auto& [connection, line] : lines_) {
-            auto& [sent_through, parcels, seen] = line;
+            auto& [sent_through, ahead, parcels, seen] = line;
             const std::uint64_t first = parcels.empty() ? UINT64_MAX : parcels.begin()->first;
             for (; !seen.empty() && (seen.front().at <= came_by || seen.front().last < first);
                  seen.pop_front()) {
@@ -100,19 +113,39 @@ public:
     }
 
 private:
+    // So that no order costs a look at thousands.
+    static constexpr std::size_t overtaken_max = 256;
+
     struct Seen {
         Instant at;
         std::uint64_t last = 0;  // A serial.
     };
     struct Line {
         std::uint64_t sent_through = 0;
+        std::deque<std::uint64_t> ahead;          // Sequences, ascending.
         std::map<std::uint64_t, Parcel> parcels;  // By serial.
         std::deque<Seen> seen;
 
+        [[nodiscard]] bool is_let_ahead(std::uint64_t sequence) const {
+            return !ahead.empty() &&
+                   (ahead.back() == sequence || std::ranges::binary_search(ahead, sequence));
+        }
         void move_free(std::vector<Parcel>& free) {
             while (!parcels.empty() &&
                    parcels.begin()->second.request.client_sequence <= sent_through) {
                 free.push_back(std::move(parcels.extract(parcels.begin()).mapped()));
+            }
+            std::vector<InstrumentId> waiting;
+            for (auto next = parcels.begin();
+                 !ahead.empty() && next != parcels.end() && waiting.size() <= overtaken_max;) {
+                const auto each = next++;
+                const OrderRequest& request = each->second.request;
+                if (is_let_ahead(request.client_sequence) &&
+                    std::ranges::find(waiting, request.instrument) == waiting.end()) {
+                    free.push_back(std::move(parcels.extract(each).mapped()));
+                } else {
+                    waiting.push_back(request.instrument);
+                }
             }
         }
     };

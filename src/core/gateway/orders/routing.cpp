@@ -61,7 +61,7 @@ void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
     } else if (around_.own_exchange_connection) {
         return;
     } else if (record.has_handling || !labels.empty() ||
-               holdback_.holds(record.connection, record.sequence)) {
+               holdback_.holds(record.connection, record.sequence, record.instrument)) {
         route(parcel());
     } else {
         router_.route(serial, record, expiry_of(record, {}));
@@ -155,7 +155,9 @@ void Routing::publish_routes(Instant now) {
 }
 
 void Routing::route(Router::Parcel parcel) {
-    const bool waits = holdback_.holds(parcel.request.connection, parcel.request.client_sequence);
+    const OrderRequest& request = parcel.request;
+    const bool waits =
+        holdback_.holds(request.connection, request.client_sequence, request.instrument);
     waits ? holdback_.add(std::move(parcel)) : router_.route(std::move(parcel));
 }
 
@@ -168,6 +170,7 @@ std::vector<OrderRequest> Routing::take_overdue(Instant now) {
 }
 
 void Routing::send_through(const RingRecord& release) {
+    if (release.quantity != 0) return holdback_.let_ahead(release.connection, release.sequence);
     for (Router::Parcel& parcel : holdback_.send_through(release.connection, release.sequence)) {
         router_.route(std::move(parcel));
     }

@@ -1,0 +1,53 @@
+# No save on an order's way to its venue
+
+## The problem
+
+A FIX order was answered in about 50 us, and then waited for two saves in a row: its ticket's in the gateway, and its own in the adapter. On six busy cores, at 33,000 orders a
+second, those took 2.2 and 2.8 ms of an order's median trip, and all other hops together about 60 us. Neither wait could just be dropped:
+
+- [The adapter's](adapter-on-the-keepers.md) was optional already, but off. If both machines went, the venue's ClOrdID had only a hash of the client's id.
+- [The session's](fix-all-day.md) kept a successor from calling a live order void. With it dropped, the audit found just that.
+
+## The adapter: an exact id in five letters
+
+| Option | Outcome |
+| --- | --- |
+| Keep the hash, and have readers wait for the ring | Nothing comes if the ring is lost. And a session that asks about 4,096 ids would match a stranger's order about once in 3,000 times. |
+| Give each FIX session tags of its own | It mends FIX alone, and changes what stored tags mean. |
+| Letters for each connection, in place of each login | There are 457,000 of them, and they are kept for good. |
+| A saved table of blocks of ids, for each login | Chosen. |
+
+A tag is one of 362 slots and a place among 32,768 ids. An order leaves once its block is saved, and the next block is made when half of one is used. A slot can be given again at any time,
+as the save that has its new block has every ticket of the old one. A successor gives no slot while it doubts a login, or it would name a repeated order otherwise than its predecessor did.
+
+Giving slots in turn was the first plan. A busy session would then push out every quiet connection's block each 45 s, so a connection now reuses its own.
+
+With that, nothing that a promise names is lost, and `send_before_saving` is the default. One corner stays, and the manual has it: both machines lost, the venue's order session reset,
+and a drop copy with no ClOrdIDs.
+
+## The session: names that are saved ahead
+
+| Option | Outcome |
+| --- | --- |
+| The ClOrdID travels with the order, into the exchange's list | It serves any ClOrdID, and would delete the wait altogether. But it can't reach the venue, so losing both machines leaves a fill that no report can name. |
+| Save the client's next ClOrdIDs with their ids | Chosen. It serves counters, which the manual asked for already. |
+
+`spec/names_ahead.pml` holds in 30,416 states, and each of seven weakened variants fails. What the model left open:
+
+| Question | Answer |
+| --- | --- |
+| A connection's ids must ascend, and amends come between. | A stretch takes every eighth id. If others overtake it, a new one begins. No other order may have one of its ids, even one that never leaves, as its record would be taken for that name's. |
+| The lists have no TimeInForce or ExpireTime, and a mass cancel can't reach an order that is not known yet. | The first plan was to let only plain orders go ahead. Now every recovered order is cancelled, so any may. It had never been acknowledged. |
+| An amend waits, and later orders stood behind it. With an amend in each save, all would. | An order that goes ahead waits only in its own instrument. |
+| The successor doubts the very names that its client uses next. | A stretch is 64 names unless the flow needs more. A note beside the ring narrows the doubt to names that were used. With no ring, the Logon waits for the records. |
+| `void from 812` may be false. | The News waits for the doubts, and says `settled` if an order was recovered. |
+
+It deletes nothing. Amends and other ClOrdIDs still need the holdback and the notebook, and old records still need their hashes.
+
+## How it is checked
+
+- Seeded games of a client, keepers that save late and gateways that are lost at any step. 1,200 seeds pass, and the tests play 60. Four planted bugs are caught within eight seeds.
+- Seeded games of an adapter with more connections than slots, and one planted bug.
+- Real processes: two keepers are killed, and 0.1 s later a gateway and its adapter are wiped. In two runs, 50 and 29 orders were known only to the venue. The audit found no violation.
+
+Both failures of the games were the games' own: a status request about a name that was first used afterwards, and a New that was only resent.
