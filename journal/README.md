@@ -43,6 +43,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Our own journal, with etcd only as a directory](own-journal-and-etcd.md)
 - [An etcd member never starts from its disk](etcd-members.md)
 - [A failover in the middle of a shock](failover.md)
+- [A takeover whose time does not grow with gateways times accounts](warm-takeover.md)
 - [Leaders that fell behind and stayed there](bounded-turns.md)
 - [A leader with a slow link](slow-leaders.md)
 - [Two live feeds](two-feeds.md)

@@ -44,7 +44,7 @@ protected:
     // Returns how many calls it took.
     int rehearse(bool (Understudy::*is_done)() const = &Understudy::is_ready) {
         if (!understudy_)
-            understudy_ = std::make_unique<Understudy>(model::stand_in, books_, market_);
+            understudy_ = std::make_unique<Understudy>(model::stand_in, books_, activity_, market_);
         int calls = 0;
         for (now_ += 1ms; !std::invoke(is_done, understudy_); ++calls)
             understudy_->rehearse(now_, 0);
@@ -78,6 +78,7 @@ private:
     const Settings settings_{.topology = {.exchanges = 1, .shards = 1}};
     Books books_{settings_, 0, firm()};
     prices::Client market_{*this, settings_, books_.reference().opening_prices()};
+    Activity activity_;
     std::unique_ptr<Understudy> understudy_;
     Instant now_;
 };

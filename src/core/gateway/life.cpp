@@ -51,7 +51,7 @@ void Life::on_message(Instant now, NodeId from, Frame frame) {
     host.dispatch<Invitation>(frame, [&](const Invitation& invitation) {
         if (!is_ours(invitation)) return;
         told_dead_ = told_dead_ || invitation.dead != 0;
-        links_[invitation.shard].on_invitation(from, invitation);
+        links_[invitation.shard].on_invitation(now, from, invitation);
     });
     if (around_.market.catch_up(host, from, frame, orders_.claims())) on_edition(now);
 }
@@ -124,7 +124,11 @@ void Life::forget_last_session(const BudgetUpdate& first) {
     board.slots.for_each([&](AccountId account) {
         if (board.topology.shard_of(account) != first.shard) return;
         board.accounts[raw(account)].early_stop.clear();
-        held.has(account) ? board.sheets.forget(account) : forget(account, /*is_dismissal=*/false);
+        if (held.has(account)) return board.sheets.forget(account);
+        if (!purses_.holds_any(account)) return forget(account, /*is_dismissal=*/false);
+        // A successor has yet to open it. See ledger/failover/reopening.h.
+        board.accounts[raw(account)].terms.publish({});
+        board.sheets.forget(account);
     });
 }
 

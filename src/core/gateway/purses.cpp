@@ -480,16 +480,26 @@ void Purses::refresh_in_turn(Instant now) {
     batch.resize(kept);
 }
 
-void Purses::report_all(std::uint32_t shard) {
+void Purses::report(AccountId account) {
+    Purse& purse = purses_[raw(account)];
+    if (purse.returned != Total{}) purse.exchanges_due = UINT32_MAX;
+    make_due(account);
+}
+
+// A successor takes a budget that is left out to be all free, so its use is news.
+void Purses::report_all(std::uint32_t shard, bool is_brief) {
     board_.slots.for_each([&](AccountId account) {
         if (board_.topology.shard_of(account) != shard) return;
         Purse& purse = purses_[raw(account)];
-        if (purse.returned != Total{}) purse.exchanges_due = UINT32_MAX;
         // A check may have just spent a loan. See usage_of().
         if (board_.accounts[raw(account)].free_micros.load() < 0) purse.is_overdrawn = true;
-        if (purse.is_overdrawn ||
-            (!purse.is_dismissed && (purse.known || purse.tally || purse.returned != Total{})))
-            make_due(account);
+        const bool is_held =
+            !purse.is_dismissed && (purse.known || purse.tally || purse.returned != Total{});
+        const bool is_beyond_budget = purse.free() < Money{} ||
+                                      (purse.charges != 0 && purse.granted == purse.returned) ||
+                                      (purse.tally != nullptr && purse.tally->holds_any());
+        if (purse.is_overdrawn || (is_brief ? is_beyond_budget : is_held)) return report(account);
+        if (is_brief && !purse.due) purse.free_reported = purse.granted - purse.returned;
     });
 }
 

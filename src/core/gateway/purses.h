@@ -63,8 +63,14 @@ public:
     void make_due(AccountId account);
     // Has every account reported at least once a second, however little has changed.
     void refresh_in_turn(Instant now);
-    // For a new session.
-    void report_all(std::uint32_t shard);
+    [[nodiscard]] bool holds_any(AccountId account) const {
+        const Purse& purse = purses_[raw(account)];
+        return purse.granted != purse.returned || purse.charges != 0;
+    }
+    // These two are for a new session. A brief report has only what is due or owed, and what no
+    // journal has.
+    void report(AccountId account);
+    void report_all(std::uint32_t shard, bool is_brief = false);
     // Call it just after settle().
     void take_usage(std::uint32_t shard, BudgetReport& report);
 

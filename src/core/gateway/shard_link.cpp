@@ -13,24 +13,26 @@ ShardLink::ShardLink(Host& host, const Settings& settings, std::uint32_t shard,
       lender_(lender),
       report_{.shard = shard, .incarnation = incarnation, .predecessor = predecessor} {}
 
-void ShardLink::on_invitation(NodeId from, const Invitation& invitation) {
+void ShardLink::on_invitation(Instant now, NodeId from, const Invitation& invitation) {
     const bool broken =
         invitation.epoch == report_.epoch && invitation.broken_session == report_.session;
     if (invitation.epoch <= report_.epoch && !broken && report_.session != 0) return;
     report_.epoch = invitation.epoch;
     leader_ = from;
-    start_session();
+    start_session(now < lease_until_ && saved_.are_inherited_by(invitation));
 }
 
 // Loans are voided first, so that the session's first report has all that was spent of them.
-void ShardLink::start_session() {
+void ShardLink::start_session(bool is_brief) {
     lender_.close();
     ++report_.session;
     report_.sequence = 0;
     report_.applied = 0;
     stops_known_ = 0;
     renewal_due_ = {};
-    purses_.report_all(report_.shard);
+    if (is_brief) saved_.for_each_unsaved([&](AccountId account) { purses_.report(account); });
+    purses_.report_all(report_.shard, is_brief);
+    saved_.on_session();
     closings_.report_all();
     if (report_.shard == credit_home) credit_.report_all();
 }
@@ -42,6 +44,7 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
         return false;
     }
     if (update.lends != 0) lender_.open(leader_.index, report_.epoch);
+    saved_.on_update(report_.epoch, update);
     ++report_.applied;
     report_.seated = 1;
     heard_at_ = now;
@@ -105,6 +108,7 @@ bool ShardLink::flush(Instant now, FeedPlace marked) {
     report_.lease_request = renew ? now : Instant{};
     report_.asks_late = lender_.is_late.load(std::memory_order_relaxed);
     host_.send(leader_, report_);
+    saved_.on_sent(report_);
     ++report_.sequence;
     sent_at_ = now;
     report_.fills.clear();

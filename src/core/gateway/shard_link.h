@@ -4,6 +4,7 @@
 #include "gateway/closings.h"
 #include "gateway/credit/credit.h"
 #include "gateway/purses.h"
+#include "gateway/saved_reports.h"
 
 namespace headroom::gateway {
 
@@ -14,7 +15,7 @@ public:
               LenderLine& lender);
 
     void set_edition(std::uint32_t edition) { report_.edition = edition; }
-    void on_invitation(NodeId from, const Invitation& invitation);
+    void on_invitation(Instant now, NodeId from, const Invitation& invitation);
     // True if the update is the next of this session. The caller then applies it, and only after
     // that puts lease_until() on the Board.
     [[nodiscard]] bool accept(Instant now, const BudgetUpdate& update);
@@ -36,7 +37,7 @@ public:
     [[nodiscard]] Duration retry_after() const;
 
 private:
-    void start_session();
+    void start_session(bool is_brief = false);
     void probe(Instant now);
     [[nodiscard]] Duration pace() const;
 
@@ -48,6 +49,7 @@ private:
     LenderLine& lender_;
     BudgetReport report_;  // The next one.
     NodeId leader_;
+    SavedReports saved_;
     std::uint64_t stops_known_ = 0;  // Of so many updates, by words.
     bool owes_confirmation_ = false;
     Instant sent_at_;

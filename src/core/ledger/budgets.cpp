@@ -20,6 +20,7 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       states_(std::move(understudy.states)),
       holders_({office, sessions, policies, marks_, states_, audience_, allotments_, escrow_,
                 leveller_, lookout_}),
+      reopening_({office, sessions, audience_, holders_, leveller_, policies}),
       reviews_max_(std::min(reviews_per_call, policies.slice_max)),
       price_turn_({office.books, marks_, blind_spots_, lookout_, states_, holders_, ahead(),
                    [this](Instant time, auto places) { return review_for_prices(time, places); }},
@@ -29,6 +30,13 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
                  reviews_max_),
       turn_due_(now) {
     on_standing_changed(now);
+    std::vector places(states_.places().begin(), states_.places().end());
+    understudy.activity.sort(places);
+    reopening_.begin(now, std::move(places));
+    for (const std::uint32_t place : states_.places()) {
+        if (reopening_.waits(office.books.account_at(place)))
+            lookout_.vacate(states_.slot_of(place));
+    }
 }
 
 void Budgets::watch_doubts(Instant now) {
@@ -66,6 +74,11 @@ void Budgets::sweep(Instant now) {
         unswept_ -= std::min(swept_ - first, unswept_);
         if (place == books.size()) continue;
         const AccountId id = books.account_at(place);
+        if (reopening_.may_wait(id)) {
+            ++left;
+            --holdings_left;
+            continue;
+        }
         if (books.is_outdated(id)) {
             Limits::on_book_changed(edit(id).safety);
             closings_.on_position_changed(id);
@@ -106,13 +119,14 @@ void Budgets::on_terms_changed(Instant now, std::span<const AccountId> unvalued)
 }
 
 void Budgets::on_session(Instant now, Seat seat, AccountId id) {
-    if (!is_awake(id)) return;
-    Allocation& allocation = edit(id).allocation;
-    if (SeatState* seated = allocation.seats.find(seat)) {
-        seated->telling = Telling::to_greet;
-        leveller_.on_session(seat, id, allocation);
-    }
-    holders_.join(now, seat, id, /*is_active=*/false);
+    if (is_awake(id) && !reopening_.waits(id)) reopening_.greet(now, seat, id);
+}
+
+std::vector<AccountId> Budgets::begin_session(Seat seat) {
+    std::vector<AccountId> held = audience_.begin_session(seat);
+    std::erase_if(
+        held, [&](AccountId id) { return reopening_.waits(id) && escrow_.pool(id) == nullptr; });
+    return held;
 }
 
 void Budgets::book_loans(Instant now) {
@@ -147,7 +161,8 @@ bool Budgets::take_scenario_usage(Instant now, Seat seat, const Usage& usage,
         return false;
     }
     const ScenarioUsage& by_scenario = report.by_scenario[usage.by_scenario - 1];
-    leveller_.on_scenario_usage(now, seat, by_scenario, edit(id).allocation);
+    if (!reopening_.waits(id))
+        leveller_.on_scenario_usage(now, seat, by_scenario, edit(id).allocation);
     const Money returned = usage.returned - office_.books.account(id).stake_of(seat).returned;
     escrow_.on_settled(seat, report.loans_settled, id);
     return escrow_.on_usage(seat, by_scenario, returned, is_first);
@@ -160,7 +175,8 @@ void Budgets::hold_returns(Seat seat, std::span<const FillUsage> fills,
         while (own < fills.size() && fills[own].account == usage.account) ++own;
         if (office_.books.owns(usage.account)) {
             const Money held = allotments_.hold_returns(seat, usage, fills.first(own));
-            if (held != Money{}) price_turn_.on_new_debt(usage.account, to_double(held));
+            if (held != Money{} && !reopening_.waits(usage.account))
+                price_turn_.on_new_debt(usage.account, to_double(held));
         }
         fills = fills.subspan(own);
     }
@@ -173,12 +189,21 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
     book_loans(now);
     if (allotments_.may_have_relent(seat)) hold_returns(seat, fills, usages);
     ahead().each(fills, seat, &FillUsage::account, [&](const FillUsage& filled) {
-        AccountState& state = holders_.join(now, seat, filled.account, /*is_active=*/false);
-        leveller_.on_fills(seat, filled, state.allocation);
+        if (reopening_.waits(filled.account)) {
+            leveller_.book_fills(seat, filled);
+        } else {
+            AccountState& state = holders_.join(now, seat, filled.account, /*is_active=*/false);
+            leveller_.on_fills(seat, filled, state.allocation);
+        }
         limits_.on_fills(seat, filled);
         awaited_fills_.on_reported(now, {filled.account, {seat, filled.exchange, filled.filled}});
     });
     ahead().each(usages, seat, &Usage::account, [&](const Usage& usage) {
+        if (reopening_.waits(usage.account)) {
+            take_scenario_usage(now, seat, usage, report);
+            leveller_.book_usage(seat, usage);
+            return reopening_.keep(seat, usage);
+        }
         if (!holders_.heeds(seat, usage)) return;
         AccountState& state = holders_.join(now, seat, usage.account, usage.orders != 0);
         const WideMicros claimed = books.account(usage.account).claimed;
@@ -211,7 +236,8 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
         if (!books.owns(shortage.account) || !is_awake(shortage.account) ||
             index_of(shortage.instrument) >= names.instruments())
             continue;
-        if (edit(shortage.account).safety.valued_at == Instant{}) {
+        if (edit(shortage.account).safety.valued_at == Instant{} ||
+            reopening_.waits(shortage.account)) {
             touch(now, shortage.account);
             if (--valuations_left_ < 0) continue;
             revalue(now, shortage.account);
@@ -223,8 +249,11 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
     for (const ClosingUsage& usage : report.closings) {
         if (books.owns(usage.key.account) &&
             (usage.wanted > 0 || usage.resting > 0 ||
-             books.account(usage.key.account).stake_of(usage.key, session.incarnation).held() != 0))
+             books.account(usage.key.account).stake_of(usage.key, session.incarnation).held() !=
+                 0)) {
+            if (reopening_.waits(usage.key.account)) revalue(now, usage.key.account);
             holders_.join(now, seat, usage.key.account, /*is_active=*/true);
+        }
     }
     closings_.on_report(now, seat, report.closings);
     covers_.on_report(seat, report.closings);
@@ -296,6 +325,7 @@ void Budgets::on_reclaimed(Seat seat) {
 // A first review pledges all that is left, for the last leader's terms. Those never rested on the
 // lender's money, so that is freed only afterwards.
 void Budgets::review(Instant now, AccountId id, Limits::Occasion occasion) {
+    reopening_.open(now, id);
     AccountState& state = edit(id);
     if (state.safety.stop_version != 0 || occasion == Limits::Occasion::levelling)
         allotments_.settle_inheritance(id, state.allocation);
@@ -320,8 +350,26 @@ void Budgets::finish_review(Instant now, AccountId id) {
     office_.append_if_large(now);
 }
 
+// A newcomer has no lease yet, and gets one once all accounts have had a turn with it.
+void Budgets::reopen_more(Instant now) {
+    const meter::Job job("reopening");
+    std::ptrdiff_t holdings_left = holdings_valued_per_call;
+    for (std::size_t left = std::min(reopened_per_call, reviews_max_);
+         left > 0 && holdings_left > 0; --left) {
+        const std::optional<AccountId> id = reopening_.next(now);
+        if (!id) break;
+        holdings_left -= std::ssize(office_.books.account(*id).holdings);
+        review(now, *id);
+        level(now, *id);
+    }
+    for (Session& session : sessions_.all()) {
+        if (session.owes_everything && session.seeded_at_review != 0)
+            session.seeded_at_review = hurry_until_review_ = reviews_ + states_.size();
+    }
+}
+
 void Budgets::level(Instant now, AccountId id) {
-    if (!is_awake(id)) return;
+    if (!is_awake(id) || reopening_.waits(id)) return;
     AccountState& state = edit(id);
     leveller_.write_off_stranded(state.allocation);
     review(now, id, Limits::Occasion::levelling);
@@ -337,6 +385,10 @@ void Budgets::level(Instant now, AccountId id) {
 bool Budgets::review_for_prices(Instant now, std::uint32_t place) {
     if (!states_.has(place)) return false;
     const AccountId id = office_.books.account_at(place);
+    if (reopening_.waits(id)) {
+        lookout_.vacate(states_.slot_of(place));
+        return false;
+    }
     const auto& [safety, allocation] = states_[place];
     const Fit before = safety.fit;
     review(now, id, Limits::Occasion::look);
@@ -425,14 +477,15 @@ bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     credit_home_.on_tick(now);
     audience_.warn_lender(limits_.changed_terms);
     hear_lender(now);
-    return is_behind;
+    return is_behind || !reopening_.is_over();
 }
 
 void Budgets::send_updates(Instant now) {
     const Vouched& vouched = price_turn_.vouched();
     ages_.meter_age("word_guarded", now, vouched.guarded);
     ages_.meter_age("word_settled", now, vouched.settled);
-    bulletins_.send(now, {vouched, reviews_, unswept_ == 0});
+    bulletins_.send(
+        now, {vouched, reviews_, unswept_ == 0, price_turn_.has_looked(), reopening_.is_over()});
 }
 
 bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
@@ -463,6 +516,7 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     if (unswept_ > 0) sweep(now);
     // No gateway has an update from this leader before its first sweep is done.
     if (!swept_edition_ && unswept_ > 0) return true;
+    if (!reopening_.is_over()) reopen_more(now);
     price_turn_.work(now, holds_word_);
     closings_.trim(now);
     // Every gateway is waiting for the word on this look.

@@ -8,6 +8,7 @@
 #include "ledger/credit/bookings.h"
 #include "ledger/credit/home.h"
 #include "ledger/doubt_watch.h"
+#include "ledger/failover/reopening.h"
 #include "ledger/failover/understudy.h"
 #include "ledger/holders/holders.h"
 #include "ledger/lending/bars.h"
@@ -28,7 +29,7 @@ public:
     // The parts of a report, in this order. A session's first calls on_session() for each account
     // before its use, and then on_unlisted() for the others that begin_session() gives.
     void on_session(Instant now, Seat seat, AccountId id);
-    std::vector<AccountId> begin_session(Seat seat) { return audience_.begin_session(seat); }
+    std::vector<AccountId> begin_session(Seat seat);
     void on_unlisted(Instant now, Seat seat, AccountId id) {
         on_session(now, seat, id);
         escrow_.on_nothing_held(seat, id);
@@ -131,6 +132,7 @@ private:
     void level(Instant now, AccountId id);
     bool add_turns(Instant now);
     void sweep(Instant now);
+    void reopen_more(Instant now);
     std::size_t review_for_prices(Instant now, std::span<const std::uint32_t> places);
     void follow_hearing(Instant now);
     bool review_for_prices(Instant now, std::uint32_t place);
@@ -154,6 +156,7 @@ private:
     Lookout lookout_;
     Audience audience_{office_, sessions_, states_};
     Holders holders_;
+    Reopening reopening_;
     CreditBookings credit_bookings_{office_, marks_};
     CreditHome credit_home_{office_, sessions_};
     const std::size_t reviews_max_;  // In one slice.

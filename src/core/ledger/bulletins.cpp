@@ -118,7 +118,7 @@ void Bulletins::send_word(Instant now, Session& session) {
     with_.office.host.send(session.gateway, word_);
 }
 
-void Bulletins::send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t& rows_left) {
+void Bulletins::send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t rows_left) {
     Session& session = with_.sessions.all()[seat];
     const Audience::News& news = with_.audience.news_for(seat);
     update_.terms = news.terms;
@@ -155,6 +155,11 @@ void Bulletins::send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff
     with_.sessions.send(now, session, update_);
 }
 
+// A first update voids the last leader's word, so it waits for this one's first look.
+bool Bulletins::may_greet(const Session& session, const Progress& progress) {
+    return progress.is_swept && (session.resumes ? progress.has_looked : progress.is_reopened);
+}
+
 void Bulletins::send(Instant now, const Progress& progress) {
     const meter::Job job("updates");
     vouched_ = progress.vouched;
@@ -166,15 +171,20 @@ void Bulletins::send(Instant now, const Progress& progress) {
     with_.allotments.on_appended();
     terms_teller_.begin_round();
 
-    std::size_t first_updates = 0;
-    std::ptrdiff_t rows_left = first_rows_per_call;
+    const std::size_t drafts_max = drafts_per_review * reviews_max_;
+    std::size_t first_budgets = 0;
+    const std::ptrdiff_t rows_each =
+        std::max(first_rows_each_min,
+                 first_rows_per_call / std::max<std::ptrdiff_t>(with_.audience.owed_sheets(), 1));
     for (Seat seat = 0; seat < with_.sessions.all().size(); ++seat) {
         Session& session = with_.sessions.all()[seat];
         if (!session.open || progress.reviews < session.seeded_at_review) continue;
         if (!session.owes_everything) {
-            send_update(now, seat, has_stops, rows_left);
+            send_update(now, seat, has_stops, rows_each);
             send_word(now, session);
-        } else if (progress.is_swept && ++first_updates <= first_updates_per_call) {
+        } else if (may_greet(session, progress) &&
+                   (first_budgets += std::min(session.changed_budgets.size(), drafts_max)) <=
+                       first_updates_per_call * drafts_max) {
             send_first_update(now, seat);
         }
         session.repayments.clear();

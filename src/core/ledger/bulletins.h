@@ -28,6 +28,8 @@ public:
         Vouched vouched;
         std::uint64_t reviews = 0;  // See Session::seeded_at_review.
         bool is_swept = false;
+        bool has_looked = false;
+        bool is_reopened = false;  // Until then only gateways that were trading get an update.
     };
 
     Bulletins(const Parts& parts, std::size_t reviews_max)
@@ -43,10 +45,11 @@ private:
         return with_.states[with_.office.books.place_of(id)];
     }
     Rules take_rules(Session& session) const;
+    static bool may_greet(const Session& session, const Progress& progress);
     void send_first_update(Instant now, Seat seat);
     bool add_budget(Seat seat, AccountId id, BudgetUpdate& update);
     void add_spans(Session& session, BudgetUpdate& update) const;
-    void send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t& rows_left);
+    void send_update(Instant now, Seat seat, bool has_stops, std::ptrdiff_t rows_left);
     void send_word(Instant now, Session& session);
 
     Parts with_;

@@ -94,6 +94,8 @@ public:
             books_->apply(record);
             if constexpr (std::is_same_v<Record, records::MarksNoted>)
                 silences_.follow(now, *books_);
+            if constexpr (std::is_same_v<Record, records::Dropped>)
+                activity_.on_dropped(*books_, record);
             if (understudy_ && !understudy_->survives(record)) set_understudy_aside();
         }));
         const std::vector<Trace> traces = books_->take_traces();
@@ -128,9 +130,11 @@ public:
             understudy_ = std::move(spare_);
             understudy_->resume(premises_.prices);
         } else if (!understudy_) {
-            understudy_ =
-                std::make_unique<Understudy>(*premises_.policies.model, *books_, premises_.prices);
+            understudy_ = std::make_unique<Understudy>(*premises_.policies.model, *books_,
+                                                       activity_, premises_.prices);
         }
+        // So that it has a connection to each gateway by the time it leads.
+        if (!books_->holders().empty()) premises_.soundings.survey(now);
         understudy_->rehearse(now, premises_.settings.price_threshold);
         prepared_at_ = now;
         return understudy_->has_states();
@@ -255,7 +259,8 @@ private:
         if (std::exchange(edition_seen_, edition) != edition) return;
         if (spare_ && spare_->marks.edition() == edition) return;
         spare_.reset();
-        spare_ = std::make_unique<Understudy>(*premises_.policies.model, *books_, premises_.prices);
+        spare_ = std::make_unique<Understudy>(*premises_.policies.model, *books_, activity_,
+                                              premises_.prices);
     }
 
     std::unique_ptr<journal::Replica> make_replica() {
@@ -343,6 +348,7 @@ private:
     KeptKills kept_kills_;
     std::unique_ptr<journal::Replica> replica_;
     Silences silences_;
+    Activity activity_;
     std::unique_ptr<Understudy> understudy_;
     std::unique_ptr<Understudy> spare_;  // Only while there is none.
     Instant spare_due_;

@@ -43,6 +43,7 @@ void PriceTurn::follow_prices(Instant now, bool holds_word) {
     if (stopped_by_look_ * stormy_one_in > with_.states.size()) stormy_until_ = now + 1s;
     if (!looked_.empty()) return;
     with_.holders.on_look_reviewed();
+    has_looked_ = true;
     if (!holds_word) vouched_.guarded = looked_at_;
 }
 

@@ -31,6 +31,7 @@ public:
 
     [[nodiscard]] const Vouched& vouched() const { return vouched_; }
     // The word waits for the next call.
+    [[nodiscard]] bool has_looked() const { return has_looked_; }
     [[nodiscard]] bool is_unfinished() const { return !looked_.empty() || !debtors_.empty(); }
     // Many accounts are being stopped for prices.
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
@@ -48,6 +49,7 @@ private:
     FeedPlace looked_at_;
     std::size_t stopped_by_look_ = 0;
     Instant stormy_until_;
+    bool has_looked_ = false;
     std::vector<std::uint32_t> debtors_;  // The places whose open orders have come to need more.
     FeedPlace settling_;
     std::size_t debtors_to_settle_ = 0;

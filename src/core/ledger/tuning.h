@@ -23,6 +23,9 @@ inline constexpr std::size_t usages_per_call = 8192;
 // So many such calls may go by with no review: enough for all first reports of a small shard.
 inline constexpr int readings_per_round = 32;
 inline constexpr std::size_t reviews_per_call = 512;
+// A successor's first updates have so many accounts, and it then opens the others.
+inline constexpr std::size_t reopened_first = 128;
+inline constexpr std::size_t reopened_per_call = 64;
 inline constexpr std::size_t retirements_per_call = 512;
 inline constexpr std::size_t cards_per_call = 256;
 inline constexpr std::size_t cancels_per_call = 4096;
@@ -108,6 +111,7 @@ inline constexpr Duration sheet_row_time = 50us;
 inline constexpr Duration sheet_burst = 200ms;
 // New sessions are sent every sheet, so many rows between them in one call: about 100 MB/s.
 inline constexpr std::ptrdiff_t first_rows_per_call = 4096;
+inline constexpr std::ptrdiff_t first_rows_each_min = 512;  // After a takeover, all need them.
 
 // Unless an account is nearly full, its ceiling has only this part of its slack. A new leader then
 // finds that it fits, though prices have moved a little.

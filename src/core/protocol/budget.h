@@ -2,8 +2,9 @@
 //
 // They talk in sessions. Within one, each side numbers its messages and takes them only in order,
 // so a renewal can never overtake a recall. On any gap the gateway starts a new session, whose
-// first message in each direction carries the whole state. Money travels as running totals with
-// one writer each, so saying it again does no harm. Both speak only of accounts that it holds.
+// first message in each direction carries the whole state, or what a successor's books may lack.
+// Money travels as running totals with one writer each, so saying it again does no harm. Both speak
+// only of accounts that it holds.
 #pragma once
 
 #include <vector>
@@ -162,7 +163,8 @@ struct Invitation {
     Incarnation incarnation{};
     std::uint64_t epoch = 0;
     std::uint64_t broken_session = 0;
-    std::uint8_t dead = 0;  // The incarnation has been given up, and must end.
+    std::uint64_t began_at = 0;  // The first entry of its term.
+    std::uint8_t dead = 0;       // The incarnation has been given up, and must end.
 };
 
 struct BudgetReport {
@@ -198,7 +200,8 @@ struct BudgetUpdate {
     std::uint64_t session = 0;
     std::uint64_t sequence = 0;
     std::uint64_t journal_index = 0;
-    Instant lease_renewed;  // If set, the request that this answers.
+    std::uint64_t reports = 0;  // So many of the session's are in the saved books.
+    Instant lease_renewed;      // If set, the request that this answers.
     Vouched vouched;
     std::uint8_t confirm = 0;  // The leader waits to hear that this was applied.
     std::uint8_t lends = 0;    // In a session's first: the leader's node has a lender.

@@ -18,4 +18,7 @@ Result<> require_prices_to_be_guarded(Cluster& cluster, const Traders& traders, 
 // sight. Whatever was counted twice is then spent twice, which the audit finds.
 Result<> rush_at_the_limit(Cluster& cluster, const Traders& traders, Random& random);
 
+// The same while the account's leader changes, once or twice, and has left something unsaved.
+Result<> rush_through_a_takeover(Cluster& cluster, const Traders& traders, Random& random);
+
 }  // namespace headroom::sim

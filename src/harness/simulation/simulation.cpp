@@ -50,6 +50,7 @@ bool loses_exchanges(std::uint64_t seed) { return seed % 31 < 6; }
 bool has_terms(std::uint64_t seed) { return seed % 59 < 12; }
 bool corrects(std::uint64_t seed) { return seed % 37 < 8 && !imports_late(seed); }
 bool has_credit(std::uint64_t seed) { return seed % 41 < 12; }
+bool rushes_takeovers(std::uint64_t seed) { return seed % 79 < 30 && !has_terms(seed); }
 // The blinding faults move prices, which a night must not.
 bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
 bool has_algorithms(std::uint64_t seed) {
@@ -195,6 +196,13 @@ Result<> run_drills(Cluster& cluster, const Traders& traders, Random& random, Du
         .and_then([&] { return require_prices_to_be_guarded(cluster, traders, random); });
 }
 
+Result<> test_takeover(Cluster& cluster, Traders& traders, Random random) {
+    cluster.tool().confirm_doubted_prices();
+    return settle(cluster)
+        .and_then([&] { return rush_through_a_takeover(cluster, traders, random); })
+        .and_then([&] { return require_approvals(cluster, traders); });
+}
+
 Result<> judge(const audit::Findings& findings) {
     if (findings.clean()) return {};
     std::vector<std::string> counts;
@@ -261,6 +269,10 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
             return has_terms(seed) ? trade_under_terms(cluster, traders, faults, Random(seed * 59))
                                    : Result<>{};
         })
+        .and_then([&] {
+            return rushes_takeovers(seed) ? test_takeover(cluster, traders, Random(seed * 79))
+                                          : Result<>{};
+        })
         .and_then([&] { return cluster.finish(); })
         .and_then(judge)
         .and_then([&] { return stream ? stream->check().map([](const auto&) {}) : Result<>{}; })
@@ -322,7 +334,10 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
     Blueprint blueprint = draw_blueprint(random, is_varied(seed), archivers_of(seed));
     if (imports_late(seed)) add_late_entries(blueprint);
     if (has_lenders(seed)) add_lenders(blueprint, seed);
-    if (works_in_slices(seed)) blueprint.policies.slice_max = 2;
+    if (works_in_slices(seed)) {
+        blueprint.policies.slice_max = 2;
+        blueprint.policies.reopening_delay = Random(seed).spread(5ms, 800ms);
+    }
     if (has_sites(seed)) add_sites(blueprint.settings, has_five_copies(seed) ? 5 : 3);
     if (tells_only_holders(seed)) blueprint.policies.small_shard_max = 0;
     if (has_two_feeds(seed)) blueprint.settings.price_feeds = 2;

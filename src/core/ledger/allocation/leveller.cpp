@@ -141,13 +141,30 @@ void Leveller::note_probes(Seat seat, const Usage& usage, Allocation& allocation
     counted = {usage.open, usage.overheld};
 }
 
-// What has filled is no longer in the seat's use, but was not released either.
-void Leveller::on_fills(Seat seat, const FillUsage& fills, Allocation& allocation) {
+Money Leveller::book_fills(Seat seat, const FillUsage& fills) {
     const AccountBook& book = office_.books.account(fills.account);
     const Money amount = fills.filled - book.fills_reported(seat, fills.exchange);
-    if (amount == Money{}) return;
-    stakes_.take(records::FillsReported{fills.account, seat, fills.exchange, amount});
-    allocation.seats[seat].used -= static_cast<float>(to_double(amount));
+    if (amount != Money{})
+        stakes_.take(records::FillsReported{fills.account, seat, fills.exchange, amount});
+    return amount;
+}
+
+Money Leveller::book_usage(Seat seat, const Usage& usage) {
+    const Stake before = office_.books.account(usage.account).stake_of(seat);
+    const Money used = std::clamp(usage.used, Money{}, cash_max);
+    const records::Reported reported{
+        .account = usage.account,
+        .seat = seat,
+        .returned = usage.returned - before.returned,
+        .debt = std::max(used - (before.granted - usage.returned), Money{})};
+    if (reported.returned != Money{} || reported.debt != before.debt) stakes_.take(reported);
+    return reported.returned;
+}
+
+// What has filled is no longer in the seat's use, but was not released either.
+void Leveller::on_fills(Seat seat, const FillUsage& fills, Allocation& allocation) {
+    const Money amount = book_fills(seat, fills);
+    if (amount != Money{}) allocation.seats[seat].used -= static_cast<float>(to_double(amount));
 }
 
 // Nor was what has been converted.
@@ -169,16 +186,8 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
     Allocation& allocation = state.allocation;
     const AccountBook& book = office_.books.account(usage.account);
     SeatState& seated = allocation.seats[seat];
-    const Stake before = book.stake_of(seat);
     const Money used = std::clamp(usage.used, Money{}, cash_max);
-    const records::Reported reported{
-        .account = usage.account,
-        .seat = seat,
-        .returned = usage.returned - before.returned,
-        .debt = std::max(used - (before.granted - usage.returned), Money{})};
-    if (reported.returned != Money{} || reported.debt != before.debt) {
-        stakes_.take(reported);
-    }
+    const Money returned = book_usage(seat, usage);
     const double spent = to_double(used) - seated.used;
     allocation.wants.on_spent(seat, spent);
     if (!is_first) allocation.flow.surge = std::max(allocation.flow.surge, spent);
@@ -205,12 +214,12 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
         allocation.habit = std::min(allocation.habit, Habit::regular);
     seated.orders += static_cast<float>(usage.orders);
     allocation.flow.gather(allocation.unlearned, usage.orders, usage.demand, usage.demand_squares);
-    if (std::abs(spent) + to_double(reported.returned) >= calm_part * allocation.split.spare)
+    if (std::abs(spent) + to_double(returned) >= calm_part * allocation.split.spare)
         allocation.has_surged = true;
     // The last leader may have lent what a first report returns.
     if (usage.spared > 0 && !is_first) {
         const Money spared = money_below(std::min<double>(usage.spared, to_double(money_max)));
-        relend(usage.account, state.safety.fit, allocation, std::min(spared, reported.returned));
+        relend(usage.account, state.safety.fit, allocation, std::min(spared, returned));
     }
 }
 

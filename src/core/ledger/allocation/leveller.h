@@ -33,6 +33,9 @@ public:
                            Allocation& allocation);
     void on_fills(Seat seat, const FillUsage& fills, Allocation& allocation);
     void on_usage(Instant now, Seat seat, const Usage& usage, bool is_first, AccountState& state);
+    // Only the books' part of those two. They give what has newly filled, and gone back.
+    Money book_fills(Seat seat, const FillUsage& fills);
+    Money book_usage(Seat seat, const Usage& usage);
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, const model::CellMap& cells,
                      AccountState& state);
     // True if the lender has just run low.

@@ -1,13 +1,16 @@
 #include "ledger/failover/understudy.h"
 
+#include "ledger/tuning.h"
+
 namespace headroom::ledger {
 namespace {
 // A millisecond or two, so that heartbeats go on.
 constexpr std::size_t holdings_per_call = 4096;
 }  // namespace
 
-Understudy::Understudy(const model::Model& model, const Books& books, prices::Client& market)
-    : marks(model), books_(books) {
+Understudy::Understudy(const model::Model& model, const Books& books, const Activity& activity,
+                       prices::Client& market)
+    : marks(model), activity(activity), books_(books) {
     states.resize(books.size());
     marks.take_in(books.reference(), market);
     marks.inherit(books.noted_figures());
@@ -15,6 +18,7 @@ Understudy::Understudy(const model::Model& model, const Books& books, prices::Cl
 
 void Understudy::forget_accounts() {
     states = {};
+    busiest_.clear();
     stated_ = next_ = 0;
 }
 
@@ -53,15 +57,25 @@ void Understudy::rehearse(Instant now, double price_threshold) {
         states.add(stated_);
         work += 8;
     }
-    for (; !is_ready() && work < holdings_per_call; ++next_) {
-        const AccountBook& book = books_.account(books_.account_at(next_));
-        ++work;
-        if (!states.has(next_) && !needs_state(book)) continue;
-        Safety& safety = (states.has(next_) ? states.edit(next_) : states.add(next_)).safety;
-        if (!safety.needs_valuing || book.run_completed == 0) continue;
-        safety.value(now, {books_.reference(), book, nullptr, price_threshold}, marks);
-        work += safety.room.holdings() + 8;
+    if (has_states() && busiest_.empty()) {
+        busiest_.assign(states.places().begin(), states.places().end());
+        activity.sort(busiest_);
+        busiest_.resize(std::min(busiest_.size(), tuning::reopened_first));
     }
+    for (const std::uint32_t place : busiest_) {
+        if (work < holdings_per_call) work += value(now, place, price_threshold);
+    }
+    for (; !is_ready() && work < holdings_per_call; ++next_)
+        work += 1 + value(now, next_, price_threshold);
+}
+
+std::size_t Understudy::value(Instant now, std::size_t place, double price_threshold) {
+    const AccountBook& book = books_.account(books_.account_at(place));
+    if (!states.has(place) && !needs_state(book)) return 0;
+    Safety& safety = (states.has(place) ? states.edit(place) : states.add(place)).safety;
+    if (!safety.needs_valuing || book.run_completed == 0) return 0;
+    safety.value(now, {books_.reference(), book, nullptr, price_threshold}, marks);
+    return safety.room.holdings() + 8;
 }
 
 }  // namespace headroom::ledger

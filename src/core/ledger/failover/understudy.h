@@ -6,13 +6,15 @@
 #pragma once
 
 #include "ledger/books/books.h"
+#include "ledger/failover/activity.h"
 #include "ledger/holders/account_states.h"
 
 namespace headroom::ledger {
 
 class Understudy {
 public:
-    Understudy(const model::Model& model, const Books& books, prices::Client& market);
+    Understudy(const model::Model& model, const Books& books, const Activity& activity,
+               prices::Client& market);
 
     // It may then be set aside. Marks for very many instruments take long to make.
     void forget_accounts();
@@ -49,16 +51,20 @@ public:
     // A leader starts from these. Until then the caller keeps the marks at the market.
     Marks marks;
     AccountStates states;
+    const Activity& activity;
 
 private:
     template <class Record, class... Kinds>
     static constexpr bool is_one_of = (std::is_same_v<Record, Kinds> || ...);
 
     void forget(AccountId id);
+    // Gives the work that it took.
+    std::size_t value(Instant now, std::size_t place, double price_threshold);
 
     const Books& books_;
-    std::size_t stated_ = 0;  // All before this place have a state if they need one,
-    std::size_t next_ = 0;    // and all before this one are valued.
+    std::vector<std::uint32_t> busiest_;  // These are valued first.
+    std::size_t stated_ = 0;              // All before this place have a state if they need one,
+    std::size_t next_ = 0;                // and all before this one are valued.
 };
 
 }  // namespace headroom::ledger

@@ -48,12 +48,18 @@ void Audience::add(Seat seat, AccountId id, Allocation& allocation) {
 bool Audience::greets(Seat seat, AccountId id, Allocation& allocation) {
     const Telling before = std::exchange(allocation.seats[seat].telling, Telling::told);
     if (before == Telling::told || before == Telling::to_dismiss) return false;
-    listener(seat).sheets_owed.push_back(id);
+    if (sessions_.all()[seat].owes_everything || !whole_sheets_.contains(id))
+        listener(seat).sheets_owed.push_back(id);
     return true;
 }
 
+std::ptrdiff_t Audience::owed_sheets() const {
+    return std::ranges::count_if(listeners_,
+                                 [](const auto& each) { return !each.sheets_owed.empty(); });
+}
+
 // They would make a new leader's first updates several times larger, so they follow those.
-void Audience::add_first_sheets(Seat seat, Buffer& sheets, std::ptrdiff_t& rows_left) {
+void Audience::add_first_sheets(Seat seat, Buffer& sheets, std::ptrdiff_t rows_left) {
     for (auto& owed = listener(seat).sheets_owed; !owed.empty() && rows_left > 0;
          owed.pop_front()) {
         const SeatState* seated = seat_of(seat, owed.front());
@@ -140,11 +146,13 @@ void Audience::share_out(std::vector<AccountTerms>& terms, std::vector<AccountTe
         news.sheets.clear();
     };
     clear(common_);
+    whole_sheets_.clear();
     common_.terms.swap(terms);
     common_.bounds.swap(bounds);
     for (Listener& each : listeners_) clear(each.news);
     for (const Sheet& sheet : sheets) {
         wire::put(common_.sheets, sheet);
+        if (is_everyone_ && !sheet.is_change()) whole_sheets_.insert(sheet.account);
         if (is_everyone_) continue;
         for_holders(sheet.account, [&](News& news, bool is_told) {
             if (is_told) wire::put_bytes(news.sheets, common_.sheets.data(), common_.sheets.size());

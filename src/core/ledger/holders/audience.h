@@ -59,7 +59,9 @@ public:
     // It is good until the next round, and is shared by all in a small shard.
     News& news_for(Seat seat) { return is_everyone_ ? common_ : listener(seat).news; }
     // Appends whole sheets for new holders, while rows are left.
-    void add_first_sheets(Seat seat, Buffer& sheets, std::ptrdiff_t& rows_left);
+    void add_first_sheets(Seat seat, Buffer& sheets, std::ptrdiff_t rows_left);
+    // To how many seats.
+    [[nodiscard]] std::ptrdiff_t owed_sheets() const;
     // For the update that is about to be sent.
     void take_dismissals(Seat seat, std::vector<AccountId>& dismissed);
 
@@ -94,7 +96,8 @@ private:
     Cards* cards_ = nullptr;
     bool is_everyone_ = true;
     News common_;
-    std::vector<Listener> listeners_;  // By seat.
+    boost::unordered_flat_set<AccountId> whole_sheets_;  // Those that it has.
+    std::vector<Listener> listeners_;                    // By seat.
     std::deque<Easing> easings_;
     boost::unordered_flat_map<AccountId, std::uint32_t> easings_of_;
 };

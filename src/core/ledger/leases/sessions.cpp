@@ -28,6 +28,7 @@ void Sessions::invite(NodeId to, Incarnation incarnation, std::uint64_t broken_s
                                 .incarnation = incarnation,
                                 .epoch = office_.epoch,
                                 .broken_session = broken_session,
+                                .began_at = began_at_,
                                 .dead = is_dead(incarnation)});
 }
 
@@ -100,6 +101,7 @@ void Sessions::on_report(Instant now, Seat seat, const BudgetReport& report) {
     Session& session = sessions_[seat];
     if (report.sequence == 0) {
         session.number = report.session;
+        session.resumes = report.seated != 0;
         session.open = session.owes_everything = true;
         session.reports = session.updates = session.updates_left = 0;
         session.updates_with_stops = 1;
@@ -146,6 +148,7 @@ void Sessions::send(Instant now, Session& session, BudgetUpdate& update) {
     update.session = session.number;
     update.sequence = session.updates++;
     update.journal_index = office_.appended();
+    update.reports = session.reports;
     // A successor counts on this. See silences.h.
     update.lease_renewed = office_.books.is_silent(session.incarnation)
                                ? Instant{}

@@ -24,6 +24,7 @@ struct Session {
     NodeId gateway;
     std::uint64_t number = 0;
     bool joined_now = false;
+    bool resumes = false;  // It has had an update from this shard before.
     bool open = false;
     bool owes_everything = false;  // Its first update has not been sent.
     bool owes_answer = false;
@@ -145,6 +146,7 @@ private:
     void renew(Instant now, Session& session, Instant request);
 
     Office& office_;
+    const journal::Index began_at_ = office_.saved();
     const Duration silence_max_;
     std::vector<Session> sessions_;  // By seat.
     std::uint64_t version_ = 0;

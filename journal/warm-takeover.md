@@ -1,0 +1,57 @@
+# A takeover whose time does not grow with gateways times accounts
+
+At full size a failover took 0.65 to 1.1 s, and in a fall it outlasted the lease. All figures are of `chaos --seconds 10`, with 60 gateways and
+2M orders/s on a quiet 32-core machine, unless they say otherwise. The question for that machine: which faults cost the orders, and where does the second go?
+
+## What `chaos` loses
+
+The report now lists each failover with its first and last grant and the orders that it cost, and each shard's denials for each 100 ms.
+Seed 7402 denied 3.04 million valid orders of 21.9, before any change:
+
+| When | Denied, thousands |
+| --- | --- |
+| The fall's first 400 ms, on all shards | 1,200 |
+| The next 900 ms, of which four fifths are on the shard whose leader was killed | 570 |
+| A leader that could not send, a successor with half a core, and a stalled host: 1.1 s, and leases ran out | 490 |
+| A paused leader in a calm market | 100 |
+| Faulty gateways' own orders, and the rest | 670 |
+
+In a calm market a shard with no leader refuses only one order in seven, as allowances cover the moves. In a fall it refuses all.
+
+## Where the time went
+
+We logged each step of the successor, which had a core to itself. Rounded ms from the first sign of silence, which is 50 ms after a pause:
+
+| What had ended | A pause | A kill in the fall |
+| --- | --- | --- |
+| The election | 165 | 66 |
+| 60 first reports of 1,500 to 3,300 accounts each, and 240,000 seats | 490 | 440 |
+| Valuing 4,000 accounts. A sudden move voids what the standby had valued. | 560 | 550 |
+| 60 first updates of 4,000 accounts each | 630 | 690 |
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A standby that keeps its valuations warm | Not built. It costs every standby a part of a core all day, and is of no use in the case that matters: doubts about prices belong to one term, and a successor that begins with any values every account again. |
+| The busiest accounts first, and the others stopped until their turn | Chosen. By itself, with whole first reports, first grants came after 408 to 629 ms on two other seeds, against 652 to 1,020. Reading still took 140 to 330 ms. |
+| Brief first reports | Chosen. Each update says how many reports are saved. |
+| Reading whole reports lazily, account by account | Not built. A gateway would count as heard before its debts were in the books, and bars, blind spots and inherited loans all rest on that. |
+| Dialling the gateways while the standby waits | Chosen. Not timed apart. |
+
+Of an account that waits, the books and the escrow get everything at once. Only the leveller's picture is put off, so no rule of safety has changed but one: a gateway stops
+what a first update leaves out. It does so quietly. An ordinary stop would have had it count and report every account.
+
+## What went wrong first
+
+**The first updates stopped the whole shard for 100 ms.** They void the last leader's word, and this one's first look was still passing over 3,900 accounts that waited.
+That cost 44,000 to 100,000 orders in each calm failover, more than the failover itself. A first update now waits for a look, and the look has only open accounts.
+
+**Sheets took seconds to reach the last gateway.** One allowance of rows was shared in the order of seats. Each now has its part, and a sheet that goes to all is not sent again.
+
+## How it is checked
+
+`spec/takeover.pml` models brief reports, a journal that has gone back, and an account that waits. Three seeds in ten rush at one account's limit through a takeover, and
+four in eleven open two accounts first and the rest up to 800 ms later.
+
+Of five planted faults, 160 seeds caught two. Two more need a scenario each. The fifth, a debt that is left out of a brief report, did no harm: a debt is also overdrawn on the board, and due.
