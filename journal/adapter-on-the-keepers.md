@@ -35,7 +35,7 @@ The plan on paper was to send under a name that comes from the token, and to rec
 
 One loss stays. If both machines go within one save, the venue has the only record, and a ClOrdID has no room for the client's id or the charge: many venues allow 20 characters.
 The order is cancelled, the ledger works out its fills' charge, and a look-up needs its token. That is less than the promise that such an approval is always recovered, and a power cut of one machine is enough. So `send_before_saving` is off by default.
-[It has since become the default](no-save-on-the-way.md). Six more digits could carry the client's id, against a saved table of connections, but not the charge.
+[The id is exact now](no-save-on-the-way.md). Six more digits could carry the client's id, against a saved table of connections, but not the charge.
 
 Amends wait for their save. The venue may refuse one and take the next, both unsaved, and a successor that is given both would refuse the second.
 

@@ -22,8 +22,8 @@ as the save that has its new block has every ticket of the old one. A successor 
 
 Giving slots in turn was the first plan. A busy session would then push out every quiet connection's block each 45 s, so a connection now reuses its own.
 
-With that, nothing that a promise names is lost, and `send_before_saving` is the default. One corner stays, and the manual has it: both machines lost, the venue's order session reset,
-and a drop copy with no ClOrdIDs.
+With that, `send_before_saving` was made the default. That was wrong, and lasted ten minutes. The games and the bench all have a venue that acknowledges at once and resends everything.
+An outside test had others, and [got an overspend](bugs/orders-that-only-a-venue-knows.md). The model has the same blind spot: it takes a session that is in step to have told of every order.
 
 ## The session: names that are saved ahead
 
