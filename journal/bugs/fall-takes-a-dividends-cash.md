@@ -14,5 +14,5 @@ The first try took that set with no further test. A long's and a short's falls t
 **Cost.** None. Two dividends that cancel to the cent in one account, a long's and a short's, still show nothing unless most holders of each are others. With no others, such files are those of two falls. That account's equity stays right,
 but for the dividend of shares that its expiring options deliver. `KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen` is expected to fail.
 
-**Left open.** A pair whose falls cancel in their only holder still passes for two dividends if it fell further than a true payer in that account, as an outside test showed. The long's fall takes the payer's cash, and the short's gives it back.
-No fix was built. Leaving out each set whose removal fits as well might do. `KnownIssueNorAreThoseThatAreDeeperThanIt` is expected to fail.
+**Later,** an outside test had a pair whose falls cancel in their only holder pass for two dividends, as it fell further than a true payer in that account. The long's fall took the payer's cash, and the short's gave it back.
+Such a pair fits any cash, so it is now left out of the set that is tried first. `NorAreThoseThatAreDeeperThanIt` shows that. Three or more falls that cancel to the cent are still tried with the rest.

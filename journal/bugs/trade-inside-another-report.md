@@ -10,14 +10,16 @@
 
 **Then** an outside test found false holds in a shadow cluster, in 73 of 447 orders. A fill and a count that both overtook their order's copy were compared after the fill had gone to that order. The mirror now passes on no count of an order whose trade it has kept. A count may also follow the copy's end under a new OrderID, so there any of the day's trades may explain one of no known order.
 
+**Later,** a fill with no Account was made to stop every account, as any may have it. Some drop copies give none for the cluster's own fills, which may come ahead of their answers, so it first waits a second.
+Only the oldest such report carries the stop: a list of all accounts for each of thousands would not fit in the books. `Unread.OutsideTradesWithNoAccountStopThemAllUntilTheLastIsDismissed` and the next test show both.
+
 **Left alone,** as holding them would stop sound accounts:
 
 | Shape | Why |
 | --- | --- |
 | A status report | The list at each start has such counts ahead of the drop copy's resends. |
 | A fill whose CumQty skips lots | A drop copy of trades alone shows no change of OrderID. |
-| A trade with no Account | It is held with an alert, but stops nobody. Some drop copies give none for the cluster's own fills, which may come ahead of their answers. |
 
-**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, `Mirrored.AFillInsideItsEndIsHeld` and the two after it, and `Units.*` for the option. `KnownIssueAtAVenue.AnOutside*` has the last two shapes, and is expected to fail.
+**Test.** `Unread.SoIsATradeInsideAnyOtherReportOfItUnlessThatRepeatsTheLast`, `Unread.LotsThatAreCancelledOrStoppedAreNoTradeNorIsARenamedOrdersLast`, `Mirrored.AFillInsideItsEndIsHeld` and the two after it, and `Units.*` for the option. `KnownIssueAtAVenue.AnOutsideFillWhoseCountSkipsLotsIsHeld` has the last shape, and is expected to fail.
 
 **Cost.** Outside trades in an adjusted series need an operator, unless they have its own symbol.

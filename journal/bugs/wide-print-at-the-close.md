@@ -14,5 +14,8 @@ The first version made that final. An outside test then had a true close replace
 
 **Cost.** A real move of that size, which is wholly undone in the minute after the close, counts as a print.
 
-**Left open.** A smaller print is the same input as a closing auction whose move is undone after hours. A wide one stands if the feed stops on it, or restarts, as its first price may be an old close. So it does if the leader changes or the day opens before it ends.
-A `load` with the true price settles by that. `WideClose.KnownIssueOneWithinARangeGivesWayIfThePriceComesBack` is expected to fail.
+**Later,** the same was done for any sudden step, from a quarter of a range. The end of the doubt is then too little: a true close of 104 is out of doubt at 102.5. So three quarters of the step must be undone too.
+A closing auction's move that is undone so far within a minute is the same input, but the rarer one. `OneWithinARangeGivesWayIfThePriceComesBack` and the next test show both. It runs only in the minute after a close, so a shock pays nothing.
+
+**Left open.** A print stands if the feed stops on it, or restarts, as its first price may be an old close. So it does if the leader changes or the day opens before it ends.
+Refusing the expiry then would need an operator after each true move at the close, as most feeds stop there. A `load` with the true price settles by that.

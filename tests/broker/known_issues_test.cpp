@@ -21,13 +21,6 @@ TEST_F(KnownIssueAtAVenue, AnOutsideOrderWhoseMissingTradeAnotherCouldExplainIsH
     known_issue("outside-order-lacks-a-trade", is_stopped(), {.right = true, .wrong = false});
 }
 
-TEST_F(KnownIssueAtAVenue, AnOutsideTradeWithNoAccountStopsThoseThatCouldHaveIt) {
-    is_copy_ = true;
-    outside("32=5|14=5|1=");
-    ASSERT_EQ(alerts_, 1);
-    known_issue("trade-inside-another-report", is_stopped(), {.right = true, .wrong = false});
-}
-
 TEST_F(KnownIssueAtAVenue, AnOutsideFillWhoseCountSkipsLotsIsHeld) {
     is_copy_ = true;
     outside("32=5|14=9");

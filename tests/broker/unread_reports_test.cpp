@@ -122,6 +122,32 @@ TEST_F(Unread, OnlyWhatUndoesAHeldBustsTradeCountsAsItsReversal) {
     EXPECT_FALSE(held[0].fits(AccountId{1}, {}, -2));
 }
 
+TEST_F(Unread, OutsideTradesWithNoAccountStopThemAllUntilTheLastIsDismissed) {
+    is_copy_ = true;
+    outside("17=a|32=5|14=5|1=");
+    outside("17=b|32=5|14=5|1=");
+    step(1200ms);
+    EXPECT_TRUE(is_stopped());
+    run_for(1200ms);
+    EXPECT_EQ(command(VenueAction::dismiss, "1").count, 1);
+    EXPECT_EQ(std::ranges::count(drops_[0], DropKind::cleared, &DropEvent::kind), 0);
+    EXPECT_EQ(command(VenueAction::dismiss, "2").count, 1);
+    EXPECT_FALSE(is_stopped());
+}
+
+TEST_F(Unread, ButOurOwnFillWithNoNameThatIsAheadOfItsAnswerStopsNone) {
+    ask(order(2, 10));
+    const std::string fill = "37=U|17=a|150=F|39=2|32=10|31=100|14=10|1=";
+    is_copy_ = true;
+    says("11=|" + fill);
+    step(500ms);
+    is_copy_ = false;
+    says("11=@2|" + fill);
+    step(2s);
+    EXPECT_EQ(position(), 10);
+    EXPECT_EQ(std::ranges::count(drops_[0], DropKind::doubted, &DropEvent::kind), 0);
+}
+
 TEST_F(Unread, AnOrderThatWasCancelledWithAnAmendsTotalFilledHasNotTakenIt) {
     ask(amend(2, 1, 8));
     says("150=F|39=1|32=8|31=100|14=8|151=2|38=10");

@@ -216,10 +216,9 @@ TEST_F(PairBesideADividend, FallsThatCancelBesideADividendAreNone) {
     for (const char* symbol : {"BOLT", "COG"}) EXPECT_FALSE(has_paid(symbol));
 }
 
-TEST_F(PairBesideADividend, KnownIssueNorAreThoseThatAreDeeperThanIt) {
+TEST_F(PairBesideADividend, NorAreThoseThatAreDeeperThanIt) {
     load_after(0.5, 2);
-    support::known_issue("deeper-pair-is-two-dividends", has_paid("BOLT"),
-                         {.right = false, .wrong = true});
+    for (const char* symbol : {"BOLT", "COG"}) EXPECT_FALSE(has_paid(symbol));
 }
 
 TEST_F(Night, AFallThatIsNoDividendTakesNoCashOfThoseThatAre) {

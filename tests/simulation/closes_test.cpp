@@ -1,6 +1,5 @@
 // What a ledger takes for a split when its books have no closing prices, and which it doubts.
 #include "bad_print.h"
-#include "support/known_issue.h"
 
 namespace headroom::sim {
 namespace {
@@ -115,10 +114,14 @@ TEST_F(WideClose, StandsWhateverAStoppedFeedBringsInTheMorning) {
     EXPECT_EQ(close_after(100), 115);
 }
 
-TEST_F(WideClose, KnownIssueOneWithinARangeGivesWayIfThePriceComesBack) {
+TEST_F(WideClose, OneWithinARangeGivesWayIfThePriceComesBack) {
     close_at(108);
-    support::known_issue("small-print-is-the-close", close_after(100),
-                         {.right = 100, .wrong = 108});
+    EXPECT_EQ(close_after(100), 100);
+}
+
+TEST_F(WideClose, ButStandsIfOnlyAPartOfItsStepIsGivenBack) {
+    close_at(104);
+    EXPECT_EQ(close_after(102.5), 104);
 }
 
 class ClosingFigures : public BadPrint {

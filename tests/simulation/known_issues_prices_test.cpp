@@ -59,8 +59,10 @@ TEST_F(KnownIssueOfRoom, APrintThatIsNoJumpFreesNoAdoptedOrder) {
     wrongly("small-print-frees-adopted-order", passes);
 }
 
+using GainOfAPrint = KnownIssueOfRoom;
+
 // The confirmed fall leaves 1,200, and the order needs 4,200.
-TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoLossInAnotherNameBeforeTheNextRun) {
+TEST_F(GainOfAPrint, HidesNoLossInAnotherNameBeforeTheNextRun) {
     const AccountId holder =
         add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {corn, 0, -1000}});
     start();
@@ -70,6 +72,22 @@ TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoLossInAnotherNameBeforeTheNextRun) {
     const Order more = order(holder, 700, bravo);
     ASSERT_FALSE(insist(0, more, 1s));
     print(corn, 18.6, 100ms);
+    const bool passes = insist(0, more, 3s) != nullptr;
+    apply_to(Role::risk, Fault::start);
+    EXPECT_FALSE(passes);
+}
+
+// After the confirmed fall there is no room for the order, which needs 4,500.
+TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoLossInItsOwnSector) {
+    const AccountId holder =
+        add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {bravo, 0, -2000}});
+    start();
+    apply_to(Role::risk, Fault::kill);
+    print(alfa, 90, 100ms);
+    confirm(500ms);
+    const Order more = order(holder, 600, delta);
+    ASSERT_FALSE(insist(0, more, 1s));
+    print(bravo, 36, 100ms);
     const bool passes = insist(0, more, 3s) != nullptr;
     apply_to(Role::risk, Fault::start);
     wrongly("small-print-hides-other-loss", passes);

@@ -8,11 +8,19 @@ namespace {
 using adapter::Event;
 
 constexpr int retries_per_tick_max = 256;
+// Some drop copies give no Account for the cluster's own fills, which may be ahead of their
+// answers.
+constexpr Duration owner_patience = 1s;
 // In place of a gap's count of messages, once as many overdue fills have come.
 constexpr Quantity may_be_explained = -1;
 
 bool is_likely_empty(const Event& event) {
     return event.news == adapter::News::missed && event.quantity == may_be_explained;
+}
+
+bool has_no_account(const Event& event) {
+    return event.news == adapter::News::fill && event.account.empty() &&
+           event.part != adapter::Part::summary;
 }
 
 std::string text_of(const HeldReports::Held& held) {
@@ -188,6 +196,7 @@ void HeldReports::try_again(Instant now) {
 
 void HeldReports::on_tick(Instant now) {
     if (follows_v1_) return;
+    stop_for_ownerless(now);
     for (int count = 0; count < retries_per_tick_max && has_work(); ++count) {
         if (!due_.empty()) {
             retry(now, held_.find(due_.extract(due_.begin()).value()));
@@ -203,6 +212,27 @@ void HeldReports::on_tick(Instant now) {
         } else {
             wake_related(event);  // A trade's undoings must be tried in the order that they came.
         }
+    }
+}
+
+// Any account may have such a trade. The oldest stops them for all, as there may be thousands.
+void HeldReports::stop_for_ownerless(Instant now) {
+    if (follows_v5_) return;
+    for (auto each = ownerless_.rbegin(); each != ownerless_.rend() && !each->second; ++each)
+        each->second = now;
+    while (!ownerless_.empty()) {
+        const auto [number, since] = *ownerless_.begin();
+        Held& held = held_.at(number);
+        if (!bookings_.accounts_of(held.arrival.event).empty()) {
+            ownerless_.erase(number);
+            continue;
+        }
+        if (!held.stopped.empty() || now - since.value_or(now) < owner_patience) return;
+        host_.log(Severity::alert,
+                  fmt::format("report {} names no account, and so stops them all; `correct` the "
+                              "one whose trade it is, and dismiss it",
+                              number));
+        return stop(held, bookings_.accounts_of({.news = adapter::News::missed}));
     }
 }
 
@@ -233,6 +263,7 @@ void HeldReports::add(Held held) {
     stop(held, std::exchange(held.stopped, {}));
     const std::uint64_t number = held.number;
     touched_.note(number);
+    if (has_no_account(held.arrival.event)) ownerless_[number];
     held_.emplace(number, std::move(held));
 }
 
@@ -242,6 +273,7 @@ void HeldReports::remove(Place place) {
     }
     for (const AccountId account : place->second.stopped) stops_.count(account, -1);
     due_.erase(place->first);
+    ownerless_.erase(place->first);
     touched_.note(place->first);
     held_.erase(place);
     untried_ = std::min(untried_, held_.size());

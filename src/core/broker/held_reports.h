@@ -59,6 +59,7 @@ private:
     void remove(Place place);
     void dismiss(Instant now, Place place);
     void stop(Held& held, const std::vector<AccountId>& accounts);
+    void stop_for_ownerless(Instant now);
     void retry(Instant now, Place place);
     void retry_before(Instant now, const adapter::Event& undoing);
     void retry_all(Instant now);
@@ -73,6 +74,7 @@ private:
     std::set<std::pair<std::uint64_t, std::uint64_t>> by_key_;  // Keys and numbers.
     Touched touched_;
     std::set<std::uint64_t> due_;
+    std::map<std::uint64_t, std::optional<Instant>> ownerless_;  // With their first ticks.
     std::size_t untried_ = 0;       // So many are yet to be tried in turn,
     std::uint64_t last_tried_ = 0;  // beginning after this one.
     bool follows_v1_ = false;

@@ -154,7 +154,8 @@ void NightWatch::note_closes(Instant now) {
         if (office_.books.awaits_stated_price(id)) continue;
         if (doubts_.is_jump_to(id, close)) {
             doubted.underlyings.push_back(id);
-        } else if (!is_near_lasted(id, close, model::wide_ranges)) {
+        } else if (!is_near_lasted(id, close, model::wide_ranges) ||
+                   doubts_.is_step_to(id, static_cast<float>(to_double(close)))) {
             wide_closes_.push_back({id, close, close});
         }
     }
@@ -167,7 +168,15 @@ bool NightWatch::is_near_lasted(InstrumentId id, Price price, float ranges) cons
         .is_near(doubts_.lasted(id), static_cast<float>(to_double(price)), ranges);
 }
 
-// A step of over a range that is no jump holds up no night. But it was a bad print if the price is
+// A small step ends its doubt as soon as a part of it is given back, as true ones often are.
+bool NightWatch::is_undone(InstrumentId id, Price close, Price price) const {
+    constexpr double left_part_max = 0.25;
+    const double before = doubts_.lasted(id);
+    return std::abs(to_double(price) - before) <=
+           left_part_max * std::abs(to_double(close) - before);
+}
+
+// A sudden step that is no jump holds up no night. But it was a bad print if the price is
 // back before it has lasted, unless that return is the print.
 void NightWatch::mend_wide_closes(Instant now) {
     const Books& books = office_.books;
@@ -179,7 +188,7 @@ void NightWatch::mend_wide_closes(Instant now) {
         return !books.reference().is_listed(id) || books.is_awaited(id) ||
                books.close_of(id) != close.in_force ||
                (close.in_force == close.noted &&
-                is_near_lasted(id, close.noted, model::wide_ranges));
+                is_near_lasted(id, close.noted, model::sudden_ranges));
     });
     for (auto& [id, noted, in_force] : wide_closes_) {
         const Price price = market_.prices()[index_of(id)];
@@ -188,7 +197,7 @@ void NightWatch::mend_wide_closes(Instant now) {
             if (doubts_.is_about(index_of(id), static_cast<float>(to_double(noted))))
                 mend(mended, books.standing(), id, in_force = noted);
         } else if (doubts_.of(id, figure).grade == Grade::none &&
-                   is_near_lasted(id, price, model::sudden_ranges)) {
+                   is_near_lasted(id, price, model::sudden_ranges) && is_undone(id, noted, price)) {
             mend(mended, books.standing(), id, in_force = price);
         }
     }

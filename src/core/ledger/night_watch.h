@@ -42,6 +42,7 @@ private:
     void mend_closes();
     void settle_doubted_closes();
     [[nodiscard]] bool is_near_lasted(InstrumentId id, Price price, float ranges) const;
+    [[nodiscard]] bool is_undone(InstrumentId id, Price close, Price price) const;
     bool doubts(InstrumentId stock, Price last, bool is_early);
 
     Office& office_;
