@@ -132,3 +132,16 @@ Missed, denied, blocked and the floors are per million. The last five columns co
   without the orders behind a fault, it denied about 32,000 per million.
 - In `fragmentation`, the hot account got 43% of what the ideal checker approves.
 - Seeds 9001 to 9003 were among the reserved ones, and were played too early by mistake.
+
+## Harder bursts
+
+Other firms' days had bursts that these lack, so `--rush` adds four. One run of 4 s each, at full size on 32 cores and seed 7537, when they were new. Valid orders denied per million:
+
+| Workload | Denied | Most of them |
+| --- | --- | --- |
+| `peak --rush bell` | 167,829 | `exchange_unreachable`, `too_many_orders` |
+| `peak --rush requote` | 141,597 | `prices_stale`, `too_many_orders`, `exchange_unreachable` |
+| `peak --rush fills` | 75,015 | `too_many_orders`, `prices_stale` |
+| `full --rush makers` | 112,633 | `price_move`, `budget_elsewhere` |
+
+The first three may measure the simulated exchanges as much as the system: four of them share three cores, and use 2.4 at a plain peak. That was not told apart.

@@ -1,4 +1,4 @@
-# Pacing the links of gateways and exchanges
+# Pacing every link
 
 ## The question for separate machines
 
@@ -36,8 +36,7 @@ It is written once, in the runtime, from the round trips that TCP has timed. So 
 | Nagle's algorithm | Not built. It waits for an acknowledgement, which a silent peer delays by 40 ms, and on fast links too. |
 | Twice the queue's delay, plus the distance | The trial. TCP's round trip counts half of the peer's gap, so this ends at the cap on any slow link, even an empty one. |
 | **The queue's delay, up to four round trips and 5 ms** | Chosen. Under 250 us of round trip, nothing is held. |
-| The links among ledgers and keepers too | No clear gain in the table. They are few, and every update waits for a save. |
-| Only gateways' links | On mock machines an exchange's queue then stayed at 120 ms, as two fifths of its messages go to ledgers. So its links are paced too. |
+| Only gateways' links, or those and exchanges' | Landed first, as every update waits for a save. But a quick leader sent its keepers 5,000 appends a second, and filled its own tunnel. The last table has it. |
 | Cubic in place of BBR | No difference that these runs can show. |
 
 ## On mock machines
@@ -45,16 +44,16 @@ It is written once, in the runtime, from the round trips that TCP has timed. So 
 `bench --mock-machines` brings the problem to one machine. Each node has a network namespace and a TUN device, since the kernel here has no `netem`, and since a delay inside the runtime would
 hide TCP's acknowledgements and its clock. Running each machine's own `bench --hosts` in a namespace was rejected: 76 generators at once would take minutes.
 
-`full` with 12 gateways, 200,000 orders/s and 3,000 accounts, for 4 s on 32 cores. Denied per million on seeds 7521 and 7523, with only gateways' links paced:
+`full` with 12 gateways, 200,000 orders/s and 3,000 accounts, for 4 s on 32 cores, in turn. Denied per million on seeds 7531, 7533 and 7535, with the cores that the host stole:
 
-| Network | Not paced | Paced | Most denials, not paced |
-| --- | --- | --- | --- |
-| 1.3 ms, and 16,000 packets/s a machine | 525,831; 552,935 | 480,181; 498,380 | `price_move`, `budget_elsewhere` |
-| 2 ms | 97,269; 88,953 | 41,324; 52,238 | `budget_elsewhere` |
-| 10 ms | 198,288; 179,690 | 120,457; 127,964 | `budget_elsewhere`, `price_move` |
+| Paced | 1.3 ms, and 20,000 packets/s a machine | 2 ms, with packets free |
+| --- | --- | --- |
+| Nothing | 347,296 (10.5); 334,711 (1.6); 332,222 (1.0) | 134,863 (8.3); 64,910 (2.6); 56,784 (1.8) |
+| Gateways' and exchanges' links | 196,615 (10.5); 150,126 (0.9); 182,628 (1.7) | 109,275 (7.2); 52,580 (0.6); 56,615 (1.8) |
+| **All but prices'** | 111,730 (4.5); 100,597 (1.9); 163,117 (0.8) | 86,362 (4.3); 59,916 (1.8); 84,024 (4.2) |
 
-The first row fails for the same causes as the real machines, in about the same parts. The last two were meant to show what pacing costs where packets are free, and show no cost.
-Don't trust their gains: the host stole 0.1 to 5.2 cores from the runs without pacing, and 0.3 to 0.7 from the others.
+Unpaced, the first column fails for the same causes as the real machines: `price_move`, and then `budget_elsewhere`. Pacing takes the first from about 200,000 to 1,320, 1,953 and 78,929.
+The second column was to show what pacing costs where it can't help. It follows the stolen time, and shows nothing else. With only gateways' links paced and 16,000 packets a second, two seeds gained a tenth.
 
 **The whole firm does not fit.** With 60 gateways at 2M orders/s, both builds lost their leases and denied over 93%, and fills of the paced one were up to 3.6 s late, which the audit counts as violations.
 Six carriers were too few for 220,000 packets a second, on cores that they shared with the agents.

@@ -38,6 +38,16 @@ TEST_F(MockMachines, DelayPacketsAndARestartedNodeFindsItsMachine) {
     EXPECT_GT(links.at("per_s_by_role").at("gateway").at("packets_in").at("mean"), 0);
 }
 
+// Written in every turn, an exchange's six links take about 3,000 packets a second.
+TEST_F(MockMachines, LinksWithQueuesAreWrittenLessOften) {
+    const auto report = bench(
+        "peak --gateways 3 --accounts 200 --rate 12000 --tick-rate 100 --seconds 2 "
+        "--mock-machines --round-trip-ms 2 --jitter-ms 16");
+    const auto& exchange = report.at("links").at("per_s_by_role").at("exchange");
+    EXPECT_LT(exchange.at("packets_out").at("max"), 2300);
+    EXPECT_GT(report.at("fills"), 0);
+}
+
 TEST_F(MockMachines, AStallMakesOrdersLateAndIsNoOutage) {
     const auto report =
         bench(fmt::format("peak {} --seconds 2 --mock-machines --stall-rate 3", small));

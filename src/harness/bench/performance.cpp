@@ -185,12 +185,21 @@ Result<> Performance::record_facts(Floor& floor) {
     std::vector<std::string> nodes = file_.process_names();
     std::erase_if(nodes, [&](const std::string& name) { return !is_here(file_, name); });
     std::uint64_t orders = 0;
-    for (const NodeId gateway : gateways_) orders += prepared_.orders_by_gateway[gateway.index];
+    std::uint64_t refused = 0;
+    std::uint64_t late = 0;
+    for (const NodeId gateway : gateways_) {
+        const Tally& tally = stage_.board().seats[gateway.index].tally;
+        orders += prepared_.orders_by_gateway[gateway.index];
+        refused += tally.answers[raw(Verdict::refuse_unavailable)].get();
+        late += tally.late.get();
+    }
     Json own{{"address", file_.host},
              {"clock", history::this_machine_clock().id},
              {"cores", facts_.plan.cores},
              {"nodes", nodes},
              {"orders", orders},
+             {"refused", refused},
+             {"late", late},
              {"check_cores", facts_.plan.check_cores},
              {"floor_late_ppm", *late_ppm ? Json(**late_ppm) : Json()}};
     own.update(measured_);

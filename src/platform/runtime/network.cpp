@@ -174,15 +174,13 @@ void Network::serve_pipes() {
     }
 }
 
-// The links among ledgers and keepers are few, and every update waits for them. Prices set their
-// own pace.
+// Prices set their own pace, and a tool sends little and may leave at once.
 bool Network::is_paced(const Peer& peer) const {
-    if (peer.route == nullptr || peer.route->has_pipe()) return false;
-    const auto is_outer = [](Role role) { return role == Role::gateway || role == Role::exchange; };
-    const auto is_inner = [](Role role) { return role == Role::ledger || role == Role::keeper; };
-    const Role own = self_.node.role;
-    const Role other = peer.id.role;
-    return is_outer(own) ? is_outer(other) || is_inner(other) : is_inner(own) && is_outer(other);
+    const auto is_exempt = [](NodeId node) {
+        return node.role == Role::feed || node.role == Role::prices || node.role == Role::tool;
+    };
+    return peer.route != nullptr && !peer.route->has_pipe() && !is_exempt(peer.id) &&
+           !is_exempt(self_.node);
 }
 
 void Network::flush_held() {
