@@ -76,6 +76,7 @@ A simulated rig showed the same. It stops each feed and relay, or only its packe
 | Turning at a lag of 14 ms, and not 8 | 3,175 | 0; 111 |
 
 The first design took a break to cost one round trip, and so hurried. It costs a look by every shard and a report from every gateway, so waiting is nearly always cheaper.
+The longer silence holds only for 1.5 s after a relay has missed a ping and come back, so on quiet hosts the loss of a feed with its relay still takes 15 ms.
 The last row gains nothing that the seeds can show, and would make every real loss 6 ms longer. With stalls half as long, one feed lost 9,750 and the pair 358.
 
 On one machine the second feed protects nothing, and takes 0.15 of the centre's cores. Two pairs of full-size runs of `shock` denied 160,438 and 108,491 per million with one feed, and 185,437 and 128,035 with two.

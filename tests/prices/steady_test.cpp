@@ -110,6 +110,17 @@ TEST(SteadyPrices, AFeedThatIsNearerToBothRelaysComesToLead) {
     }
 }
 
+TEST(SteadyPrices, OnQuietHostsARelayThatIsLostWithTheLeaderIsNotWaitedFor) {
+    for (const std::uint32_t relay : {0, 1}) {
+        SteadyRig rig(1, {});
+        rig.settle();
+        ASSERT_EQ(rig.leaders.size(), 1);
+        rig.world.kill({Role::feed, *rig.leaders.begin()});
+        rig.world.kill({Role::prices, relay});
+        EXPECT_TRUE(rig.world.run_until([&] { return rig.takeovers == 1; }, 18ms));
+    }
+}
+
 enum class Stalled : std::uint8_t { feed, relay, way_to_relay, ways_from_relay };
 
 void stall_one(sim::World& world, Stalled what) {

@@ -18,6 +18,9 @@ public:
     };
 
     void on_ping(Instant now, NodeId relay, const Ping& ping) {
+        const auto last = calls_.find(relay);
+        if (last == calls_.end() || now - last->second.at > 2 * relay_ping_interval)
+            wary_until_ = now + wary_time;
         // A silence of all is this feed's own, or its link's, and says nothing of any relay.
         if (now - std::exchange(heard_at_, now) > relay_ping_interval * 3 / 2) {
             for (auto& [other, call] : calls_) call.at = now;
@@ -28,6 +31,8 @@ public:
     // lost step pings less often.
     void forget_silent(Instant now) {
         if (now - heard_at_ > handover_time_max) calls_.clear();
+        const Duration silence_max =
+            now < wary_until_ ? wary_silence_max : relay_ping_interval * 5 / 2;
         std::erase_if(calls_, [&](const auto& each) {
             const auto& [at, ping] = each.second;
             return heard_at_ - at > silence_max + (ping.streams != 0) * snapshot_interval;
@@ -67,8 +72,10 @@ public:
     }
 
 private:
-    // Crowded hosts often stall a relay for less. A longer wait would let prices get stale.
-    static constexpr Duration silence_max = 28ms;
+    // Once a relay has fallen silent and come back, the next silence is more likely a stall too. A
+    // longer wait would let prices get stale.
+    static constexpr Duration wary_silence_max = 28ms;
+    static constexpr Duration wary_time = 1500ms;
 
     static bool holds(const Ping& ping) { return ping.held != FeedPlace{}; }
     [[nodiscard]] bool any(auto is_so) const {
@@ -77,6 +84,7 @@ private:
     }
 
     std::map<NodeId, Call> calls_;
+    Instant wary_until_;
     Instant heard_at_;  // From any.
 };
 
