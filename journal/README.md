@@ -114,6 +114,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [What an order costs the agent](cost-of-an-order.md)
 - [Giving the agents slack](agent-slack.md)
 - [What a leader's time goes on](leader-cost.md)
+- [A beat for the leader, and what goes first](leader-turns.md)
 - [What a ledger does when its inputs are large](large-ledgers.md)
 - [A million accounts and two million instruments](large-firm.md)
 - [Where a keeper's time goes](keeper-latency.md)

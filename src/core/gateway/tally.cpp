@@ -135,8 +135,10 @@ bool Tally::plan_trim(Money used, Leave leave, Trim& trim) {
     const bool is_pressed = std::exchange(is_pressed_, is_pressed_ && unseen > 0);
     if (unseen > 0) loose_ = HUGE_VAL;
     const double gap_max = size_ > 0 ? std::max(gap_max_, 0.0F) : 0;
+    // One that doesn't count is not worked out again when its orders end.
+    const double pad = counts_ ? leave.pad : 0;
     const double least =
-        is_pressed ? 0 : std::max({gap_part_min * gap_max, trimmed_part_min * size_, leave.pad});
+        is_pressed ? 0 : std::max({gap_part_min * gap_max, trimmed_part_min * size_, pad});
     const bool does_convert = converts() && counts_ && used > Money{} &&
                               (is_pressed || to_double(used) > least + converted_part_min * size_);
     if (!holds_any_ && !does_convert) return false;

@@ -24,7 +24,7 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       reviews_max_(std::min(reviews_per_call, policies.slice_max)),
       price_turn_({office.books, marks_, blind_spots_, lookout_, states_, holders_, ahead(),
                    [this](Instant time, auto places) { return review_for_prices(time, places); }},
-                  reviews_max_),
+                  std::min(price_reviews_per_call, reviews_max_)),
       bulletins_({office, sessions, marks_, doubt_watch_, allotments_, limits_, leveller_, states_,
                   audience_, holders_, ahead()},
                  reviews_max_),
@@ -66,7 +66,7 @@ void Budgets::on_standing_changed(Instant now, bool has_rooms) {
 void Budgets::sweep(Instant now) {
     const meter::Job job("sweep");
     const Books& books = office_.books;
-    std::ptrdiff_t holdings_left = holdings_valued_per_call;
+    std::ptrdiff_t holdings_left = holdings_swept_per_call;
     for (std::size_t left = reviews_max_; left > 0 && unswept_ > 0 && holdings_left > 0; --left) {
         const std::size_t first = swept_ % books.size();
         const std::size_t place = first_of(states_.awake(), first);
@@ -199,6 +199,8 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
         awaited_fills_.on_reported(now, {filled.account, {seat, filled.exchange, filled.filled}});
     });
     ahead().each(usages, seat, &Usage::account, [&](const Usage& usage) {
+        if (&usage != &usages.back() && (&usage)[1].by_scenario != 0)
+            ahead().ask_scenarios((&usage)[1].account, seat);
         if (reopening_.waits(usage.account)) {
             take_scenario_usage(now, seat, usage, report);
             leveller_.book_usage(seat, usage);
@@ -346,14 +348,14 @@ void Budgets::finish_review(Instant now, AccountId id) {
                                             escrow_.pool(id) != nullptr;
     lookout_.on_reviewed(slot_of(id), safety.room.gauge(), leeway);
     if (Limits::is_waiting(safety) || escrow_.is_held_back(id))
-        waiting_.add(now + look_interval, office_.books.place_of(id));
+        waiting_.add(now + std::max(look_interval, beat_), office_.books.place_of(id));
     office_.append_if_large(now);
 }
 
 // A newcomer has no lease yet, and gets one once all accounts have had a turn with it.
 void Budgets::reopen_more(Instant now) {
     const meter::Job job("reopening");
-    std::ptrdiff_t holdings_left = holdings_valued_per_call;
+    std::ptrdiff_t holdings_left = holdings_swept_per_call;
     for (std::size_t left = std::min(reopened_per_call, reviews_max_);
          left > 0 && holdings_left > 0; --left) {
         const std::optional<AccountId> id = reopening_.next(now);
@@ -461,7 +463,8 @@ void Budgets::find_overdue(Instant now) {
 }
 
 // No look is vouched for, and no terms are replaced, until the lender goes by them.
-bool Budgets::work(Instant now, Instant exchanges_heard_at) {
+bool Budgets::work(Instant now, Instant fills_booked_until, Rhythm::Round round, Duration beat) {
+    beat_ = beat;
     const meter::Job job("round");
     ages_.on_prices(now, marks_.place());
     meter::wait("prices", now - market_.complete_at());
@@ -472,7 +475,8 @@ bool Budgets::work(Instant now, Instant exchanges_heard_at) {
     hear_lender(now);
     bars_.note();
     valuations_left_ = refusals_valued_per_call;
-    const bool is_behind = do_work(now, exchanges_heard_at);
+    follow_market(now, fills_booked_until);
+    const bool is_behind = do_work(now, round);
     credit_bookings_.on_tick(now);
     credit_home_.on_tick(now);
     audience_.warn_lender(limits_.changed_terms);
@@ -488,7 +492,7 @@ void Budgets::send_updates(Instant now) {
         now, {vouched, reviews_, unswept_ == 0, price_turn_.has_looked(), reopening_.is_over()});
 }
 
-bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
+void Budgets::follow_market(Instant now, Instant fills_booked_until) {
     const bool has_heard_all = allotments_.hear_heirs();
     if (has_heard_all) escrow_.end_inheritance();
     if (allotments_.hear_borrowers() || has_heard_all) {
@@ -498,9 +502,9 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
     for (const AccountId id : escrow_.changed) nudge(now, id);
     escrow_.changed.clear();
     leveller_.begin_round(now);
-    limits_.begin_round(now, market_.swings());
+    limits_.begin_round(now, market_.swings(), price_turn_.is_late());
     for (const AccountId id : covers_.work(now)) revalue(now, id);
-    const Instant fills_known = std::min(exchanges_heard_at, awaited_fills_.booked_until(now));
+    const Instant fills_known = std::min(fills_booked_until, awaited_fills_.booked_until(now));
     lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));
     follow_hearing(now);
     find_overdue(now);
@@ -513,14 +517,18 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
             now, office_.books.reference(), marks_.ticks(), office_.books.noted_figures());
         if (!anchors.anchors.empty()) office_.commit(anchors);
     }
+}
+
+bool Budgets::do_work(Instant now, Rhythm::Round round) {
     if (unswept_ > 0) sweep(now);
     // No gateway has an update from this leader before its first sweep is done.
     if (!swept_edition_ && unswept_ > 0) return true;
     if (!reopening_.is_over()) reopen_more(now);
-    price_turn_.work(now, holds_word_);
+    price_turn_.work(now, round.looks, holds_word_);
     closings_.trim(now);
+    if (!round.levels) return false;
     // Every gateway is waiting for the word on this look.
-    if (price_turn_.is_unfinished()) return true;
+    if (round.looks && price_turn_.is_unfinished()) return true;
     power_calls_.on_tick(now);
     if (const auto over = limits_.inquests().work(now)) {
         const auto& [id, evidence] = *over;
@@ -529,31 +537,40 @@ bool Budgets::do_work(Instant now, Instant exchanges_heard_at) {
         limits_.on_evidence(now, id, edit(id), evidence);
         revalue(now, id);
     }
-    found_.clear();
-    for (std::optional<std::size_t> place;
-         found_.size() < reviews_max_ && (place = waiting_.take(now));)
-        found_.push_back(*place);
+    review_waiting(now);
+    const bool is_behind = level_some(now, round);
+    const meter::Job job("sleep_and_cards");
+    holders_.retire(now, retirements_per_call);
+    return holders_.write_cards(now, std::min(cards_per_call, reviews_max_)) || is_behind;
+}
+
+void Budgets::review_waiting(Instant now) {
     const meter::Job job("waiting_reviews");
+    found_.clear();
+    const std::size_t most = std::min(price_reviews_per_call / 2, reviews_max_);
+    for (std::optional<std::size_t> place; found_.size() < most && (place = waiting_.take(now));)
+        found_.push_back(*place);
     meter::count("waiting_reviews", found_.size());
     review_for_prices(now, found_);
-    const meter::Job levelling("levelling");
+}
+
+// True if it has left some.
+bool Budgets::level_some(Instant now, Rhythm::Round round) {
+    const meter::Job job("levelling");
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
     batch_.clear();
-    while (batch_.size() < levels_per_call) {
-        const auto place =
-            agenda_.take(batch_.size() < early_levels_per_call ? Instant::max() : now);
+    while (batch_.size() < (round.looks ? levels_per_call : levels_between_beats)) {
+        const bool is_early = round.levels_early && batch_.size() < early_levels_per_call;
+        const auto place = agenda_.take(is_early ? Instant::max() : now);
         if (!place) break;
         batch_.push_back(office_.books.account_at(*place));
     }
     add_discounted();
     const bool hurries = (unswept_ == 0 && add_turns(now)) || undiscounted_ > 0;
+    meter::count("levelled", batch_.size());
     ahead().each(batch_, Lookahead::to_level, std::identity{},
                  [&](AccountId id) { level(now, id); });
-    meter::count("levelled", batch_.size());
-    const meter::Job sleeping("sleep_and_cards");
-    holders_.retire(now, retirements_per_call);
-    return holders_.write_cards(now, std::min(cards_per_call, reviews_max_)) || hurries ||
-           !agenda_.empty();
+    return hurries || (round.looks ? !agenda_.empty() : batch_.size() >= levels_between_beats);
 }
 
 // No look and no gateway's guard sees a discount, so its holders can't wait for their turns.

@@ -16,6 +16,7 @@
 #include "ledger/lookahead.h"
 #include "ledger/price_turn.h"
 #include "ledger/prices/awaited_fills.h"
+#include "ledger/rhythm.h"
 #include "prices/client.h"
 #include "prices/place_ages.h"
 
@@ -81,7 +82,16 @@ public:
     }
 
     // Reviews and levels what is due. True if there is more than fits in one call.
-    bool work(Instant now, Instant exchanges_heard_at);
+    bool work(Instant now, Instant fills_booked_until, Rhythm::Round round, Duration beat);
+    [[nodiscard]] bool is_word_late() const { return price_turn_.is_late(); }
+    [[nodiscard]] bool take_stops() { return price_turn_.take_stops(); }
+    [[nodiscard]] bool is_hurried() const {
+        return reviews_ < hurry_until_review_ || undiscounted_ > 0;
+    }
+    // A command or a takeover is under way, and each of its slices goes out at once.
+    [[nodiscard]] bool is_pressed() const {
+        return unswept_ > 0 || !reopening_.is_over() || bulletins_.owes_first_updates();
+    }
     // Stops, or the word on prices, wait for the next call.
     [[nodiscard]] bool is_urgent() const { return unswept_ > 0 || price_turn_.is_unfinished(); }
     // Call it when all that was committed has been appended.
@@ -100,7 +110,9 @@ public:
     [[nodiscard]] const AccountState& state(AccountId id) const {
         return states_[office_.books.place_of(id)];
     }
-    [[nodiscard]] Lookahead ahead() const { return {office_.books, states_, blind_spots_}; }
+    [[nodiscard]] Lookahead ahead() const {
+        return {office_.books, states_, blind_spots_, escrow_};
+    }
     [[nodiscard]] const Holders& holders() const { return holders_; }
     [[nodiscard]] const Escrow& escrow() const { return escrow_; }
     [[nodiscard]] const Closings& closings() const { return closings_; }
@@ -116,7 +128,10 @@ private:
     [[nodiscard]] std::uint32_t slot_of(AccountId id) const {
         return states_.slot_of(office_.books.place_of(id));
     }
-    bool do_work(Instant now, Instant exchanges_heard_at);
+    void follow_market(Instant now, Instant fills_booked_until);
+    bool do_work(Instant now, Rhythm::Round round);
+    void review_waiting(Instant now);
+    bool level_some(Instant now, Rhythm::Round round);
     void add_discounted();
     void find_overdue(Instant now);
     void hear_lender(Instant now);
@@ -175,6 +190,7 @@ private:
     // When a shock makes all accounts wait to be levelled, those whose next order is due soonest go
     // first, and none waits for ever.
     Agenda agenda_;
+    Duration beat_{};
     std::vector<AccountId> batch_;
     Places restless_;            // These also have their turns,
     std::uint64_t reviews_ = 0;  // which have passed so many places.

@@ -37,6 +37,11 @@ public:
 
     // Whether the next updates carry the rules.
     void set_rules_changed(bool have_changed) { rules_changed_ = have_changed; }
+    [[nodiscard]] bool owes_first_updates() const {
+        return std::ranges::any_of(with_.sessions.all(), [](const Session& session) {
+            return session.open && session.owes_everything;
+        });
+    }
     // Call it when all that was committed has been appended.
     void send(Instant now, const Progress& progress);
 

@@ -18,7 +18,6 @@ constexpr Duration confirm_interval_max = 50ms;
 // All three routes are tried well within a fill's 2 s.
 constexpr Duration silence_max = drop_silence_max;
 constexpr Duration detour_time_max = 10s;
-// An adapter's batch may be larger than a journal entry.
 constexpr std::size_t events_per_record_max = 4096;
 
 bool answers_close(DropKind kind) {
@@ -26,17 +25,27 @@ bool answers_close(DropKind kind) {
            kind == DropKind::resting || closes_login(kind);
 }
 
+std::vector<NamedEvent> names_between(const DropBatch& batch, std::uint64_t first,
+                                      std::uint64_t end) {
+    const auto from = [&](std::uint64_t place) {
+        return std::ranges::lower_bound(batch.names, place, {}, &NamedEvent::place);
+    };
+    return {from(first), from(std::max(first, end))};
+}
+
 }  // namespace
 
 // These positions are saved already. If the first word waited for the new leader's own records, a
 // slow journal would make every exchange seem silent, and the leader hand over.
-DropCopies::DropCopies(Office& office, Budgets& budgets, TermsWatch& terms, std::uint32_t node,
-                       Instant now)
+DropCopies::DropCopies(Office& office, Budgets& budgets, TermsWatch& terms,
+                       const Policies& policies, std::uint32_t node, Instant now)
     : office_(office),
       budgets_(budgets),
       terms_(terms),
       node_(node),
-      streams_(office.settings.topology.exchanges, {.heard_at = now, .via = node}) {
+      slice_(std::min(tuning::drop_events_per_call, policies.slice_max)),
+      streams_(office.settings.topology.exchanges,
+               {.heard_at = now, .booked_until = now, .via = node}) {
     for (std::uint32_t exchange = 0; exchange < streams_.size(); ++exchange) {
         office.host.send({Role::exchange, exchange},
                          DropConfirm{.shard = office.shard,
@@ -45,13 +54,50 @@ DropCopies::DropCopies(Office& office, Budgets& budgets, TermsWatch& terms, std:
     }
 }
 
+// A batch is cut into others, such as its exchange might have sent instead.
 void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch) {
-    const Books& books = office_.books;
-    if (exchange >= streams_.size() || books.is_retired(exchange)) return;
+    if (exchange >= streams_.size() || office_.books.is_retired(exchange)) return;
+    streams_[exchange].clock = batch.clock;
+    streams_[exchange].clock_read_at = now;
+    const std::span events = batch.events;
+    for (std::size_t first = 0; first == 0 || first < events.size(); first += slice_) {
+        const auto part = events.subspan(first, std::min(slice_, events.size() - first));
+        const std::uint64_t place = batch.first + first;
+        waiting_.push_back({exchange,
+                            now,
+                            first + part.size() == events.size(),
+                            {.first = place,
+                             .events = {part.begin(), part.end()},
+                             .names = names_between(batch, place, place + part.size()),
+                             .gone = batch.gone}});
+    }
+    while (!waiting_.empty() && (waiting_.front().batch.events.size() <= slice_left_ ||
+                                 waiting_.size() > tuning::drop_batches_waiting_max)) {
+        read_next(now);
+    }
+}
+
+// What is booked as it comes, in the next turn, counts against the same slice.
+bool DropCopies::book_more(Instant now) {
+    const meter::Job job("fills");
+    slice_left_ = slice_;
+    while (!waiting_.empty() && waiting_.front().batch.events.size() <= slice_left_) read_next(now);
+    return !waiting_.empty();
+}
+
+void DropCopies::read_next(Instant now) {
+    const auto& [exchange, came_at, is_last, batch] = waiting_.front();
     Stream& stream = streams_[exchange];
-    stream.clock = batch.clock;
+    slice_left_ -= std::min(slice_left_, batch.events.size());
+    if (!office_.books.is_retired(exchange)) read(now, exchange, batch);
+    if (is_last) stream.booked_until = std::min(stream.heard_at, came_at);
+    waiting_.pop_front();
+}
+
+void DropCopies::read(Instant now, std::uint32_t exchange, const DropBatch& batch) {
+    const Books& books = office_.books;
+    Stream& stream = streams_[exchange];
     stream.edition_at_loss = edition_at_loss_in(batch).value_or(stream.edition_at_loss);
-    stream.clock_read_at = now;
     if (batch.gone.position > books.cursor(exchange).position) skip(now, exchange, batch.gone);
     if (is_unsealed(stream.awaited)) {
         stream.heard_at = now;
@@ -76,14 +122,8 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     });
     stream.awaited = early == fresh.end() ? Incarnation{} : early->token.incarnation;
     fresh = {fresh.begin(), early};
-    for (std::size_t first = 0; first < fresh.size(); first += events_per_record_max) {
-        const std::size_t count = std::min(events_per_record_max, fresh.size() - first);
-        const auto from = [&](std::uint64_t place) {
-            return std::ranges::lower_bound(batch.names, place, {}, &NamedEvent::place);
-        };
-        take(now, exchange, fresh.subspan(first, count),
-             {from(position + first), from(position + first + count)});
-    }
+    if (!fresh.empty())
+        take(now, exchange, fresh, names_between(batch, position, position + fresh.size()));
 }
 
 bool DropCopies::is_unsealed(Incarnation incarnation) const {
@@ -270,8 +310,8 @@ std::size_t DropCopies::exchanges_heard(Instant now) const {
     });
 }
 
-Instant DropCopies::all_heard_at() const {
-    return std::ranges::min_element(streams_, {}, &Stream::heard_at)->heard_at;
+Instant DropCopies::all_booked_until() const {
+    return std::ranges::min_element(streams_, {}, &Stream::booked_until)->booked_until;
 }
 
 bool DropCopies::is_stranded(Instant now) const {
@@ -287,7 +327,8 @@ void DropCopies::confirm(Instant now) {
         Stream& stream = streams_[exchange];
         // Nothing is awaited from a retired one.
         if (office_.books.is_retired(exchange)) {
-            stream = {.heard_at = now + silence_max, .via = node_};
+            stream = {
+                .heard_at = now + silence_max, .booked_until = now + silence_max, .via = node_};
             continue;
         }
         if (now - stream.heard_at <= silence_max) office_.exchanges_heard |= 1U << exchange;

@@ -9,16 +9,19 @@ class TermsWatch;
 
 class DropCopies {
 public:
-    DropCopies(Office& office, Budgets& budgets, TermsWatch& terms, std::uint32_t node,
-               Instant now);
+    DropCopies(Office& office, Budgets& budgets, TermsWatch& terms, const Policies& policies,
+               std::uint32_t node, Instant now);
 
     void on_batch(Instant now, std::uint32_t exchange, const DropBatch& batch);
+    // Books a slice of what is waiting. True if there is more.
+    bool book_more(Instant now);
     void on_detour_taken(Instant now) { standby_heard_at_ = now; }
     // Books the held fills whose accounts and instruments have been imported.
     void book_held(Instant now);
     void confirm(Instant now);
     [[nodiscard]] std::size_t exchanges_heard(Instant now) const;
-    [[nodiscard]] Instant all_heard_at() const;
+    // The books have all that had come from every exchange by then.
+    [[nodiscard]] Instant all_booked_until() const;
     // Neither an exchange nor any standby answers, so the fault is most likely this node's.
     [[nodiscard]] bool is_stranded(Instant now) const;
 
@@ -33,6 +36,7 @@ private:
         std::uint64_t left = 0;
         Instant repeated_at;  // The exchange sent again what had been confirmed to it.
         Instant heard_at;
+        Instant booked_until;
         std::uint32_t via = 0;  // The ledger node that talks to the exchange. See detour.h.
         Instant via_since;
         std::uint32_t routes_failed = 0;
@@ -43,6 +47,15 @@ private:
         std::optional<Instant> clock_read_at;
     };
 
+    struct Waiting {
+        std::uint32_t exchange = 0;
+        Instant came_at;
+        bool is_last = false;  // Of the parts of the batch that came.
+        DropBatch batch;
+    };
+
+    void read(Instant now, std::uint32_t exchange, const DropBatch& batch);
+    void read_next(Instant now);
     void choose_route(Instant now, Stream& stream) const;
     [[nodiscard]] ExchangeRoute route_of(Instant now, const Stream& stream) const;
     void take(Instant now, std::uint32_t exchange, std::span<const DropEvent> events,
@@ -57,6 +70,9 @@ private:
     Budgets& budgets_;
     TermsWatch& terms_;
     std::uint32_t node_;
+    const std::size_t slice_;
+    std::size_t slice_left_ = 0;  // So many events may be booked as they come, until book_more().
+    std::deque<Waiting> waiting_;
     Instant standby_heard_at_;
     std::optional<std::pair<Extent, std::uint32_t>> held_tried_at_;  // With the edition.
     std::vector<Stream> streams_;

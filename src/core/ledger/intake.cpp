@@ -27,7 +27,10 @@ void Intake::on_report(Instant now, NodeId from, const BudgetReport& report) {
 }
 
 bool Intake::on_tick(Instant now) {
-    std::size_t work_left = turn_left_ = std::min(tuning::usages_per_call, slice_max_);
+    const meter::Job job("reports");
+    const std::size_t slice =
+        sessions_.has_confirmed_any() ? tuning::usages_per_call : tuning::first_usages_per_call;
+    std::size_t work_left = turn_left_ = std::min(slice, slice_max_);
     while (!backlogs_.empty() && work_left > 0) {
         auto& [from, reports, bookmark] = backlogs_.front();
         if (!read(now, from, reports.front(), bookmark, work_left)) break;

@@ -19,13 +19,15 @@ Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
       budgets_(office_, sessions_, policies, std::move(understudy), prices, lender, now),
       intake_(office_, sessions_, budgets_, recovery_, policies),
       runs_(office_, budgets_, policies),
-      drop_copies_(office_, budgets_, terms_, node, now),
+      drop_copies_(office_, budgets_, terms_, policies, node, now),
       left_out_(office_, budgets_),
       commands_(office_, sessions_, budgets_, terms_, counts_),
       revisions_(office_, sessions_, budgets_, prices),
       views_(office_, budgets_, recovery_),
       unannounced_node_(node),
-      elected_at_(now) {}
+      elected_at_(now),
+      rhythm_(office_.settings.topology.gateways * policies.beat_per_gateway,
+              office_.settings.tick) {}
 
 // Each of these messages begins with its shard. That is read in place, since a node that leads
 // several would otherwise decode each message once for each.
@@ -43,6 +45,7 @@ bool Leader::take(Instant now, NodeId from, Frame frame, Handler<Message> handle
 }
 
 bool Leader::on_message(Instant now, NodeId from, Frame frame) {
+    rhythm_.on_time(now);
     // A risk worker's messages, and the feed's, are for every shard on the node.
     Host& host = office_.host;
     host.dispatch<WorkerStatus>(frame, [&](const WorkerStatus& status) {
@@ -115,6 +118,7 @@ void Leader::on_command(Instant now, NodeId from, const CommandRequest& request)
     if (!(runs_.is_opening(now) || leftovers_.is_behind()) ||
         request.command.kind == CommandKind::kill) {
         commands_.on_request(now, from, request);
+        has_command_ = true;
     }
 }
 
@@ -174,48 +178,70 @@ void Leader::on_past_query(Instant /*now*/, NodeId from, const PastQuery& query)
     office_.send(from, view);
 }
 
+void Leader::prepare_entry(Instant now) {
+    drop_copies_.book_held(now);
+    left_out_.on_tick(now);
+    absences_.on_tick(now);
+    if (leftovers_.on_tick(now)) budgets_.on_standing_changed(now);
+    revisions_.on_tick(now);
+    terms_.on_tick(now);
+    editions_.on_tick(now);
+    counts_.on_tick(now);
+    unsettled_.on_tick();
+    if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
+}
+
+// All that was committed has been appended.
+void Leader::follow_entry(Instant now) {
+    drop_copies_.confirm(now);
+    commands_.on_tick(now);
+    roll_call_.on_tick(now, drop_copies_.exchanges_heard(now));
+    recovery_.on_tick(now, roll_call_.can_judge(now));
+    if (!passes_.empty() && views_.advance(now, passes_.front())) {
+        Views::Pass& pass = passes_.front();
+        answer(now, pass.asker, pass.query, std::move(pass.sums));
+        passes_.pop_front();
+    }
+}
+
+void Leader::do_round(Instant now, bool has_unread) {
+    const Rhythm::Round round =
+        rhythm_.begin(now, {.has_unread = has_unread,
+                            .is_word_late = budgets_.is_word_late(),
+                            .is_hurried = budgets_.is_hurried(),
+                            .is_pressed = std::exchange(has_command_, false) ||
+                                          budgets_.is_pressed() || runs_.is_opening(now),
+                            .is_new = !sessions_.has_confirmed_any()});
+    const bool has_entry = rhythm_.is_due(now);
+    sessions_.on_tick(now);
+    if (has_entry) prepare_entry(now);
+    const bool opening = has_entry && runs_.on_tick(now);
+    const bool behind = (has_unread && !round.looks && !round.levels) ||
+                        budgets_.work(now, drop_copies_.all_booked_until(), round, rhythm_.beat());
+    const bool has_stops = budgets_.take_stops();
+    const bool sends = (round.looks && rhythm_.sends(now, budgets_.is_word_late())) || has_stops;
+    if (has_entry || sends) office_.append(now);
+    if (sends) budgets_.send_updates(now);
+    if (has_entry) follow_entry(now);
+    const int per_tick = budgets_.is_urgent() ? urgent_per_tick : opening || behind ? 4 : 1;
+    work_due_ = rhythm_.next(now, now + office_.settings.tick / per_tick);
+}
+
 Instant Leader::on_tick(Instant now) {
     const meter::Job job("leading");
+    rhythm_.on_time(now);
     const bool is_reading = intake_.on_tick(now);
+    const bool has_unread = drop_copies_.book_more(now) || is_reading;
     if (unannounced_node_ && intake_.has_heard_any()) {
         office_.trace(make_trace(TraceKind::leading, office_.shard, *unannounced_node_));
         unannounced_node_.reset();
     }
-    if (now >= work_due_) {
-        sessions_.on_tick(now);
-        drop_copies_.book_held(now);
-        left_out_.on_tick(now);
-        absences_.on_tick(now);
-        if (leftovers_.on_tick(now)) budgets_.on_standing_changed(now);
-        revisions_.on_tick(now);
-        terms_.on_tick(now);
-        editions_.on_tick(now);
-        counts_.on_tick(now);
-        unsettled_.on_tick();
-        if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
-        const bool opening = runs_.on_tick(now);
-        // A review takes a gateway whose report is unread for lost, and must then be done again.
-        readings_ = is_reading && readings_ < tuning::readings_per_round ? readings_ + 1 : 0;
-        const bool behind = readings_ != 0 || budgets_.work(now, drop_copies_.all_heard_at());
-        office_.append(now);
-        if (readings_ == 0) budgets_.send_updates(now);
-        drop_copies_.confirm(now);
-        commands_.on_tick(now);
-        roll_call_.on_tick(now, drop_copies_.exchanges_heard(now));
-        recovery_.on_tick(now, roll_call_.can_judge(now));
-        if (!passes_.empty() && views_.advance(now, passes_.front())) {
-            Views::Pass& pass = passes_.front();
-            answer(now, pass.asker, pass.query, std::move(pass.sums));
-            passes_.pop_front();
-        }
-        work_due_ = now + office_.settings.tick / (budgets_.is_urgent() ? urgent_per_tick
-                                                   : opening || behind  ? 4
-                                                                        : 1);
-    }
+    if (now >= work_due_) do_round(now, has_unread);
     const meter::Job releasing("release");
     budgets_.on_saved();
     office_.release();
-    return is_reading ? now + office_.settings.tick / urgent_per_tick : work_due_;
+    if (rhythm_.is_timing()) return now;
+    return has_unread ? now + office_.settings.tick / urgent_per_tick : work_due_;
 }
 
 }  // namespace headroom::ledger

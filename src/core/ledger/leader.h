@@ -12,6 +12,7 @@
 #include "ledger/leftovers.h"
 #include "ledger/limits/runs.h"
 #include "ledger/revisions.h"
+#include "ledger/rhythm.h"
 #include "ledger/traders.h"
 #include "ledger/unsettled_alert.h"
 #include "ledger/views.h"
@@ -46,6 +47,10 @@ private:
     using Handler = void (Leader::*)(Instant now, NodeId from, const Message& message);
     template <class Message>
     bool take(Instant now, NodeId from, Frame frame, Handler<Message> handler);
+
+    void do_round(Instant now, bool has_unread);
+    void prepare_entry(Instant now);
+    void follow_entry(Instant now);
 
     void on_report(Instant now, NodeId from, const BudgetReport& report);
     void on_absence(Instant now, NodeId from, const AbsenceReport& report);
@@ -85,8 +90,9 @@ private:
     Instant elected_at_;
     Leftovers leftovers_{office_};
     Instant work_due_;
-    int readings_ = 0;     // Rounds in a row that have left the budgets alone, as reports waited.
-    BudgetReport report_;  // Kept for its memory.
+    Rhythm rhythm_;
+    bool has_command_ = false;  // Since the last round.
+    BudgetReport report_;       // Kept for its memory.
 };
 
 }  // namespace headroom::ledger

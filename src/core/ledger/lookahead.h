@@ -20,8 +20,13 @@ public:
     static constexpr Seat to_review = UINT32_MAX - 1;    // most of the account;
     static constexpr Seat blind_seats = UINT32_MAX - 2;  // what blind spots hide of it.
 
-    Lookahead(const Books& books, const AccountStates& states, const BlindSpots& spots)
-        : books_(books), states_(states), spots_(spots) {}
+    Lookahead(const Books& books, const AccountStates& states, const BlindSpots& spots,
+              const Escrow& escrow)
+        : books_(books), states_(states), spots_(spots), escrow_(escrow) {}
+
+    // What a seat's report by scenario reads besides. Call it for the next one, from each()'s
+    // visit.
+    void ask_scenarios(AccountId id, Seat seat) const;
 
     // Calls visit(item) in order for each item whose account the shard has.
     template <class List, class AccountOf, class Visit>
@@ -46,6 +51,7 @@ private:
     const Books& books_;
     const AccountStates& states_;
     const BlindSpots& spots_;
+    const Escrow& escrow_;
 };
 
 }  // namespace headroom::ledger

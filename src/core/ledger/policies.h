@@ -59,6 +59,8 @@ struct Policies {
     const model::Model* model = &model::stand_in;
     // The most accounts in one slice of a long job. The simulator's firm is too small to fill one.
     std::size_t slice_max = SIZE_MAX;
+    // A leader's beat is this long for each gateway. See Rhythm.
+    Duration beat_per_gateway = 40us;
     // Nor does its work take any time, so this stands in for a successor's long reopening.
     Duration reopening_delay{};
     // With about so many accounts times gateways, every gateway still holds every account.

@@ -47,9 +47,8 @@ void PriceTurn::follow_prices(Instant now, bool holds_word) {
     if (!holds_word) vouched_.guarded = looked_at_;
 }
 
-// A look may be long, and gateways stop once open orders are not settled. So these don't wait for
-// it.
-void PriceTurn::settle_open_orders(Instant now) {
+// Lists the accounts that blind spots may have taken too much from.
+void PriceTurn::try_blind_spots() {
     const meter::Job job("blind_pass");
     const double stretch = with_.blind_spots.stretch_max();
     const auto id_at = [&](std::uint32_t slot) {
@@ -60,32 +59,52 @@ void PriceTurn::settle_open_orders(Instant now) {
         const std::uint32_t place = with_.states.place_in(slot);
         auto& [safety, allocation] = with_.states.edit(place);
         const double hidden = with_.blind_spots.of(id_at(slot), allocation).held;
-        if (!with_.lookout.bears_blindness(slot, stretch, hidden) &&
+        if (!with_.lookout.bears_blindness(slot, with_.marks, stretch, hidden) &&
             !std::exchange(safety.has_new_debt, true)) {
             debtors_.push_back(place);
         }
     };
-    with_.ahead.each(with_.lookout.exposed_to(stretch), Lookahead::blind_seats, id_at, try_spots);
-    const meter::Job reviewing("debt_reviews");
-    const std::size_t count = std::min(debtors_.size(), reviews_max_);
-    meter::count("debt_reviews", count);
-    for (const std::uint32_t place : std::span(debtors_).first(count)) {
-        with_.states.edit(place).safety.has_new_debt = false;
+    const auto slice =
+        untried_.first(std::min(untried_.size(), blind_tries_per_review * reviews_max_));
+    untried_ = untried_.subspan(slice.size());
+    meter::count("blind_tries", slice.size());
+    with_.ahead.each(slice, Lookahead::blind_seats, id_at, try_spots);
+    // A spot that has ended meanwhile has left its debts instead.
+    debtors_to_settle_ = debtors_.size();
+}
+
+void PriceTurn::begin_settling(Instant now) {
+    const auto exposed = with_.lookout.exposed_to(with_.blind_spots.stretch_max());
+    if (!exposed.empty()) {
+        if (now < pass_due_) return;
+        pass_due_ = now + std::min<Duration>(blind_rest_per_try * exposed.size(), blind_rest_max);
     }
-    with_.review(now, std::span(debtors_).first(count));
-    debtors_.erase(debtors_.begin(), debtors_.begin() + static_cast<std::ptrdiff_t>(count));
-    // Those that were waiting when `settling_` was taken come first.
-    debtors_to_settle_ -= std::min(debtors_to_settle_, count);
-    if (debtors_to_settle_ > 0) return;
-    const FeedPlace settled = debtors_.empty() ? with_.blind_spots.settled() : settling_;
-    vouched_.settled = settled.covers(vouched_.guarded) ? vouched_.guarded : settled;
+    untried_ = exposed;
     settling_ = with_.blind_spots.settled();
     debtors_to_settle_ = debtors_.size();
 }
 
-void PriceTurn::work(Instant now, bool holds_word) {
-    follow_prices(now, holds_word);
-    settle_open_orders(now);
+// A look may be long, and gateways stop once open orders are not settled. So these don't wait for
+// it. The word comes to a place once those have been reviewed that were waiting when it was taken,
+// and only then is the next taken.
+void PriceTurn::settle_open_orders(Instant now, bool is_beat) {
+    if (is_beat && !settling_) begin_settling(now);
+    if (is_beat && !untried_.empty()) try_blind_spots();
+    const meter::Job job("debt_reviews");
+    const auto slice = std::span(debtors_).first(std::min(debtors_.size(), reviews_max_));
+    meter::count("debt_reviews", slice.size());
+    for (const std::uint32_t place : slice) with_.states.edit(place).safety.has_new_debt = false;
+    has_stops_ = with_.review(now, slice) > 0 || has_stops_;
+    debtors_to_settle_ -= std::min(debtors_to_settle_, slice.size());
+    debtors_.erase(debtors_.begin(), debtors_.begin() + std::ssize(slice));
+    if (settling_ && untried_.empty() && debtors_to_settle_ == 0)
+        settled_ = *std::exchange(settling_, std::nullopt);
+    vouched_.settled = settled_.covers(vouched_.guarded) ? vouched_.guarded : settled_;
+}
+
+void PriceTurn::work(Instant now, bool is_beat, bool holds_word) {
+    if (is_beat) follow_prices(now, holds_word);
+    settle_open_orders(now, is_beat);
 }
 
 }  // namespace headroom::ledger

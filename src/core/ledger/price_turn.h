@@ -26,19 +26,27 @@ public:
 
     // The account's open orders have come to need so much more.
     void on_new_debt(AccountId id, double added, bool is_steeper = false);
-    // One slice of each job. With `holds_word`, no look is vouched for.
-    void work(Instant now, bool holds_word);
+    // One slice of each job. Between beats, only what the last left unfinished. With `holds_word`,
+    // no look is vouched for.
+    void work(Instant now, bool is_beat, bool holds_word);
 
     [[nodiscard]] const Vouched& vouched() const { return vouched_; }
     // The word waits for the next call.
+    [[nodiscard]] bool is_unfinished() const { return is_late() || !debtors_.empty(); }
+    // It has begun on a look, or on blind spots, that one slice did not finish.
+    [[nodiscard]] bool is_late() const { return !looked_.empty() || settling_; }
+    // Open orders have stopped an account since the last call. No other gateway's guard sees those
+    // until `blind_max`, so that can't wait for a beat.
+    [[nodiscard]] bool take_stops() { return std::exchange(has_stops_, false); }
     [[nodiscard]] bool has_looked() const { return has_looked_; }
-    [[nodiscard]] bool is_unfinished() const { return !looked_.empty() || !debtors_.empty(); }
     // Many accounts are being stopped for prices.
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
 
 private:
     void follow_prices(Instant now, bool holds_word);
-    void settle_open_orders(Instant now);
+    void begin_settling(Instant now);
+    void try_blind_spots();
+    void settle_open_orders(Instant now, bool is_beat);
 
     Parts with_;
     const std::size_t reviews_max_;  // In one slice.
@@ -51,8 +59,12 @@ private:
     Instant stormy_until_;
     bool has_looked_ = false;
     std::vector<std::uint32_t> debtors_;  // The places whose open orders have come to need more.
-    FeedPlace settling_;
-    std::size_t debtors_to_settle_ = 0;
+    std::optional<FeedPlace> settling_;
+    std::span<const std::uint32_t> untried_;  // These slots come before that,
+    std::size_t debtors_to_settle_ = 0;       // and then so many of the debtors.
+    Instant pass_due_;
+    FeedPlace settled_;
+    bool has_stops_ = false;
 };
 
 }  // namespace headroom::ledger

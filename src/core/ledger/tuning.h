@@ -9,20 +9,30 @@ namespace headroom::ledger::tuning {
 
 // The work of one call is bounded, so that renewals and fills never wait long behind it.
 inline constexpr std::size_t levels_per_call = 96;
+inline constexpr std::size_t levels_between_beats = 32;
 inline constexpr std::size_t early_levels_per_call = 24;  // Of accounts that could wait.
 inline constexpr std::size_t turns_per_call = 24;
 inline constexpr std::ptrdiff_t checks_per_turn = 16;  // Of casual accounts, for new guesses.
 inline constexpr std::size_t first_updates_per_call = 16;
 // Each of them takes in so many accounts for each of `reviews_per_call`.
 inline constexpr std::size_t drafts_per_review = 8;
-inline constexpr std::ptrdiff_t holdings_valued_per_call = 6144;
+inline constexpr std::ptrdiff_t holdings_valued_per_call = 3072;
+inline constexpr std::ptrdiff_t holdings_swept_per_call = 6144;
 inline constexpr int refusals_valued_per_call = 64;
 inline constexpr std::size_t passes_waiting_max = 64;
 inline constexpr std::size_t usages_per_message = 256;
-inline constexpr std::size_t usages_per_call = 8192;
-// So many such calls may go by with no review: enough for all first reports of a small shard.
-inline constexpr int readings_per_round = 32;
+inline constexpr std::size_t usages_per_call = 768;
+inline constexpr std::size_t drop_events_per_call = 384;
+// With more batches waiting, they are booked as they come, which holds the exchanges back.
+inline constexpr std::size_t drop_batches_waiting_max = 1024;
+// A beat waits so long for what is unread, and then its word for the reviews that it needs.
+inline constexpr Duration reading_time_max = 15ms;
+inline constexpr Duration word_wait_max = 5ms;
+// A new leader reads more in a call, and in so many has all the first reports of a small shard.
+inline constexpr std::size_t first_usages_per_call = 8192;
+inline constexpr int first_readings_max = 32;
 inline constexpr std::size_t reviews_per_call = 512;
+inline constexpr std::size_t price_reviews_per_call = 256;  // Of each kind.
 // A successor's first updates have so many accounts, and it then opens the others.
 inline constexpr std::size_t reopened_first = 128;
 inline constexpr std::size_t reopened_per_call = 64;
@@ -31,6 +41,12 @@ inline constexpr std::size_t cards_per_call = 256;
 inline constexpr std::size_t cancels_per_call = 4096;
 // What gateways are waiting for goes on after this part of a tick.
 inline constexpr int urgent_per_tick = 16;
+
+// Between beats, levelling rests so many times as long as it has taken, and longer while the word
+// is late.
+inline constexpr int rest_per_levelling = 2;
+inline constexpr int late_rest_per_levelling = 5;
+inline constexpr Duration levelling_rest_max = 15ms;
 
 // An account's state costs about as much as so many holders do.
 inline constexpr std::size_t stakes_per_state = 16;
@@ -42,6 +58,12 @@ inline constexpr Duration turn_interval = 500ms;
 // However quiet an account is, it waits no longer than this behind busier ones.
 inline constexpr double wait_s_max = 0.25;
 inline constexpr double casual_wait_s_max = 0.05;
+
+// Accounts are tried against new blind spots in slices. The next pass waits ten times as long as
+// that takes, but no longer than this.
+inline constexpr std::size_t blind_tries_per_review = 6;
+inline constexpr Duration blind_rest_per_try = 2500ns;
+inline constexpr Duration blind_rest_max = 10ms;
 
 // Prices are looked at no more often than this.
 inline constexpr Duration look_interval = 1500us;
@@ -77,6 +99,9 @@ inline constexpr double doubt_part_max = 0.125;
 inline constexpr Duration valuation_rest = 20ms;
 inline constexpr Duration valuation_rest_per_holding = 20us;
 inline constexpr Duration valuation_age_max = 1s;
+// An account with fewer orders is stopped on its bound rather than hold up a late word. It is
+// valued when it is levelled, which is about when its next order is due.
+inline constexpr double quiet_orders_per_s = 20;
 
 // An account's slide is its loss in `slide_time`, and the worst fades in `cushion_memory`.
 inline constexpr Duration slide_time = 10ms;

@@ -37,6 +37,7 @@ bool tells_only_holders(std::uint64_t seed) {
     return mixes ? seed % 71 < 22 : seed % 29 >= 20;
 }
 bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
+bool keeps_a_beat(std::uint64_t seed) { return seed % 73 < 30; }
 bool shakes_volatilities(std::uint64_t seed) { return seed % 17 < 6; }
 bool misprints(std::uint64_t seed) { return seed % 19 < 8; }
 bool blinds(std::uint64_t seed) { return seed >= first_blinding_seed && seed % 13 < 9; }
@@ -337,6 +338,11 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
     if (works_in_slices(seed)) {
         blueprint.policies.slice_max = 2;
         blueprint.policies.reopening_delay = Random(seed).spread(5ms, 800ms);
+    }
+    // As with sixty gateways, or else a little longer than the tick.
+    if (keeps_a_beat(seed)) {
+        blueprint.policies.beat_per_gateway =
+            (blueprint.settings.tick + 2ms) / blueprint.settings.topology.gateways;
     }
     if (has_sites(seed)) add_sites(blueprint.settings, has_five_copies(seed) ? 5 : 3);
     if (tells_only_holders(seed)) blueprint.policies.small_shard_max = 0;

@@ -67,9 +67,10 @@ Result<> run_ledger(const Stage& stage) {
     const std::size_t accounts =
         reference->accounts().size() * topology.shards_on(stage.index()).size() / topology.shards;
     const std::size_t bytes = accounts * (24'000 + 512 * topology.gateways);
+    // A wild day takes more, and a fresh page can hold a leader up for 15 ms.
     const std::jthread warming =
-        accounts > 50'000 ? runtime::keep_heap_warm()
-                          : runtime::warm_heap_behind(std::min<std::size_t>(bytes, 512 << 20));
+        bytes > 64 << 20 ? runtime::keep_heap_warm(std::min<std::size_t>(bytes, 512 << 20))
+                         : runtime::warm_heap_behind(bytes);
     ledger::Policies policies = ledger::best_policies;
     policies.model = &model::model_of(stage.file.risk_model);
     journal::ReplicaSizes sizes;

@@ -54,11 +54,14 @@ std::jthread warm_heap_behind(std::size_t bytes) {
         [fresh = grow_heap(bytes)](const std::stop_token& stop) { populate(fresh, stop); });
 }
 
-std::jthread keep_heap_warm() {
-    constexpr int step_bytes = 256 << 20;
+std::jthread keep_heap_warm(std::size_t bytes) {
+    constexpr std::size_t step_bytes_max = 256 << 20;
     keep_heap();
-    mallopt(M_TOP_PAD, step_bytes);
-    return std::jthread([end = static_cast<char*>(sbrk(0))](const std::stop_token& stop) mutable {
+    const std::span first = grow_heap(bytes);
+    mallopt(M_TOP_PAD, static_cast<int>(std::min(bytes, step_bytes_max)));
+    return std::jthread([first,
+                         end = static_cast<char*>(sbrk(0))](const std::stop_token& stop) mutable {
+        populate(first, stop);
         for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
             char* const known = std::exchange(end, static_cast<char*>(sbrk(0)));
             const std::size_t odd = -reinterpret_cast<std::uintptr_t>(known) % huge_page_bytes;

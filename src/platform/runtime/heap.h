@@ -13,8 +13,8 @@ void warm_heap(std::size_t bytes);
 // The same on a thread of its own, for so much memory that the caller can't wait. The heap may be
 // used meanwhile. Before Linux 5.14 it touches nothing.
 [[nodiscard]] std::jthread warm_heap_behind(std::size_t bytes);
-// For a heap of gigabytes that goes on growing. It does so in large steps, and the thread warms
+// The same for a large heap that may go on growing. It does so in large steps, and the thread warms
 // each.
-[[nodiscard]] std::jthread keep_heap_warm();
+[[nodiscard]] std::jthread keep_heap_warm(std::size_t bytes);
 
 }  // namespace headroom::runtime

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "base/prefetch.h"
 #include "model/rounded.h"
 #include "protocol/budget.h"
 #include "records/shard_records.h"
@@ -63,6 +64,8 @@ public:
         return seat < holders_.size() ? holders_[seat].get() : nullptr;
     }
     [[nodiscard]] double slope_of(records::Seat seat) const;
+    // It reads the pool's first lines, which whoever calls it has asked for before.
+    void prefetch(records::Seat seat) const { prefetch_item(holders_, seat); }
     // What the gateways that this leader has never heard may hold between them.
     [[nodiscard]] const Holder* unheard() const { return unheard_.get(); }
 

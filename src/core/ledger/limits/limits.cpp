@@ -27,7 +27,8 @@ double Limits::Case::left_where_stocked() const {
 
 double Limits::Case::spare() const { return left() + claimed - allocation.used_of(claimed); }
 
-void Limits::begin_round(Instant now, const prices::Swings& swings) {
+void Limits::begin_round(Instant now, const prices::Swings& swings, bool is_word_late) {
+    is_word_late_ = is_word_late;
     lag_.on_tick(now, sessions_.round_trip(), swings);
     holdings_left_ = holdings_valued_per_call;
     loans_are_quick_ = allotments_.are_quick(now);
@@ -126,6 +127,8 @@ bool Limits::is_worth_valuing(const Case& each) const {
     const Safety& safety = each.safety;
     const Room& room = safety.room;
     if ((room.doubt() == 0 && !room.has_new_fills()) || holdings_left_ <= 0) return false;
+    if (each.is_for_look && is_word_late_ && each.allocation.flow.orders_per_s < quiet_orders_per_s)
+        return false;
     const double left = each.left() + each.excused;
     const bool would_stop = safety.terms.stop == Reason::none
                                 ? left < 0

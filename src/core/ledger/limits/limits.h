@@ -29,7 +29,8 @@ public:
           escrow_(escrow) {}
 
     // Valuations that nothing depends on stop once a round has done its share.
-    void begin_round(Instant now, const prices::Swings& swings);
+    // While the word on prices is late, so do those that would only keep a quiet account open.
+    void begin_round(Instant now, const prices::Swings& swings, bool is_word_late);
 
     static void on_run(records::RunCompleted run, Safety& safety);
     // The account's cash, cap or adopted orders have changed in some way other than a fill.
@@ -135,6 +136,7 @@ private:
     Allotments& allotments_;
     Escrow& escrow_;
     bool loans_are_quick_ = false;
+    bool is_word_late_ = false;
     Lag lag_{office_.settings};
     Sheets sheets_{marks_};
     Inquests inquests_{office_, sessions_};

@@ -39,9 +39,19 @@ std::span<const std::uint32_t> Lookout::exposed_to(double stretch) {
     return exposed_;
 }
 
-bool Lookout::bears_blindness(std::size_t place, double stretch, double hidden) {
+// What the part for new spots can't bear may fit in the part for drift. Looks then watch it, as
+// they do after a review.
+bool Lookout::bears_blindness(std::size_t place, const Marks& marks, double stretch,
+                              double hidden) {
     blindness_max_[place] = hidden > 0 ? 0.999 * blindnesses_[place].borne / hidden : HUGE_VAL;
-    return stretch <= blindness_max_[place];
+    if (stretch <= blindness_max_[place]) return true;
+    Watch& watch = watches_[place];
+    if (due_[place] || !(watch.gauge.read(marks).loss + hidden * stretch <= watch.drift_max))
+        return false;
+    watch.unseen = float_above(hidden);
+    awake_.set(place);
+    blindness_max_[place] = HUGE_VALF;
+    return true;
 }
 
 void Lookout::on_reviewed(std::size_t place, const Room::Gauge& gauge,

@@ -27,7 +27,8 @@ public:
     // The places that new blind spots could hurt, if they hid all that those have.
     std::span<const std::uint32_t> exposed_to(double stretch);
     // For each of them, given what the spots do hide. False if it needs a review.
-    [[nodiscard]] bool bears_blindness(std::size_t place, double stretch, double hidden);
+    [[nodiscard]] bool bears_blindness(std::size_t place, const Marks& marks, double stretch,
+                                       double hidden);
 
     // The places that need a review. `blind_stretch` is the largest of any blind spot.
     std::span<const std::uint32_t> look(Marks& marks, double blind_stretch);

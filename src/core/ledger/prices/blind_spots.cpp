@@ -280,9 +280,12 @@ BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
     return {grew, true};
 }
 
-void BlindSpots::prefetch(const AccountBook& book) const {
+void BlindSpots::prefetch(const AccountBook& book, const Pool* pool) const {
     if (gateways_.size() > tuning::blind_spots_apart_max) return;
-    for (const Spot& spot : gateways_) book.stakes.prefetch(spot.seat);
+    for (const Spot& spot : gateways_) {
+        book.stakes.prefetch(spot.seat);
+        if (pool != nullptr) pool->prefetch(spot.seat);
+    }
 }
 
 BlindSpots::Unseen BlindSpots::of(AccountId id, const Allocation& allocation) const {

@@ -52,7 +52,7 @@ public:
         double rise = 0;
     };
     [[nodiscard]] Unseen of(AccountId id, const Allocation& allocation) const;
-    void prefetch(const AccountBook& book) const;
+    void prefetch(const AccountBook& book, const Pool* pool) const;
 
     [[nodiscard]] double stretch_max() const { return stretch_max_; }
 

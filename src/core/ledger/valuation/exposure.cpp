@@ -36,10 +36,7 @@ double Gauge::worst(const Marks& marks) const {
 
 void Gauge::prefetch() const {
     for (const auto blocks : {held, rest}) {
-        for (const Slopes::Block& block : blocks.first(std::min<std::size_t>(blocks.size(), 4))) {
-            prefetch_to_read(&block.slots);
-            prefetch_to_read(&block.falls);
-        }
+        prefetch_start(blocks, 2 * array_bytes_max);
     }
 }
 
