@@ -4,6 +4,7 @@
 #include "base/date.h"
 #include "gateway/borrower.h"
 #include "gateway/credit/check.h"
+#include "gateway/debit.h"
 #include "gateway/jump_charge.h"
 #include "gateway/rates.h"
 #include "gateway/scenario_check.h"
@@ -125,17 +126,20 @@ private:
                         const Rates::Both& rates);
     void count_order(const Order& order);
     Reason spend_own(const Order& order, Answer& answer);
+    // Each of these that lets the order pass leaves its charge in `held`.
+    Reason reserve(const Order& order, Answer& answer, Debit& held);
     Reason spend_with_credit(const Order& order, Answer& answer);
     [[gnu::noinline]] void allow_for(MarkSpan span, const Order& order, Price worst_price,
                                      CreditCheck::Pricing& pricing) const;
     [[nodiscard]] Reason check_chase(const Order& amend, Price worst_price) const;
-    Reason spend_right(AccountLine& line, const Order& order, const Answer& answer, Reason reason);
-    Reason spend_cover(AccountLine& line, const Order& order, Answer& answer, Reason reason);
+    Reason spend_right(const Order& order, const Answer& answer, Reason reason);
+    Reason spend_cover(const Order& order, Answer& answer, Reason reason, Debit& held);
     [[nodiscard]] bool still_hold(CoverGrounds grounds, const Order& order) const;
-    Reason spend_money(AccountLine& line, const Order& order, Answer& answer);
+    Reason spend_whole(const Order& order, Answer& answer, Debit& held);
+    Reason spend_money(const Order& order, Answer& answer, Debit& held);
     Reason begin_by_scenario(const Order& order, const Answer& answer);
-    Reason spend_by_scenario(AccountLine& line, const Order& order, Answer& answer);
-    Reason spend_loan(AccountLine& line, const Order& order, Answer& answer, Reason reason);
+    Reason spend_by_scenario(const Order& order, Answer& answer, Debit& held);
+    Reason spend_loan(const Order& order, Answer& answer, Reason reason, Debit& held);
     [[nodiscard]] bool may_borrow_by_scenario(const Order& order, const Answer& answer);
     void settle_loan(const Order& order, bool is_approved);
     [[nodiscard]] bool sells_off_worthless(const Order& order, const Answer& answer) const;
