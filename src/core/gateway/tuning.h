@@ -38,10 +38,12 @@ inline constexpr double pad_strides_max = 1.0 / 32;
 inline constexpr double pad_part_max = 0.1;  // Of what it needs.
 // It is marked again when the pad is used up, or its price has gone so many strides the other way.
 inline constexpr double padded_drift_max = 2 * pad_strides_max;
-// Orders are marked again once that could free this part of what is free. Unless the account is in
-// debt or has few, only those are whose hold is off by the second part.
+// Orders are marked again once that could free this part of what is free. Unless the account has
+// few, only those are whose price has gone so many strides. While its budget is wanted, they are
+// after the second amount, or in debt after any.
 inline constexpr double remark_part = 0.7;
-inline constexpr double remark_order_part = 0.01;
+inline constexpr float remark_order_part = 0.08;
+inline constexpr float remark_exact_part = 0.01;
 inline constexpr std::size_t remark_few_orders = 16;
 // So many are marked in a turn, on average and at most.
 inline constexpr std::ptrdiff_t remarks_per_turn = 32;

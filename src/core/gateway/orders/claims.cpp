@@ -280,11 +280,12 @@ void Claims::choose_to_mark(AccountId account) {
     const bool is_exact = must_be_exact(account);
     if (is_exact) book.markings = 0;
     const bool pads = book.is_padded();
-    const bool takes_all = book.rows.size() <= tuning::remark_few_orders ||
-                           book.swept > to_double(purse.free()) + purse.uplift;
+    const bool has_few = book.rows.size() <= tuning::remark_few_orders;
+    const bool takes_all = has_few || book.swept > to_double(purse.free()) + purse.uplift;
     const float* prices = prices_.prices();
     const float* strides = prices_.strides();
-    const float least_part = takes_all ? 0 : float{tuning::remark_order_part};
+    const float exact_part = takes_all ? 0 : tuning::remark_exact_part;
+    const float least_part = is_exact || has_few ? exact_part : tuning::remark_order_part;
     const float drift_max = is_exact ? -1 : float{tuning::padded_drift_max};
     const std::size_t others = to_mark_.size();
     // No branch could be foreseen here, so every order is written down and only some are kept.
