@@ -64,6 +64,8 @@ public:
         purses_.on_budget({.account = account, .granted = granted_, .watched = 1});
     }
 
+    void lift_stop() { board_.accounts[raw(account)].terms.publish({.stop = Reason::none}); }
+
     double used() {
         orders_.claims().on_turn();
         orders_.claims().settle();
@@ -133,6 +135,22 @@ TEST(Claims, CoverTheOpenOrdersInEveryScenarioAtAnyPrices) {
             const double needed = blotter.needed();
             ASSERT_GE(blotter.used(), std::min(needed * (1 - 1e-7), 1e12) - 0.01)
                 << seed << " at " << step;
+        }
+    }
+}
+
+// Most of them are not marked again after a small move, though the account is in debt.
+TEST(Claims, CoverManyOrdersWhoseBudgetNobodyWants) {
+    for (std::uint64_t seed = 0; seed < 100; ++seed) {
+        Blotter blotter(seed);
+        blotter.lift_stop();
+        for (std::size_t each = 0; each < 3 * tuning::remark_few_orders; ++each) blotter.open();
+        for (int step = 0; step < 30; ++step) {
+            blotter.move();
+            const double needed = blotter.needed();
+            ASSERT_GE(blotter.used(), std::min(needed * (1 - 1e-7), 1e12) - 0.01)
+                << seed << " at " << step;
+            ASSERT_TRUE(blotter.purse().counts());
         }
     }
 }
