@@ -86,6 +86,20 @@ protected:
     Lookout lookout;
 };
 
+TEST_F(Sleepers, BearABlindSpotOutOfTheirLeewayForDriftAndAreThenWatched) {
+    constexpr std::uint32_t place = accounts - 1;
+    const auto is_found = [&](double stretch) {
+        tick(1e-6);
+        return std::ranges::count(lookout.look(valuer.marks, stretch), place) != 0;
+    };
+    lookout.on_reviewed(place, rooms[place].gauge(), {.drift_max = 60, .blindness = 1});
+    for (int look = 0; look < 100; ++look) ASSERT_FALSE(is_found(0));
+    EXPECT_FALSE(lookout.bears_blindness(place, valuer.marks, 0.1, 1000));
+    EXPECT_TRUE(lookout.bears_blindness(place, valuer.marks, 0.01, 1000));
+    EXPECT_FALSE(is_found(0.05));
+    EXPECT_TRUE(is_found(0.07)) << "an unwatched blind spot";
+}
+
 TEST_F(Sleepers, AreFoundAtTheVeryLookAtWhichTheirLeewayIsGone) {
     std::size_t found = 0;
     std::size_t awake = 0;

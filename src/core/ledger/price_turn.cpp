@@ -36,7 +36,8 @@ void PriceTurn::follow_prices(Instant now, bool holds_word) {
         looked_at_ = with_.marks.place();
         stopped_by_look_ = 0;
     }
-    const auto slice = looked_.first(std::min(looked_.size(), reviews_max_));
+    const auto slice =
+        looked_.first(std::min({looked_.size(), price_reviews_per_call, slice_max_}));
     looked_ = looked_.subspan(slice.size());
     meter::count("look_reviews", slice.size());
     stopped_by_look_ += with_.review(now, slice);
@@ -65,7 +66,7 @@ void PriceTurn::try_blind_spots() {
         }
     };
     const auto slice =
-        untried_.first(std::min(untried_.size(), blind_tries_per_review * reviews_max_));
+        untried_.first(std::min({untried_.size(), blind_tries_per_call, slice_max_}));
     untried_ = untried_.subspan(slice.size());
     meter::count("blind_tries", slice.size());
     with_.ahead.each(slice, Lookahead::blind_seats, id_at, try_spots);
@@ -91,7 +92,8 @@ void PriceTurn::settle_open_orders(Instant now, bool is_beat) {
     if (is_beat && !settling_) begin_settling(now);
     if (is_beat && !untried_.empty()) try_blind_spots();
     const meter::Job job("debt_reviews");
-    const auto slice = std::span(debtors_).first(std::min(debtors_.size(), reviews_max_));
+    const auto slice =
+        std::span(debtors_).first(std::min({debtors_.size(), price_reviews_per_call, slice_max_}));
     meter::count("debt_reviews", slice.size());
     for (const std::uint32_t place : slice) with_.states.edit(place).safety.has_new_debt = false;
     has_stops_ = with_.review(now, slice) > 0 || has_stops_;

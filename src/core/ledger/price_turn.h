@@ -21,8 +21,8 @@ public:
         std::function<std::size_t(Instant, std::span<const std::uint32_t>)> review;
     };
 
-    PriceTurn(Parts parts, std::size_t reviews_max)
-        : with_(std::move(parts)), reviews_max_(reviews_max) {}
+    PriceTurn(Parts parts, std::size_t slice_max)
+        : with_(std::move(parts)), slice_max_(slice_max) {}
 
     // The account's open orders have come to need so much more.
     void on_new_debt(AccountId id, double added, bool is_steeper = false);
@@ -49,7 +49,7 @@ private:
     void settle_open_orders(Instant now, bool is_beat);
 
     Parts with_;
-    const std::size_t reviews_max_;  // In one slice.
+    const std::size_t slice_max_;
     Vouched vouched_;
     Instant look_due_;
     std::vector<std::uint32_t> found_;       // The places that the last look found,

@@ -61,7 +61,7 @@ inline constexpr double casual_wait_s_max = 0.05;
 
 // Accounts are tried against new blind spots in slices. The next pass waits ten times as long as
 // that takes, but no longer than this.
-inline constexpr std::size_t blind_tries_per_review = 6;
+inline constexpr std::size_t blind_tries_per_call = 1536;
 inline constexpr Duration blind_rest_per_try = 2500ns;
 inline constexpr Duration blind_rest_max = 10ms;
 
