@@ -113,9 +113,11 @@ TEST(Translate, AFutureGoesAndComesByItsRootAndMonth) {
 }
 
 TEST(Translate, OnlyWhatTheVenueHasSettledIsNews) {
-    for (const char* pending : {"150=A|39=A|", "150=6|39=6|", "150=E|39=E|"}) {
+    for (const char* pending : {"150=6|39=6|", "150=E|39=E|"}) {
         EXPECT_TRUE(news_in(pending).empty()) << pending;
     }
+    EXPECT_EQ(news_in("150=A|39=A|"), std::vector{News::listed});
+    EXPECT_FALSE(events_read_from("150=A|39=A|").at(0).is_latest) << "it may lag behind a fill";
     EXPECT_EQ(news_in("150=I|39=E|"), std::vector{News::listed});
     EXPECT_EQ(news_in("150=I|39=8|"), std::vector{News::rejected});
     EXPECT_EQ(news_in("150=I|39=1|"), std::vector{News::described});

@@ -5,6 +5,7 @@
 #include "broker/broker_fixture.h"
 #include "broker/id_blocks.h"
 #include "broker/kept_broker.h"
+#include "support/known_issue.h"
 
 namespace headroom::broker {
 namespace {
@@ -52,7 +53,7 @@ protected:
     }
     void says_by_name(Event event) {
         event.price = price_near(100);
-        event.account = "A";
+        event.account = account_;
         event.security = {"S"};
         event.is_verbatim = true;
         tell(self, Reported{event}), pass();
@@ -68,6 +69,18 @@ protected:
         says({.id = "7", .quantity = 4, .trade = "V7/T", .open = 6, .filled = 4});
     }
 
+    // Once its ledger has asked for that.
+    bool is_closed() {
+        tell(venue::ledger, CloseLogin{0, venue::login, 1}), pass();
+        return std::ranges::count(drops_[0], DropKind::login_closed, &DropEvent::kind) != 0;
+    }
+    [[nodiscard]] bool is_listed(std::uint64_t serial) const {
+        return std::ranges::any_of(drops_[0], [&](const DropEvent& each) {
+            return each.kind == DropKind::unsaved && each.token.serial == serial;
+        });
+    }
+
+    std::string account_ = "A";  // In the venue's reports.
     KeptBroker* kept_ = nullptr;
 };
 
@@ -173,6 +186,52 @@ TEST_F(Ahead, AnOrderThatOnlyTheVenueRemembersIsListedBookedAndCancelled) {
     EXPECT_EQ(new_requests().back(), "cancel 7-11 7");
     says({.news = News::ended, .id = "7", .quantity = 4});
     EXPECT_EQ(new_drops(), (Lines{"released 7 x6", "cleared 0 x0"}));
+}
+
+TEST_F(Ahead, OneThatIsOnlyPendingThereIsListedToo) {
+    request({order(7, 10)});
+    lose_adapter();
+    says({.news = News::listed, .id = "7", .open = 10});
+    set_up();
+    ASSERT_TRUE(is_closed());
+    EXPECT_TRUE(is_listed(7));
+}
+
+TEST_F(Ahead, OneWhoseReportsNameNoAccountKeepsItsLoginOpenUntilItIsCancelled) {
+    request({order(7, 10)});
+    lose_adapter();
+    account_.clear();
+    says({.news = News::accepted, .id = "7", .open = 10});
+    set_up();
+    now_ += 2 * settings_.lease_term;
+    EXPECT_FALSE(is_closed());
+    EXPECT_EQ(std::ranges::count(new_requests(), "cancel 7-1 7"), 1);
+    says({.news = News::ended, .id = "7"});
+    EXPECT_TRUE(is_closed());
+}
+
+// It may acknowledge late, or skip its reports and leave the order out of its list.
+TEST_F(Ahead, KnownIssueOneThatItsVenueHasYetToTellOfStaysCharged) {
+    request({order(7, 10)});
+    lose_adapter();
+    set_up();
+    support::known_issue("orders-that-only-a-venue-knows", is_closed() && !is_listed(7),
+                         {.right = false, .wrong = true});
+}
+
+TEST_F(Ahead, KnownIssueAFillWithNoClOrdIdThatComesFirstIsItsOrders) {
+    request({order(7, 10)});
+    lose_adapter();
+    says_by_name({.venue_id = "V7", .quantity = 4, .trade = "V7/T", .open = 6, .filled = 4});
+    says({.news = News::described, .id = "7", .quantity = 4, .open = 6});
+    set_up();
+    ASSERT_TRUE(is_closed());
+    now_ += 5s, pass(), pass();
+    const bool is_its_own = std::ranges::any_of(drops_[0], [](const DropEvent& each) {
+        return each.kind == DropKind::fill && each.token.serial == 7;
+    });
+    support::known_issue("orders-that-only-a-venue-knows", is_its_own,
+                         {.right = true, .wrong = false});
 }
 
 TEST_F(Ahead, AnOrderWhoseIdItsNameCouldNotTellWaitsButHoldsUpNoOtherInstrument) {

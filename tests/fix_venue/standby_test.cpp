@@ -56,6 +56,20 @@ TEST_F(Standby, EachTakesOverFromTheOtherAndNothingIsLostOrDoubled) {
     expect_one_end_each(resting);
 }
 
+TEST_F(Standby, NoOrderGoesAheadToAVenueThatWontListThem) {
+    const auto name_of_next = [&] {
+        placed(buy(10));
+        return venue("last");
+    };
+    EXPECT_THAT(name_of_next(), testing::ContainsRegex("11=[A-Z]{6}-[A-Z]{5}"));
+    venue("unlist");
+    for (const char* node : {"standby:0", "exchange:0", "gateway:0"}) must(live.nodes->kill(node));
+    must(live.nodes->start("exchange:0"));
+    ASSERT_TRUE(wait([&] { return log().find("won't list its open") != std::string::npos; }));
+    must(live.nodes->start("gateway:0"));
+    EXPECT_THAT(name_of_next(), testing::ContainsRegex("11=[A-Z]{6}-[0-9]+"));
+}
+
 TEST_F(Standby, ARollCallTellsItFromItsAdapterAndSeesTheVenueGo) {
     const config::ClusterFile& file = live.nodes->file();
     const std::vector<NodeId> pair{{Role::exchange, 0}, {Role::standby, 0}};

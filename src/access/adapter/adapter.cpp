@@ -201,6 +201,7 @@ public:
                 quick_->note_load(broker().cutoffs().load.time_s);
             }
             link_->poll();
+            if (quick_ != nullptr && !quick_->sends_ahead()) gate().allow_ahead(false);
         }
         if (now - reference_heard_at_ > broker::reference_silence_max) {
             hear_of_reference(

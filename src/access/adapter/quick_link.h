@@ -11,7 +11,8 @@ namespace headroom::adapter {
 class QuickLink : public Link {
 public:
     // Orders and cancels may then be sent before they are saved. The venue must take one session at
-    // a time, and tell the next of every order that it has had. See broker/handover.h.
+    // a time, and tell the next of every order that it has had. It may turn false later.
+    // See broker/handover.h.
     [[nodiscard]] virtual bool sends_ahead() const = 0;
     // Before each poll(). It must be able to cancel so many with no save.
     virtual void note_open_orders(std::uint64_t count) = 0;

@@ -294,9 +294,10 @@ std::optional<News> state_in(const fix::Incoming& message, char type, bool undoe
     return std::nullopt;
 }
 
-// A status of an order that may trade again though it is not open.
+// A status of an order that may trade though it is not open. A Pending New may be all that is left
+// of one that went ahead of the books.
 std::optional<Event> listed_in(const fix::Incoming& message, char type) {
-    if (message.field(tag::mass_status_req_id).empty() &&
+    if (message.field(tag::mass_status_req_id).empty() && type != 'A' &&
         (type != 'I' || !is_among(letter_in(message, tag::ord_status), "6AE"))) {
         return std::nullopt;
     }
@@ -305,7 +306,8 @@ std::optional<Event> listed_in(const fix::Incoming& message, char type) {
     const char life = letter_in(message, tag::time_in_force);
     const bool lasts = life == 0 ? order.open > 0 : is_among(life, "156");
     if (!is_among(status, "6AE") && !(is_among(status, "3B") && lasts)) return std::nullopt;
-    order.is_latest = is_among(status, "6AE");
+    order.is_latest =
+        is_among(status, "6AE") && (type != 'A' || !message.field(tag::mass_status_req_id).empty());
     if (is_among(status, "6E") && !order.replaces.empty()) order.id = order.replaces;
     order.quantity = quantity_in(message, tag::cum_qty).value_or(0);
     order.open =

@@ -27,6 +27,7 @@ public:
     void on_event(const adapter::Event& event, bool is_an_adapters);
     // Only while cancels can be sent.
     void on_tick(Instant now, const std::function<bool(std::string_view id)>& is_spared);
+    [[nodiscard]] bool has(std::string_view id) const;
     [[nodiscard]] bool is_being_cancelled(const std::string& first_id) const;
     // False if it has no such order.
     bool end(std::string_view id);

@@ -23,7 +23,8 @@ public:
     Outgate(Host& host, const Settings& settings)
         : host_(host), stall_max_(order_age_max(settings)) {}
 
-    void allow_ahead() { sends_ahead_ = true; }
+    // It can be taken back at any time, but be given only before the venue is up.
+    void allow_ahead(bool is_allowed = true) { sends_ahead_ = is_allowed; }
     // Ahead of the broker's.
     void on_message(NodeId from, Frame frame);
     // Something waits for the next batch.

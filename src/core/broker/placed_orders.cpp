@@ -1,6 +1,7 @@
 #include "broker/placed_orders.h"
 
 #include <boost/container/static_vector.hpp>
+#include "broker/adoption.h"
 
 #include "broker/control.h"
 #include "broker/terms_shown.h"
@@ -279,9 +280,19 @@ void PlacedOrders::tell_ledger(const DropEvent& event) {
     if (!follows_v5_) clearing_.drop_copy(topology_.shard_of(event.account)).push(event);
 }
 
+// One that went ahead, and whose reports name no account, stays charged until it is cancelled.
+bool PlacedOrders::has_unlistable_order(const Login& login) {
+    const auto told = orders_told_in(handover_, login.place, reference_, securities_);
+    return std::ranges::any_of(handover_.parked(), [&](const Handover::Parked& each) {
+        return each.login == login.place && orphans_.has(each.report.event.id) &&
+               !std::ranges::binary_search(told, each.serial, {},
+                                           [](const Adopted& one) { return one.order.serial; });
+    });
+}
+
 // The list of a login's orders must hold their last terms, or the ledger would free too much.
 bool PlacedOrders::may_close(const Login& login) {
-    if (handover_.awaits_venue(login)) return false;
+    if (handover_.awaits_venue(login) || has_unlistable_order(login)) return false;
     if (!amends_.contains(login.place)) return closing_.erase(login.place), true;
     has_new_close_ |= closing_.insert(login.place).second && !follows_v5_;
     return false;

@@ -250,6 +250,7 @@ private:
     // After any change of a ticket.
     void review(Instant now, Ticket& ticket);
     Token token_of(const Ticket& ticket);
+    bool has_unlistable_order(const venue::Login& login);
     [[nodiscard]] bool holds_up_a_close(const Ticket& ticket) const;
     void abandon_amend(Instant now, Ticket& ticket);
     void stop_waiting_for_amend(const Ticket& ticket);

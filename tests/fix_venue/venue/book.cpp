@@ -174,6 +174,9 @@ void Book::cancel_open() {
 }
 
 void Book::list_open() {
+    if (!lists_orders)
+        return send(orders_session_, "j",
+                    {{tag::RefMsgType, "AF"}, {tag::BusinessRejectReason, "3"}});
     for (const Order& order : book_) {
         if (order.end == 0) report(order, 'I');
     }

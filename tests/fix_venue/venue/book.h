@@ -36,9 +36,10 @@ public:
     long requests = 0;
     long orders = 0;
     long reports = 0;
-    long faults = 0;     // Rejects by its session layer, and ClOrdIDs that were used twice.
-    bool holds = false;  // It answers no cancel or amend, until release_held().
-    bool lists = false;  // It answers a TradeCaptureReportRequest, with all of its trades.
+    long faults = 0;           // Rejects by its session layer, and ClOrdIDs that were used twice.
+    bool holds = false;        // It answers no cancel or amend, until release_held().
+    bool lists_orders = true;  // Otherwise it rejects an OrderMassStatusRequest.
+    bool lists = false;        // It answers a TradeCaptureReportRequest, with all of its trades.
     std::string last_order;
     std::vector<Fields> held;
     void release_held();

@@ -19,6 +19,7 @@
 //   rest QUANTITY TAG=VALUE|...       an open order, of which nobody is told
 //   hold, held, release     keeps cancels and amends unanswered, counts them, and carries them out
 //   list                    answers each TradeCaptureReportRequest from now on
+//   unlist                  rejects each OrderMassStatusRequest from now on
 //   hangup SESSION          SESSION is `orders` or `drop_copy`
 //   deaf SESSION            loses what comes in, until the connection ends
 //   mute SESSION            loses what goes out, likewise
@@ -230,6 +231,7 @@ std::string obey(const std::string& line, Book& book, Door& orders, Door& drop_c
     if (verb == "cancel") return book.cancel_open(), "ok";
     if (verb == "tls") return orders.tls = drop_copy.tls = tls_from(argument), "ok";
     if (verb == "hold") return book.holds = true, "ok";
+    if (verb == "unlist") return book.lists_orders = false, "ok";
     if (verb == "list") return book.lists = true, "ok";
     if (verb == "release") return book.release_held(), "ok";
     return obey_at(argument == "orders" ? orders : drop_copy, verb) ? "ok" : "unknown command";
