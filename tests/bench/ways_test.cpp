@@ -108,6 +108,8 @@ TEST_P(BenchVia, PlaysBadOrdersRetriesAnAmendAndADeadGateway) {
     EXPECT_EQ(report.at("not_at_venue"), 0);
     EXPECT_GT(report.at("to_venue_ns").at("p50"), 0);
     EXPECT_GT(report.at("echo").at("check_ns").at("p50"), 0);
+    if (report.at("ways").at("venue") != "fix") return;
+    EXPECT_GT(report.at("relay").at("check_ns").at("p50"), 0);
 }
 INSTANTIATE_TEST_SUITE_P(Ways, BenchVia,
                          testing::Values("--via binary --tls", "--via fix --venue fix --tls"));

@@ -9,6 +9,7 @@
 #include "bench/hosts.h"
 #include "bench/prepare.h"
 #include "bench/ways_options.h"
+#include "outside/echo.h"
 #include "outside/venue.h"
 
 namespace headroom::bench {
@@ -43,7 +44,7 @@ private:
         std::atomic<Quantity> lots_heard = 0;  // The most there can be, unless it is owed them all.
     };
 
-    Result<> time_echo(const CorePlan& cores);
+    Result<> time_floor(const CorePlan& cores, outside::Floor floor);
     Chore chore_of(std::uint32_t gateway);
     void wait_for_reports(const history::Segments& segments);
     void report(const Hearing& hearing);

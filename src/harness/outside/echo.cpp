@@ -10,15 +10,18 @@ namespace {
 
 class EchoCaller final : public Caller {
 public:
-    EchoCaller(Call call, Protocol protocol)
-        : Caller(std::move(call)),
-          protocol_(protocol),
-          socket_(runtime::begin_dial(or_throw(runtime::resolve(call_.address)))) {
-        if (call_.tls) socket_.stream().start_tls(*call_.tls, call_.address.host);
+    EchoCaller(Call call, Protocol protocol, Floor floor)
+        : Caller(std::move(call)), protocol_(protocol), socket_(dial()) {
+        if (floor == Floor::relay) onward_.emplace(dial());
     }
 
-    [[nodiscard]] int descriptor() const override { return socket_.descriptor(); }
-    [[nodiscard]] bool is_up() const override { return !socket_.stream().is_handshaking(); }
+    [[nodiscard]] int descriptor() const override {
+        return (onward_ ? *onward_ : socket_).descriptor();
+    }
+    [[nodiscard]] bool is_up() const override {
+        return !socket_.stream().is_handshaking() &&
+               !(onward_ && onward_->stream().is_handshaking());
+    }
     [[nodiscard]] bool is_owed_every_fill() const override { return false; }
 
 private:
@@ -27,17 +30,27 @@ private:
         std::size_t bytes = 0;
     };
 
+    [[nodiscard]] client::Socket dial() const {
+        client::Socket socket(runtime::begin_dial(or_throw(runtime::resolve(call_.address))));
+        if (call_.tls) socket.stream().start_tls(*call_.tls, call_.address.host);
+        return socket;
+    }
+
     void flush(Instant /*now*/) override {
-        if (!socket_.send(output_)) throw std::runtime_error("the echo has ended");
+        Buffer none;
+        if (!socket_.send(output_) || (onward_ && !is_up() && !onward_->send(none)))
+            throw std::runtime_error("the echo has ended");
     }
 
     void receive(Instant /*now*/) override {
-        if (!socket_.receive()) throw std::runtime_error("the echo has ended");
-        for (Bytes& input = socket_.input(); !sent_.empty() && input.size() >= sent_.front().bytes;
+        client::Socket& timed = onward_ ? *onward_ : socket_;
+        if (!timed.receive()) throw std::runtime_error("the echo has ended");
+        for (Bytes& input = timed.input(); !sent_.empty() && input.size() >= sent_.front().bytes;
              sent_.pop_front()) {
             input = input.subspan(sent_.front().bytes);
             answered(sent_.front().position, Reason::none);
         }
+        if (onward_ && socket_.receive()) socket_.input() = socket_.input().last(0);
     }
 
     void send(std::uint32_t position, bool /*is_repeat*/) override {
@@ -58,6 +71,7 @@ private:
 
     Protocol protocol_;
     client::Socket socket_;
+    std::optional<client::Socket> onward_;
     Buffer output_;
     std::deque<Sent> sent_;
     fix::Body body_;
@@ -69,16 +83,21 @@ private:
 
 void Echo::turn() {
     if (!socket_) socket_ = door_.take();
+    if (socket_ && floor_ == Floor::relay && !onward_) onward_ = door_.take();
     if (!socket_) return;
-    const bool is_open = socket_->receive();
+    bool is_open = socket_->receive();
     Bytes& input = socket_->input();
+    if (floor_ == Floor::relay)
+        onward_output_.insert(onward_output_.end(), input.begin(), input.end());
+    if (onward_ && onward_->stream().is_handshaking()) is_open = onward_->receive() && is_open;
+    if (onward_) is_open = onward_->send(onward_output_) && is_open;
     output_.insert(output_.end(), input.begin(), input.end());
     input = input.last(0);
     if (!is_open || !socket_->send(output_)) socket_.reset();
 }
 
-std::unique_ptr<Caller> make_echo_caller(Call call, Protocol protocol) {
-    return std::make_unique<EchoCaller>(std::move(call), protocol);
+std::unique_ptr<Caller> make_echo_caller(Call call, Protocol protocol, Floor floor) {
+    return std::make_unique<EchoCaller>(std::move(call), protocol, floor);
 }
 
 }  // namespace headroom::outside

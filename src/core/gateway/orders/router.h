@@ -65,6 +65,9 @@ public:
     // The cancels of single orders that no exchange has confirmed, as another login must send them.
     [[nodiscard]] std::vector<Parcel> waiting_cancels();
     [[nodiscard]] bool is_idle() const;
+    [[nodiscard]] std::size_t unconfirmed_at(std::uint32_t exchange) const {
+        return logins_[exchange].requests.unconfirmed().size();
+    }
     // How many requests it has had for each exchange.
     [[nodiscard]] std::vector<std::uint64_t> ends() const;
     [[nodiscard]] bool is_confirmed_to(std::span<const std::uint64_t> ends) const;

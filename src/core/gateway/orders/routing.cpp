@@ -28,6 +28,7 @@ std::span<const Report> Routing::on_message(Instant now, NodeId from, Frame fram
     host.dispatch<RequestsQuery>(frame, [&](const auto& query) { router_.on_query(from, query); });
     host.dispatch<ExchangePong>(frame, [&](const ExchangePong& pong) {
         watch_.on_pong(now, from, pong);
+        queues_.on_pong(now, from.index, pong);
         if (around_.own_connection_seen_as == own::follows_orders) around_.following.begin();
         publish_routes(now);
     });
@@ -86,6 +87,10 @@ void Routing::send(Instant now) {
 void Routing::on_tick(Instant now) {
     watch_.ping(now);
     send(now);
+    for (std::uint32_t index = 0; index < around_.settings.topology.exchanges; ++index) {
+        if (queues_.on_tick(now, index, router_.unconfirmed_at(index)))
+            around_.host.send({Role::exchange, index}, ExchangePing{now});
+    }
     publish_routes(now);
 }
 
@@ -140,9 +145,13 @@ std::uint32_t Routing::expiry_of(const RingRecord& approval, std::string_view la
 }
 
 void Routing::publish_routes(Instant now) {
-    const std::uint32_t unreachable = watch_.unreachable(now) | router_.behind();
+    const std::uint32_t out_of_reach = watch_.unreachable(now) | router_.behind();
+    const std::uint32_t unreachable = out_of_reach | queues_.late();
     Board& board = around_.board;
-    if (unreachable != 0) publish(board.backlogged, unreachable & router_.busy(now));
+    if (unreachable != 0) {
+        publish(board.backlogged,
+                (unreachable & router_.busy(now)) | (queues_.late() & ~out_of_reach));
+    }
     publish(board.unreachable, unreachable);
     for (std::uint32_t shard = 0; shard < board.shards.size(); ++shard) {
         publish(board.shards[shard].fills_behind, watch_.fills_behind(now, shard));

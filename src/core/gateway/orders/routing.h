@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/exchange_watch.h"
+#include "gateway/orders/adapter_queues.h"
 #include "gateway/orders/holdback.h"
 #include "gateway/orders/router.h"
 #include "gateway/surroundings.h"
@@ -58,6 +59,7 @@ private:
     Router router_;
     Holdback holdback_;
     ExchangeWatch watch_;
+    AdapterQueues queues_{around_.settings};
     boost::unordered_flat_map<std::uint64_t, Router::Parcel> held_;  // By serial.
     ReportBatch batch_;                                              // It is kept for its memory.
     std::deque<Passage> passages_;
