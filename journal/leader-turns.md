@@ -26,7 +26,7 @@ The profile is flat and waits for memory. No function has over 7%.
 
 ## Ceilings
 
-Crude trials on `day`, some of them unsafe, in denials per million:
+[Crude trials](../experiments/leader_ceilings.patch) on `day`, some of them unsafe, in denials per million:
 
 | Trial | Denied |
 | --- | --- |
@@ -51,7 +51,7 @@ A message costs an agent little: 140,000 updates a second took as long as 56,000
 | Reports and fills in slices | The longest stretch of either went from 8 and 15 ms to 1.8 and 1.1. |
 | The heap is warmed as it grows, and more is asked for ahead | Not measured apart. |
 
-"Simulated" is one shard with sixty stalling agents on simulated time, where the leader's real CPU time is charged to its clock.
+"Simulated" is one shard with sixty stalling agents on simulated time, where the leader's real CPU time [is charged to its clock](../experiments/leader_pays.patch).
 
 All together, in turn on one machine:
 
@@ -65,7 +65,7 @@ All together, in turn on one machine:
 
 ## What failed
 
-**Slicing reports behind other work broke the shard.** The first design gave reading 6 ms after a beat was due. On a slow machine the other rounds used that time up.
+**Slicing reports behind other work broke the shard.** [The first design](../experiments/first_beat.patch) gave reading 6 ms after a beat was due. On a slow machine the other rounds used that time up.
 Reports then waited 700 ms, every gateway seemed blind and then deaf, leases ran out, and `day` denied 668,000 per million where the old code denied 335,000.
 Gateways report whether or not they are read, and reading is what ends a blind spot. So it now goes first, for up to 15 ms from when it begins.
 
@@ -76,3 +76,12 @@ and the median account that is awake has 0.05 to spare. At `peak` the bands alre
 
 **Holding back and merging what a late gateway is sent** was not built. A shard changes 35,000 terms a second among 4,000 accounts, so little repeats within a stall of 50 ms.
 And a gateway that can hear but not speak must still get a kill switch.
+
+## What is left
+
+- **Turns still pass 3 ms on a wild day.** A beat's round has a look, a slice of each kind of review and the updates, and a valuation is never cut short.
+- **In a gap the word is still 60 to 150 ms late.** A look then finds most accounts, has about a third of the core, and the next finds them again. Then every account is refused, however roomy.
+  The next step is a word that need not wait for reviews: cut a found account's allowance by its excess drift, which the look knows already, and review it later.
+- Looks and valuations cost what they did. Reading an account's drift takes about 350 ns, and a valuation among doubts about 30 us.
+- No budget in bytes bounds what is sent. Half of the changes of terms are stricter ones, which can't wait, so only steadier terms can lower that.
+- The last two rows of the table above went the wrong way. The host disturbed both, and they have not been run again.
