@@ -98,6 +98,7 @@ public:
         poller_.make_urgent(waker_.get(), EPOLLIN, watches_.back());
         faults_.refresh(now());
         std::vector<Address> all;
+        all.reserve(addresses.size() + options_.standbys.size());
         for (const auto& [node, address] : addresses) all.push_back(address);
         for (const auto& [node, address] : options_.standbys) all.push_back(address);
         look_up_together(all);
