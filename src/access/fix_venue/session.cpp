@@ -204,6 +204,7 @@ void Session::receive(Instant now, const fix::Incoming& message) {
     engine_.receive(now, message);
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
+    if (line_) line_->keep_address();
     was_logged_out_ = follows_venues_reset_ = false;
     unanswered_logons_ = 0;
     test_at_ = now;
