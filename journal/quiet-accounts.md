@@ -52,3 +52,35 @@ These are single runs at full size of 5 s, on seed 7101, in valid orders denied 
 - **Steady terms suit everyone.** Stated with twice the room to spare, they bear half the swing. Refusals for unseen orders doubled. Busy accounts make few of the changes and send nearly all orders, so theirs stay tight.
 - **Debts could be stated ahead by a part of the debt.** A quarter more saved nothing beside the pad, and stopped full accounts more often.
 - **Fewer accounts should count wholly by scenario.** Reports fell by 6%, and stops rose by a third.
+
+## Who gets a busy leader's time
+
+Once levelling was held to a share of a leader's time, all accounts waited in one queue by due time. Under a backlog that gives each the same share.
+These are single runs of `day` at full size, 6 s, seed 7101, on a crowded host whose own lateness varied twofold between runs. So the counts say more than the denials.
+
+| | Levellings a second: busy; slow | Reviews a second of stopped slow accounts | `budget_elsewhere` | Denied per million |
+| --- | --- | --- | --- | --- |
+| One queue | 500; 8,400 | 69,000 | 2.5 million | 533,000 |
+| **Busy accounts have three turns in four** | 3,800; 4,900 | 72,000 | 0.9 million | 326,000 |
+| And regular turns every 2 s, and late gateways counted one by one | 3,600; 4,900 | 64,000 | 0.8 million | 378,000 |
+| And no look reopens a slow account | 3,200; 4,300 | 26,000 | 0.9 million | 488,000, with the host at its worst |
+
+The second row was built. So was the last row's own change, but only while the word is late, and not for an account that blocks. Its gain in denials is unproved.
+
+## What it costs a calm market
+
+Simulated, with prompt nodes, 1,200 accounts on 60 gateways and seed 7105, in valid orders denied per million:
+
+| | `peak` | `tight` | `fragmentation` |
+| --- | --- | --- | --- |
+| Before all of this | 155 | 1,711 | 694 |
+| With it | 287 | 1,870 | 1,196 |
+| After a refusal, all of the spare up to four large orders, and a fifth of the pad. Not built | 252 | 1,920 | 1,174 |
+| And the lender always has 30 mean orders. Only this part was built | 195 | 1,770 | 1,186 |
+
+Neither pads nor the cap on what is handed out explain the loss on `fragmentation`: taking either away after a refusal left over 1,050.
+
+## What is left
+
+In those full-size runs, half to three quarters of the refusals were for unseen orders: the word was overdue, and the swing of the worst names was charged on all that is leased.
+No sizing bears that swing for a market maker, so the word must be prompt, or open orders must pay for the swing ahead. Stopped and nearly full slow accounts still make nine in ten of the reviews that it waits for.

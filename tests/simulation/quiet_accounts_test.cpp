@@ -69,8 +69,8 @@ TEST_F(QuietAccount, ItsTermsStandThroughAShockThatTakesAThirdOfItsRoom) {
 }
 
 TEST_F(QuietAccount, AFirstOrderIsNoNewsForOtherGateways) {
-    open(100'000);
-    ASSERT_TRUE(ask(0, order(account, 40)).approved());
+    open(50'000, {{alfa, 0, 10'000}});  // A shock would stop it, so no gateway has a stock.
+    ASSERT_TRUE(ask(0, order(account, 4)).approved());
     world().run_for(1s);
     EXPECT_EQ(told.budgets_to_others, 0);
 }

@@ -246,7 +246,7 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
         }
         leveller_.on_shortage(now, seat, shortage, names.cells(names.slot_of(shortage.instrument)),
                               edit(shortage.account));
-        agenda_.add(now, books.place_of(shortage.account));
+        level_by(now, books.place_of(shortage.account));
     }
     for (const ClosingUsage& usage : report.closings) {
         if (books.owns(usage.key.account) &&
@@ -290,11 +290,19 @@ void Budgets::on_booked(Instant now, const DropEvent& event) {
         nudge(now, event.account);
 }
 
+// Only a levelling learns that an account has become busy.
+void Budgets::level_by(Instant due, std::size_t place) {
+    const auto& [safety, allocation] = states_[place];
+    const bool has_woken =
+        safety.fit.pace == Pace::slow && allocation.unlearned.orders > woken_by_orders;
+    agenda_.add(due, place, safety.fit.pace == Pace::busy || has_woken);
+}
+
 void Budgets::touch(Instant now, AccountId id) {
     const Allocation& allocation = state(id).allocation;
     const double most = allocation.habit == Habit::casual ? casual_wait_s_max : wait_s_max;
     const double wait_s = 1 / std::max(allocation.flow.orders_per_s, 1 / most);
-    agenda_.add(now + std::chrono::round<Duration>(1s * wait_s), office_.books.place_of(id));
+    level_by(now + std::chrono::round<Duration>(1s * wait_s), office_.books.place_of(id));
 }
 
 void Budgets::nudge(Instant now, AccountId id) {
@@ -349,6 +357,7 @@ void Budgets::finish_review(Instant now, AccountId id) {
     lookout_.on_reviewed(slot_of(id), safety.room.gauge(), leeway);
     if (Limits::is_waiting(safety) || escrow_.is_held_back(id))
         waiting_.add(now + std::max(look_interval, beat_), office_.books.place_of(id));
+    if (leeway.may_open_unseen) waiting_.add(now + reopening_wait, office_.books.place_of(id));
     office_.append_if_large(now);
 }
 
@@ -458,7 +467,7 @@ void Budgets::find_overdue(Instant now) {
         if ((state.allocation.advice.watching ||
              verdict_of(state.safety.terms.stop) == Verdict::block) &&
             std::ranges::any_of(std::span(overdue_).subspan(known), has_orders))
-            agenda_.add(now, place);
+            level_by(now, place);
     }
 }
 
@@ -561,7 +570,7 @@ bool Budgets::level_some(Instant now, Rhythm::Round round) {
     batch_.clear();
     while (batch_.size() < (round.looks ? levels_per_call : levels_between_beats)) {
         const bool is_early = round.levels_early && batch_.size() < early_levels_per_call;
-        const auto place = agenda_.take(is_early ? Instant::max() : now);
+        const auto place = agenda_.take(now, is_early ? Instant::max() : now);
         if (!place) break;
         batch_.push_back(office_.books.account_at(*place));
     }

@@ -3,6 +3,7 @@
 
 #include "ledger/allocation/closings.h"
 #include "ledger/allocation/leveller.h"
+#include "ledger/allocation/levelling_queue.h"
 #include "ledger/bulletins.h"
 #include "ledger/covers.h"
 #include "ledger/credit/bookings.h"
@@ -132,6 +133,7 @@ private:
     bool do_work(Instant now, Rhythm::Round round);
     void review_waiting(Instant now);
     bool level_some(Instant now, Rhythm::Round round);
+    void level_by(Instant due, std::size_t place);
     void add_discounted();
     void find_overdue(Instant now);
     void hear_lender(Instant now);
@@ -189,7 +191,7 @@ private:
 
     // When a shock makes all accounts wait to be levelled, those whose next order is due soonest go
     // first, and none waits for ever.
-    Agenda agenda_;
+    LevellingQueue agenda_;
     Duration beat_{};
     std::vector<AccountId> batch_;
     Places restless_;            // These also have their turns,

@@ -58,6 +58,10 @@ inline constexpr Duration turn_interval = 500ms;
 // However quiet an account is, it waits no longer than this behind busier ones.
 inline constexpr double wait_s_max = 0.25;
 inline constexpr double casual_wait_s_max = 0.05;
+// With so many orders since its last levelling, a slow account has its next among the busy ones.
+inline constexpr double woken_by_orders = 32;
+// While the word is late, a slow account that is stopped is tried so often, and not at each look.
+inline constexpr Duration reopening_wait = 50ms;
 
 // Accounts are tried against new blind spots in slices. The next pass waits ten times as long as
 // that takes, but no longer than this.

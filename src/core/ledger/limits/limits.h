@@ -53,6 +53,7 @@ public:
         double blindness = HUGE_VAL;     // What a blind spot that comes later may hide, in money,
         bool is_stopped_unseen = false;  // It may open again once a blind spot ends.
         double stake = 0;                // of at most this.
+        bool may_open_unseen = false;    // No look will find that it has room again.
     };
     // Call it after a review and the grants that followed.
     Leeway set_allowance(Instant now, AccountId id, AccountState& state);

@@ -154,7 +154,10 @@ Limits::Leeway Limits::set_allowance(Instant now, AccountId id, AccountState& st
     tell(each);
     const double drift = safety.room.drift();
     Leeway leeway{.drift_max = HUGE_VAL};
-    if (!is_open) leeway.drift_min = drift + std::min(0.0, each.left());
+    // A block must end as soon as its proof does.
+    leeway.may_open_unseen = !is_open && is_word_late_ && safety.fit.pace == Pace::slow &&
+                             verdict_of(safety.terms.stop) != Verdict::block;
+    if (!is_open && !leeway.may_open_unseen) leeway.drift_min = drift + std::min(0.0, each.left());
     safety.is_roomy = false;
     leeway.is_stopped_unseen = !is_open && unseen.rise > 0;
     if (!trades) return leeway;

@@ -34,10 +34,12 @@ constexpr double resting_part = 0.3;
 // stock, a burst, so many surges and this part of what is in use.
 constexpr double wanted_surges = 4;
 constexpr double wanted_use_part = 0.5;
-// That is kept between these parts of the spare, but the largest recent order must fit.
+// That is kept between these parts of the spare, but so many mean orders must fit, and the
+// largest recent one.
 constexpr double lent_part_min = 0.3;
 constexpr double busy_part_max = 0.75;
 constexpr double slow_part_max = 0.6;
+constexpr double lent_orders_min = 30;
 constexpr double largest_lead = 1.1;
 // Slower accounts are most of a large firm, and send few of its orders. Terms that followed a late
 // word would cost every gateway more than they save.
@@ -113,8 +115,8 @@ static double for_lender(const Use& use, const Flow& flow) {
                           wanted_use_part * use.used + flow.burst(use.used, use.spare);
     const double part_max = use.pace == Pace::slow ? slow_part_max : busy_part_max;
     const double part_min = flow.large > 0 ? lent_part_min : part_max;
-    return std::max(std::clamp(wanted, part_min * use.spare, part_max * use.spare),
-                    largest_lead * flow.remembered.largest);
+    return std::max({std::clamp(wanted, part_min * use.spare, part_max * use.spare),
+                     lent_orders_min * flow.mean, largest_lead * flow.remembered.largest});
 }
 
 Handout hand_out(const Use& use, const Flow& flow, const Lag& lag) {

@@ -1,0 +1,41 @@
+// The accounts that wait to be levelled.
+//
+// A busy leader has time for only some, and a few accounts send nearly all orders. In one queue by
+// due time each would get the same share of that. So the busy ones have three turns in four.
+#pragma once
+
+#include "ledger/allocation/agenda.h"
+
+namespace headroom::ledger {
+
+class LevellingQueue {
+public:
+    void add(Instant due, std::size_t place, bool is_busy) {
+        (is_busy ? busy_ : others_).add(due, place);
+    }
+
+    // What is due comes before what is only due by `early_by`.
+    std::optional<std::size_t> take(Instant now, Instant early_by) {
+        const bool is_busy_turn = (turns_ + 1) % others_one_in != 0;
+        for (const Instant due_by : {now, early_by}) {
+            for (const bool is_busy : {is_busy_turn, !is_busy_turn}) {
+                if (const auto place = (is_busy ? busy_ : others_).take(due_by)) {
+                    ++turns_;
+                    return place;
+                }
+            }
+        }
+        return std::nullopt;
+    }
+
+    [[nodiscard]] bool empty() const { return busy_.empty() && others_.empty(); }
+
+private:
+    static constexpr std::uint32_t others_one_in = 4;
+
+    Agenda busy_;
+    Agenda others_;
+    std::uint32_t turns_ = 0;
+};
+
+}  // namespace headroom::ledger

@@ -1,0 +1,33 @@
+#include "ledger/allocation/levelling_queue.h"
+
+#include <gtest/gtest.h>
+
+namespace headroom::ledger {
+namespace {
+
+constexpr Instant queue_now = Instant{} + 1s;
+
+TEST(LevellingQueue, BusyAccountsPassABacklogButDoNotStarveIt) {
+    LevellingQueue queue;
+    for (std::size_t place = 10; place < 1000; ++place)
+        queue.add(queue_now - 100ms, place, /*is_busy=*/false);
+    int busy = 0;
+    for (int turn = 0; turn < 100; ++turn) {
+        queue.add(queue_now, 0, /*is_busy=*/true);
+        busy += queue.take(queue_now, queue_now) == 0U ? 1 : 0;
+    }
+    EXPECT_EQ(busy, 75);
+}
+
+TEST(LevellingQueue, WhatIsDueComesBeforeABusyAccountThatCouldWait) {
+    LevellingQueue queue;
+    queue.add(queue_now + 1ms, 0, /*is_busy=*/true);
+    queue.add(queue_now, 1, /*is_busy=*/false);
+    EXPECT_EQ(queue.take(queue_now, Instant::max()), 1U);
+    EXPECT_EQ(queue.take(queue_now, queue_now), std::nullopt);
+    EXPECT_EQ(queue.take(queue_now, Instant::max()), 0U);
+    EXPECT_TRUE(queue.empty());
+}
+
+}  // namespace
+}  // namespace headroom::ledger
