@@ -99,3 +99,6 @@ Leaving a gateway's own budget out of the unseen orders was not built. On simula
 ## What is left
 
 The agents still fill their cores on `day`. Sweeps (9%), tallies (10%) and prices (10%) are the largest parts, and none grows less than the orders or the ticks do.
+
+The share of page faults in a shock was not sampled again after the change. A count of them then, with memory for every account's tally, found none for tallies, gap lines or traces.
+About 26,000 were left in a run of `shock`, nearly all in buffers that grow: the pipes, the journal's entries and decoded reports. The shock's longest turns still ran for 6 ms and were queued for 43.
