@@ -42,6 +42,20 @@ We logged each step of the successor, which had a core to itself. Rounded ms fro
 Of an account that waits, the books and the escrow get everything at once. Only the leveller's picture is put off, so no rule of safety has changed but one: a gateway stops
 what a first update leaves out. It does so quietly. An ordinary stop would have had it count and report every account.
 
+## A gateway that was away
+
+`chaos` cuts a gateway off 100 ms before it kills the leader. The successor took that gateway to hold every ceiling of loans by scenario, all in the worst faller.
+At full size 114 of 250 sampled accounts were stopped until it was reclaimed, against 37 on a shard that had kept its leader. That cost about 120,000 orders.
+
+A leader now journals, for a gateway that it bars, the most that it holds in any scenario and its slope. That is 12 bytes an account, where the amounts themselves are several hundred,
+and a storm bars many gateways for a moment. A later stock is added to the note, and any report withdraws it.
+With 20 gateways on a busy machine, one run each, 20 of 125 sampled accounts were stopped just before the reclaim, against 38.
+
+## The election
+
+The first standby waited one heartbeat for the rank of the leader that was lost. An epoch now ends in its node's rank, so that turn is skipped, which is 20 ms in the simulator.
+After a restart of everything nobody has seen a leader, and the ranks keep their order. A standby that has bid values only the busiest accounts, as each slice held up a step of its election.
+
 ## What went wrong first
 
 **The first updates stopped the whole shard for 100 ms.** They void the last leader's word, and this one's first look was still passing over 3,900 accounts that waited.

@@ -40,6 +40,13 @@ TEST_F(Replicas, TheNextRankTakesOverEvenIfAKeeperDiesToo) {
     EXPECT_TRUE(site.reads_back(journal));
 }
 
+TEST_F(Replicas, ALostLeaderIsGivenNoTurnToBid) {
+    world.pause(ledger(0));
+    EXPECT_FALSE(leader_becomes(1, 195ms));
+    EXPECT_TRUE(leader_becomes(1, 23ms));
+    world.resume(ledger(0));
+}
+
 TEST_F(Replicas, AStandbyThatComesBackLeavesTheLeaderAlone) {
     const auto elections_of_its_own_shard = 1U;
     world.cut(ledger(1), keeper(0));

@@ -78,7 +78,7 @@ TEST_P(RunOrderAfterARevision, AWaitingOrderDoesNotWaitForTheNextRanking) {
         const Order first = order(AccountId{number}, 1);
         if (reason(0, first) == Reason::none) continue;
         ++refused;
-        EXPECT_NE(runs_before(first.account, world().now(), 30ms), PTRDIFF_MAX) << number;
+        EXPECT_LT(runs_before(first.account, world().now(), 30ms), 8) << number;
     }
     EXPECT_GT(refused, 5);
 }

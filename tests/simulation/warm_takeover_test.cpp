@@ -127,6 +127,24 @@ TEST_F(WarmTakeover, TheDebtOfAnAccountThatWaitsOutlivesASecondLeader) {
     cluster().apply(Fault::resume, gateway_node(0));
 }
 
+// There is room for 108 lots each way. The bid has the money, so offers are lent by scenario, and
+// the journal has only the ceiling of such loans.
+TEST_F(WarmTakeover, AGatewayThatIsAwayKeepsWhatItHeldByScenarioAndNoMore) {
+    start();
+    const Ticket* bid = insist(0, order(tight, 100), 1s);
+    ASSERT_NE(bid, nullptr);
+    world().run_for(600ms);
+    ASSERT_TRUE(insist(2, sale(tight, 50), 1s));
+    world().run_for(600ms);
+    cluster().apply(Fault::pause, gateway_node(2));
+    world().run_for(200ms);
+    fail_over();
+    cluster().gateway(0).cancel(bid->answer.value_or(Answer{}).token);
+    EXPECT_TRUE(insist(1, sale(tight, 30), 400ms));
+    EXPECT_FALSE(insist(1, sale(tight, 45), 200ms));
+    cluster().apply(Fault::resume, gateway_node(2));
+}
+
 TEST_F(WarmTakeover, AKillDoesNotWaitForItsAccountToBeOpened) {
     start();
     fail_over();

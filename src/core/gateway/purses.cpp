@@ -495,7 +495,7 @@ void Purses::report_all(std::uint32_t shard, bool is_brief) {
         if (board_.accounts[raw(account)].free_micros.load() < 0) purse.is_overdrawn = true;
         const bool is_held =
             !purse.is_dismissed && (purse.known || purse.tally || purse.returned != Total{});
-        const bool is_beyond_budget = purse.free() < Money{} ||
+        const bool is_beyond_budget = std::min(purse.free(), purse.free_reported) < Money{} ||
                                       (purse.charges != 0 && purse.granted == purse.returned) ||
                                       (purse.tally != nullptr && purse.tally->holds_any());
         if (purse.is_overdrawn || (is_brief ? is_beyond_budget : is_held)) return report(account);

@@ -69,7 +69,8 @@ public:
     [[nodiscard]] virtual std::unique_ptr<Replayer> make_replayer() const { return nullptr; }
     // The leader seems to be gone. Does a small part of what taking office needs, and says whether
     // all is done. Entries may still follow, and on_elected comes only straight after a yes.
-    [[nodiscard]] virtual bool prepare(Instant /*now*/) { return true; }
+    // Once the node has bid, whatever could wait only holds up the election.
+    [[nodiscard]] virtual bool prepare(Instant /*now*/, bool /*has_bid*/) { return true; }
     // All of the journal is applied, and this node may append. Epochs ascend.
     virtual void on_elected(Instant now, std::uint64_t epoch) = 0;
     // The state may hold unsaved entries, so restore() comes before any further apply().

@@ -24,6 +24,7 @@ constexpr Duration stranded_search_interval = 1s;
 constexpr Duration alert_after = 3s;  // What lasts less is a late message, or a search under way.
 constexpr Index warm_lag_entries = 200;
 constexpr Duration resigned_for = 5s;
+constexpr std::uint32_t rank_mask = 3;  // An epoch ends in the rank of its node.
 constexpr std::uint64_t busy_checkpoint_factor = 4;
 
 std::uint32_t rank_of(const Topology& topology, std::uint32_t node, std::uint32_t shard) {
@@ -85,7 +86,8 @@ public:
         if (!checkpoints_.drafting()) follow(now);
         watch_for_loss(now);
         if (!takeover_) watch_leader(now);
-        if (may_lead_soon() && state_.prepare(now) && takeover_ && takeover_->won()) {
+        if (may_lead_soon() && state_.prepare(now, /*has_bid=*/takeover_.has_value()) &&
+            takeover_ && takeover_->won()) {
             lead_if_caught_up(now);
         }
     }
@@ -147,7 +149,9 @@ private:
     void bid(Instant now, Succession succession) {
         bid_at_ = now;
         succession_ = succession;
-        takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now);
+        const auto signature = static_cast<std::uint32_t>(host_.random() >> 32);
+        takeover_.emplace(host_, settings_, journal_, ballot_->highest_promise(), now,
+                          (signature & ~rank_mask) | rank_);
         unrest_.on_promise(now, takeover_->epoch(), applied_);
         takeover_->allow(unrest_.grace(now));
         ballot_.reset();
@@ -243,6 +247,8 @@ private:
         const Index saved = ballot_->highest_saved();
         const Epoch promised = ballot_->highest_promise();
         unrest_.on_promise(now, promised, saved);
+        if (const Index before = std::exchange(seen_saved_, saved); before != 0 && before < saved)
+            led_at_ = now;
         if (applied_ >= saved && ballot_->silent_for({})) checkpoints_.stop_reading();
         // A rival's bid may show in one keeper's vote a moment before it does in the others'.
         if (std::exchange(promised_, promised) < promised) {
@@ -292,8 +298,11 @@ private:
 
     [[nodiscard]] Duration patience(Instant now, Epoch promised) const {
         if (promised == 0) return rank_ * founding_patience * settings_.leader_timeout;
+        // A leader that has only just been lost needs no turn.
+        const bool skips =
+            (promised & rank_mask) < rank_ && now < led_at_ + 2 * settings_.leader_timeout;
         const std::uint32_t place =
-            now < resigned_until_ ? settings_.topology.replicas() + 1 : rank_;
+            now < resigned_until_ ? settings_.topology.replicas() + 1 : rank_ - (skips ? 1 : 0);
         return settings_.leader_timeout + place * settings_.leader_heartbeat + grace(now);
     }
 
@@ -380,6 +389,8 @@ private:
     std::uint64_t bytes_since_checkpoint_ = 0;
     Instant started_at_;
     Epoch promised_ = 0;
+    Index seen_saved_ = 0;
+    Instant led_at_;  // When it last saw a leader save.
     Instant bids_from_;
     Instant bid_at_;
     Succession succession_ = Succession::after_silence;

@@ -187,6 +187,7 @@ void Budgets::on_usage(Instant now, Seat seat, std::span<const FillUsage> fills,
     const bool is_first = report.sequence == 0;
     const Books& books = office_.books;
     book_loans(now);
+    bars_.on_usage(seat, is_first);
     if (allotments_.may_have_relent(seat)) hold_returns(seat, fills, usages);
     ahead().each(fills, seat, &FillUsage::account, [&](const FillUsage& filled) {
         if (reopening_.waits(filled.account)) {
@@ -504,7 +505,8 @@ void Budgets::send_updates(Instant now) {
 void Budgets::follow_market(Instant now, Instant fills_booked_until) {
     const bool has_heard_all = allotments_.hear_heirs();
     if (has_heard_all) escrow_.end_inheritance();
-    if (allotments_.hear_borrowers() || has_heard_all) {
+    const bool is_bounded = escrow_.bound_inheritance();
+    if (allotments_.hear_borrowers() || has_heard_all || is_bounded) {
         lookout_.on_blind_spots({.has_eased = true});
         hurry_until_review_ = reviews_ + states_.size();
     }

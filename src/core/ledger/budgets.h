@@ -161,7 +161,7 @@ private:
     DoubtWatch doubt_watch_{office_, market_, marks_};
     Allotments allotments_;
     Escrow escrow_{office_, sessions_, allotments_.till()};
-    Bars bars_{office_, sessions_, allotments_.till()};
+    Bars bars_{office_, sessions_, escrow_, allotments_.till()};
     BlindSpots blind_spots_;
     AwaitedFills awaited_fills_{office_.books};
     Limits limits_;

@@ -124,7 +124,7 @@ public:
     }
 
     // Books that this node can't lead with are refused only if it is elected.
-    bool prepare(Instant now) override {
+    bool prepare(Instant now, bool has_bid) override {
         if (!check_room_for_additions()) return true;
         if (spare_) {
             understudy_ = std::move(spare_);
@@ -135,8 +135,9 @@ public:
         }
         // So that it has a connection to each gateway by the time it leads.
         if (!books_->holders().empty()) premises_.soundings.survey(now);
-        understudy_->rehearse(now, premises_.settings.price_threshold);
+        understudy_->rehearse(now, premises_.settings.price_threshold, /*is_brief=*/has_bid);
         prepared_at_ = now;
+        has_bid_ = has_bid;
         return understudy_->has_states();
     }
 
@@ -235,7 +236,8 @@ public:
         if (is_standing_by() && now >= premises_.awake_until && replica_ && replica_->is_at_rest())
             return std::max(next,
                             now + std::min(resting_tick, premises_.settings.leader_heartbeat / 5));
-        return understudy_ && prepared_at_ == now && !understudy_->is_ready() ? now : next;
+        if (!understudy_ || prepared_at_ != now) return next;
+        return (has_bid_ ? understudy_->has_states() : understudy_->is_ready()) ? next : now;
     }
 
 private:
@@ -274,7 +276,7 @@ private:
     }
 
     bool is_rehearsed(Instant now) {
-        return prepare(now) && (!understudy_ || understudy_->is_ready());
+        return prepare(now, /*has_bid=*/false) && (!understudy_ || understudy_->is_ready());
     }
 
     // The leader is well, and so serves on while the accounts are valued.
@@ -354,6 +356,7 @@ private:
     Instant spare_due_;
     std::uint32_t edition_seen_ = 0;
     Instant prepared_at_;
+    bool has_bid_ = false;
     std::unique_ptr<Leader> leader_;
     std::optional<Instant> resigned_at_;
     Instant elected_at_;

@@ -48,6 +48,19 @@ struct Allotted {
 struct LoansBarred {
     std::vector<Incarnation> gateways;
 };
+// All that a barred gateway holds by scenario. It stands until the gateway is heard or unbarred.
+struct HoldingsNoted {
+    struct Held {
+        AccountId account{};
+        float most = 0;  // In any scenario.
+        float slope = 0;
+    };
+    enum class Kind : std::uint8_t { all, more, withdrawn };
+
+    Incarnation gateway{};
+    Kind kind = Kind::all;
+    std::vector<Held> held;
+};
 // What a gateway's report has changed.
 struct Reported {
     AccountId account{};
@@ -345,15 +358,17 @@ struct LossLifted {
     AccountId account{};
 };
 
-using ShardRecord = std::variant<
-    AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted, RunCompleted,
-    LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent, FillsReported,
-    EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided, PriceDoubted, ClosesNoted,
-    LeftoversSettled, FillsRisen, VolatilitiesNoted, PricesArrived, HaltKept, LeftOutHeld,
-    BeliefsNoted, StocksFollowed, ClosesDoubted, SlackEarmarked, ClosingFiguresNoted, GuessesNoted,
-    InterimsNoted, SuspicionNoted, CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed,
-    CreditCounted, CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
-    LossesReached, AttemptRejected, DropsSkipped, WatchNoted, LossLifted, AnchorsNoted>;
+using ShardRecord =
+    std::variant<AccountOpened, Joined, Granted, Reported, ClosingMoved, Dropped, RunStarted,
+                 RunCompleted, LimitChanged, GivenUp, Sealed, Command, HeldFillsBooked, SlackLent,
+                 FillsReported, EditionConfirmed, PriceArrived, MarksNoted, Allotted, RunVoided,
+                 PriceDoubted, ClosesNoted, LeftoversSettled, FillsRisen, VolatilitiesNoted,
+                 PricesArrived, HaltKept, LeftOutHeld, BeliefsNoted, StocksFollowed, ClosesDoubted,
+                 SlackEarmarked, ClosingFiguresNoted, GuessesNoted, InterimsNoted, SuspicionNoted,
+                 CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed, CreditCounted,
+                 CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
+                 LossesReached, AttemptRejected, DropsSkipped, WatchNoted, LossLifted, AnchorsNoted,
+                 HoldingsNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

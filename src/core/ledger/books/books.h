@@ -10,6 +10,7 @@
 #include <set>
 
 #include "ledger/books/account_book.h"
+#include "ledger/books/barred.h"
 #include "ledger/books/ceilings.h"
 #include "ledger/books/command_log.h"
 #include "ledger/books/credit_book.h"
@@ -131,7 +132,8 @@ public:
     void apply(const records::ClosingMoved& record);
     void apply(const records::Dropped& record);
     void apply(const records::DropsSkipped& record);
-    void apply(const records::LoansBarred& record) { barred_ = record.gateways; }
+    void apply(const records::LoansBarred& record) { barred_.take(record); }
+    void apply(const records::HoldingsNoted& record) { barred_.take(record); }
     void apply(const records::VenueNamed& /*record*/) {}
     void apply(const records::RunStarted& record);
     void apply(const records::RunVoided& record) { outdate(record.account, false); }
@@ -253,10 +255,8 @@ public:
     [[nodiscard]] const NotedFigures& noted_figures() const { return noted_figures_; }
     // Of all the revisions that are unconfirmed. See order_growth().
     [[nodiscard]] double unconfirmed_growth() const { return unconfirmed_growth_; }
-    [[nodiscard]] const std::vector<Incarnation>& barred() const { return barred_; }
-    [[nodiscard]] bool is_barred(Incarnation incarnation) const {
-        return std::ranges::count(barred_, incarnation) != 0;
-    }
+    [[nodiscard]] const Barred& barred() const { return barred_; }
+    [[nodiscard]] bool is_barred(Incarnation incarnation) const { return barred_.has(incarnation); }
     [[nodiscard]] bool is_silent(Incarnation incarnation) const {
         return std::ranges::count(noted_marks_.silent, incarnation) != 0;
     }
@@ -378,7 +378,7 @@ private:
     Ceilings ceilings_;
     CreditBook credit_;
     NotedMarks noted_marks_;
-    std::vector<Incarnation> barred_;  // In no checkpoint: a leader that lacks it only holds more.
+    Barred barred_;
     NotedVolatilities noted_volatilities_;
     NotedFigures noted_figures_;
     double unconfirmed_growth_ = 0;

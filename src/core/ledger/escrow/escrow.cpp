@@ -27,6 +27,11 @@ Slack ceiling_between(const model::Losses& least, const model::Losses& wanted) {
     return ceiling;
 }
 
+records::HoldingsNoted::Held held_by(Seat seat, AccountId id, const Pool& pool) {
+    const auto at_least = [](double amount) { return amount > 0 ? float_above(amount) : 0; };
+    return {id, at_least(pool.most_of(seat)), at_least(pool.slope_of(seat))};
+}
+
 // The lender counts in floats.
 float lendable(double amount) { return static_cast<float>(amount * (1 - 0x1p-22)); }
 
@@ -174,6 +179,42 @@ void Escrow::end_inheritance() {
     }
 }
 
+void Escrow::note_holdings(Seat seat) {
+    records::HoldingsNoted record{sessions_.all()[seat].incarnation};
+    for (std::size_t place = 0; place < entries_.size(); ++place) {
+        if (!entries_[place]) continue;
+        const auto held = held_by(seat, office_.books.account_at(place), entries_[place]->pool);
+        if (held.most > 0 || held.slope > 0) record.held.push_back(held);
+    }
+    office_.commit(record);
+}
+
+bool Escrow::bound_inheritance() {
+    if (is_bounded_) return false;
+    std::vector<const Barred::Holdings*> notes;
+    for (const Session& each : sessions_.all()) {
+        if (each.incarnation == Incarnation{} || each.number != 0) continue;
+        notes.push_back(office_.books.barred().holdings_of(each.incarnation));
+        if (notes.back() == nullptr) return false;
+    }
+    is_bounded_ = true;
+    for (std::size_t place = 0; !notes.empty() && place < entries_.size(); ++place) {
+        if (!entries_[place]) continue;
+        const AccountId id = office_.books.account_at(place);
+        double most = 0;
+        double slope = 0;
+        for (const Barred::Holdings* note : notes) {
+            const auto held = note->find(id);
+            if (held == note->end()) continue;
+            most += held->second.most;
+            slope += held->second.slope;
+        }
+        entries_[place]->pool.bound_inheritance(most, slope);
+        note_change(id, *entries_[place]);
+    }
+    return !notes.empty();
+}
+
 bool Escrow::take_change(AccountId id) {
     Entry* entry = find(id);
     return entry != nullptr && std::exchange(entry->has_changed, false);
@@ -274,6 +315,11 @@ bool Escrow::grant_stock(AccountId id, Seat seat, const ByScenario& stock,
     if (!fits) return false;
     entry.has_changed = true;
     keep_under_ceiling(id, entry);
+    if (const Incarnation gateway = sessions_.all()[seat].incarnation;
+        office_.books.is_barred(gateway)) {
+        office_.commit(records::HoldingsNoted{
+            gateway, records::HoldingsNoted::Kind::more, {held_by(seat, id, pool)}});
+    }
     return true;
 }
 

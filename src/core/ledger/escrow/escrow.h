@@ -67,6 +67,10 @@ public:
     void on_reclaimed(Seat seat);
     // Every gateway has reported to this leader, or has been reclaimed.
     void end_inheritance();
+    // For a seat that is barred from loans, once its last are booked.
+    void note_holdings(Seat seat);
+    // True once, when the books have such a note of every gateway that has yet to report.
+    bool bound_inheritance();
     // Those whose pools have changed. It grows until the caller clears it.
     std::vector<AccountId> changed;
     std::vector<std::pair<Seat, AccountId>> borrowed;  // Likewise.
@@ -117,6 +121,7 @@ private:
     Office& office_;
     const Sessions& sessions_;
     Till* const till_;
+    bool is_bounded_ = false;
     std::vector<std::unique_ptr<Entry>> entries_;  // By place.
     std::vector<Borrower> borrowers_;              // By seat.
 };

@@ -45,6 +45,16 @@ double Pool::slope_of(Seat seat) const {
     return slope;
 }
 
+double Pool::most_of(Seat seat) const {
+    const auto largest = [](const ByScenario& amounts) -> double {
+        return model::most_of([&](std::size_t s) { return amounts[s]; });
+    };
+    const Holder* known = holder(seat);
+    double most = known != nullptr ? largest(known->held) : 0;
+    for (const Lent& loan : loans_) most += loan.seat == seat ? largest(loan.amounts) : 0;
+    return most;
+}
+
 Pool::Holder& Pool::edit(Seat seat) {
     if (seat >= holders_.size()) holders_.resize(seat + 1);
     if (!holders_[seat]) holders_[seat] = std::make_unique<Holder>();
@@ -93,6 +103,14 @@ void Pool::on_heard(const ByScenario& held, double money) {
     const ByScenario& before = unheard_->held;
     const auto rest = [&](std::size_t s) { return before[s] - std::max(held[s] - unproved, 0.0); };
     set_held(*unheard_, model::rounded(Rounding::up, rest, before.slope));
+}
+
+void Pool::bound_inheritance(double most, double slope) {
+    if (!unheard_) return;
+    if (most <= 0 && slope <= 0) return end_inheritance();
+    const ByScenario& before = unheard_->held;
+    const auto rest = [&](std::size_t s) { return std::min<double>(before[s], most); };
+    set_held(*unheard_, model::rounded(Rounding::up, rest, std::min<double>(before.slope, slope)));
 }
 
 void Pool::end_inheritance() {

@@ -66,12 +66,15 @@ public:
     [[nodiscard]] double slope_of(records::Seat seat) const;
     // It reads the pool's first lines, which whoever calls it has asked for before.
     void prefetch(records::Seat seat) const { prefetch_item(holders_, seat); }
+    [[nodiscard]] double most_of(records::Seat seat) const;  // In any scenario.
     // What the gateways that this leader has never heard may hold between them.
     [[nodiscard]] const Holder* unheard() const { return unheard_.get(); }
 
     void inherit(const ByScenario& ceiling);
     // The unheard don't have this, but for what its gateway may have made of so much money.
     void on_heard(const ByScenario& held, double money);
+    // They have no more than this in any scenario.
+    void bound_inheritance(double most, double slope);
     void end_inheritance();
 
     void on_report(records::Seat seat, const ScenarioUsage& usage, bool is_first);

@@ -50,7 +50,7 @@ void Understudy::forget(AccountId id) {
     next_ = std::min(next_, books_.place_of(id));
 }
 
-void Understudy::rehearse(Instant now, double price_threshold) {
+void Understudy::rehearse(Instant now, double price_threshold, bool is_brief) {
     std::size_t work = 0;
     for (; !has_states() && work < holdings_per_call; ++stated_, ++work) {
         if (!needs_state(books_.account(books_.account_at(stated_)))) continue;
@@ -65,7 +65,7 @@ void Understudy::rehearse(Instant now, double price_threshold) {
     for (const std::uint32_t place : busiest_) {
         if (work < holdings_per_call) work += value(now, place, price_threshold);
     }
-    for (; !is_ready() && work < holdings_per_call; ++next_)
+    for (; !is_brief && !is_ready() && work < holdings_per_call; ++next_)
         work += 1 + value(now, next_, price_threshold);
 }
 

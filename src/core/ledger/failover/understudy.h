@@ -29,7 +29,7 @@ public:
                                 FillsRisen, SlackLent, SlackEarmarked, GivenUp, Sealed, MarksNoted,
                                 VolatilitiesNoted, BeliefsNoted, InterimsNoted, SuspicionNoted,
                                 GuessesNoted, StocksFollowed, CeilingSet, LoansBarred, VenueNamed,
-                                WatchNoted, AnchorsNoted>) {
+                                WatchNoted, AnchorsNoted, HoldingsNoted>) {
             return true;
         } else if constexpr (is_one_of<Record, ClosingMoved>) {
             if (!counts_orders(record.key.right)) forget(record.key.account);
@@ -43,8 +43,8 @@ public:
     }
     [[nodiscard]] bool survives(const records::Dropped& record);
 
-    // Values a few more accounts.
-    void rehearse(Instant now, double price_threshold);
+    // Values a few more accounts. If it is brief, only those that the first updates will have.
+    void rehearse(Instant now, double price_threshold, bool is_brief = false);
     [[nodiscard]] bool has_states() const { return stated_ == states.size(); }
     [[nodiscard]] bool is_ready() const { return next_ == states.size(); }
 
