@@ -44,6 +44,35 @@ An outside test had others, and [got an overspend](bugs/orders-that-only-a-venue
 
 It deletes nothing. Amends and other ClOrdIDs still need the holdback and the notebook, and old records still need their hashes.
 
+## Under overload
+
+A gateway refused for an exchange only once a request had been unconfirmed for half a lease term. So an overloaded adapter sent every order about 400 ms late.
+
+| Sign of a queue | Outcome |
+| --- | --- |
+| A shorter age for unconfirmed requests | A confirmation waits for a save. Slow keepers would stop orders that are leaving at once. |
+| The usual pings, each 50 ms, and two late ones in a row | By estimate the queue reaches 200 ms at twice the adapter's rate. |
+| A ping that is always on its way while 512 requests are unconfirmed | Chosen. An adapter is refused while that ping is 50 ms later than its best. |
+
+On simulated time, with twice the orders that an adapter can take, none waits 160 ms and the adapter still takes over nine tenths of what it can. That is far from never late.
+It is for adapters only, so the main job is untouched. A queue in a FIX client's own socket is not seen yet.
+
+The FIX thread still keeps tickets and words reports. A bound with a second thread carried 250,000 to 318,000 orders a second, against 76,000 to 106,000. Taking reports in
+slices gained nothing on six busy cores, and `experiments/report_slices.patch` waits for quiet ones.
+
+## Figures
+
+**No run on quiet cores has been made, so the aim of 60 us to the venue is not shown.** These are from four cores that held the whole cluster, on a machine with a load of 70 to 127.
+`bench peak --via fix --venue fix --gateways 1 --exchanges 1 --shards 1 --accounts 200 --tick-rate 1000 --rate 3000 --seconds 4`, in turn, on seeds 7601 to 7603. None had a violation.
+
+| Median time to the venue, in ms | 3fc5d14 | Now |
+| --- | --- | --- |
+| By default: names ahead alone | 11.0; 32.6; 22.0 | 7.0; 23.3; 13.4 |
+| With `send_before_saving` | 12.5; 14.3; 13.1 | 14.9; 5.5; 4.4 |
+| A bare relay, before each run | | 0.08 to 0.10 |
+
+The 99th percentiles were 38 to 156 ms in both, and by default a little worse now. Nearly all of this is waiting for a core. A trial that only dropped both waits took 72 us on pinned cores, where 3fc5d14 took 14,221.
+
 ## How it is checked
 
 - Seeded games of a client, keepers that save late and gateways that are lost at any step. 1,200 seeds pass, and the tests play 60. Four planted bugs are caught within eight seeds.
