@@ -20,12 +20,12 @@ from selenium.webdriver.support.ui import Select, WebDriverWait
 ODD_NAME = "<img src=x onerror=alert(1)>/é"
 
 
-def open_browser():
+def open_browser(*flags):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     for flag in ["headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
                  "disable-background-networking", "disable-component-update",
-                 "disable-dev-shm-usage", "window-size=1500,1300"]:
+                 "disable-dev-shm-usage", "window-size=1500,1300", *flags]:
         options.add_argument("--" + flag)
     if os.geteuid() == 0:
         options.add_argument("--no-sandbox")
