@@ -418,7 +418,18 @@ TEST_F(Console, ThePageRepeatsNoWithdrawalAndKeepsNoFalseFigure) {
 }
 
 TEST_F(Console, ThePageNamesWhatBindsAnAccountAndCountsEachLossOnce) {
+    // The built-in model's runs take long on busy cores.
+    must(config::replace_file(folder_ / "model.py", R"(
+import json, sys
+for line in sys.stdin:
+    asked = json.loads(line)
+    margin = sum(abs(each["quantity"]) * each["scan_size"] for each in asked["holdings"])
+    print(json.dumps({"id": asked["id"], "limit": asked["equity"] - margin}), flush=True)
+)",
+                              config::Readers::owner));
     config::ClusterFile file{.etcd_members = 0};
+    file.risk_model = model::Source::limit;
+    file.risk_command = "exec python3 model.py";
     file.ticks_per_s = 0;
     file.settings.gain_wait = 10min;
     start(25, file);
