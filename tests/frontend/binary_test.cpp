@@ -583,7 +583,7 @@ TEST_F(Binary, ASenderCancelsThoughItsGatewayHasEndedAndItsAccountHasLeftItsLogi
     second.backend.sender = test_clients[1].name;
     first.server.reset();
     ASSERT_TRUE(client->cancel(first.backend.token(1), {}));
-    until([&] { return second.backend.records.contains(id); });
+    until([&] { return second.backend.looked_up.contains(id); });
     second.backend.records[id] = {Fate::approved, true, {.token = first.backend.token(1)}, 10};
     until([&] { return !events.empty() || !second.backend.cancelled.empty(); });
     EXPECT_THAT(events, IsEmpty());

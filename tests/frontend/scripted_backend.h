@@ -145,6 +145,7 @@ public:
             const auto first = changed.begin() + std::ptrdiff_t(*question.changes_from);
             return {.changed = {first, changed.end()}, .changes_end = changed.size()};
         }
+        looked_up.insert(question.id);
         const auto recorded = records.find(question.id);
         lookup::Reply reply{recorded != records.end() ? recorded->second : unrecorded};
         if (const auto asked = terms.find(question.id); asked != terms.end())
@@ -222,6 +223,7 @@ public:
     std::vector<AccountId> cancelled_for;
     std::map<OrderId, Outcome> records;
     Outcome unrecorded;  // Of any other id.
+    std::set<OrderId> looked_up;
     std::map<OrderId, lookup::Terms> terms;
     std::map<OrderId, std::vector<lookup::Amendment>> amends;
     std::map<OrderId, std::vector<Report>> trades;  // If none, its record's total is one fill.
