@@ -63,6 +63,23 @@ All together, in turn on one machine:
 | `full`, 7304, with over two cores stolen in both | 288,000; 318,000 | 10.5; 6.8 | 6.3; 4.7 | 3.94; 3.18, of four |
 | `day`, 7302, with 1.6 and 4.2 cores stolen | 246,000; **500,000** | 21; 15 | 3.6; 2.4 | 2.99; 2.46 |
 
+## The beat's length
+
+All the figures above are for a beat of 2.4 ms, and **the one that ships is at most 1.5 ms.** On simulated `hostile` days with 60 gateways, the last approval over the true limit
+came so many ms after its tick:
+
+| Beat | Seed 7301 | 7302 | 7304 |
+| --- | --- | --- | --- |
+| None | 0.45 | 3.0 | 0.41 |
+| 1.5 ms | | 2.1 | 2.3 |
+| 2.4 ms | 2.0 | 4.7 | 4.95 |
+| 9 ms | | 4.9 | 0.9 |
+
+No beat broke the 5 ms, since the gateways' own guard keeps that. But a longer one leaves it to that guard more often, and real machines need the margin.
+Two of the runs at full size had one approval after 5 ms, in a stall, and those without a beat had none.
+
+The one run of `day` at 1.5 ms denied 343,000, against 287,000 at 2.4 ms and 347,000 with no beat. Single runs differ by as much, so **no gain in denials is proved.**
+
 ## What failed
 
 **Slicing reports behind other work broke the shard.** [The first design](../experiments/first_beat.patch) gave reading 6 ms after a beat was due. On a slow machine the other rounds used that time up.

@@ -8,6 +8,9 @@ namespace headroom::ledger {
 
 using tuning::urgent_per_tick;
 
+// With a longer beat, stops would often come after the 2 ms for which gateways rely on them.
+constexpr std::uint32_t beat_gateways_max = tuning::look_interval / Policies{}.beat_per_gateway;
+
 Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
                const Policies& policies, prices::Client& prices, Lender* lender, std::uint32_t node,
                Instant now)
@@ -26,7 +29,8 @@ Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
       views_(office_, budgets_, recovery_),
       unannounced_node_(node),
       elected_at_(now),
-      rhythm_(office_.settings.topology.gateways * policies.beat_per_gateway,
+      rhythm_(std::min(office_.settings.topology.gateways, beat_gateways_max) *
+                  policies.beat_per_gateway,
               office_.settings.tick) {}
 
 // Each of these messages begins with its shard. That is read in place, since a node that leads
