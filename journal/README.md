@@ -32,6 +32,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Where there can still be too much room](room-that-stays-open.md)
 - [Prices for 60 machines](price-traffic.md)
 - [Pacing every link](paced-links.md)
+- [Where the time goes on separate machines](where-the-time-goes-on-separate-machines.md)
 - [The upkeep of prices, done once](prices-once.md)
 - [A volatility is a price, and a sudden gain must last](volatilities-and-bad-prints.md)
 - [One rule for a price in doubt](one-rule-for-doubt.md)
