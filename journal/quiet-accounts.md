@@ -84,3 +84,16 @@ Neither pads nor the cap on what is handed out explain the loss on `fragmentatio
 
 In those full-size runs, half to three quarters of the refusals were for unseen orders: the word was overdue, and the swing of the worst names was charged on all that is leased.
 No sizing bears that swing for a market maker, so the word must be prompt, or open orders must pay for the swing ahead. Stopped and nearly full slow accounts still make nine in ten of the reviews that it waits for.
+
+With all that was built, and the leader's beat, single runs of 6 s on a quiet 32-core machine had no violation:
+
+| | Seeds | Denied per million | Reports a second | Budgets | Terms sent |
+| --- | --- | --- | --- | --- | --- |
+| `day` | 7101; 7103; 7105 | 400,000; 154,000; 357,000 | 146,000 to 184,000 | 58,000 | 1.1 to 1.7 million |
+| `shock` | 7101; 7103 | 47,000; 85,000 | 250,000 | 131,000 to 155,000 | 0.6 million |
+| `full` | 7104 | 344,000 | 177,000 | 110,000 | 1.7 million |
+
+So there are far fewer messages, and no proved gain in denials on `day`. Accounts with room for over 10,000 mean orders are still refused nearly as often as the average.
+
+Two faults came with this work. A tally that had stopped counting kept a holding under its pad for ever, which the seeds found as `leaked_budget`, and which is fixed.
+And `headroom simulate --seed 1495` fails with `denies_too_much`: an order of about 7,500 keeps getting `budget_elsewhere`. That is one of 1,600 seeds, and was not traced.
