@@ -56,6 +56,23 @@ With 20 gateways on a busy machine, one run each, 20 of 125 sampled accounts wer
 The first standby waited one heartbeat for the rank of the leader that was lost. An epoch now ends in its node's rank, so that turn is skipped, which is 20 ms in the simulator.
 After a restart of everything nobody has seen a leader, and the ranks keep their order. A standby that has bid values only the busiest accounts, as each slice held up a step of its election.
 
+## All of it together
+
+`chaos --seconds 8`, alternately with all of this switched off and on in one build. The host disturbed the first three runs: an empty check was late for 26%, 39% and 6% of its orders.
+
+| Seed | | First grant of each failover, ms | Last grant | `lease_expired` until then, thousands | Denied per million | Missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7411 | Off | 2,302 | 2,552 | 1,133 | 616,664 | 735,358, and 190 violations: the examples are late fills |
+| | On | 743; 583 | 1,024; 583 | 37; 2 | 444,777 | 612,018 |
+| 7412 | Off | 955; 1,425 | 1,019; 1,556 | 180; 609 | 401,790 | 497,155 |
+| | On | 384; 271 | 384; 271 | under 2; 3 | 82,679 | 117,732 |
+| 7413 | Off | 869 | 1,050 | 143 | 98,104 | 138,640 |
+| | On | 281 after a pause or cut; 345 | 281; 345 | under 2 | 88,784 | 140,538 |
+
+A first report now names 100 to 300 accounts. On a calm host no failover outlasts the lease, but a kill still takes about twice its target of 150 ms, and `chaos` is far from its 30,000.
+What is left is the election on crowded cores, and rounds of 30 ms or more in which the successor books the fills that waited, reads reports and values the busiest accounts.
+Nobody has timed those apart, nor brief reports by themselves.
+
 ## What went wrong first
 
 **The first updates stopped the whole shard for 100 ms.** They void the last leader's word, and this one's first look was still passing over 3,900 accounts that waited.
