@@ -37,7 +37,7 @@ An outside test had others, and [got an overspend](bugs/orders-that-only-a-venue
 | Question | Answer |
 | --- | --- |
 | A connection's ids must ascend, and amends come between. | A stretch takes every eighth id. If others overtake it, a new one begins. No other order may have one of its ids, even one that never leaves, as its record would be taken for that name's. |
-| The lists have no TimeInForce or ExpireTime, and a mass cancel can't reach an order that is not known yet. | The first plan was to let only plain orders go ahead. Now every recovered order is cancelled, so any may. It had never been acknowledged. |
+| The lists have no TimeInForce or ExpireTime, and a mass cancel can't reach an order that is not known yet. | The first answer was to cancel every recovered order, as none had been acknowledged. The check of the promises called that a cancel without cause, and rightly: its client had been told that it was approved. Now it lives on. An order with an ExpireTime waits, and cancels and mass cancels are kept for the doubted names. |
 | An amend waits, and later orders stood behind it. With an amend in each save, all would. | An order that goes ahead waits only in its own instrument. |
 | The successor doubts the very names that its client uses next. | A stretch is 64 names unless the flow needs more. A note beside the ring narrows the doubt to names that were used. With no ring, the Logon waits for the records. |
 | `void from 812` may be false. | The News waits for the doubts, and says `settled` if an order was recovered. |

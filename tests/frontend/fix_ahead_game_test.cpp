@@ -48,10 +48,8 @@ public:
             const Heard& heard = heard_[placed.name];
             EXPECT_TRUE(heard.has_new) << "untold: " << placed.name;
             EXPECT_EQ(heard.trades.size(), trades_[id].size()) << "untold: " << placed.name;
-            if (!heard.was_recovered) continue;
-            ++recovered;
-            EXPECT_TRUE(placed.resting == 0 || cancelled_.contains(placed.token))
-                << "left to rest: " << placed.name;
+            EXPECT_FALSE(cancelled_.contains(placed.token)) << "cancelled unasked: " << placed.name;
+            recovered += heard.was_recovered ? 1 : 0;
         }
     }
 

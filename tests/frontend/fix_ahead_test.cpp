@@ -120,7 +120,7 @@ TEST_F(FixAhead, NorUnderAStricterAnswerSetting) {
     EXPECT_THAT(backend->let_ahead, IsEmpty());
 }
 
-TEST_F(FixAhead, OneThatLeftWithNoTicketIsReportedWithItsFillsAndCancelled) {
+TEST_F(FixAhead, OneThatLeftWithNoTicketIsReportedWithItsFillsAndLivesOn) {
     ASSERT_TRUE(place("o-100") && place("o-101"));
     const std::string number = received().back()[37];
     restart(/*with_its_ring=*/false);
@@ -135,10 +135,7 @@ TEST_F(FixAhead, OneThatLeftWithNoTicketIsReportedWithItsFillsAndCancelled) {
     EXPECT_THAT(told,
                 ElementsAre("A", fmt::format("8 o-101 0 {} A1 5 10 0", number),
                             fmt::format("8 o-101 F {} A1 5 10 4", number), "B settled from 4"));
-    EXPECT_THAT(backend->cancelled, ElementsAre(Token{Incarnation{101}, 4}));
-    backend->records[orders_[3].id].resting = 0;
-    run();
-    EXPECT_THAT(replies({11, 150, 58}), ElementsAre("8 o-101 4 cancelled: gateway_lost"));
+    EXPECT_THAT(backend->cancelled, IsEmpty());
     send('H', "11=o-100|");
     send('D', "11=o-102|" + ten_lots);
     EXPECT_THAT(replies({11, 150, 39}), ElementsAre("8 o-100 I 8", "8 o-102 A A"));
@@ -152,9 +149,8 @@ TEST_F(FixAhead, NoDoubtedNameIsCheckedOrCalledUnknownOrVoidButCancelsGoOn) {
     replies();
     send('D', "11=o-100|" + ten_lots);
     send('H', "11=o-100|");
-    send('F', "11=c|41=o-100|");
     send('G', "11=o-101|41=o-098|" + ten_lots);
-    EXPECT_THAT(replies({379}), ElementsAre("j o-100", "j o-100", "j c", "j o-101"));
+    EXPECT_THAT(replies({379}), ElementsAre("j o-100", "j o-100", "j o-101"));
     EXPECT_THAT(last[58], HasSubstr("gateway_down"));
     EXPECT_THAT(backend->checked, IsEmpty());
     send('F', "11=o-102|41=o-098|");
@@ -162,6 +158,29 @@ TEST_F(FixAhead, NoDoubtedNameIsCheckedOrCalledUnknownOrVoidButCancelsGoOn) {
     EXPECT_THAT(replies({11, 150}), testing::UnorderedElementsAre("8 o-102 6", "8 other A"));
     reclaim();
     EXPECT_THAT(replies({148}), ElementsAre("B void from 4"));
+}
+
+TEST_F(FixAhead, CancelsThatComeWhileItIsDoubtedAreCarriedOutEvenByALaterSuccessor) {
+    ASSERT_TRUE(place("o-100") && place("o-101") && place("o-102"));
+    restart(false);
+    const std::vector<Order> first = orders_;
+    sequence = 0;
+    log_on_in_doubt("141=Y|");
+    send('F', "11=c|41=o-100|55=XYZ|54=2|");
+    send('q', "11=q|530=7|1=A2|");
+    replies();
+    restart(false);
+    orders_ = first;
+    for (const std::size_t index : {2, 3, 4}) show_at_exchange(index);
+    backend->terms[orders_[3].id].account = AccountId{2};
+    reclaim();
+    EXPECT_THAT(backend->cancelled, testing::UnorderedElementsAre(Token{Incarnation{101}, 3},
+                                                                  Token{Incarnation{101}, 4}));
+}
+
+TEST_F(FixAhead, OneWithAnExpireTimeWaitsAsTheRecordsLackThat) {
+    EXPECT_FALSE(place("o-100", ten_lots + "59=6|126=20270115-13:00:00|"));
+    EXPECT_TRUE(place("o-101"));
 }
 
 TEST_F(FixAhead, AResentOrderIsAnsweredOnceTheRecordsHaveSpokenEvenToALaterSuccessor) {

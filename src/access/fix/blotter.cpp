@@ -26,8 +26,7 @@ const char* const long_ended =
     "an order may have had this ClOrdID, but has ended too long ago to be described";
 
 const char* const maybe_left =
-    "; an order may have left under this ClOrdID before a restart, and if so will be reported and "
-    "cancelled";
+    "; an order may have left under this ClOrdID before a restart, and if so will be reported";
 const char* const never_left = "; it may be from before a restart, and never left";
 
 const char* why_unknown(const Store& store) {
@@ -70,7 +69,6 @@ Blotter::Blotter(frontend::Switchboard& switchboard, frontend::Permit& permit, S
     for (Ticket* ticket : store_.tickets_at_hand()) {
         if (ticket->closed()) continue;
         if (ticket->expires_us != 0) expiries_.emplace(ticket->expires_us, ticket->number);
-        if (ticket->origin == Origin::records) expiring_.push_back(ticket->number);
         open_.add(*ticket);
     }
     for (Notebook::Note& note : notebook.take_after(session, store_.inherited_exec_id()))
@@ -82,7 +80,6 @@ void Blotter::follow_recovered(Ticket& ticket) {
     ticket.of_instrument.unlink();
     open_.add(ticket);
     orphans_.adopt(ticket);
-    expiring_.push_back(ticket.number);
 }
 
 void Blotter::reject_unsaved(Notebook::Note note) {
@@ -191,16 +188,20 @@ bool Blotter::answer_if_doubted(const Incoming& message) {
     const bool is_old = past_.may_hold(message);
     const bool needs_own_name = type == "D" || type == "H" || (type == "G" && !is_old);
     const auto place = needs_own_name ? doubt_of(tag::cl_ord_id) : std::nullopt;
-    if (place && type == "D" && is_old) {
-        Ticket& ticket = recovery_.expect(*place, message.field(tag::cl_ord_id));
+    const auto original = doubt_of(tag::orig_cl_ord_id);
+    const auto expect = [&](const Stretch::Place& doubted, int name_tag) {
+        Ticket& ticket = recovery_.expect(doubted, message.field(name_tag));
         ticket.account = message.field(tag::account);
         ticket.symbol = message.field(tag::symbol);
         ticket.side = message.field(tag::side);
+        ticket.naming = naming_in(message);
         read_sound_terms(message, ticket.legs.front());
         store_.save(ticket);
-        return true;
-    }
-    if (!place && !doubt_of(tag::orig_cl_ord_id)) return false;
+    };
+    if (place && type == "D" && is_old) return expect(*place, tag::cl_ord_id), true;
+    // It then waits, like the cancel of any order that has had no answer.
+    if (original && type == "F") return expect(*original, tag::orig_cl_ord_id), false;
+    if (!place && !original) return false;
     turn_away(message, Reason::gateway_down, text_of(Reason::gateway_down) + maybe_left);
     return true;
 }
@@ -291,7 +292,7 @@ void Blotter::on_new_order(const Incoming& message) {
         record_denial(message, Reason::invalid_order, fresh.error());
         return lifecycle_.deny_as_stale(ticket, fresh.error());
     }
-    check(ticket, instruction, place);
+    check(ticket, instruction, ticket.expires_us == 0 ? place : std::nullopt);
     // Under a stricter answer setting an order waits for a save anyway, and a shadow sends none.
     const frontend::Backend& backend = switchboard_.backend();
     if (!connection_ || store_.doubted().any() || backend.holds_answers() || backend.is_shadow())
@@ -535,6 +536,9 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
         return failure("{}", text_of(Reason::unknown_account));
     }
     const Labels labels = cancel_labels(message);
+    store_.doubted().note_mass_cancel({id.value_or(any_account),
+                                       instrument.value_or(any_instrument),
+                                       message.field(tag::side), pack(labels)});
     std::size_t count = 0;
     for (Ticket* found : open_.find({id, message.field(tag::side), instrument, *listed})) {
         Ticket& ticket = *found;

@@ -125,7 +125,7 @@ private:
     std::map<std::uint64_t, std::vector<Report>> corrections_;
     OpenTickets open_;
     std::set<std::pair<std::int64_t, std::uint64_t>> expiries_;  // Tickets by ExpireTime.
-    // Those and the recovered ones, from their cancel until they are seen to end.
+    // Those whose cancel has been sent, until they are seen to end.
     std::deque<std::uint64_t> expiring_;
 };
 

@@ -30,6 +30,7 @@ void DoubtedNames::narrow(const OrderId& first_id, std::uint32_t end) {
 void DoubtedNames::give_up() {
     last_ahead_ = saved_.stretch = {};
     saved_.is_open.clear();
+    saved_.mass_cancels.clear();
 }
 
 void DoubtedNames::rewrite() {
@@ -62,6 +63,16 @@ void DoubtedNames::settle(std::uint32_t index, bool was_approved) {
     close(index);
     const bool is_first = was_approved && !std::exchange(saved_.has_recovered, true);
     if (is_first || !any()) rewrite();
+}
+
+void DoubtedNames::note_mass_cancel(MassCancel cancel) {
+    const auto is_alike = [&](const MassCancel& earlier) {
+        return earlier.account == cancel.account && earlier.instrument == cancel.instrument &&
+               earlier.side == cancel.side;
+    };
+    if (!any() || std::ranges::any_of(saved_.mass_cancels, is_alike)) return;
+    saved_.mass_cancels.push_back(std::move(cancel));
+    rewrite();
 }
 
 void DoubtedNames::note_skip(Sequence first) {

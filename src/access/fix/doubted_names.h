@@ -14,6 +14,14 @@ namespace headroom::fix {
 
 class DoubtedNames {
 public:
+    // One that came while names were doubted, and so is for those of their orders that it fits.
+    struct MassCancel {
+        AccountId account = any_account;
+        InstrumentId instrument = any_instrument;
+        std::string side;
+        std::string labels;  // Packed.
+    };
+
     explicit DoubtedNames(SessionLog& log) : log_(log) {}
 
     void replay(Kind kind, Bytes record);
@@ -33,6 +41,11 @@ public:
     [[nodiscard]] std::optional<Stretch::Place> find(std::string_view name) const;
     void settle(std::uint32_t index, bool was_approved);
 
+    void note_mass_cancel(MassCancel cancel);
+    [[nodiscard]] const std::vector<MassCancel>& mass_cancels() const {
+        return saved_.mass_cancels;
+    }
+
     // The client won't resend its messages from this one on, and is to be told what that means.
     void note_skip(Sequence first);
     // They are given once no name is doubted.
@@ -47,6 +60,7 @@ private:
         std::vector<std::uint8_t> is_open;  // From the stretch's `from` on.
         std::vector<Sequence> skips;
         bool has_recovered = false;
+        std::vector<MassCancel> mass_cancels;
     };
 
     void close(std::uint32_t index);

@@ -373,10 +373,6 @@ void Lifecycle::announce_trade(Ticket& ticket, ExecType type) {
 
 void Lifecycle::cancel(Ticket& ticket, CancelCause cause) {
     ticket.status = Status::cancelled;
-    if (ticket.origin == Origin::records && ticket.cancel_name.empty() &&
-        (cause <= CancelCause::request || cause == CancelCause::unrecorded)) {
-        cause = CancelCause::gateway_lost;
-    }
     const bool needs_telling = cause > CancelCause::request && cause != CancelCause::unrecorded;
     const std::string text = needs_telling ? fmt::format("cancelled: {}", name_of(cause)) : "";
     announce(ticket, ExecType::cancelled, {.text = text});

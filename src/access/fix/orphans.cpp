@@ -182,12 +182,8 @@ bool Orphans::follow(Turn& turn, Ticket& ticket) {
     turn.orphan.was_settled = true;
     lifecycle_.reconcile(ticket, replies);
     // A cancel sent earlier may have died with its gateway, or overtaken the order.
-    const bool is_asked = !ticket.cancel_name.empty();
-    const bool is_unwanted = ticket.origin == Origin::records && !ticket.ended();
-    if (!(is_asked || is_unwanted) || turn.orphan.cancel_repeated) return true;
-    const Labels labels = is_asked ? ticket.labels_of_cancel()
-                                   : Labels{.text = "its gateway was lost before it had saved it"};
-    turn.orphan.cancel_repeated = cancel(ticket, labels) == Reason::none;
+    if (ticket.cancel_name.empty() || turn.orphan.cancel_repeated) return true;
+    turn.orphan.cancel_repeated = cancel(ticket, ticket.labels_of_cancel()) == Reason::none;
     return true;
 }
 

@@ -1,5 +1,7 @@
 #include "fix/recovery.h"
 
+#include "fix/open_tickets.h"
+
 namespace headroom::fix {
 namespace {
 
@@ -92,7 +94,15 @@ bool Recovery::recover(const Stretch::Place& place, const lookup::Reply& reply) 
     leg.quantity = terms.quantity;
     leg.price = reply.outcome.answer.worst_price;
     ticket.terms.clear();
-    ticket.origin = Origin::records;
+    ticket.naming.clear();
+    ticket.origin = Origin::request;
+    for (const DoubtedNames::MassCancel& each : store_.doubted().mass_cancels()) {
+        if (ticket.cancel_name.empty() && is_cancelled_by(ticket.side, each.side) &&
+            (each.account == any_account || each.account == ticket.account_id) &&
+            (each.instrument == any_instrument || each.instrument == ticket.instrument)) {
+            ticket.note_cancel(unpack_labels(each.labels));
+        }
+    }
     store_.save_whole(ticket);
     lifecycle_.accept_orphan(ticket);
     follow_(ticket);

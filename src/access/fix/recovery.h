@@ -1,7 +1,7 @@
 // Asks the records about each doubted ClOrdID, and makes a ticket for each order that they have.
 //
-// Such an order was never acknowledged, and its client's own words are lost: its ExpireTime, say,
-// and any cancel. So it is reported with its fills, and then cancelled.
+// The order lives on, unless its client has cancelled it meanwhile. The records have no ExpireTime,
+// so an order with one never goes ahead.
 #pragma once
 
 #include "fix/lifecycle.h"

@@ -38,8 +38,7 @@ constexpr bool is_trade_or_end(ExecType type) {
 // What a ticket's terms are from. The numbers are stored.
 enum class Origin : std::uint8_t {
     request,
-    doubt,    // Its ClOrdID is doubted, and it waits for Recovery.
-    records,  // Its order left ahead of a ticket that was then lost.
+    doubt,  // Its ClOrdID is doubted, and it waits for Recovery.
 };
 
 // Earlier releases' files have its fields in this order.
