@@ -131,6 +131,28 @@ TEST(ManyStocks, HaveTooManyOptionsForOneView) {
     EXPECT_EQ(view.has_next_page, 1);
 }
 
+TEST(ManyStocks, AnImportThatReleaseFiveTookIsStillTaken) {
+    Blueprint blueprint{.firm = make_instruments(), .keeper_sizes = {}, .replica_sizes = {}};
+    Topology& topology = blueprint.settings.topology;
+    topology.shards = topology.ledgers = topology.gateways = topology.exchanges = 1;
+    blueprint.settings.additions_max = 42'000;
+    add_account(blueprint.firm, 1000);
+    Command import{.kind = CommandKind::add_instruments,
+                   .target = blueprint.firm.extent().listings()};
+    while (import.instruments.size() < blueprint.settings.additions_max) {
+        import.instruments.push_back({fmt::format("S{:020}", import.instruments.size()), "metals",
+                                      blueprint.firm.contract(alfa)});
+    }
+    const std::size_t growth = import.instruments.size() * (sizeof(Contract) - 64);
+    ASSERT_LT(wire::encode(import).size() - growth, 4U << 20);
+    Cluster cluster(1, blueprint);
+    const Result<> ready = cluster.wait_until_ready();
+    ASSERT_TRUE(ready) << ready.error();
+    const std::uint64_t id = cluster.tool().command(import);
+    ASSERT_TRUE(cluster.world().run_until([&] { return cluster.tool().finished(id); }, 3s));
+    EXPECT_GT(cluster.tool().shard(0).value_or(ShardView{}).extent.instruments, 42'000U);
+}
+
 TEST(ManyStocks, AreImportedInShortTurns) {
     Blueprint blueprint{.firm = make_instruments(), .keeper_sizes = {}, .replica_sizes = {}};
     Topology& topology = blueprint.settings.topology;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/command_size.h"
 #include "ledger/doubted.h"
 #include "ledger/prices/closing_figures.h"
 #include "ledger/terms/checks.h"
@@ -17,7 +18,7 @@ namespace {
 
 constexpr std::size_t note_bytes_max = 1024;
 // The first update of a session carries them all, and must fit in a message.
-constexpr std::size_t added_bytes_max = 32 << 20;
+constexpr std::size_t added_bytes_max = 36 << 20;
 // The leader answers nobody while it makes a run's snapshot or checks its outcome.
 constexpr std::size_t imported_positions_max = 50'000;
 constexpr Quantity imported_quantity_max = 1'000'000'000'000;
@@ -363,8 +364,8 @@ Result<> Commands::check(Instant now, const CommandRequest& request) const {
                        command.id, command_ids_max);
     }
     if (is_overtaken(request)) return failure("another change came first; give the command again");
-    if (wire::encode(request).size() > journal::entry_bytes_max / 2) {
-        return failure("one command may hold at most {} bytes", journal::entry_bytes_max / 2);
+    if (wire::encode(request).size() > command_bytes_max) {
+        return failure("one command may hold at most {} bytes", command_bytes_max);
     }
     if (auto valid = check_one(now, command); !valid) return valid;
     if (!is_import(command) && request.before.empty()) return {};

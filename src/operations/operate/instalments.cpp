@@ -1,6 +1,6 @@
 #include "operate/instalments.h"
 
-#include "journal/journal.h"
+#include "ledger/command_size.h"
 #include "model/run.h"
 
 namespace headroom::operate {
@@ -79,12 +79,11 @@ Result<std::vector<Revision>> take_instalments(Revision& revision, const Referen
         Revision& part = can_wait ? with_room_for(wire::encode(each).size()) : revision;
         part.adjustments.push_back(std::move(each));
     }
-    if (const std::size_t left = wire::encode(revision).size();
-        left > journal::entry_bytes_max / 2) {
+    if (const std::size_t left = wire::encode(revision).size(); left > ledger::command_bytes_max) {
         return failure(
             "its new listings and accounts, new names and expiring positions take {} bytes, and "
             "one command may hold at most {}; `import` some of the new ones first",
-            left, journal::entry_bytes_max / 2);
+            left, ledger::command_bytes_max);
     }
     std::uint32_t edition = revision.edition + (revision.makes_edition() ? 1 : 0);
     for (Revision& each : later) {
