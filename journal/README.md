@@ -129,6 +129,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Figures of release 4b40c14](first-release-figures.md)
 - [Figures of the release a579be9](second-release-figures.md)
 - [Figures of release 0.4.0](fourth-release-figures.md)
+- [Figures of release 0.5.0](fifth-release-figures.md)
 
 ## Checking
 

@@ -97,7 +97,7 @@ Four more pairs of `shock`, with `51a276c` and seed 7407 too, denied 63,130, 61,
 
 ## All of 0.5.0 against 0.4.0
 
-[Performance](../docs/performance.md) has each run of `66ae897` and `1fbdca7`. The medians of valid orders denied changed so:
+[The figures of 0.5.0](fifth-release-figures.md) have each run of `66ae897` and `1fbdca7`. The medians of valid orders denied changed so:
 
 | Workload | Times as many | Worse on seeds, of three |
 | --- | --- | --- |
