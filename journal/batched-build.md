@@ -52,3 +52,5 @@ CI compiled, linted and compiled twice more, in turn, and each stage ended with 
 Only the last was built. The tests stay out of the pool, and the three builds' tests run in turn, as real clusters have failed beside a build.
 
 A batch hides a missing include, and an unused using-declaration. So the linter also parses each source alone, with only those checks.
+
+On a machine that other work kept at a load of 40 to 130, the pool took 20 and 25 minutes, and the Release tests 8. The target of 25 minutes for the whole has not been shown on a quiet one.

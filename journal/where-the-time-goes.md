@@ -114,7 +114,7 @@ Medians, per million. Missed orders are counted beyond the empty check's latenes
 
 It had the leader's beat, quiet accounts and the brief takeover, and was timed in turn with the old one on seeds 7903, 7905 and 7907.
 
-| | Missed: before | Halfway | Over the true limit after 5 ms: before | Halfway |
+| | Missed: before | Halfway | Over the true limit at their instant: before | Halfway |
 | --- | --- | --- | --- | --- |
 | `shock` | 117,090; 85,202; 86,947 | 91,745; 66,627; 61,746 | 0; 0; 0 | 1; 1; 5 |
 | `day` | 304,119; 241,745; 257,700 | 222,678; 148,957; 189,777 | 1; 11; 1 | 0; 14; 1 |
