@@ -1,5 +1,7 @@
 # No save on an order's way to its venue
 
+**Names that are saved ahead are switched off,** because of [an open bug](bugs/order-that-went-ahead-called-absent.md). The figures below were taken with them on.
+
 ## The problem
 
 A FIX order was answered in about 50 us, and then waited for two saves in a row: its ticket's in the gateway, and its own in the adapter. On six busy cores, at 33,000 orders a
