@@ -10,3 +10,7 @@ Outside tests saw each on real processes, on a host with two to four times more 
 | At fdefac1, after many faults, quiet names were estimated about 2.8% higher while their market stood still. A short had 1,142 too little room. | A smaller cluster had none in 46 faults. A [restarted feed](bugs/restarts-lose-or-invent-estimates.md) can do this. |
 
 With six copies of `ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed` on two such cores, an account stayed `recalled` for 30 s, as it does at 1fbdca7. Risk runs have the lowest priority, so they probably got no time.
+
+## At a load of about 100, on 339d8c8f
+
+`tests/promises` failed once: with no fault under way, a gateway declined 51 FIX orders for half a second, as if it had lost its keepers, and rejected one. A build had just begun on the same disk. The test passed on the quiet machine. Two browser tests under the thread sanitizer, and three upgrade tests under the address sanitizer, also timed out under such load and passed with less. None was traced.
