@@ -50,6 +50,7 @@ inline constexpr Price market_price{INT64_MIN};
 
 using Quantity = std::int64_t;
 inline constexpr Quantity order_quantity_max = 1'000'000'000;
+inline constexpr std::size_t legs_max = 8;  // Of a spread.
 
 // They are not consecutive. Look names up once, ahead of the orders.
 enum class AccountId : std::uint32_t {};
@@ -130,7 +131,11 @@ struct Handling {
     Price stop_price = no_stop;
     std::int32_t display_quantity = 0;  // For an iceberg, the most that is shown at once.
     TimeInForce time_in_force = TimeInForce::day;
-    bool post_only = false;  // The exchange rejects it if it would trade at once.
+    bool post_only : 1 = false;  // The exchange rejects it if it would trade at once.
+    // For a leg of a spread: how many of its legs come before this one, and how many after.
+    std::uint8_t legs_before : 3 = 0;
+    std::uint8_t legs_after : 3 = 0;
+    std::uint8_t unused : 1 = 0;
     // It is cancelled when its gateway's incarnation ends, or its client leaves a standalone one.
     bool cancel_on_disconnect : 1 = false;
     std::uint16_t last_day : 15 = 0;  // In days since 1970, and only for good till date.
@@ -143,6 +148,7 @@ struct Handling {
         return time_in_force == TimeInForce::day || outlives_the_day();
     }
     [[nodiscard]] constexpr bool is_stop() const { return stop_price != no_stop; }
+    [[nodiscard]] constexpr bool is_leg() const { return legs_before != 0 || legs_after != 0; }
     [[nodiscard]] constexpr bool is_plain() const {
         using Words = std::array<std::uint64_t, 2>;
         const auto words = std::bit_cast<Words>(*this);

@@ -299,7 +299,9 @@ void add_handling_options(CLI::App& send, OrderArguments& arguments) {
     send.add_option("--stop", arguments.stop, "It waits until the market reaches this price");
     send.add_option("--display", handling.display_quantity, "An iceberg, which shows this many")
         ->check(CLI::Range(Quantity{1}, order_quantity_max));
-    send.add_flag("--post-only", handling.post_only, "It is rejected if it would trade at once");
+    send.add_flag_callback(
+        "--post-only", [&handling] { handling.post_only = true; },
+        "It is rejected if it would trade at once");
     send.add_flag("--cancel-on-disconnect", arguments.cancel_on_disconnect,
                   "It lives only while this command follows it, up to --timeout");
 }

@@ -467,7 +467,10 @@ TEST_F(Binary, AShortSaleReachesTheCheckWithItsMark) {
 
 TEST_F(Binary, AHandlingReachesTheCheckAndAnAmendMustKeepItsKind) {
     log_in();
-    const Handling handling{Price{5}, 3, TimeInForce::good_till_cancelled, false, true};
+    const Handling handling{.stop_price = Price{5},
+                            .display_quantity = 3,
+                            .time_in_force = TimeInForce::good_till_cancelled,
+                            .cancel_on_disconnect = true};
     submit({.quantity = 5, .handling = handling});
     submit({.quantity = 6, .replaces = {first.backend.token(1)}});
     submit({.quantity = 6, .replaces = {first.backend.token(1)}, .handling = handling});

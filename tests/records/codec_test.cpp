@@ -66,8 +66,8 @@ TEST(Codec, NumbersOfEveryLengthTakeSevenBitsToAByte) {
 TEST(Codec, ACutOrNewerEntryIsRefused) {
     Buffer entry = entry_of(samples());
     EXPECT_FALSE(read_entry(Bytes(entry).first(entry.size() - 1)));
-    entry[0] = 5;
-    EXPECT_NE(read_entry(entry).error().find("format 5"), std::string::npos);
+    entry[0] = 6;
+    EXPECT_NE(read_entry(entry).error().find("format 6"), std::string::npos);
 }
 
 TEST(Codec, AShortMarkStaysWithItsOwnRecord) {
@@ -91,7 +91,14 @@ TEST(Codec, AHandlingStaysWithItsOwnRecord) {
     all[0].handling.time_in_force = TimeInForce::immediate_or_cancel;
     EXPECT_EQ(entry_of(all).size(), plain_size + 6);
     all[2].short_sale = ShortSale::exempt;
-    all[2].handling = {Price{-1}, INT32_MIN, TimeInForce{255}, true, true};
+    all[2].venue = 255;
+    all[2].handling = {.stop_price = Price{-1},
+                       .display_quantity = INT32_MIN,
+                       .time_in_force = TimeInForce{255},
+                       .post_only = true,
+                       .legs_before = 7,
+                       .legs_after = 5,
+                       .cancel_on_disconnect = true};
     EXPECT_EQ(read_entry(entry_of(all)).value(), all);
 }
 

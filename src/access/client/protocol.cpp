@@ -43,8 +43,12 @@ Handled to_wire(const Amend& request, const Handling& handling) {
 }
 
 Handling from_wire(const Handled& message) {
-    return {message.stop_price,     message.display_quantity,          message.time_in_force,
-            message.post_only != 0, message.cancel_on_disconnect != 0, message.last_day};
+    return {.stop_price = message.stop_price,
+            .display_quantity = message.display_quantity,
+            .time_in_force = message.time_in_force,
+            .post_only = message.post_only != 0,
+            .cancel_on_disconnect = message.cancel_on_disconnect != 0,
+            .last_day = message.last_day};
 }
 
 Answered to_wire(std::uint64_t sequence, const Answer& answer) {

@@ -89,7 +89,7 @@ struct PlacedHandling {
 constexpr bool can_be_worked(const Order& order) {
     const Handling& handling = order.handling;
     const TimeInForce life = handling.time_in_force;
-    if (life > TimeInForce::at_the_open) return false;
+    if (life > TimeInForce::at_the_open || handling.is_leg()) return false;
     if ((life == TimeInForce::good_till_date) != (handling.last_day != 0)) return false;
     const bool in_auction = life == TimeInForce::at_the_close || life == TimeInForce::at_the_open;
     if (handling.is_stop() && (in_auction || handling.post_only)) return false;
@@ -236,7 +236,10 @@ struct DropEvent {
     std::uint8_t generation_number = 0;  // One more than the generation, if that is stated.
     bool surplus : 1 = false;
     bool for_operator : 1 = false;
-    std::uint8_t unused : 6 = 0;
+    // A fill of a spread's leg, which must be booked with the next event or not at all.
+    bool awaits_next : 1 = false;
+    bool is_leg : 1 = false;  // What rests is a spread's leg. In a sum, some of it is.
+    std::uint8_t unused : 4 = 0;
     Quantity lots_before = -1;
     std::uint64_t replaces = 0;  // For an unsaved amend, the serial that it named.
 

@@ -24,6 +24,8 @@ constexpr std::uint8_t handled = 1 << 4;   // The handling follows the record.
 constexpr std::uint8_t labelled = 1 << 5;  // And then the labels.
 // In front of an answer, it has no market price. In front of a report, that is a cancel request.
 constexpr std::uint8_t unusual = 1 << 6;
+// The venue follows the labels. By itself this bit would be a voiding's, so those may be empty.
+constexpr std::uint8_t routed = 1 << 7;
 constexpr std::uint8_t front_mask = mark_mask | handled | labelled | unusual;
 
 constexpr std::uint64_t zigzag(std::uint64_t number) { return number << 1 ^ (0 - (number >> 63)); }
@@ -182,10 +184,14 @@ void transcribe_handling(Code& code, HandlingType& handling) {
     if (is_stop) code(handling.stop_price.micros);
     code(handling.display_quantity);
     code(handling.time_in_force);
-    code(handling.post_only);
+    std::uint32_t marks = handling.legs_after << 4 | handling.legs_before << 1 | handling.post_only;
+    code(marks);
     std::uint32_t rest = handling.last_day << 1 | handling.cancel_on_disconnect;
     code(rest);
     if constexpr (!std::is_const_v<HandlingType>) {
+        handling.post_only = marks & 1;
+        handling.legs_before = marks >> 1 & 7;
+        handling.legs_after = marks >> 4 & 7;
         handling.cancel_on_disconnect = rest & 1;
         handling.last_day = rest >> 1;
     }
@@ -195,6 +201,7 @@ std::uint8_t front_of(const Record& record) {
     std::uint8_t front = record.handling.is_plain() ? 0 : handled;
     if (record.short_sale <= ShortSale::exempt) front |= raw(record.short_sale) << report_shift;
     if (!record.labels.empty()) front |= labelled;
+    if (record.venue != 0) front |= labelled | routed;
     if (record.is_answer() ? !record.market : record.kind == Kind::cancel_request) front |= unusual;
     return front;
 }
@@ -248,6 +255,7 @@ Record read_record(Take& take, Record& previous, bool has_trail) {
     transcribe(take, tag, record, previous);
     if (front & handled) transcribe_handling(take, record.handling);
     if (front & labelled) take_labels(take, record.labels);
+    if (front & routed) take(record.venue);
     if (record.is_answer() && !(tag & own_charge)) record.charge.micros = plain_charge(record);
     return record;
 }
@@ -276,6 +284,7 @@ void EntryWriter::add(const Record& record) {
         put(record.labels.size());
         put.out = std::ranges::copy(record.labels, put.out).out;
     }
+    if (front & routed) put(record.venue);
     size_ = static_cast<std::size_t>(put.out - bytes_.data());
 }
 

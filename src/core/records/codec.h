@@ -50,6 +50,8 @@ struct Record {
     CancelCause cause = CancelCause::exchange;  // These two as in a Report.
     std::uint16_t asker = 0;
     Blocker blocker{};  // For denials.
+    // For approvals and denials: one more than the index of the exchange, if the order chose one.
+    std::uint8_t venue = 0;
 
     [[nodiscard]] bool is_trade() const {
         return kind == Kind::report && Report{.kind = report}.is_trade();
@@ -64,9 +66,9 @@ struct Record {
 };
 
 struct EntryHeader {
-    // Version 3 has no blockers, 2 no market prices, labels, causes or last days, and 1 no marks,
-    // handling or time.
-    std::uint64_t version : 8 = 4;
+    // Version 4 has no legs or venues, 3 no blockers, 2 no market prices, labels, causes or last
+    // days, and 1 no marks, handling or time.
+    std::uint64_t version : 8 = 5;
     // When the entry was closed, which is within a few ticks of its reports' arrival.
     std::int64_t wall_us : 56 = 0;
     Incarnation incarnation{};

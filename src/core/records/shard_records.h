@@ -217,6 +217,11 @@ struct LeftoversSettled {
 struct ClosesNoted {
     std::vector<UnderlyingPrice> closes;
 };
+// All the underlyings whose noted closes came by a sudden step that has yet to last, with the
+// prices before it. Ascending.
+struct CloseStepsNoted {
+    std::vector<UnderlyingPrice> before;
+};
 
 // An underlying, by its place among them.
 struct PriceSpan {
@@ -368,7 +373,7 @@ using ShardRecord =
                  CeilingSet, VenueNamed, CoursesNoted, ListAdopted, Executed, CreditCounted,
                  CreditClaimed, CreditReleased, LoansBarred, TermsLapsed, DaysStarted,
                  LossesReached, AttemptRejected, DropsSkipped, WatchNoted, LossLifted, AnchorsNoted,
-                 HoldingsNoted>;
+                 HoldingsNoted, CloseStepsNoted>;
 
 template <class Record, std::size_t Tag = 0>
 constexpr std::uint8_t tag_of() {

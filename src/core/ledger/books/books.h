@@ -167,6 +167,9 @@ public:
     void apply(const records::ClosingFiguresNoted& record);
     void apply(const records::GuessesNoted& record);
     void apply(const records::AnchorsNoted& record) { noted_figures_.take(record); }
+    void apply(const records::CloseStepsNoted& record) {
+        noted_figures_.before_closes = record.before;
+    }
     void apply(const records::StocksFollowed& record);
     void apply(const records::TermsLapsed& record);
     void apply(const records::DaysStarted& record);

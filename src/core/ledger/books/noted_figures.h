@@ -27,6 +27,7 @@ struct NotedFigures {
     std::uint64_t feed_life = 0;
     std::map<InstrumentId, records::Anchor> anchors;
     std::uint32_t anchors_edition = 0;
+    std::vector<UnderlyingPrice> before_closes;  // See records::CloseStepsNoted.
 
     void take(const records::AnchorsNoted& record) {
         if (std::exchange(anchors_edition, record.edition) != record.edition) anchors.clear();
