@@ -27,6 +27,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [A bound on unseen orders that netting can't shrink](unseen-orders.md)
 - [Trading while the ledgers are far](swing.md)
 - [Few messages for accounts that send few orders](quiet-accounts.md)
+- [Two words on prices](two-words.md)
 - [Telling a quiet feed from a dead one](price-freshness.md)
 - [Can the 5 ms bound hold under overload?](late-prices.md)
 - [Where there can still be too much room](room-that-stays-open.md)

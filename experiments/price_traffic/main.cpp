@@ -113,7 +113,8 @@ struct Subscriber final : Node {
     Instant on_tick(Instant now) override {
         if (now < turn_at) return turn_at;
         for (std::uint32_t shard = 0; shard < board.shards.size(); ++shard)
-            market.guard().moments().on_word(shard, {market.place(), market.place()});
+            market.guard().moments().on_word(shard,
+                                             Vouched::for_all({market.place(), market.place()}));
         watch.chill();
         watch.time([&] {
             for (const Arrived& each : arrived)

@@ -45,7 +45,7 @@ struct Desk : Listener {
         guard.extend(reference, reference.opening_prices());
         guard.digest.swings.until = place;
         guard.moments().on_complete(place, now);
-        guard.moments().on_word(0, {place, place});
+        guard.moments().on_word(0, Vouched::for_all({place, place}));
         board.account_count = 1;
         board.incarnation = life;
         board.instruments[0].restricted = 0;

@@ -26,7 +26,7 @@ protected:
         return answer.reason;
     }
     void vouch(FeedPlace place) {
-        desk.guard.moments().on_word(0, {place, place});
+        desk.guard.moments().on_word(0, Vouched::for_all({place, place}));
         desk.wait(1ms);
     }
 
@@ -197,7 +197,7 @@ TEST_F(OwnGuard, AHintOfAnOrderChangesNoAnswerWhateverItNames) {
 TEST_F(OwnGuard, OpenOrdersElsewhereRiseUntilTheShardHasSettledThem) {
     desk.hold(0, 1024, 4096);
     desk.move_to(95);
-    desk.guard.moments().on_word(0, {.guarded = desk.place});
+    desk.guard.moments().on_word(0, Vouched::for_all({.guarded = desk.place}));
     desk.wait(Desk::blind_max + 1ms);
     EXPECT_EQ(reason_now(95), Reason::price_move);
     vouch(desk.place);
@@ -277,7 +277,7 @@ TEST_F(OwnGuard, AShardThatLagsIsChargedAboutItsLagAndNeverLess) {
         for (std::uint64_t step = 0; step < 600; ++step) {
             const std::uint64_t sequence = desk.place.sequence;
             const FeedPlace word{1, sequence - lag};
-            if (sequence > lag) desk.guard.moments().on_word(0, {word, word});
+            if (sequence > lag) desk.guard.moments().on_word(0, Vouched::for_all({word, word}));
             const Reason reason = reason_at(price -= 0.01, 1ms);
             if (step < 120) continue;
             ASSERT_EQ(reason, lag < 100 ? Reason::none : Reason::price_move) << lag << " " << step;

@@ -27,8 +27,8 @@ TEST(Lookout, ADebtThatWasBorneIsAtStakeInALaterBlindSpot) {
     lookout.on_reviewed(0, {}, {.fills = 100, .blindness = 10, .stake = 10});
     ASSERT_TRUE(lookout.bears_debt(0, 90));
     lookout.on_blind_spots({.has_grown = true});
-    EXPECT_TRUE(lookout.exposed_to(0.05).empty());
-    EXPECT_EQ(lookout.exposed_to(0.5).size(), 1U);
+    EXPECT_TRUE(lookout.exposed_to(0.05, Lane::common).empty());
+    EXPECT_EQ(lookout.exposed_to(0.5, Lane::common).size(), 1U);
 }
 
 // Each account holds one stock and a call on another, and has more leeway than the last.
@@ -90,7 +90,7 @@ TEST_F(Sleepers, BearABlindSpotOutOfTheirLeewayForDriftAndAreThenWatched) {
     constexpr std::uint32_t place = accounts - 1;
     const auto is_found = [&](double stretch) {
         tick(1e-6);
-        return std::ranges::count(lookout.look(valuer.marks, stretch), place) != 0;
+        return std::ranges::count(lookout.look(valuer.marks, stretch, Lane::common), place) != 0;
     };
     lookout.on_reviewed(place, rooms[place].gauge(), {.drift_max = 60, .blindness = 1});
     for (int look = 0; look < 100; ++look) ASSERT_FALSE(is_found(0));
@@ -113,7 +113,8 @@ TEST_F(Sleepers, AreFoundAtTheVeryLookAtWhichTheirLeewayIsGone) {
                 float_above(leeway_of(place)))
                 beyond.push_back(place);
         }
-        ASSERT_TRUE(std::ranges::equal(lookout.look(valuer.marks, blindness), beyond)) << look;
+        ASSERT_TRUE(std::ranges::equal(lookout.look(valuer.marks, blindness, Lane::common), beyond))
+            << look;
         for (const std::uint32_t place : beyond) review(place);
         found += beyond.size();
         awake += lookout.awake();
@@ -122,13 +123,35 @@ TEST_F(Sleepers, AreFoundAtTheVeryLookAtWhichTheirLeewayIsGone) {
     EXPECT_LT(awake, looks * accounts * 3 / 4);
 }
 
+TEST_F(Sleepers, AreFoundByTheirOwnLanesLookWhicheverComesFirst) {
+    for (std::uint32_t place = 0; place < accounts; place += 3)
+        lookout.set_lane(place, Lane::express);
+    std::array<std::size_t, lane_count> found{};
+    for (std::size_t look = 0; look < 20'000; ++look) {
+        if (dice() % 2 == 0) tick(look % 100 == 0 ? 0.1 : 0.0005);
+        const Lane lane = dice() % 4 == 0 ? Lane::common : Lane::express;
+        std::vector<std::uint32_t> beyond;
+        for (std::uint32_t place = 0; place < accounts; ++place) {
+            if ((place % 3 == 0) == (lane == Lane::express) &&
+                rooms[place].gauge().read(valuer.marks).loss > float_above(leeway_of(place)))
+                beyond.push_back(place);
+        }
+        ASSERT_TRUE(std::ranges::equal(lookout.look(valuer.marks, 0, lane), beyond)) << look;
+        for (const std::uint32_t place : beyond) review(place);
+        found[raw(lane)] += beyond.size();
+    }
+    EXPECT_GT(std::ranges::min(found), 20U);
+}
+
 TEST_F(Sleepers, WakeForADebtThatABlindSpotMayHide) {
     constexpr std::uint32_t place = accounts - 1;
     lookout.on_reviewed(place, {}, {.drift_max = 60, .unseen = 1, .fills = 100});
     for (int look = 0; look <= 100; ++look) {
         ASSERT_TRUE(look < 100 || lookout.bears_debt(place, 20));
         tick(0);
-        ASSERT_EQ(std::ranges::count(lookout.look(valuer.marks, 5), place), look / 100) << look;
+        ASSERT_EQ(std::ranges::count(lookout.look(valuer.marks, 5, Lane::common), place),
+                  look / 100)
+            << look;
     }
 }
 

@@ -47,13 +47,15 @@ double LargeSheets::norm_since(std::size_t copy) {
     return norm;
 }
 
-void LargeSheets::keep_loss(Instant now, AccountId account, MoveTable::Look look) {
+void LargeSheets::keep_loss(Instant now, AccountId account) {
     const AccountLine& line = board_.accounts[raw(account)];
     const Terms terms = line.terms.load();
-    if (!terms.lets_trade()) return;
+    const std::uint32_t word = MoveTable::word_of(line.shard, terms.lane);
+    const MoveTable::Look look = moments_.look(word);
+    if (!terms.lets_trade() || !look.is_late()) return;
     const bool is_stopped = terms.stop != Reason::none;
     // Orders take from what is free, and the swing from the allowance.
-    const double swing = std::min(moments_.swing_due(now, line.shard), 1e9);
+    const double swing = std::min(moments_.swing_due(now, word), 1e9);
     const double free = to_double(Money{line.free_micros.load()});
     const double borne = (terms.allowance.value() + free - swing * terms.unlisted.value()) / 2;
     if (terms.gross.value() * look.whole.value() <= borne) return;
@@ -75,8 +77,8 @@ void LargeSheets::keep_losses(Instant now) {
         active_.front().clear();
     }
     bool is_any_late = false;
-    for (std::uint32_t shard = 0; shard < board_.shards.size(); ++shard) {
-        is_any_late = is_any_late || moments_.look(shard).is_late();
+    for (std::uint32_t word = 0; word < board_.shards.size() * lane_count; ++word) {
+        is_any_late = is_any_late || moments_.look(word).is_late();
     }
     if (is_any_late) {
         std::ranges::fill(move_norms_, unknown);
@@ -85,10 +87,7 @@ void LargeSheets::keep_losses(Instant now) {
         active_.back().append_to(accounts_);
         std::erase_if(accounts_, [&](AccountId each) { return active_.front().has(each); });
         active_.front().append_to(accounts_);
-        for (const AccountId account : accounts_) {
-            const MoveTable::Look look = moments_.look(board_.topology.shard_of(account));
-            if (look.is_late()) keep_loss(now, account, look);
-        }
+        for (const AccountId account : accounts_) keep_loss(now, account);
     }
     board_.moves.turn.store(board_.moves.turn.load() + 1, std::memory_order_release);
 }

@@ -38,7 +38,7 @@ private:
         float sum = 0;
     };
 
-    void keep_loss(Instant now, AccountId account, MoveTable::Look look);
+    void keep_loss(Instant now, AccountId account);
     [[nodiscard]] Size size_of(AccountId account);
     [[nodiscard]] double norm_since(std::size_t copy);
 

@@ -23,7 +23,7 @@ Moments::Moments(MoveTable& table, const model::Underlyings& underlyings,
       age_max_(settings.price_age_max),
       turn_max_(2 * settings.gateway_tick() + bounds::turn_spare),
       copies_(table, underlyings),
-      shards_(settings.topology.shards) {}
+      shards_(settings.topology.shards * lane_count) {}
 
 void Moments::on_volatility(InstrumentId option, const model::Specification& specification,
                             float from, float to) {
@@ -104,12 +104,18 @@ const prices::Swings& Moments::swings_until(Instant time) const {
 }
 
 // What the last leader had settled is in the books.
-void Moments::on_new_leader(std::uint32_t shard) { shards_[shard].word.guarded = {}; }
+void Moments::on_new_leader(std::uint32_t shard) {
+    for (const Lane lane : {Lane::common, Lane::express})
+        shards_[MoveTable::word_of(shard, lane)].word.guarded = {};
+}
 
-void Moments::on_word(std::uint32_t shard, const Vouched& word) {
-    Vouched& last = shards_[shard].word;
-    if (!last.guarded.covers(word.guarded)) last.guarded = word.guarded;
-    if (!last.settled.covers(word.settled)) last.settled = word.settled;
+void Moments::on_word(std::uint32_t shard, const Vouched& vouched) {
+    for (const Lane lane : {Lane::common, Lane::express}) {
+        const Covered& word = vouched.of(lane);
+        Covered& last = shards_[MoveTable::word_of(shard, lane)].word;
+        if (!last.guarded.covers(word.guarded)) last.guarded = word.guarded;
+        if (!last.settled.covers(word.settled)) last.settled = word.settled;
+    }
 }
 
 // Bids and offers share what a gateway holds, so a fall and a rise add up.
@@ -216,10 +222,13 @@ void Moments::meter_ages(Instant now) {
     if (now < ages_due_) return;
     ages_due_ = now + age_meter_interval;
     meter::wait("prices", now - milestones_.back().left_at);
-    for (const Shard& shard : shards_) {
-        if (shard.overdue_at == MoveTable::Shard::unvouched) continue;
-        for (const auto& [name, place] : {std::pair("word_guarded", shard.word.guarded),
-                                          std::pair("word_settled", shard.word.settled)}) {
+    for (std::uint32_t shard = 0; shard < shards_.size() / lane_count; ++shard) {
+        const Shard& common = shards_[MoveTable::word_of(shard, Lane::common)];
+        const Covered& express = shards_[MoveTable::word_of(shard, Lane::express)].word;
+        if (common.overdue_at == MoveTable::Shard::unvouched) continue;
+        for (const auto& [name, place] : {std::pair("word_guarded", express.guarded),
+                                          std::pair("word_settled", express.settled),
+                                          std::pair("common_word", common.word.settled)}) {
             meter::wait(name, now - std::max(left_at(place), milestones_.front().left_at));
         }
     }

@@ -35,13 +35,13 @@ public:
     // A new leader may not have looked as far as the last one had.
     void on_new_leader(std::uint32_t shard);
     // The shard's terms must be on the Board first. Its words may overtake each other.
-    void on_word(std::uint32_t shard, const Vouched& word);
+    void on_word(std::uint32_t shard, const Vouched& vouched);
 
     // The guards are then ready, by this edition of the contracts,
     void on_tick(Instant now, std::uint32_t edition);
-    [[nodiscard]] MoveTable::Look look(std::uint32_t shard) const { return shards_[shard].look; }
-    [[nodiscard]] double swing_due(Instant now, std::uint32_t shard) const {
-        return now + turn_max_ < shards_[shard].overdue_at ? 0 : shards_[shard].swing.aged.value();
+    [[nodiscard]] MoveTable::Look look(std::uint32_t word) const { return shards_[word].look; }
+    [[nodiscard]] double swing_due(Instant now, std::uint32_t word) const {
+        return now + turn_max_ < shards_[word].overdue_at ? 0 : shards_[word].swing.aged.value();
     }
     // and this gives them to the check.
     void publish(Instant now);
@@ -60,7 +60,7 @@ private:
     };
 
     struct Shard {
-        Vouched word;
+        Covered word;
         FeedPlace known_from;  // The moves since any earlier look are unknown.
         Instant settled_left_at;
         MoveTable::Look look;
@@ -90,7 +90,7 @@ private:
     const Duration turn_max_;
     PriceCopies copies_;
     PriceCopies::Moment present_;  // Its place is that of the last change of a price.
-    std::vector<Shard> shards_;
+    std::vector<Shard> shards_;    // By MoveTable::word_of().
     AgingPlaces recent_;
     boost::circular_buffer<Milestone> milestones_{tuning::milestones_max};
     boost::circular_buffer<prices::Swings> swings_{tuning::milestones_max};  // One for each.

@@ -9,6 +9,7 @@
 #include "base/huge_pages.h"
 #include "base/short_float.h"
 #include "gateway/bounds.h"
+#include "protocol/lane.h"
 #include "protocol/price_cause.h"
 
 namespace headroom::gateway {
@@ -118,6 +119,11 @@ struct MoveTable {
         return &prices[number * slots_max];
     }
 
+    // Each lane of a shard counts as a shard here.
+    [[nodiscard]] static constexpr std::uint32_t word_of(std::uint32_t shard, Lane lane) {
+        return shard * lane_count + raw(lane);
+    }
+
     [[nodiscard]] bool are_vouched_for() const {
         return std::ranges::none_of(
             shards, [](const Shard& each) { return each.overdue_at.load() == Shard::unvouched; });
@@ -135,7 +141,7 @@ struct MoveTable {
     std::atomic<std::uint32_t> copies_begun{0};        // It grows before a copy is written over,
     std::atomic<std::uint32_t> turn{0};                // and this once a turn's losses are kept.
     std::atomic<bool> may_gap{false};
-    std::array<Shard, shards_max> shards{};
+    std::array<Shard, shards_max * lane_count> shards{};  // By word_of().
 
     alignas(64) PriceCauseCounts refusals{};  // The check writes these.
 };

@@ -62,7 +62,8 @@ private:
     void fetch_guards() const {
         const MoveTable& moves = board_.moves;
         prefetch_to_read(&board_.prices_until);
-        prefetch_between(&moves.watched_until, moves.shards.data() + board_.topology.shards);
+        prefetch_between(&moves.watched_until,
+                         moves.shards.data() + board_.topology.shards * lane_count);
     }
     void fetch(Lines lines) const {
         if (raw(lines.account) < board_.accounts.size()) {

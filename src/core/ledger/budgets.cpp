@@ -24,7 +24,7 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
       reviews_max_(std::min(reviews_per_call, policies.slice_max)),
       price_turn_({office.books, marks_, blind_spots_, lookout_, states_, holders_, ahead(),
                    [this](Instant time, auto places) { return review_for_prices(time, places); }},
-                  policies.slice_max),
+                  policies),
       bulletins_({office, sessions, marks_, doubt_watch_, allotments_, limits_, leveller_, states_,
                   audience_, holders_, ahead()},
                  reviews_max_),
@@ -351,6 +351,7 @@ void Budgets::review(Instant now, AccountId id, Limits::Occasion occasion) {
 
 void Budgets::finish_review(Instant now, AccountId id) {
     const Safety& safety = state(id).safety;
+    price_turn_.set_lane(office_.books.place_of(id));
     const Limits::Leeway leeway = limits_.set_allowance(now, id, edit(id));
     restless_[office_.books.place_of(id)] = state(id).allocation.habit != Habit::casual ||
                                             safety.terms.stop != Reason::none ||
@@ -438,7 +439,7 @@ void Budgets::follow_hearing(Instant now) {
     if (const std::pair hearing{are_fresh, is_deaf()};
         std::exchange(hearing_, hearing) != hearing) {
         hurry_until_review_ = reviews_ + states_.size();
-        holds_word_ = price_turn_.vouched().guarded == FeedPlace{};
+        holds_word_ = price_turn_.vouched().of(Lane::common).guarded == FeedPlace{};
         reopened_by_.reset();
     }
     if (!holds_word_ || !are_fresh) return;
@@ -496,8 +497,9 @@ bool Budgets::work(Instant now, Instant fills_booked_until, Rhythm::Round round,
 
 void Budgets::send_updates(Instant now) {
     const Vouched& vouched = price_turn_.vouched();
-    ages_.meter_age("word_guarded", now, vouched.guarded);
-    ages_.meter_age("word_settled", now, vouched.settled);
+    ages_.meter_age("word_guarded", now, vouched.of(Lane::express).guarded);
+    ages_.meter_age("word_settled", now, vouched.of(Lane::express).settled);
+    ages_.meter_age("common_word", now, vouched.of(Lane::common).settled);
     bulletins_.send(
         now, {vouched, reviews_, unswept_ == 0, price_turn_.has_looked(), reopening_.is_over()});
 }
@@ -513,7 +515,7 @@ void Budgets::follow_market(Instant now, Instant fills_booked_until) {
     for (const AccountId id : escrow_.changed) nudge(now, id);
     escrow_.changed.clear();
     leveller_.begin_round(now);
-    limits_.begin_round(now, market_.swings(), price_turn_.is_late());
+    limits_.begin_round(now, market_.swings(), price_turn_.is_behind());
     for (const AccountId id : covers_.work(now)) revalue(now, id);
     const Instant fills_known = std::min(fills_booked_until, awaited_fills_.booked_until(now));
     lookout_.on_blind_spots(blind_spots_.on_tick(now, fills_known));
@@ -539,7 +541,7 @@ bool Budgets::do_work(Instant now, Rhythm::Round round) {
     closings_.trim(now);
     if (!round.levels) return false;
     // Every gateway is waiting for the word on this look.
-    if (round.looks && price_turn_.is_unfinished()) return true;
+    if (round.looks && price_turn_.is_awaited()) return true;
     power_calls_.on_tick(now);
     if (const auto over = limits_.inquests().work(now)) {
         const auto& [id, evidence] = *over;

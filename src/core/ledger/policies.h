@@ -61,8 +61,12 @@ struct Policies {
     std::size_t slice_max = SIZE_MAX;
     // A leader's beat is this long for each gateway. See Rhythm.
     Duration beat_per_gateway = 40us;
-    // Nor does its work take any time, so this stands in for a successor's long reopening.
+    // Nor does its work take any time, so this stands in for a successor's long reopening,
     Duration reopening_delay{};
+    // and this for the wait of what the common lane's looks and blind spots find. See PriceTurn.
+    Duration common_delay{};
+    // In a shard of many, an account joins the express lane with so many orders a second.
+    double express_orders_per_s = 50;
     // With about so many accounts times gateways, every gateway still holds every account.
     std::size_t small_shard_max = 1 << 19;
 };

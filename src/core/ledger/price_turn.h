@@ -1,5 +1,9 @@
 // The work that the shard's word on prices waits for: a look at holdings, and the reviews of the
 // accounts whose open orders may have come to need more.
+//
+// A few accounts send nearly all orders, and the others need nearly all reviews. So each lane has a
+// word of its own. The express lane's work comes first, and only that holds up a beat. The common
+// lane's goes on in small slices between beats. See journal/two-words.md.
 #pragma once
 
 #include "ledger/holders/holders.h"
@@ -21,9 +25,10 @@ public:
         std::function<std::size_t(Instant, std::span<const std::uint32_t>)> review;
     };
 
-    PriceTurn(Parts parts, std::size_t slice_max)
-        : with_(std::move(parts)), slice_max_(slice_max) {}
+    PriceTurn(Parts parts, const Policies& policies);
 
+    // Call it after a review of the account, before its terms go out.
+    void set_lane(std::uint32_t place);
     // The account's open orders have come to need so much more.
     void on_new_debt(AccountId id, double added, bool is_steeper = false);
     // One slice of each job. Between beats, only what the last left unfinished. With `holds_word`,
@@ -31,39 +36,65 @@ public:
     void work(Instant now, bool is_beat, bool holds_word);
 
     [[nodiscard]] const Vouched& vouched() const { return vouched_; }
-    // The word waits for the next call.
-    [[nodiscard]] bool is_unfinished() const { return is_late() || !debtors_.empty(); }
-    // It has begun on a look, or on blind spots, that one slice did not finish.
-    [[nodiscard]] bool is_late() const { return !looked_.empty() || settling_; }
+    // The express lane has begun on a look, or on blind spots, that one slice did not finish.
+    [[nodiscard]] bool is_late() const { return !express_.looked.empty() || express_.settling; }
+    // Its word waits for the next call.
+    [[nodiscard]] bool is_awaited() const { return is_late() || !express_.debtors.empty(); }
+    // Either word does.
+    [[nodiscard]] bool is_unfinished() const {
+        return is_awaited() || !common_.looked.empty() || common_.settling ||
+               !common_.debtors.empty();
+    }
+    // There are more reviews than a beat has time for.
+    [[nodiscard]] bool is_behind() const;
     // Open orders have stopped an account since the last call. No other gateway's guard sees those
     // until `blind_max`, so that can't wait for a beat.
     [[nodiscard]] bool take_stops() { return std::exchange(has_stops_, false); }
-    [[nodiscard]] bool has_looked() const { return has_looked_; }
+    [[nodiscard]] bool has_looked() const { return express_.has_looked && common_.has_looked; }
     // Many accounts are being stopped for prices.
     [[nodiscard]] bool is_stormy(Instant now) const { return now < stormy_until_; }
 
 private:
-    void follow_prices(Instant now, bool holds_word);
-    void begin_settling(Instant now);
-    void try_blind_spots();
-    void settle_open_orders(Instant now, bool is_beat);
+    using List = std::vector<std::uint32_t>;
+
+    // The work for one lane's accounts.
+    struct Track {
+        Lane lane{};
+        std::size_t slice = 0;  // Of reviews.
+        Duration delay{};       // See Policies.
+        Covered covered;
+
+        Instant look_due;
+        List found;                             // The places that the last look found,
+        std::span<const std::uint32_t> looked;  // and those of them that are not reviewed.
+        FeedPlace looked_at;
+        Instant reviews_due;
+        std::size_t stopped_by_look = 0;
+        bool has_looked = false;
+
+        List debtors;                       // The places whose open orders have come to need more.
+        std::optional<FeedPlace> settling;  // The word comes to this after
+        List untried;                       // these slots, from the back,
+        List blinded;                       // the places among them that need a review,
+        std::size_t debtors_to_settle = 0;  // and so many of the debtors.
+        Instant tries_due;
+        Instant pass_due;
+    };
+
+    void begin_look(Instant now, Track& track);
+    void follow_prices(Instant now, Track& track, bool is_beat, bool holds_word);
+    void begin_settling(Instant now, Track& track);
+    void try_blind_spots(Instant now, Track& track);
+    void review_debtors(Instant now, Track& track);
+    static void end_settling(Track& track);
 
     Parts with_;
     const std::size_t slice_max_;
+    const double express_orders_per_s_;
+    Track express_;
+    Track common_;
     Vouched vouched_;
-    Instant look_due_;
-    std::vector<std::uint32_t> found_;       // The places that the last look found,
-    std::span<const std::uint32_t> looked_;  // and those of them that are not reviewed.
-    FeedPlace looked_at_;
-    std::size_t stopped_by_look_ = 0;
     Instant stormy_until_;
-    bool has_looked_ = false;
-    std::vector<std::uint32_t> debtors_;  // The places whose open orders have come to need more.
-    std::optional<FeedPlace> settling_;
-    std::span<const std::uint32_t> untried_;  // These slots come before that,
-    std::size_t debtors_to_settle_ = 0;       // and then so many of the debtors.
-    Instant pass_due_;
-    FeedPlace settled_;
     bool has_stops_ = false;
 };
 

@@ -32,7 +32,8 @@ inline constexpr Duration word_wait_max = 5ms;
 inline constexpr std::size_t first_usages_per_call = 8192;
 inline constexpr int first_readings_max = 32;
 inline constexpr std::size_t reviews_per_call = 512;
-inline constexpr std::size_t price_reviews_per_call = 256;  // Of each kind.
+inline constexpr std::size_t price_reviews_per_call = 256;   // Of each kind,
+inline constexpr std::size_t common_reviews_per_call = 160;  // or so many in the common lane.
 // A successor's first updates have so many accounts, and it then opens the others.
 inline constexpr std::size_t reopened_first = 128;
 inline constexpr std::size_t reopened_per_call = 64;
@@ -68,6 +69,9 @@ inline constexpr Duration reopening_wait = 50ms;
 inline constexpr std::size_t blind_tries_per_call = 1536;
 inline constexpr Duration blind_rest_per_try = 2500ns;
 inline constexpr Duration blind_rest_max = 10ms;
+
+// An account leaves the express lane with this part of the orders that it joins it with.
+inline constexpr double express_staying_part = 0.2;
 
 // Prices are looked at no more often than this.
 inline constexpr Duration look_interval = 1500us;

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "base/units.h"
+#include "protocol/lane.h"
 
 namespace headroom {
 
@@ -43,11 +45,20 @@ struct FeedPlace {
 };
 
 // How far in the feed a shard's terms allow for prices.
-struct Vouched {
+struct Covered {
     FeedPlace guarded;  // For holdings and fills,
     FeedPlace settled;  // and for what open orders have come to need, on every gateway.
 
-    friend constexpr bool operator==(Vouched, Vouched) = default;
+    friend constexpr bool operator==(Covered, Covered) = default;
+};
+
+// A shard's word on prices, by Lane.
+struct Vouched {
+    std::array<Covered, lane_count> lanes;
+
+    [[nodiscard]] static constexpr Vouched for_all(Covered word) { return {{word, word}}; }
+    [[nodiscard]] constexpr const Covered& of(Lane lane) const { return lanes[raw(lane)]; }
+    friend constexpr bool operator==(const Vouched&, const Vouched&) = default;
 };
 
 // Tells how far prices had come a while ago.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "protocol/lane.h"
 
 namespace headroom {
 
@@ -39,7 +40,7 @@ private:
     std::uint8_t steps_ = 0;
 };
 
-// They are the same for all gateways. The amounts hold at every look that the shard vouches for.
+// They are the same for all gateways. The amounts hold at every look that their lane's word has.
 struct alignas(8) Terms {
     Coarse allowance;  // Prices may cost the account this much, and every budget still holds.
     Coarse gross;      // The most that a stretch of one in every price can cost its holdings,
@@ -48,7 +49,7 @@ struct alignas(8) Terms {
     Reason stop = Reason::recalled;  // Unless it is none, no order may use a budget's money alone.
     std::uint8_t reduces = 0;  // In spite of a stop, one that loses only where slack is lent may.
     std::uint8_t full_in = 0;  // For a stop that blocks: a scenario with no room at all.
-    std::uint8_t padding = 0;
+    Lane lane = Lane::common;
 
     [[nodiscard]] constexpr bool lets_trade() const { return stop == Reason::none || reduces != 0; }
     friend constexpr bool operator==(const Terms&, const Terms&) = default;
@@ -61,6 +62,7 @@ constexpr Terms stricter_of(Terms terms, Terms bound) {
     terms.gross = std::max(terms.gross, bound.gross);
     terms.vega = std::max(terms.vega, bound.vega);
     terms.unlisted = std::max(terms.unlisted, bound.unlisted);
+    terms.lane = std::min(terms.lane, bound.lane);
     if (bound.stop == Reason::none) return terms;
     terms.reduces = bound.reduces != 0 && (terms.stop == Reason::none || terms.reduces != 0);
     if (terms.stop == Reason::none) terms.stop = bound.stop;

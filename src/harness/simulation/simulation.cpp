@@ -37,6 +37,7 @@ bool tells_only_holders(std::uint64_t seed) {
     return mixes ? seed % 71 < 22 : seed % 29 >= 20;
 }
 bool works_in_slices(std::uint64_t seed) { return seed % 11 < 4; }
+bool lags_in_common(std::uint64_t seed) { return seed % 83 < 50; }
 bool keeps_a_beat(std::uint64_t seed) { return seed % 73 < 30; }
 bool shakes_volatilities(std::uint64_t seed) { return seed % 17 < 6; }
 bool misprints(std::uint64_t seed) { return seed % 19 < 8; }
@@ -345,7 +346,12 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
             (blueprint.settings.tick + 2ms) / blueprint.settings.topology.gateways;
     }
     if (has_sites(seed)) add_sites(blueprint.settings, has_five_copies(seed) ? 5 : 3);
-    if (tells_only_holders(seed)) blueprint.policies.small_shard_max = 0;
+    if (tells_only_holders(seed)) {
+        Random dice(seed);
+        blueprint.policies.small_shard_max = 0;
+        blueprint.policies.express_orders_per_s = 2 + dice.below(10);
+        if (lags_in_common(seed)) blueprint.policies.common_delay = dice.spread(20ms, 300ms);
+    }
     if (has_two_feeds(seed)) blueprint.settings.price_feeds = 2;
     return blueprint;
 }

@@ -215,9 +215,9 @@ bool Holders::may_sleep(AccountId id) const {
     const Books& books = with_.office.books;
     const Safety& safety = with_.states[books.place_of(id)].safety;
     return with_.audience.may_sleep(id) && safety.step == Step::in_force && !safety.pending_run &&
-           !safety.has_new_debt && safety.deficit_since == Instant{} &&
-           safety.inquest_at == Instant{} && with_.escrow.pool(id) == nullptr &&
-           !books.noted_figures().suspects.contains(id);
+           std::ranges::count(safety.has_new_debt, true) == 0 &&
+           safety.deficit_since == Instant{} && safety.inquest_at == Instant{} &&
+           with_.escrow.pool(id) == nullptr && !books.noted_figures().suspects.contains(id);
 }
 
 void Holders::retire(Instant now, std::size_t count) {

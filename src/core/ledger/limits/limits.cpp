@@ -299,6 +299,7 @@ void Limits::set_stop(Case& each) {
     terms.gross = safety.terms.gross;
     terms.vega = safety.terms.vega;
     terms.unlisted = safety.terms.unlisted;
+    terms.lane = safety.terms.lane;
     if (terms == safety.terms && safety.stop_version != 0) return;
     safety.terms = terms;
     safety.stop_version = sessions_.next_version();

@@ -1,5 +1,7 @@
 #include "ledger/limits/lookout.h"
 
+#include "base/meter.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr std::uint64_t holders_memory = 32'768;  // and what it has sold wakes 
 void Lookout::resize(std::size_t accounts) {
     if (accounts == due_.size()) return;
     for (Places* each : {&due_, &awake_, &woken_, &listed_}) each->resize(accounts, true);
+    express_.resize(accounts);
     forget_holders();
     watches_.resize(accounts);
     blindnesses_.resize(accounts);
@@ -31,10 +34,11 @@ void Lookout::on_blind_spots(BlindSpots::Change change) {
     }
 }
 
-std::span<const std::uint32_t> Lookout::exposed_to(double stretch) {
+std::span<const std::uint32_t> Lookout::exposed_to(double stretch, Lane lane) {
     exposed_.clear();
     for (std::uint32_t place = 0; stretch > 0 && place < blindness_max_.size(); ++place) {
-        if (stretch > blindness_max_[place]) exposed_.push_back(place);
+        if (stretch > blindness_max_[place] && express_[place] == (lane == Lane::express))
+            exposed_.push_back(place);
     }
     return exposed_;
 }
@@ -97,7 +101,7 @@ void Lookout::forget_holders() {
 
 // A gain no longer counts once its span is wide.
 void Lookout::wake_holders(Marks& marks, double blind_stretch) {
-    if (++looks_ % holders_memory == 0) forget_holders();
+    if (++wakings_ % holders_memory == 0) forget_holders();
     Bands::Left left = marks.price_bands.take_left() | marks.volatility_bands.take_left();
     const bool is_blinder = blind_stretch > blind_reach_;
     blind_reach_ = is_blinder ? 2 * blind_stretch
@@ -116,8 +120,8 @@ void Lookout::wake_holders(Marks& marks, double blind_stretch) {
     awake_ |= stirred;
 }
 
-bool Lookout::falls_asleep(std::size_t place, const Marks& marks) {
-    if (!woken_.test_set(place, false) && (place + looks_) % sleep_interval != 0) return false;
+bool Lookout::falls_asleep(std::size_t place, const Marks& marks, std::uint64_t looks) {
+    if (!woken_.test_set(place, false) && (place + looks) % sleep_interval != 0) return false;
     const auto& [gauge, drift_max, drift_min, unseen, fills_left] = watches_[place];
     const double hidden = unseen > 0 ? unseen * blind_reach_ : 0;
     if (drift_min != -HUGE_VALF || !(gauge.worst(marks) + hidden <= drift_max)) return false;
@@ -132,13 +136,17 @@ bool Lookout::falls_asleep(std::size_t place, const Marks& marks) {
     return true;
 }
 
-std::span<const std::uint32_t> Lookout::look(Marks& marks, double blind_stretch) {
-    const bool has_moved = std::exchange(marks_version_, marks.version()) != marks.version();
-    if (has_moved) wake_holders(marks, blind_stretch);
-    const Places& read = has_moved ? awake_ |= due_ : due_;
+std::span<const std::uint32_t> Lookout::look(Marks& marks, double blind_stretch, Lane lane) {
+    const std::uint64_t version = marks.version();
+    if (std::exchange(marks_version_, version) != version) wake_holders(marks, blind_stretch);
+    const bool has_moved = std::exchange(versions_read_[raw(lane)], version) != version;
+    const std::uint64_t looks = looks_[raw(lane)] += has_moved ? 1 : 0;
+    read_ = has_moved ? awake_ |= due_ : due_;
+    lane == Lane::express ? read_ &= express_ : read_ -= express_;
     places_.clear();
-    for (auto place = read.find_first(); place != Places::npos; place = read.find_next(place))
+    for (auto place = read_.find_first(); place != Places::npos; place = read_.find_next(place))
         places_.push_back(static_cast<std::uint32_t>(place));
+    meter::count(lane == Lane::express ? "express_read" : "common_read", places_.size());
     std::size_t kept = 0;
     for (std::size_t next = 0; next < places_.size(); ++next) {
         if (next + 2 * gauges_ahead < places_.size()) {
@@ -147,7 +155,7 @@ std::span<const std::uint32_t> Lookout::look(Marks& marks, double blind_stretch)
         }
         const std::uint32_t place = places_[next];
         if (!due_[place]) {
-            if (falls_asleep(place, marks)) continue;
+            if (falls_asleep(place, marks, looks)) continue;
             const Watch& watch = watches_[place];
             const Slopes::Drift drift = watch.gauge.read(marks);
             const double unseen = watch.unseen > 0 ? watch.unseen * blind_stretch : 0;

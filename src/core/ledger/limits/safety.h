@@ -53,7 +53,7 @@ struct Safety {
     Pledges pledges;
     bool wants_pledge = false;  // An order needs what is pledged.
     bool terms_changed = false;
-    bool has_new_debt = false;
+    std::array<bool, lane_count> has_new_debt{};  // It waits for a review in that lane.
     Step step = Step::in_force;
     std::optional<records::RunCompleted> pending_run;
     // Set while that waits for a pledge to end. The room then rests on the run that the books have,
