@@ -1,9 +1,7 @@
-# One node with a core for each shard
+# One node with a thread for each shard
 
-**This is a design. Only its first steps are built:** the [beat](leader-turns.md), and `PriceTurn` and `Bulletins`, which part what a shard works out from what it sends.
-
-A leader is one thread, and it is still full on a wild day. More shards would give it room, but each is a process that follows prices and talks to every gateway.
-The aim is that eight shards cost the agents no more than three, and the ledgers at most 1.3 times the CPU. Before the beat they took 2.5 times.
+A leader is one thread, and it is still full on a wild day. More shards would give it room, but each was a process that followed prices and talked to every gateway.
+The aim was that eight shards cost the agents no more than three, and the ledgers at most 1.3 times the CPU. Before the [beat](leader-turns.md) they took 2.5 times.
 
 ## What grows with the shards
 
@@ -28,38 +26,42 @@ Through shared memory an agent hardly notices their number. Between machines eac
 Without the growth of the first four rows, eight shards would take about 1.15 times what three do on `day`. Levelling is a third of all the growth, and needs no threads:
 its share should be the node's, and not each shard's.
 
-## The design
+## What was built
 
-```
-                 +-- front: sockets, TLS, leases, prices, the beat --+
- gateways <----> |  one report in, one bulletin out                  |
- keepers  <----> +---+---------------+---------------+---------------+
- exchanges           | two rings     |               |
-                   shard           shard           shard          lender
-```
+A front with the connections, and beneath it shards that are unchanged `Node`s, on [threads or not](../docs/internals/architecture.md#a-ledger-node). No message between nodes changed but `Sounding`.
 
-- **A shard stays a `Node`,** with a `Host` that writes frames to a ring. The front is another `Node`. Real nodes give each a thread. The simulator runs them as machines
-  that are killed together and paused apart, with a short link that loses nothing. So it still runs the shipped code, and no lock enters the core.
-- **The front keeps the beat.** It hands every shard the same batch of prices, and that begins a look. It sends each gateway one frame with what the shards have released,
-  and each one's latest word. It waits for no shard: a late one just has an older word. A stop goes at once.
-- **A shard encodes its common news once.** The front copies that for each gateway, so a shard's work no longer grows with the gateways.
-- **A gateway sends one report to a node,** with its marks and its request for a lease once, and a part for each shard that has news. A shard is told only of its parts,
-  and of the slowest gateway's marks at each beat. So most reports never reach its thread.
-- **One request renews every lease, but each shard still saves its own renewal.** A deposed leader must not be able to give one, and only its own journal can prove that.
-  One lease for the node would need all its shards to change leader together.
-- **Prices are decoded once, and each shard keeps its own `Marks`.** Doubts and guesses are journalled by shard, and a review needs figures that stand still.
-  Sharing them would save about 0.02 cores a shard, and need a copy for each look anyway.
-- **Levelling's share is the node's.** The front divides it by what each shard has due.
+| The first design | What was built, and why |
+| --- | --- |
+| The front keeps the beat, and makes one frame for each gateway. | Frames stay each shard's. They share a connection, and so its writes and its [pace](paced-links.md). Through shared memory a frame costs an agent about 1.5 us. |
+| One report to a node | Not built, for the same reason. |
+| Two rings for each shard | Three buffers that the threads swap. A frame may have 128 MiB, and no ring's size suits both that and the cache. |
+| Three nodes with every shard, and one that gathers the leaders | Leaders stay spread. Three nodes are three peers already, a lost one is a third of the shards, and no link carries all. |
+| Levelling's share is the node's, divided by what is due. | Divided equally among the node's leaders. |
+| Prices are decoded once. | They are followed and proved once. Each shard applies the changes to its own board, for 0.01 cores. |
 
-## Order
+A keeper's answer names only a random client number. Five bits of every number that a shard draws now say which shard it is, so the front needs no table.
 
-1. The share of levelling by node, and one frame for each gateway from all shards of a node, still on one thread. The seeds cover that as they are.
-2. One report to a node. That and the frame are the only changes of messages.
-3. The rings and the threads. `Premises` in `ledger/node.cpp` lists what shards share now: prices, soundings and the count of shards led. Each becomes a message.
-4. A layout with three nodes that all have every shard. `Abdication` spreads leaders over nodes, and must then gather them.
+## On one machine
 
-## What is open
+`day`, seed 8301, for 5 s on a 32-core machine. Single runs, before busy accounts had a word of their own. Further cores came from the check threads, whose answers were then later.
 
-- On one machine of 32 cores, eight leaders' cores must come from the agents, who are short too. The gain is for separate machines, unless shards that are half idle can share cores.
-- A lost node is then every shard's takeover at once.
-- The front would move about 200 MB/s under TLS on `day`, with the journals. That may need a second thread, for the keepers.
+| Shards; nodes | Leaders' cores | Denied; missed, thousands per million | Ledgers' CPU | Terms sent, M/s | Agents' time on prices |
+| --- | --- | --- | --- | --- | --- |
+| 3; 9, twice | 3 | 331; 362 and 271; 292 | 3.6 | 1.8 | 2.4 |
+| 3; 3, with threads | 3, shared with the fronts | 366; 388 | 3.4 | | |
+| 8; 3, with threads | 3 | 475; 490 | 3.7 | 1.3 | 3.8 |
+| 6; 3, with threads | 6 | 324; 371 | 5.8 | | |
+| 8; 3, with threads | 8 | 369; 486 | 7.5 | 2.5 | 4.4 |
+| 8; 24, as before | 8 | 419; 497 | 8.8 | 6.0 | 4.4 |
+| 3; 9, with 14 cores for agents and not 9 | 3 | 183; 302 | 3.7 | 1.4 | 1.8 |
+
+The agents' last column includes their wait for a core.
+
+- **On one machine more shards gain nothing,** with threads or without. The agents are what is short.
+- Sharing levelling by node took eight shards' terms from 6.0 to 2.5 million a second, and their budgets from 313,000 to 76,000, which is what three send.
+- The ledgers took twice the CPU of three shards, and not 1.3 times. Leaders fill the cores that they get: reviews after looks went from 143,000 a second to 296,000.
+- An agent works out what each shard's word allows in every turn, and that grows with the shards whatever carries the words.
+- The three fronts took 0.4 to 0.6 cores, most of it in waking and sleeping. That is why a node that reaches its gateways through shared memory, and leads one shard, has no threads.
+
+**Too few cores make threads worse than one thread.** With six shards on four crowded cores, one thread for each node kept its six leaders. Threads had 41 elections, and 18 processes had 51.
+With eight threads on three cores at full size, leaders still changed while the bench read the books, which it then reported as `leaked_budget`. So a node takes threads only if its machine has the cores.

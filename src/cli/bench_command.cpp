@@ -192,6 +192,8 @@ void add_bench(Commands& commands) {
     command.add_option("--scratch", options.scratch, "Where the nodes keep their disks");
     command.add_option("--shards", options.shards, "Ledger shards")
         ->check(CLI::Range(1U, shards_max));
+    command.add_option("--ledgers", options.ledgers, "Ledger nodes, which share out the shards")
+        ->check(CLI::Range(3U, shards_max));
     command.add_option("--exchanges", options.exchanges, "Simulated exchanges")
         ->check(CLI::Range(1U, exchanges_max));
     command.add_option("--risk-cores", options.cores.risk_cores, "Cores for risk runs");

@@ -1,4 +1,5 @@
 #include "bench/fixture.h"
+#include "cluster/cpus.h"
 
 namespace headroom::bench {
 namespace {
@@ -11,6 +12,21 @@ TEST_F(Bench, KeepsEveryPromiseThroughAShortChaos) {
         shell("grep -hE ' (warning|alert): ' logs/*.log | sort");
         ADD_FAILURE() << "The nodes logged:\n" << text_of("output");
     }
+    EXPECT_GT(report.at("approved"), 4000);
+    EXPECT_TRUE(report.at("failover_ms_max").is_number());
+}
+
+// With fewer than eight cores the bench sets none aside, and so the ledgers see them all.
+TEST_F(Bench, KeepsEveryPromiseWithAThreadForEachShard) {
+    std::vector<int> cpus = cluster::allowed_cpus();
+    if (cpus.size() < 4) GTEST_SKIP() << "a ledger takes no threads on so few cores";
+    const std::vector<int> all = cpus;
+    cpus.resize(std::min<std::size_t>(cpus.size(), 7));
+    ASSERT_TRUE(cluster::run_on(cpus));
+    const auto report =
+        bench(fmt::format("chaos {} --seconds 8 --shards 3 --ledgers 3 --sockets", small));
+    cluster::run_on(all);
+    EXPECT_TRUE(report.at("turns").contains("fronts"));
     EXPECT_GT(report.at("approved"), 4000);
     EXPECT_TRUE(report.at("failover_ms_max").is_number());
 }

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
+#include "node/shard_threads.h"
 #include "runtime/loop.h"
 
 namespace headroom::node {
@@ -26,6 +29,26 @@ TEST(LeaderCores, ALedgerMovesThereWhileItLeadsAndThenGoesBack) {
         node.on_tick({});
         EXPECT_EQ(cluster::allowed_cpus(), leads ? std::vector{all.back()} : all);
     }
+}
+
+TEST(LeaderCores, ShardsGetThreadsForSocketsOrForTheirNumberIfThereAreCores) {
+    config::ClusterFile file;
+    const auto has_threads_on = [&](int cores) {
+        std::vector<int> cpus(cores);
+        std::iota(cpus.begin(), cpus.end(), 0);
+        return wants_shard_threads(file, 0, cpus);
+    };
+    EXPECT_FALSE(has_threads_on(32));
+    file.settings.topology.shards = 8;
+    EXPECT_TRUE(has_threads_on(8));
+    EXPECT_FALSE(has_threads_on(7));
+    file.cpus["leader"] = {6, 7};
+    EXPECT_TRUE(has_threads_on(7));
+
+    file = {};
+    file.placements["ledger:0"].host = "other";
+    EXPECT_TRUE(has_threads_on(3));
+    EXPECT_FALSE(has_threads_on(2));
 }
 
 }  // namespace

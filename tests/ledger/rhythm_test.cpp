@@ -58,6 +58,14 @@ TEST(Rhythm, LevellingKeepsToItsShareOnASlowMachine) {
     EXPECT_LT(leader.levelling, 340ms);
 }
 
+TEST(Rhythm, TheLeadersOfANodeDivideOneShareOfLevelling) {
+    TimedLeader leader;
+    leader.rhythm.share_with(3);
+    leader.run({});
+    EXPECT_GT(leader.levelling, 70ms);
+    EXPECT_LT(leader.levelling, 115ms);
+}
+
 TEST(Rhythm, ALateWordGetsMostOfTheTimeAndStarvesNothing) {
     TimedLeader leader{.look_time = 2ms, .level_time = 1ms};
     leader.run({.is_word_late = true});

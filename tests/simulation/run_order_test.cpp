@@ -74,13 +74,17 @@ TEST_P(RunOrderAfterARevision, AWaitingOrderDoesNotWaitForTheNextRanking) {
     world().run_for(3s);
     widen_alfa();
     int refused = 0;
+    std::ptrdiff_t all_before = 0;
     for (std::uint32_t number = 300; number > 20; number -= 23) {
         const Order first = order(AccountId{number}, 1);
         if (reason(0, first) == Reason::none) continue;
         ++refused;
-        EXPECT_LT(runs_before(first.account, world().now(), 30ms), 8) << number;
+        const std::ptrdiff_t before = runs_before(first.account, world().now(), 30ms);
+        ASSERT_LE(before, 8) << number;  // Four for each worker.
+        all_before += before;
     }
     EXPECT_GT(refused, 5);
+    EXPECT_LT(all_before, 6 * refused);
 }
 
 const auto shard_kinds =

@@ -30,6 +30,7 @@ public:
     // False if the frame is not for this shard alone.
     bool on_message(Instant now, NodeId from, Frame frame);
     void on_prices(std::span<const InstrumentId> changed) { budgets_.on_prices(changed); }
+    void share_node(std::uint32_t leaders) { rhythm_.share_with(leaders); }
     Instant on_tick(Instant now);
     // It can still save, so no standby will unseat it, but another node would serve better.
     [[nodiscard]] bool is_cut_off(Instant now) const {

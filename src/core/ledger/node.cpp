@@ -1,9 +1,7 @@
-#include "ledger/node.h"
-
+// One shard on one ledger node: a replica of it, and its leader if it has won that.
 #include "base/invariant.h"
-#include "journal/former_shards.h"
 #include "ledger/failover/abdication.h"
-#include "ledger/failover/detour.h"
+#include "ledger/front.h"
 #include "ledger/kept_kills.h"
 #include "ledger/leader.h"
 
@@ -22,26 +20,23 @@ constexpr Duration slow_link_time = 5s;
 constexpr Duration rehearsal_max = 80ms;
 // Long enough for a link whose first handshake hangs to be made again.
 constexpr Duration first_prices_time = 4s;
-// Waking costs a standby more than its work does, so one at rest has a turn only this often. A
-// message that is not part of that routine keeps it awake for a while.
-constexpr Duration resting_tick = 4ms;
-constexpr Duration wakeful_time = 100ms;
 
-// What the shards of one node share.
+// What outlasts a shard's terms, books and replicas.
 struct Premises {
     Host& host;
     const Settings& settings;
-    const Reference founding;
+    const Reference& founding;
     const Policies policies;
     const journal::ReplicaSizes sizes;
     const std::uint32_t node;
     Lender* const lender;
+    const bool has_own_thread;
     prices::Client prices;
-    Soundings soundings{host, settings};
+    Soundings soundings;
     LinkView link;
     Instant handed_over_at;
-    std::ptrdiff_t shards_led = 0;
-    Instant awake_until;
+    std::uint32_t shards_led = 0;  // By its node.
+    Wakefulness wakefulness;
 };
 
 // Going on with books that can't be read would give wrong answers.
@@ -108,7 +103,9 @@ public:
         return books_->checkpoint_part(part, out);
     }
 
-    [[nodiscard]] bool is_busy() const override { return premises_.shards_led > 0; }
+    [[nodiscard]] bool is_busy() const override {
+        return premises_.has_own_thread ? leads() : premises_.shards_led > 0;
+    }
 
     [[nodiscard]] std::unique_ptr<journal::Replayer> make_replayer() const override {
         return std::make_unique<SecondBooks>(premises_, shard_);
@@ -209,9 +206,7 @@ public:
                 leader_->is_at_ease(now) && !replica_->is_saving_slowly(now));
     }
 
-    [[nodiscard]] Duration led_for(Instant now, std::uint32_t shard) const {
-        return leader_ && shard == shard_ ? now - elected_at_ : Duration{};
-    }
+    [[nodiscard]] Instant elected_at() const { return elected_at_; }
     [[nodiscard]] bool leads() const { return leader_ != nullptr; }
     [[nodiscard]] bool is_standing_by() const { return !leader_ && !understudy_; }
 
@@ -219,6 +214,7 @@ public:
         Instant next = now + premises_.settings.tick;
         if (leader_) {
             leader_->on_prices(changed_prices);
+            leader_->share_node(premises_.shards_led);
             next = leader_->on_tick(now);
             offer_if_deaf(now);
             step_down_if_cut_off(now);
@@ -233,7 +229,8 @@ public:
         if (relieve_by_) take_offer(now);
         if (now - prepared_at_ > premises_.settings.leader_timeout) set_understudy_aside();
         keep_spare_understudy(now);
-        if (is_standing_by() && now >= premises_.awake_until && replica_ && replica_->is_at_rest())
+        if (is_standing_by() && premises_.wakefulness.may_rest(now) && replica_ &&
+            replica_->is_at_rest())
             return std::max(next,
                             now + std::min(resting_tick, premises_.settings.leader_heartbeat / 5));
         if (!understudy_ || prepared_at_ != now) return next;
@@ -372,82 +369,87 @@ private:
     std::uint32_t deaf_offers_ = 0;
 };
 
-class LedgerNode final : public Node {
+class MarkingHost final : public ProxyHost {
 public:
-    LedgerNode(Host& host, journal::Disk& disk, const Settings& settings,
-               const Reference& reference, std::uint32_t index, Policies policies,
-               journal::ReplicaSizes sizes, Lender* lender)
-        : premises_{host,
-                    settings,
-                    reference,
-                    policies,
-                    sizes,
-                    index,
-                    lender,
-                    prices::Client(host, settings, reference.opening_prices(settings.additions_max))},
-          detour_(host, settings.topology),
-          former_shards_(host, disk, settings.topology, index) {
-        for (const std::uint32_t shard : settings.topology.shards_on(index)) {
-            shards_.emplace_back(premises_, disk, shard);
-        }
+    MarkingHost(Host& host, std::uint32_t shard) : ProxyHost(host), shard_(shard) {}
+
+    std::uint64_t random() override {
+        return (ProxyHost::random() & ~drawer_mask) | shard_ << drawer_shift;
     }
+
+private:
+    const std::uint64_t shard_;
+};
+
+class ShardNode final : public Node {
+public:
+    ShardNode(Host& host, const Grounds& grounds, std::uint32_t shard)
+        : host_(host, shard),
+          premises_{host_,
+                    grounds.settings,
+                    grounds.founding,
+                    grounds.policies,
+                    grounds.sizes,
+                    grounds.node,
+                    grounds.lender,
+                    grounds.has_threads,
+                    prices::Client(host_, grounds.settings,
+                                   grounds.founding.opening_prices(grounds.settings.additions_max),
+                                   the_front),
+                    Soundings(host_, grounds.settings, shard)},
+          shard_(premises_, grounds.disk, shard) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
         if (premises_.prices.on_message(now, from, frame)) return;
         if (premises_.soundings.on_message(now, from, frame)) return;
-        if (from.role != Role::keeper && from.role != Role::risk)
-            premises_.awake_until = now + wakeful_time;
-        for (Shard& shard : shards_) {
-            if (shard.on_message(now, from, frame)) return;
+        if (from == the_front) {
+            host_.dispatch<ShardsLed>(frame,
+                                      [&](ShardsLed led) { premises_.shards_led = led.count; });
+            return;
         }
-        if (former_shards_.on_message(now, from, frame)) return;
-        for (Shard& shard : shards_) shard.on_peer_message(now, from, frame);
-        premises_.host.dispatch<LinkQuery>(frame, [&](const LinkQuery& query) {
-            premises_.link.led_for = {};
-            for (const Shard& shard : shards_)
-                premises_.link.led_for += shard.led_for(now, query.shard);
-            premises_.link.since_handover = now - premises_.handed_over_at;
-            premises_.host.send(from, premises_.link);
-        });
-        detour_.on_message(from, frame);
+        premises_.wakefulness.on_message(now, from);
+        if (!shard_.on_message(now, from, frame)) shard_.on_peer_message(now, from, frame);
     }
 
     Instant on_tick(Instant now) override {
-        const bool rests = is_standing_by() && now >= premises_.awake_until;
-        premises_.prices.rest_for(rests ? resting_tick : Duration{});
-        Instant next = premises_.prices.on_tick(now);
+        premises_.prices.on_tick(now);
         premises_.prices.take_changed(changed_prices_);
-        for (Shard& shard : shards_) next = std::min(next, shard.on_tick(now, changed_prices_));
-        former_shards_.on_tick(now);
+        const Instant next = shard_.on_tick(now, changed_prices_);
+        premises_.soundings.on_tick(now, shard_.leads());
         const Topology& topology = premises_.settings.topology;
-        const std::ptrdiff_t share = (topology.shards + topology.ledgers - 1) / topology.ledgers;
-        premises_.shards_led = std::ranges::count_if(shards_, &Shard::leads);
-        premises_.soundings.on_tick(now, premises_.shards_led > 0);
-        premises_.link.slow_trip = premises_.soundings.slow_trip(now);
-        if (premises_.link.slow_trip == Duration{}) premises_.link.is_own_fault = 0;
-        for (Shard& shard : shards_) shard.consider_handing_over(now, premises_.shards_led > share);
+        const std::uint32_t share = (topology.shards + topology.ledgers - 1) / topology.ledgers;
+        shard_.consider_handing_over(now, premises_.shards_led > share);
+        tell_front(now);
         return next;
     }
 
-    [[nodiscard]] bool is_standing_by() const override {
-        return std::ranges::all_of(shards_, &Shard::is_standing_by);
-    }
+    [[nodiscard]] bool is_standing_by() const override { return shard_.is_standing_by(); }
 
 private:
+    void tell_front(Instant now) {
+        const Duration slow_trip = premises_.soundings.slow_trip(now);
+        if (slow_trip == Duration{}) premises_.link.is_own_fault = 0;
+        const Bearing bearing{.leads = shard_.leads(),
+                              .stands_by = is_standing_by(),
+                              .handovers = premises_.link.handovers,
+                              .is_own_fault = premises_.link.is_own_fault,
+                              .slow_trip = slow_trip,
+                              .handed_over_at = premises_.handed_over_at,
+                              .elected_at = shard_.elected_at()};
+        if (std::exchange(told_, bearing) != bearing) host_.send(the_front, bearing);
+    }
+
+    MarkingHost host_;
     Premises premises_;
-    Detour detour_;
-    journal::FormerShards former_shards_;
-    std::deque<Shard> shards_;
+    Shard shard_;
     std::vector<InstrumentId> changed_prices_;
+    Bearing told_;
 };
 
 }  // namespace
 
-std::unique_ptr<Node> make_node(Host& host, journal::Disk& disk, const Settings& settings,
-                                const Reference& reference, std::uint32_t index, Policies policies,
-                                journal::ReplicaSizes sizes, Lender* lender) {
-    return std::make_unique<LedgerNode>(host, disk, settings, reference, index, policies, sizes,
-                                        lender);
+std::unique_ptr<Node> make_shard(Host& host, const Grounds& grounds, std::uint32_t shard) {
+    return std::make_unique<ShardNode>(host, grounds, shard);
 }
 
 }  // namespace headroom::ledger

@@ -10,7 +10,8 @@ namespace headroom::ledger {
 void Rhythm::on_time(Instant now) {
     if (!levelling_since_) return;
     const Duration took = now - *std::exchange(levelling_since_, std::nullopt);
-    rested_at_ = now + std::min(rest_per_levelling_ * took, tuning::levelling_rest_max);
+    const int rests = leaders_ * (rest_per_levelling_ + 1) - 1;
+    rested_at_ = now + std::min(rests * took, leaders_ * tuning::levelling_rest_max);
 }
 
 // Gateways report whether or not they are read, and a look takes one whose report is unread for

@@ -10,6 +10,7 @@
 // tick is no beat: each round then does everything.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/units.h"
@@ -34,6 +35,8 @@ public:
 
     Rhythm(Duration beat, Duration tick) : beat_(beat > tick ? beat : Duration{}) {}
 
+    // Levelling's share is the node's, so more shards there make no more work for the agents.
+    void share_with(std::uint32_t leaders) { leaders_ = std::max(static_cast<int>(leaders), 1); }
     // Call it whenever the leader is given the time. That tells how long its last round took.
     void on_time(Instant now);
     Round begin(Instant now, const Load& load);
@@ -58,6 +61,7 @@ private:
     bool has_levelled_ = false;  // Since the last.
     std::optional<Instant> levelling_since_;
     int rest_per_levelling_ = 0;
+    int leaders_ = 1;  // On this node.
     Instant rested_at_;
 };
 

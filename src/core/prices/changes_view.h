@@ -10,6 +10,7 @@ public:
     // Empty unless `bytes` are exactly one Changes.
     static std::optional<ChangesView> of(Bytes bytes) {
         ChangesView view;
+        view.bytes_ = bytes;
         const bool is_whole = take_list(bytes, sizeof(ShortTick), view.short_ticks_) &&
                               take_list(bytes, sizeof(Tick), view.other_ticks_) &&
                               take_list(bytes, sizeof(Guess), view.guesses_) &&
@@ -17,6 +18,7 @@ public:
         return is_whole ? std::optional(view) : std::nullopt;
     }
 
+    [[nodiscard]] Bytes bytes() const { return bytes_; }
     void for_each(auto&& visit) const {
         for_each_short([&](ShortTick tick) { visit(tick.whole()); });
         for_each_other(visit);
@@ -48,6 +50,7 @@ private:
         return true;
     }
 
+    Bytes bytes_;
     Bytes short_ticks_;
     Bytes other_ticks_;
     Bytes guesses_;

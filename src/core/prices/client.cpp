@@ -1,9 +1,10 @@
 #include "prices/client.h"
 
+#include "base/invariant.h"
 #include "prices/board.h"
-#include "prices/follower.h"
 #include "prices/pair_protocol.h"
 #include "prices/scales.h"
+#include "prices/tap.h"
 
 namespace headroom::prices {
 namespace {
@@ -20,8 +21,10 @@ constexpr int lessons_if_ahead = 3;
 struct Client::State {
     Host& host;
     Board board;
-    Follower follower;
     Duration age_max;
+    NodeId tap;
+    std::optional<Follower> follower{};  // Unless it has a tap.
+    std::optional<Followed> followed{};  // If it has.
     Digest digest{};
     std::vector<Guess> new_guesses{};
     std::vector<InstrumentId> new_remarks{};
@@ -34,9 +37,35 @@ struct Client::State {
     Instant disputed_until{};
     std::uint64_t disputes_version = 0;
 
+    [[nodiscard]] std::optional<Proof> proof() const {
+        if (followed) return followed->proof;
+        return follower ? follower->proof() : std::nullopt;
+    }
+
+    void apply(FeedPlace until, const ChangesView& changes) {
+        if (until.life != digest.swings.until.life) {
+            lesson_at = {};
+            board.on_new_feed();
+        }
+        board.apply(changes);
+        changes.read(digest);
+    }
+
+    bool on_followed(NodeId from, Frame frame) {
+        if (frame.type != Followed::type || from != tap) return false;
+        const bool is_whole = wire::take(frame.body, followed.emplace());
+        INVARIANT(is_whole);
+        if (const auto changes = ChangesView::of(frame.body)) apply(followed->place, *changes);
+        return true;
+    }
+
     void send_part(Instant now) {
         const Scales part = scales.part_at(next_part);
-        pupil ? host.send(*pupil, part) : follower.send_upstream(part);
+        if (pupil || !follower) {
+            host.send(pupil.value_or(tap), part);
+        } else {
+            follower->send_upstream(part);
+        }
         next_part = part.later_parts != 0 ? next_part + 1 : 0;
         lesson_at =
             now + (next_part != 0 ? part_interval
@@ -64,33 +93,29 @@ struct Client::State {
         const Stamp known = digest.swings.stamp;
         const bool is_due =
             known < scales.stamp || lessons < (known == scales.stamp ? 1 : lessons_if_ahead);
-        if (!is_due || now < lesson_at || !follower.proof()) return;
+        if (!is_due || now < lesson_at || !proof()) return;
         pupil.reset();
         ++lessons;
         send_part(now);
     }
 };
 
-Client::Client(Host& host, const Settings& settings, std::vector<Price> opening)
-    : state_(new State{host,
-                       Board(std::move(opening)),
-                       {host,
-                        settings,
-                        {settings.topology.price_relays, settings.price_feeds},
-                        [this](FeedPlace until, const ChangesView& changes) {
-                            if (until.life != swings().until.life) {
-                                state_->lesson_at = {};
-                                state_->board.on_new_feed();
-                            }
-                            state_->board.apply(changes);
-                            changes.read(state_->digest);
-                        }},
-                       settings.price_age_max}) {}
+Client::Client(Host& host, const Settings& settings, std::vector<Price> opening,
+               std::optional<NodeId> tap)
+    : state_(new State{host, Board(std::move(opening)), settings.price_age_max,
+                       tap.value_or(NodeId{})}) {
+    if (tap) return;
+    state_->follower.emplace(
+        host, settings, Follower::Upstream{settings.topology.price_relays, settings.price_feeds},
+        [this](FeedPlace until, const ChangesView& changes) { state_->apply(until, changes); });
+}
 
 Client::~Client() = default;
 
 bool Client::on_message(Instant now, NodeId from, Frame frame) {
-    if (state_->follower.on_message(now, from, frame)) return true;
+    if (state_->follower ? state_->follower->on_message(now, from, frame)
+                         : state_->on_followed(from, frame))
+        return true;
     return state_->host.dispatch<PriceQuery>(
                frame, [&](const PriceQuery&) { state_->host.send(from, view(now)); }) ||
            state_->host.dispatch<SecondOpinion>(
@@ -102,10 +127,12 @@ Instant Client::on_tick(Instant now) {
     state_->board.take_remarked(state_->new_remarks);
     if (state_->scales.stamp != Stamp{}) state_->give_lesson(now);
     if (!state_->disputed.empty() && now >= state_->disputed_until) state_->set_disputed({});
-    return state_->follower.on_tick(now);
+    return state_->follower ? state_->follower->on_tick(now) : Instant::max();
 }
 
-void Client::rest_for(Duration pace) { state_->follower.set_pace_min(pace); }
+void Client::rest_for(Duration pace) {
+    if (state_->follower) state_->follower->set_pace_min(pace);
+}
 
 void Client::teach(Stamp stamp, const std::function<Scales()>& make) {
     if (stamp <= state_->scales.stamp) return;
@@ -121,7 +148,9 @@ std::span<const Guess> Client::new_guesses() const { return state_->new_guesses;
 
 std::span<const InstrumentId> Client::new_remarks() const { return state_->new_remarks; }
 
-PriceView Client::view(Instant now) const { return state_->follower.view(now); }
+PriceView Client::view(Instant now) const {
+    return state_->follower ? state_->follower->view(now) : PriceView{};
+}
 
 void Client::set_opening(InstrumentId underlying, Price price) {
     state_->board.set_opening(underlying, price);
@@ -139,16 +168,17 @@ std::uint64_t Client::disputes_version() const { return state_->disputes_version
 
 InstrumentId Client::id_at(std::uint32_t index) const { return state_->board.id_at(index); }
 
-FeedPlace Client::place() const { return state_->follower.place(); }
+FeedPlace Client::place() const {
+    return state_->follower ? state_->follower->place()
+                            : state_->followed.value_or(Followed{}).place;
+}
 
 Instant Client::fresh_until() const {
-    const auto proof = state_->follower.proof();
+    const auto proof = state_->proof();
     return proof ? proof->alive_at + state_->age_max : Instant{};
 }
 
-Instant Client::complete_at() const {
-    return state_->follower.proof().value_or(Proof{}).complete_at;
-}
+Instant Client::complete_at() const { return state_->proof().value_or(Proof{}).complete_at; }
 
 void Client::take_changed(std::vector<InstrumentId>& changed) {
     state_->board.take_changed(changed);

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -17,7 +18,9 @@ struct Scales;
 class Client {
 public:
     // `opening` is by index, and its size is the most instruments there will ever be.
-    Client(Host& host, const Settings& settings, std::vector<Price> opening);
+    // With a `tap`, it follows nobody itself, and takes what a Tap of that name passes on.
+    Client(Host& host, const Settings& settings, std::vector<Price> opening,
+           std::optional<NodeId> tap = {});
     ~Client();
 
     // False if the frame belongs to another protocol.

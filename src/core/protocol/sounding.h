@@ -10,6 +10,8 @@ namespace headroom {
 // Whoever gets one sends it straight back.
 struct Sounding {
     static constexpr MessageType type = 180;
+    std::uint32_t shard = 0;
+    std::uint32_t padding = 0;
     Instant sent;
     Duration attended{};
 };

@@ -69,7 +69,7 @@ void lay_out(config::ClusterFile& file, const RunOptions& options, const Prepare
             topology.shards = peak_shards;
         topology.ledgers = std::min(3 * topology.shards, shards_max);
     }
-    topology.ledgers = std::max(topology.ledgers, 3U);
+    topology.ledgers = options.ledgers != 0 ? options.ledgers : std::max(topology.ledgers, 3U);
     const auto needed =
         static_cast<std::uint32_t>(std::lround(orders_per_s / exchange_orders_per_s));
     topology.exchanges = options.exchanges != 0
@@ -122,7 +122,11 @@ void place_on_cores(config::ClusterFile& file, const CoreWishes& wishes, CorePla
     }
     std::vector<int> centre = set_aside_cores(plan, wishes.centre_cores);
     if (centre.empty()) return;
-    const std::size_t leaders = std::min(topology.shards, topology.ledgers);
+    // A node's further shards have threads, which get what the keepers can spare.
+    const std::size_t spare =
+        centre.size() - std::min<std::size_t>(centre.size(), topology.keepers);
+    const std::size_t leaders =
+        std::min<std::size_t>(topology.shards, std::max<std::size_t>(topology.ledgers, spare));
     if (centre.size() >= leaders + centre_cores_min) {
         file.cpus["leader"].assign(centre.end() - std::ptrdiff_t(leaders), centre.end());
         centre.resize(centre.size() - leaders);

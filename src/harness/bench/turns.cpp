@@ -46,6 +46,7 @@ struct TurnSums {
 std::string group_of(const TurnWindow& window) {
     if (window.node.role == Role::gateway) return "agents";
     if (window.node.role != Role::ledger) return std::string(role_name(window.node.role));
+    if (std::ranges::count(window.readings, "front", &Reading::name) != 0) return "fronts";
     return std::ranges::count(window.readings, "leading", &Reading::name) != 0 ? "leaders"
                                                                                : "standbys";
 }

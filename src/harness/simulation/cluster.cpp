@@ -1,5 +1,6 @@
 #include "simulation/cluster.h"
 
+#include "base/invariant.h"
 #include "history/venue_logs.h"
 #include "ledger/node.h"
 #include "prices/relay.h"
@@ -7,6 +8,7 @@
 #include "simulation/disk_node.h"
 #include "simulation/lending_node.h"
 #include "simulation/narration.h"
+#include "simulation/shard_threads.h"
 #include "simulation/true_time.h"
 #include "venue/exchange.h"
 
@@ -127,8 +129,12 @@ std::unique_ptr<Node> Cluster::make_ledger(Host& host, journal::Disk& disk, std:
     auto lender = post_ ? std::make_unique<ledger::Lender>(own, founding().accounts().size(), index,
                                                            blueprint_.lenders_spin)
                         : nullptr;
+    auto threads = blueprint_.shard_lag_max
+                       ? std::make_unique<ShardThreads>(host, *blueprint_.shard_lag_max)
+                       : nullptr;
+    shard_threads_[index] = threads.get();
     auto node = ledger::make_node(host, disk, own, founding(), index, blueprint_.policies,
-                                  blueprint_.replica_sizes, lender.get());
+                                  blueprint_.replica_sizes, lender.get(), std::move(threads));
     if (blueprint_.wrap_ledger) node = blueprint_.wrap_ledger(std::move(node));
     if (!post_) return node;
     return std::make_unique<LendingNode>(*post_, NodeId{Role::ledger, index}, std::move(lender),
@@ -261,6 +267,11 @@ void Cluster::record(Fault fault, NodeId node, std::string_view detail) {
 }
 
 void Cluster::copy_disk(NodeId node) { disk_copies_[node] = disk(node).snapshot(); }
+
+void Cluster::pause_shard(NodeId node, std::uint32_t shard, Duration length) {
+    INVARIANT(has_shard_threads() && world_->node(node) != nullptr);
+    shard_threads_.at(node.index)->pause(shard, world_->clock(node) + length);
+}
 
 void Cluster::stop(Fault fault, NodeId node) {
     world_->kill(node);

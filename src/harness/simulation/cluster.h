@@ -19,6 +19,8 @@ namespace headroom::sim {
 // The product's timing of leases and failover, with a coarser tick and small tables.
 Settings small_settings();
 
+class ShardThreads;
+
 struct Blueprint {
     Reference firm;
     // What ledgers and gateways start with, if that is only the first part of the firm.
@@ -33,6 +35,8 @@ struct Blueprint {
     ledger::Policies policies = ledger::best_policies;
     std::optional<PostalService> post;  // Without it, ledgers have no lenders.
     bool lenders_spin = true;
+    // If set, each shard has a thread, which may take so long to notice a message.
+    std::optional<Duration> shard_lag_max;
     // If set, each ledger node runs inside what this returns, such as a stopwatch.
     std::function<std::unique_ptr<Node>(std::unique_ptr<Node>)> wrap_ledger;
     std::FILE* log = nullptr;  // If set, gets every fault, log line, trace and answer.
@@ -101,6 +105,9 @@ public:
     // copy_disk(), and `degrade` is only recorded.
     void apply(Fault fault, NodeId node);
     void copy_disk(NodeId node);
+    [[nodiscard]] bool has_shard_threads() const { return blueprint_.shard_lag_max.has_value(); }
+    // Stops one thread of a ledger node that is up. It records nothing.
+    void pause_shard(NodeId node, std::uint32_t shard, Duration length);
     // Records a fault that the caller applies by itself, such as a cut of one link.
     void record(Fault fault, NodeId node, std::string_view detail = {});
 
@@ -139,6 +146,7 @@ private:
     std::vector<Played> tape_;
     std::vector<NodeId> leaders_;
     std::set<NodeId> rejoining_;
+    std::map<std::uint32_t, ShardThreads*> shard_threads_;  // Of each ledger's latest start.
     std::map<NodeId, journal::MemoryDisk> disks_;
     std::map<NodeId, journal::MemoryDisk::Snapshot> disk_copies_;
     std::unique_ptr<World> world_;

@@ -37,6 +37,7 @@ Faults::Faults(Cluster& cluster)
         kinds_.push_back(random_.pick(all));
     }
     if (cluster.post() != nullptr) kinds_.insert(kinds_.end(), 2, &Faults::ambush_loan);
+    if (cluster.has_shard_threads()) kinds_.insert(kinds_.end(), 2, &Faults::pause_shard);
     if (cluster.settings().price_feeds > 1)
         kinds_.insert(kinds_.end(), kinds_.size(), &Faults::trouble_feed);
     if (random_.chance(0.6)) change_drift({});
@@ -161,6 +162,18 @@ void Faults::pause(Duration length) {
     }
     cluster_.apply(Fault::pause, *node);
     repair_later(*node, length, [this, node] { cluster_.apply(Fault::resume, *node); });
+}
+
+// Its front goes on, and so its prices and its connections do.
+void Faults::pause_shard(Duration length) {
+    const auto node = claim({Role::ledger});
+    if (!node || !world_.running(*node)) return;
+    const std::vector shards = cluster_.settings_of(*node).topology.shards_on(node->index);
+    if (shards.empty()) return;
+    const std::uint32_t shard = random_.pick(shards);
+    cluster_.record(Fault::pause, *node, fmt::format("(the thread of shard {})", shard));
+    cluster_.pause_shard(*node, shard, length);
+    repair_later(*node, length, [this, node] { cluster_.record(Fault::resume, *node); });
 }
 
 // On waking it approves on a lease that is over, which it can't know and the audit won't allow. So

@@ -42,6 +42,7 @@ private:
     void lose_disk(Duration length);
     void corrupt_disk(Duration length);
     void pause(Duration length);
+    void pause_shard(Duration length);
     void freeze(Duration length);
     void isolate(Duration length);
     void cut_partly(Duration length);

@@ -52,6 +52,7 @@ bool loses_exchanges(std::uint64_t seed) { return seed % 31 < 6; }
 bool has_terms(std::uint64_t seed) { return seed % 59 < 12; }
 bool corrects(std::uint64_t seed) { return seed % 37 < 8 && !imports_late(seed); }
 bool has_credit(std::uint64_t seed) { return seed % 41 < 12; }
+bool has_shard_threads(std::uint64_t seed) { return seed % 83 >= 58; }
 bool rushes_takeovers(std::uint64_t seed) { return seed % 79 < 30 && !has_terms(seed); }
 // The blinding faults move prices, which a night must not.
 bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
@@ -62,12 +63,14 @@ bool sells_short(std::uint64_t seed) {
     return seed % 67 < 14 && !has_night(seed) && !loses_exchanges(seed);
 }
 
-Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers) {
+Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers,
+                         bool has_threads = false) {
     Blueprint blueprint;
     Settings& settings = blueprint.settings;
     Topology& topology = settings.topology;
     topology.gateways = 2 + random.below(3);
-    topology.shards = 1 + random.below(2);
+    topology.shards = has_threads ? 2 + random.below(3) : 1 + random.below(2);
+    if (has_threads) blueprint.shard_lag_max = random.spread(10us, 1ms);
     topology.exchanges = 1 + random.below(2);
     topology.keepers = random.chance(0.85) ? 3 : 4;
     constexpr std::array answers{AnswerWhen::recorded, AnswerWhen::recorded, AnswerWhen::copied,
@@ -333,7 +336,8 @@ void count_events(Cluster& cluster, Outcome& outcome) {
 Blueprint blueprint_of(std::uint64_t seed, Random& random) {
     if (seed >= first_storage_seed)
         return for_storage(draw_blueprint(random, /*varied=*/false, 2), random);
-    Blueprint blueprint = draw_blueprint(random, is_varied(seed), archivers_of(seed));
+    Blueprint blueprint =
+        draw_blueprint(random, is_varied(seed), archivers_of(seed), has_shard_threads(seed));
     if (imports_late(seed)) add_late_entries(blueprint);
     if (has_lenders(seed)) add_lenders(blueprint, seed);
     if (works_in_slices(seed)) {

@@ -15,6 +15,7 @@
 #include "node/model_program.h"
 #include "node/moved_prices.h"
 #include "node/node_disk.h"
+#include "node/shard_threads.h"
 #include "node/venue_role.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
@@ -28,6 +29,8 @@ namespace headroom::node {
 namespace {
 
 constexpr std::uint64_t reserve_bytes = 64 << 20;  // Of a keeper's disk, and of an archiver's.
+constexpr std::size_t warm_bytes_max = 512 << 20;  // Of one thread's heap.
+constexpr std::size_t front_bytes_max = 64 << 20;
 
 struct Stage {
     const config::ClusterFile& file;
@@ -64,13 +67,19 @@ Result<> run_ledger(const Stage& stage) {
     if (!reference) return tl::unexpected(reference.error());
     // About what an account comes to in the books, their checkpoints and a leader's tables.
     const Topology& topology = stage.settings.topology;
-    const std::size_t accounts =
-        reference->accounts().size() * topology.shards_on(stage.index()).size() / topology.shards;
-    const std::size_t bytes = accounts * (24'000 + 512 * topology.gateways);
+    const std::size_t shard_bytes =
+        reference->accounts().size() * (24'000 + 512 * topology.gateways) / topology.shards;
+    const std::vector<int> leader_cpus = stage.file.cpus_of("leader");
+    const bool has_threads =
+        wants_shard_threads(stage.file, stage.index(), cluster::allowed_cpus());
+    stage.loop.log(Severity::info,
+                   has_threads ? "each shard has a thread" : "all shards share one thread");
+    const std::size_t bytes = has_threads ? std::min(shard_bytes, front_bytes_max)
+                                          : shard_bytes * topology.shards_on(stage.index()).size();
     // A wild day takes more, and a fresh page can hold a leader up for 15 ms.
-    const std::jthread warming =
-        bytes > 64 << 20 ? runtime::keep_heap_warm(std::min<std::size_t>(bytes, 512 << 20))
-                         : runtime::warm_heap_behind(bytes);
+    const std::jthread warming = bytes > 64 << 20
+                                     ? runtime::keep_heap_warm(std::min(bytes, warm_bytes_max))
+                                     : runtime::warm_heap_behind(bytes);
     ledger::Policies policies = ledger::best_policies;
     policies.model = &model::model_of(stage.file.risk_model);
     journal::ReplicaSizes sizes;
@@ -82,10 +91,14 @@ Result<> run_ledger(const Stage& stage) {
                           !cpus.empty());
     const std::jthread lending = start_lender(lender, **datagrams, cpus);
     return with_disk(stage.file, stage.loop, [&](journal::Disk& disk) {
-        const auto ledger = ledger::make_node(stage.loop, disk, stage.settings, *reference,
-                                              stage.index(), policies, sizes, &lender);
-        OnLeaderCores node(stage.loop, *ledger, stage.file.cpus_of("leader"));
-        stage.loop.run(node, stage.settings.centre_gather());
+        const Duration gather = stage.settings.centre_gather();
+        const ShardThreadOptions threads{gather, leader_cpus,
+                                         std::min(2 * shard_bytes, warm_bytes_max)};
+        const auto ledger = ledger::make_node(
+            stage.loop, disk, stage.settings, *reference, stage.index(), policies, sizes, &lender,
+            has_threads ? make_shard_threads(stage.loop, threads) : nullptr);
+        OnLeaderCores node(stage.loop, *ledger, leader_cpus);
+        stage.loop.run(node, gather);
     });
 }
 

@@ -91,6 +91,7 @@ public:
           owner_(owner) {}
 
     Job start(journal::DiskRequest request) override {
+        const std::lock_guard lock(mutex_);
         auto& worker = workers_.at(raw(request.lane));
         if (!worker)
             worker =
@@ -104,6 +105,7 @@ public:
     [[nodiscard]] journal::Room room() const override { return reserve_.room(); }
     [[nodiscard]] journal::Owner owner() const override { return owner_; }
     [[nodiscard]] bool is_displaced() const override {
+        const std::lock_guard lock(mutex_);
         return std::ranges::any_of(workers_,
                                    [](const auto& each) { return each && each->is_displaced(); });
     }
@@ -115,6 +117,7 @@ private:
     Delay delay_;
     Reserve reserve_;
     journal::Owner owner_;
+    mutable std::mutex mutex_;
     std::array<std::unique_ptr<Worker>, journal::lane_count> workers_;
 };
 

@@ -1,4 +1,4 @@
-// The journal::Disk of a real node: a folder, and one thread for each lane.
+// The journal::Disk of a real node: a folder, and one thread for each lane. Any may start a job.
 #pragma once
 
 #include <filesystem>

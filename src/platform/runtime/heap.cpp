@@ -73,4 +73,24 @@ std::jthread keep_heap_warm(std::size_t bytes) {
     });
 }
 
+// Such a heap is a chain of mappings, and an empty one is kept only under a pad of its size.
+std::jthread warm_own_heap(std::size_t bytes) {
+    constexpr int mapping_bytes = 64 << 20;
+    constexpr std::size_t block_bytes = 2 * huge_page_bytes;
+    keep_heap();
+    mallopt(M_TOP_PAD, mapping_bytes);
+    std::vector<std::span<char>> fresh(bytes / block_bytes);
+    std::vector<std::vector<char>> blocks(fresh.size());
+    for (std::size_t place = 0; place < blocks.size(); ++place) {
+        blocks[place].reserve(block_bytes);
+        char* const start = blocks[place].data();
+        fresh[place] = {start - reinterpret_cast<std::uintptr_t>(start) % getpagesize(),
+                        block_bytes};
+        madvise(fresh[place].data(), block_bytes + 1, MADV_HUGEPAGE);
+    }
+    return std::jthread([fresh = std::move(fresh)](const std::stop_token& stop) {
+        for (const std::span<char> block : fresh) populate(block, stop);
+    });
+}
+
 }  // namespace headroom::runtime

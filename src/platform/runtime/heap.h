@@ -16,5 +16,7 @@ void warm_heap(std::size_t bytes);
 // The same for a large heap that may go on growing. It does so in large steps, and the thread warms
 // each.
 [[nodiscard]] std::jthread keep_heap_warm(std::size_t bytes);
+// The same for the calling thread's own heap, which glibc makes for every thread but the first.
+[[nodiscard]] std::jthread warm_own_heap(std::size_t bytes);
 
 }  // namespace headroom::runtime

@@ -13,17 +13,16 @@
 #include <thread>
 
 #include "base/invariant.h"
-#include "history/history.h"
 #include "runtime/clock.h"
 #include "runtime/datagrams.h"
 #include "runtime/fault_injector.h"
+#include "runtime/inner_loop.h"
 #include "runtime/log.h"
+#include "runtime/logbook.h"
 #include "runtime/network.h"
 #include "runtime/ping.h"
 #include "runtime/setup.h"
-#include "runtime/stall_meter.h"
 #include "runtime/tls.h"
-#include "runtime/turn_meter.h"
 
 namespace headroom::runtime {
 namespace {
@@ -34,8 +33,6 @@ constexpr int vain_looks_max = 3;
 constexpr Duration look_interval_min = 100us;
 // The care of connections may wait so long for a turn that comes anyway.
 constexpr Duration sweep_slack = 5ms;
-// A log that grows holds up its turn for milliseconds, and all gateways' logs would grow together.
-constexpr std::size_t traces_expected = 1 << 15;
 
 std::uint64_t secure_random() {
     std::uint64_t number = 0;
@@ -60,11 +57,6 @@ void ask_for_short_slices() {
     if (attributes.policy == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-bool carries_prices(Role role) {
-    using enum Role;
-    return role == feed || role == prices || role == ledger || role == gateway;
-}
-
 struct Watch final : Pollable {
     explicit Watch(std::function<void()> action) : action(std::move(action)) {}
     void on_ready(std::uint32_t /*events*/) override { action(); }
@@ -80,14 +72,11 @@ public:
           self_(options.self),
           log_(node_name(self_)),
           faults_(self_, std::move(faults), options.link_delay, options.centre_delay, options.far),
-          history_folder_(options.history_folder),
           disk_folder_(options.disk_folder),
+          logbook_(options.history_folder, self_, log_, secure_random()),
           network_(*this, poller_,
                    {self_, secure_random(), keys_, options.terms, options.objections, versions()},
-                   options) {
-        if (!history_folder_.empty() && self_.role != Role::tool)
-            meter_.emplace(history_folder_, self_, secure_random());
-    }
+                   options) {}
 
     // Its owner may have ended with a turn().
     ~SocketLoop() override { network_.flush_held(); }
@@ -140,14 +129,14 @@ public:
         const Instant before = now();
         const Duration timeout = std::min(wake_at - before, tick_at_ - faults_.node_time(before));
         has_news_ = false;
-        stalls_.on_rest(before, timeout);
+        logbook_.on_rest(before, timeout);
         network_.poll(own_frames_.empty() ? timeout : Duration{}, wakers);
         deliver_own_frames();
         const Instant after = now();
-        stalls_.on_work(after);
-        if (meter_) meter_->on_work(after);
+        logbook_.on_work(after);
         faults_.refresh(after);
         const Instant node_now = faults_.node_time(after);
+        clock_lead_.store(node_now - after, std::memory_order_relaxed);
         for (const NodeId peer : network_.take_hangups()) {
             if (!faults_.loses_from(peer)) node.on_hangup(node_now, peer);
         }
@@ -156,11 +145,7 @@ public:
             tick_at_ = std::max(node.on_tick(node_now), node_now);
         }
         flush();
-        if (!meter_) return;
-        const Instant end = now();
-        meter_->end_turn(end);
-        if (!carries_prices(self_.role)) return;
-        if (const auto stall = stalls_.end_turn(end)) trace(*stall);
+        logbook_.end_turn();
     }
 
     void watch(int descriptor, std::function<void()> on_ready) override {
@@ -191,7 +176,7 @@ public:
     }
 
     void send_frame(NodeId to, Frame frame) override {
-        if (meter_) meter_->on_sent(to.role, frame);
+        logbook_.on_sent(to.role, frame);
         if (frame.body.size() > frame_bytes_max) {
             log(Severity::alert, fmt::format("dropped a message of type {}: {} bytes is too large",
                                              frame.type, frame.body.size()));
@@ -206,24 +191,20 @@ public:
         }
     }
 
-    void trace(const Trace& event) override {
-        if (history_folder_.empty()) return;
-        try {
-            if (!traces_) {
-                traces_ = history::Recorder(history_folder_)
-                              .open<history::TraceRecord>(self_, traces_expected);
-            }
-            traces_->append({nanos(now()), event});
-        } catch (const std::system_error& error) {
-            log(Severity::alert, fmt::format("no more history is recorded: {}", error.what()));
-            history_folder_.clear();
-        }
-    }
+    void trace(const Trace& event) override { logbook_.trace(event); }
 
     Result<std::unique_ptr<Datagrams>> open_datagrams() override {
         return Datagrams::open(options_, ledgers_, datagram_keys_);
     }
 
+    std::unique_ptr<InnerLoop> open_inner() override {
+        return std::make_unique<InnerLoop>(
+            InnerLoop::Outer{*this, log_, clock_lead_, options_.history_folder,
+                             options_.queue_bytes_max},
+            secure_random());
+    }
+
+    void reject_earlier(NodeId from, MessageType type) override { network_.reject(from, type); }
     void reject_frame() override { rejected_ = true; }
     std::uint64_t random() override { return random_(); }
     std::int64_t wall_ns() override { return runtime::wall_ns(); }
@@ -246,8 +227,7 @@ private:
     }
 
     bool receive(Instant received, NodeId from, Frame frame) override {
-        stalls_.on_work(received);
-        if (meter_) meter_->on_work(received);
+        logbook_.on_work(received);
         if (faults_.loses_from(from)) return true;
         rejected_ = false;
         const bool is_ping = dispatch<Ping>(frame, [&](const Ping& ping) {
@@ -266,9 +246,7 @@ private:
         });
         if (!is_ping && !is_query) {
             has_news_ = true;
-            if (meter_) meter_->enter(frame);
-            node_->on_message(faults_.node_time(received), from, frame);
-            if (meter_) meter_->leave();
+            logbook_.deliver(*node_, faults_.node_time(received), from, frame);
         }
         return !rejected_;
     }
@@ -317,11 +295,8 @@ private:
     NodeId self_;
     Log log_;
     FaultInjector faults_;
-    std::filesystem::path history_folder_;
     std::filesystem::path disk_folder_;
-    std::optional<history::Log<history::TraceRecord>> traces_;
-    StallMeter stalls_;
-    std::optional<TurnMeter> meter_;
+    Logbook logbook_;
     Poller poller_;
     Network network_;
     std::list<Watch> watches_;
@@ -332,7 +307,8 @@ private:
     Node* node_ = nullptr;
     Instant tick_at_;  // These two are on the node's clock.
     Instant ticked_at_;
-    Instant release_at_;  // Of the next frame that an injected delay holds.
+    std::atomic<Duration> clock_lead_{};  // Of the node's clock, by an injected drift.
+    Instant release_at_;                  // Of the next frame that an injected delay holds.
     bool has_news_ = false;
     bool rejected_ = false;
 

@@ -64,6 +64,7 @@ struct LoopOptions {
 void ask_for_prompt_turns();
 
 class Datagrams;
+class InnerLoop;
 
 class Loop : public Host {
 public:
@@ -87,6 +88,10 @@ public:
     [[nodiscard]] virtual NodeId self() const = 0;
     // For another thread of this node. It follows the addresses that the loop is given.
     virtual Result<std::unique_ptr<Datagrams>> open_datagrams() = 0;
+    // For another thread of this node, whose messages go by way of this loop. It must end first.
+    virtual std::unique_ptr<InnerLoop> open_inner() = 0;
+    // As reject_frame(), for a frame that was passed on to such a thread.
+    virtual void reject_earlier(NodeId from, MessageType type) = 0;
     // Why the latest call to this node ended in its handshake. Empty if it didn't.
     [[nodiscard]] virtual std::string refusal(NodeId node) const = 0;
 

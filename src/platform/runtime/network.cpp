@@ -24,6 +24,10 @@ constexpr std::size_t in_doubt_bytes_max = 1 << 20;
 
 std::uint64_t key_of(NodeId node) { return std::bit_cast<std::uint64_t>(node); }
 
+std::string malformed(MessageType type) {
+    return fmt::format("it sent a malformed message of type {}", type);
+}
+
 // A copy, because closing a connection takes it off its peer's list.
 template <class Test>
 std::vector<Connection*> those(const std::vector<Connection*>& connections, Test test) {
@@ -113,6 +117,13 @@ void Network::send(NodeId to, Frame frame) {
         append_frame(*peer.in_doubt, frame, sequence_, hop_.stamp());
     }
     if (!std::exchange(peer.has_output, true)) with_output_.push_back(&peer);
+}
+
+void Network::reject(NodeId from, MessageType type) {
+    const auto found = peers_.find(key_of(from));
+    if (found == peers_.end()) return;
+    for (Connection* connection : in_state(found->second->connections, State::open))
+        connection->close(malformed(type));
 }
 
 // A keeper that has fallen behind would take a backlog from every gateway in one turn. The shards'
@@ -412,7 +423,7 @@ void Network::on_frame(Connection& connection, Instant received, const FrameHead
                                             node_name(connection.holder()), frame.type));
     }
     if (!receiver_.receive(hop_.await(header.stamp, received), sender.id, frame)) {
-        connection.close(fmt::format("it sent a malformed message of type {}", frame.type));
+        connection.close(malformed(frame.type));
     }
 }
 

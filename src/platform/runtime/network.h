@@ -37,6 +37,8 @@ public:
     // The node may be there instead. Only one of the two listens for long.
     void set_standby(NodeId node, const Address& address) { peer(node).standby.name = address; }
     void send(NodeId to, Frame frame);
+    // Closes the connections of a peer that has sent a malformed frame.
+    void reject(NodeId from, MessageType type);
     // Delivers what has come, after waiting up to `timeout` for the poller or a pipe to be ready.
     // Urgent are the feed's frames to a relay, and what is too rare to be worth a system call in
     // each turn: a caller, and a pipe that ends or stops dozing.

@@ -32,7 +32,7 @@ void Soundings::on_tick(Instant now, bool leads) {
         const std::uint32_t count =
             role == Role::gateway ? settings_.topology.gateways : settings_.topology.ledger_keepers;
         for (std::uint32_t step = 0; step < (surveys ? count : std::min(count, 1U)); ++step)
-            host_.send({role, (rounds_ + step) % count}, Sounding{now, attended_});
+            host_.send({role, (rounds_ + step) % count}, Sounding{shard_, 0, now, attended_});
     }
 }
 

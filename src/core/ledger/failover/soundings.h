@@ -17,7 +17,8 @@ class Soundings {
 public:
     static constexpr Duration interval = 50ms;
 
-    Soundings(Host& host, const Settings& settings) : host_(host), settings_(settings) {}
+    Soundings(Host& host, const Settings& settings, std::uint32_t shard)
+        : host_(host), settings_(settings), shard_(shard) {}
 
     bool on_message(Instant now, NodeId from, Frame frame);
     // While it leads, or its link is slow, it sounds one gateway and one keeper at a time.
@@ -43,6 +44,7 @@ private:
 
     Host& host_;
     const Settings& settings_;
+    const std::uint32_t shard_;
     std::map<NodeId, LastTwo> peers_;
     std::map<Role, LastTwo> roles_;
     Duration attended_{};  // The time so far, without the most of each long turn.
