@@ -66,6 +66,7 @@ One file for each key decision, with the options that were tried and their numbe
 ## Ways in and out
 
 - [Kinds of order, at no cost to plain ones](order-kinds.md)
+- [A spread is a few ordinary orders](spreads.md)
 - [Sharing a gateway among clients](sharing-a-gateway.md)
 - [QuickFIX or our own FIX layer](fix-engine.md)
 - [FIX sessions on the keepers](fix-sessions-on-the-keepers.md)

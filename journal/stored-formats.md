@@ -51,11 +51,10 @@ None is added before the code that reads it. All fit the unreleased versions, an
 | The venues that an instrument may use | 16 bits of `Contract::spare`, as the number of a set. There may be over 32 venues, so no mask. | Only its own |
 | A contract's own collar and price step | A float in `Contract::spare`, and a `Price` after it | The setting, and the adapter's step |
 | A fill's market, liquidity and commission | Last fields of `NamedEvent`, as they are only for the record | Unknown |
-| Legs under a parent | The first leg's serial in `records::Record` and a FIX ticket. Ledgers and drop copies see ordinary orders. | No parent |
 | Currencies | 8 bits of `Contract::spare`, and a last field of `Account`. Other cash is a new kind of record, and a new last part of the checkpoint. | The firm's |
 | A day for each market | 8 bits of `Contract::spare`. `close_day` and `open_day` name it in `target`, and each market's state is in that last part. | One market |
 
-A gateway's entries and FIX sessions keep their versions until the first of these needs them. A record's front byte has one bit left, which can announce them.
+A gateway's entries have since gained an order's venue and its place among the [legs of a spread](spreads.md).
 
 ## A test that measured a phase
 

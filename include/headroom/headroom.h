@@ -177,6 +177,11 @@ void headroom_check_amend(headroom_gateway* gateway, const headroom_order* amend
 bool headroom_submit_amend(headroom_gateway* gateway, const headroom_order* amend,
                            const headroom_handling* handling, const headroom_standing* replaced,
                            int64_t patience_ns, headroom_answer* answer);
+// As headroom_submit_with, for the leg with this index, from 0, of a spread of `count` legs. Submit
+// them in turn, each with the spread's net price. See headroom/spread.h.
+bool headroom_submit_leg(headroom_gateway* gateway, const headroom_order* leg,
+                         const headroom_handling* handling, uint32_t index, uint32_t count,
+                         int64_t patience_ns, headroom_answer* answer);
 // As Gateway::room_left. False unless the order was blocked for lack of room.
 bool headroom_room_left(headroom_gateway* gateway, const headroom_order* order,
                         const headroom_answer* answer, int64_t* room);

@@ -1,7 +1,9 @@
 """The embedded gateway."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from decimal import Decimal
 
 from . import _library
 from .values import Answer, Event, Order, Report, Token
@@ -27,6 +29,7 @@ class Gateway:
         self._gateway = _native.Gateway(
             os.fsencode(cluster_file), index, own_exchange_connection, shadow
         )
+        self._answered: list[Event] = []
 
     def __enter__(self) -> "Gateway":
         return self
@@ -48,6 +51,15 @@ class Gateway:
     def submit(self, order: Order, patience_s: float) -> Answer | None:
         """Like check, but may wait for budget. After None, `poll` brings the answer."""
         return self._gateway.submit(order, patience_s)
+
+    def submit_spread(self, legs: Sequence[Order], price: Decimal, patience_s: float = 0) -> None:
+        """Sends orders that are approved and trade together, or not at all.
+
+        `price` is the net limit of one spread, and negative for a credit. It takes the place of
+        each leg's own. `poll` brings an answer for each leg.
+        """
+        priced = [replace(leg, price=price) for leg in legs]
+        self._answered += self._gateway.submit_spread(priced, patience_s)
 
     def cancel(self, token: Token) -> bool:
         """False if the gateway's queue is full: call again."""
@@ -75,4 +87,7 @@ class Gateway:
 
     def poll(self) -> list[Event]:
         """Returns a batch of events, which may be empty. Call it often."""
-        return self._gateway.poll()
+        if not self._answered:
+            return self._gateway.poll()
+        events, self._answered = self._answered, []
+        return events

@@ -55,6 +55,27 @@ public:
         return py::none();
     }
 
+    // No leg is sent unless all can be read.
+    py::list submit_spread(const py::list& legs, double patience_s) {
+        const std::int64_t patience = nanoseconds_in(patience_s);
+        std::vector<std::pair<headroom_order, headroom_handling>> read;
+        for (const py::handle leg : legs)
+            read.emplace_back(numbered(leg), values_.handling_in(leg));
+        py::list answers;
+        for (std::uint32_t index = 0; index < read.size(); ++index) {
+            const auto& [order, handling] = read[index];
+            headroom_answer answer = queue_is_full;
+            if (!name_trader(legs[index], order) ||
+                headroom_submit_leg(gateway_.get(), &order, &handling, index, read.size(), patience,
+                                    &answer)) {
+                answers.append(values_.answered({legs[index], on_answer(order, answer)}));
+            } else {
+                waiting_[order.sequence] = legs[index];
+            }
+        }
+        return answers;
+    }
+
     bool cancel(py::handle given) {
         const headroom_token token = values_.token_in(given);
         return headroom_cancel(gateway_.get(), &token);

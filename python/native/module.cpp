@@ -13,6 +13,7 @@ PYBIND11_MODULE(_native, native) {
         .def("wait_until_ready", &Gateway::wait_until_ready)
         .def("check", &Gateway::check)
         .def("submit", &Gateway::submit)
+        .def("submit_spread", &Gateway::submit_spread)
         .def("cancel", &Gateway::cancel)
         .def("cancel_all", &Gateway::cancel_all)
         .def("report", &Gateway::report)

@@ -13,6 +13,7 @@ from headroom import (
     Answer,
     Answered,
     CancelCause,
+    Event,
     Gateway,
     HeadroomError,
     Order,
@@ -107,6 +108,29 @@ class GatewayTest(WithGateway):
         with self.assertRaises(subprocess.CalledProcessError):
             command("order buy A008 ACME 1 --price 99 --trader TWAP")
         command("order buy A008 ACME 1 --price 99 --trader VWAP --time-in-force ioc")
+
+    def test_a_spread_rests_until_any_leg_is_cancelled(self) -> None:
+        legs = [Order("A008", "ACME", Side.BUY, 2), Order("A008", "CHIP", Side.SELL, 2)]
+        self.gateway.submit_spread(legs, Decimal("-160"))
+        events: list[Event] = []
+
+        def two(kind: type[Wanted]) -> list[Wanted]:
+            while sum(isinstance(each, kind) for each in events) < 2:
+                events.extend(self.gateway.poll())
+            return [each for each in events if isinstance(each, kind)]
+
+        bought, sold = (each.answer for each in two(Answered))
+        assert bought.token and bought.worst_price and sold.worst_price
+        self.assertEqual(bought.worst_price - sold.worst_price, Decimal("-160"))
+        self.gateway.cancel(bought.token)
+        ends = {(each.kind, each.token) for each in two(Report)}
+        self.assertEqual(ends, {(ReportKind.CANCELLED, each.token) for each in (bought, sold)})
+
+    def test_a_command_sends_a_spread(self) -> None:
+        ioc = "--time-in-force ioc"
+        command(f"order spread A008 1 buy:ACME:100 sell:ACME-C100 --price 95 {ioc}")
+        with self.assertRaises(subprocess.CalledProcessError):
+            command(f"order spread A008 1 buy:ACME sell:ACME --price 0 {ioc}")
 
     def test_a_closing_order_never_opens_a_position(self) -> None:
         self.assertTrue(self.answer_to(Order("A001", "ACME", Side.SELL, 1, closes=True)).approved)

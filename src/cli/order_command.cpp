@@ -1,9 +1,11 @@
 #include <CLI/CLI.hpp>
 
 #include "base/date.h"
+#include "base/parse.h"
 #include "cli/command.h"
 #include "client/names.h"
 #include "frontend/local_client.h"
+#include "headroom/spread.h"
 #include "protocol/exchange.h"
 #include "protocol/names.h"
 #include "runtime/clock.h"
@@ -42,6 +44,7 @@ struct OrderArguments {
     std::uint32_t patience_ms = 100;
     std::uint32_t fill = 0;
     std::string id;
+    std::vector<std::string> legs;
 };
 
 int exit_code_of(Verdict verdict) {
@@ -54,8 +57,10 @@ class Narrator final : public ClientListener {
 public:
     void on_answer(const Order& order, const Answer& answer) override {
         if (answer.verdict != Verdict::approve) status = exit_code_of(answer.verdict);
+        reason = answer.reason;
         if (is_quiet) return;
         fmt::print("order         {}\n", text_of(order.id));
+        if (order.handling.is_leg()) return print_leg(order, answer);
         print(answer);
         if (answer.verdict == Verdict::approve && order.price == market_price)
             fmt::print("limit         {}\n", decimal_of(answer.worst_price));
@@ -86,6 +91,7 @@ public:
             status = 0;
         } else {
             fmt::print("{}\n", report.kind == ReportKind::cancelled ? "cancelled" : "rejected");
+            released += report.quantity;
             ended = true;
         }
     }
@@ -109,11 +115,22 @@ public:
     const Client* client = nullptr;
     std::optional<int> status;
     Quantity filled = 0;
+    Quantity released = 0;
+    Reason reason = Reason::none;
     bool ended = false;
     bool is_quiet = false;
     bool is_shadow = false;
 
 private:
+    // Its charge is what it would need alone, which says little of its spread.
+    void print_leg(const Order& leg, const Answer& answer) const {
+        const std::string_view verdict = verdict_name(answer.verdict, is_shadow);
+        if (answer.verdict != Verdict::approve)
+            return fmt::print("answer        {}: {}\n", verdict, name_of(answer.reason));
+        fmt::print("answer        {}, leg {} at {}\ntoken         {}\n", verdict,
+                   leg.handling.legs_before + 1, decimal_of(answer.worst_price),
+                   text_of(answer.token));
+    }
     void print(const Answer& answer) const {
         const std::string_view verdict = verdict_name(answer.verdict, is_shadow);
         if (answer.verdict == Verdict::approve) {
@@ -221,6 +238,75 @@ Result<int> send_order(const Errand& errand, Side side) {
     return *narrator.status;
 }
 
+// Such as buy:ACME, or short:ACME:2 with a ratio. A symbol may have colons of its own.
+Result<Order> read_leg(const Errand& errand, std::string_view text, Order order) {
+    const std::string_view side = text.substr(0, text.find(':'));
+    if (side.size() == text.size() || (side != "buy" && side != "sell" && side != "short"))
+        return failure(
+            "\"{}\" is no leg; expected buy:SYMBOL, sell:SYMBOL or short:SYMBOL, and "
+            "perhaps :RATIO",
+            text);
+    std::string_view symbol = text.substr(side.size() + 1);
+    auto instrument = errand.client.find_instrument(symbol);
+    if (const std::size_t colon = symbol.rfind(':'); !instrument && colon != symbol.npos) {
+        const auto ratio = parse_number<std::uint16_t>(symbol.substr(colon + 1));
+        if (ratio) instrument = errand.client.find_instrument(symbol = symbol.substr(0, colon));
+        order.quantity *= ratio.value_or(1);
+        order.venue_data *= ratio.value_or(1);
+    }
+    if (!instrument) return failure("there is no symbol \"{}\"", symbol);
+    order.instrument = *instrument;
+    order.side = side == "buy" ? Side::buy : Side::sell;
+    if (side == "short") order.short_sale = ShortSale::short_sale;
+    if (const auto lots = std::min<Quantity>(order.venue_data, order_quantity_max); lots != 0)
+        order.venue_data = venue::fill_after(0, lots);
+    return order;
+}
+
+Result<int> send_spread(const Errand& errand) {
+    const OrderArguments& arguments = errand.arguments;
+    const auto account = errand.account();
+    if (!account) return tl::unexpected(account.error());
+    Order each{.account = *account,
+               .quantity = arguments.quantity,
+               .venue_data = arguments.fill,
+               .closes = arguments.closes};
+    const auto read = read_price("--price", arguments.price, each.price).and_then([&] {
+        return read_handling(arguments, each);
+    });
+    if (!read) return tl::unexpected(read.error());
+    std::vector<Order> legs;
+    for (const std::string& text : arguments.legs) {
+        const auto leg = read_leg(errand, text, each);
+        if (!leg) return tl::unexpected(leg.error());
+        legs.push_back(*leg);
+    }
+    make_spread(legs, each.price);
+    std::optional<OrderId> id;
+    for (const Order& leg : legs) {
+        id = errand.client.submit(leg, arguments.patience_ms * 1ms, arguments.trader);
+        if (!id) return failure("not sent: {}", errand.client.last_error());
+    }
+    const Narrator& narrator = errand.narrator;
+    if (!errand.wait_until([&] { return errand.client.unsettled() == 0; })) {
+        return failure("the spread may be live; ask with `headroom order status {} {}`",
+                       text_of(*id), arguments.account);
+    }
+    if (narrator.reason == Reason::invalid_order) {
+        fmt::print(
+            "hint          a spread's legs need different symbols, one multiplier, and one "
+            "exchange_node in instruments.csv\n");
+    }
+    if (narrator.status == 0 &&
+        (arguments.fill != 0 || !each.handling.may_rest() || each.handling.cancel_on_disconnect)) {
+        std::fflush(stdout);
+        Quantity lots = 0;
+        for (const Order& leg : legs) lots += leg.quantity;
+        errand.wait_until([&] { return narrator.filled + narrator.released >= lots; });
+    }
+    return narrator.status.value_or(exit_refused);
+}
+
 Result<int> cancel_order(const Errand& errand) {
     const auto token = client::parse_token(errand.arguments.id);
     if (!token) return failure("\"{}\" is not a token", errand.arguments.id);
@@ -291,19 +377,26 @@ Result<int> run(const OrderArguments& arguments, const Task& task) {
     return failure("no gateway took the login:{}", error);
 }
 
-void add_handling_options(CLI::App& send, OrderArguments& arguments) {
+void add_sending_options(CLI::App& send, OrderArguments& arguments, bool is_spread) {
     Handling& handling = arguments.handling;
+    send.add_flag("--closes", arguments.closes, "Reduce-only: it never opens a position");
+    send.add_option("--trader", arguments.trader, "The person or algorithm behind it");
+    send.add_option("--patience-ms", arguments.patience_ms, "How long to wait for budget");
+    send.add_option("--gateway", arguments.gateway, "The gateway to try first");
+    send.add_option("--fill", arguments.fill, "Have the simulated exchange fill this many")
+        ->check(CLI::Range(Quantity{0}, order_quantity_max));
     send.add_option("--time-in-force", arguments.time_in_force,
                     "day, gtc, gtd, ioc, fok, open or close");
     send.add_option("--last-day", arguments.last_day, "For gtd, such as 2027-03-19");
+    send.add_flag("--cancel-on-disconnect", arguments.cancel_on_disconnect,
+                  "It lives only while this command follows it, up to --timeout");
+    if (is_spread) return;
     send.add_option("--stop", arguments.stop, "It waits until the market reaches this price");
     send.add_option("--display", handling.display_quantity, "An iceberg, which shows this many")
         ->check(CLI::Range(Quantity{1}, order_quantity_max));
     send.add_flag_callback(
         "--post-only", [&handling] { handling.post_only = true; },
         "It is rejected if it would trade at once");
-    send.add_flag("--cancel-on-disconnect", arguments.cancel_on_disconnect,
-                  "It lives only while this command follows it, up to --timeout");
 }
 
 }  // namespace
@@ -328,19 +421,25 @@ void add_order_command(Commands& commands) {
         send.add_option("symbol", arguments->symbol)->required();
         send.add_option("quantity", arguments->quantity)->required();
         send.add_option("--price", arguments->price, "The limit; without it, a market order");
-        send.add_flag("--closes", arguments->closes, "Reduce-only: it never opens a position");
-        send.add_option("--trader", arguments->trader, "The person or algorithm behind it");
-        add_handling_options(send, *arguments);
+        add_sending_options(send, *arguments, /*is_spread=*/false);
         if (side == Side::sell) {
             send.add_flag("--short", arguments->short_sale, "Mark it as a short sale");
             send.add_flag("--short-exempt", arguments->short_exempt, "Mark it as short exempt")
                 ->excludes("--short");
         }
-        send.add_option("--patience-ms", arguments->patience_ms, "How long to wait for budget");
-        send.add_option("--gateway", arguments->gateway, "The gateway to try first");
-        send.add_option("--fill", arguments->fill, "Have the simulated exchange fill this many")
-            ->check(CLI::Range(Quantity{0}, order_quantity_max));
     }
+    CLI::App& spread =
+        add("spread", "Check legs that trade together, and send them on", send_spread);
+    spread.add_option("account", arguments->account)->required();
+    spread.add_option("quantity", arguments->quantity, "How many spreads")
+        ->required()
+        ->check(CLI::Range(Quantity{1}, order_quantity_max));
+    spread.add_option("legs", arguments->legs, "Such as buy:ACME, sell:ACME or short:ACME:2")
+        ->required()
+        ->expected(2, legs_max);
+    spread.add_option("--price", arguments->price, "The net limit; negative for a credit")
+        ->required();
+    add_sending_options(spread, *arguments, /*is_spread=*/true);
     CLI::App& cancel = add("cancel", "Cancel an open order", cancel_order);
     cancel.add_option("token", arguments->id)->required();
     cancel.add_option(

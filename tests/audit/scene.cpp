@@ -101,6 +101,7 @@ Placed Scene::order(double ms, Quantity quantity, const Twist& twist) {
                    .token = {incarnation, serial_, twist.unit_charge},
                    .worst_price = price,
                    .decided_ns = ns(ms, machine)}};
+    placed.order.handling = twist.handling;
     if (twist.replaces != nullptr) {
         placed.order.replaces = {twist.replaces->answer.token, twist.replaces->order.quantity};
         placed.answer.charge =

@@ -40,6 +40,7 @@ struct Twist {
     std::uint64_t sequence = 0;
     const Placed* replaces = nullptr;
     history::Script script{100'000, 0};
+    Handling handling;
 };
 
 class Scene {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "clients/live_cluster.h"
+#include "headroom/spread.h"
 #include "venue/script.h"
 
 namespace headroom::frontend {
@@ -272,6 +273,27 @@ TEST_F(BinaryLive, ApprovalsOfAGatewayThatIsCutOffAreHandedBack) {
     });
     EXPECT_TRUE(
         std::any_of(stories.begin(), stories.end(), [](const auto& at) { return at.second.lost; }));
+}
+
+TEST_F(BinaryLive, EachLegOfASpreadAtANegativePriceIsAnsweredAndFilled) {
+    const auto leg = [&](std::string_view symbol, Side side) {
+        return Order{.account = AccountId{7},
+                     .instrument = client.find_instrument(symbol).value_or(instrument),
+                     .side = side,
+                     .quantity = 5,
+                     .venue_data = venue::fill_after(0, 2)};
+    };
+    std::array legs{leg("ACME", Side::buy), leg("CHIP", Side::sell)};
+    const auto held = [&](const Order& each) {
+        return live.position(each.account, each.instrument);
+    };
+    const std::array before{held(legs[0]), held(legs[1])};
+    make_spread(legs, price_near(-150.25));
+    for (const Order& each : legs) stories[client.submit(each).value_or(OrderId{})];
+    ASSERT_TRUE(eventually([&] { return client.poll(5ms), lots_heard == 4; }));
+    for (const auto& [id, story] : stories) EXPECT_TRUE(story.approved && story.answers == 1);
+    ASSERT_TRUE(eventually([&] { return held(legs[0]) == before[0] + 2; }));
+    EXPECT_EQ(held(legs[1]), before[1] - 2);
 }
 
 TEST_F(BinaryLive, AClosingOrderNeedsNoPatienceAndHoldsUpNoOther) {

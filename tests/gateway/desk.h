@@ -35,11 +35,13 @@ struct Desk : Listener {
     static constexpr Incarnation life{7};
     static constexpr Duration blind_max = Settings{}.blind_max;
 
-    explicit Desk(AnswerWhen when = AnswerWhen::recorded, std::uint32_t ring_records = 1024)
+    explicit Desk(AnswerWhen when = AnswerWhen::recorded, std::uint32_t ring_records = 1024,
+                  std::uint32_t instruments = 2)
         : settings{.topology = {.shards = 1}, .answer_when = when, .answers_remembered = 8},
           memory(Ring::bytes_for(ring_records) / sizeof(Line) + 1),
           ring(*Ring::attach(
-              std::as_writable_bytes(std::span(memory)).first(Ring::bytes_for(ring_records)))) {
+              std::as_writable_bytes(std::span(memory)).first(Ring::bytes_for(ring_records)))),
+          board(settings.topology, model::stand_in, 2, instruments) {
         (void)reference.add(
             Instrument{"ACME", "tools", {.scan_range = 0.1, .opening_price = price_near(100)}});
         guard.extend(reference, reference.opening_prices());
@@ -128,7 +130,7 @@ struct Desk : Listener {
     std::vector<Line> memory;
     Ring ring;
     Reference reference;
-    Board board{settings.topology, model::stand_in, 2, 2};
+    Board board;
     SurveyedGuard guard{board, settings};
     FeedPlace place{.life = 1};
     ReportQueue reports{16};

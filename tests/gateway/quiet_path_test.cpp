@@ -9,6 +9,7 @@
 #include <sys/syscall.h>
 
 #include "desk.h"
+#include "headroom/spread.h"
 
 // The sanitizers allocate and call the system behind the program's back.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
@@ -78,6 +79,20 @@ bool trade_by_scenario(Desk& desk) {
     return as_expected;
 }
 
+// A covered call, on its gaps as well.
+bool trade_a_spread(Desk& desk) {
+    const std::int64_t free = desk.line().free_micros.exchange(0);
+    std::array legs{desk.order(1), desk.order(1)};
+    legs[1].instrument = InstrumentId{1};
+    legs[1].side = Side::sell;
+    make_spread(legs, price_near(95));
+    for (const Order& leg : legs) (void)desk.checker->submit(leg, {});
+    desk.answers.clear();
+    desk.checker->poll(desk);
+    desk.line().free_micros = free;
+    return desk.answers.size() == 2 && desk.answers[1].verdict == Verdict::approve;
+}
+
 bool trade_on_a_loan(Desk& desk) {
     const std::int64_t free = desk.line().free_micros.exchange(0);
     desk.board.lenders[0].open(0, 1);
@@ -97,13 +112,14 @@ bool trade_on_a_loan(Desk& desk) {
     Listener listener;
     desk.board.shards[0].controls.duplicates_max = 5;
     desk.board.shards[0].has_more_rules = true;
-    desk.list_call();
+    desk.board.instruments[raw(desk.list_call())].exchange = 0;
     Gaps gaps;
     gaps.fill(1000);
     gaps.slopes.fill(1000);
     desk.board.gap_line(Desk::account).publish(gaps, [] {});
     const auto round = [&] {
-        return trade(desk, listener) && trade_by_scenario(desk) && trade_on_a_loan(desk);
+        return trade(desk, listener) && trade_by_scenario(desk) && trade_a_spread(desk) &&
+               trade_on_a_loan(desk);
     };
     for (int count = 0; count < 256; ++count) round();  // Brings the code itself in.
     forbid_system_calls();

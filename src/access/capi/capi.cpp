@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "headroom/gateway.h"
 #include "headroom/headroom.h"
+#include "protocol/spread.h"
 
 namespace {
 
@@ -48,18 +49,19 @@ Order from_c(const headroom_order& order) {
             .short_sale = static_cast<ShortSale>(short_sale ? order.side - HEADROOM_SELL : 0)};
 }
 
+constexpr TimeInForce invalid_time_in_force{UINT8_MAX};
+
 // A stop price without `is_stop`, or the reverse, must not trade at once. It is made invalid.
 Order from_c(const headroom_order& order, const headroom_handling& handling) {
     const bool has_price = handling.stop_price != (handling.is_stop ? no_stop.micros : 0);
     const bool is_dated = handling.time_in_force == HEADROOM_GOOD_TILL_DATE &&
                           handling.last_day <= Handling::last_day_max;
-    constexpr TimeInForce invalid{UINT8_MAX};
     Order whole = from_c(order);
     whole.handling = {.stop_price = handling.is_stop ? Price{handling.stop_price} : no_stop,
                       .display_quantity = handling.display_quantity,
                       .time_in_force = has_price == handling.is_stop
                                            ? TimeInForce{handling.time_in_force}
-                                           : invalid,
+                                           : invalid_time_in_force,
                       .post_only = handling.post_only,
                       .cancel_on_disconnect = handling.cancel_on_disconnect,
                       .last_day = static_cast<std::uint16_t>(is_dated ? handling.last_day : 0)};
@@ -265,6 +267,20 @@ bool headroom_submit_amend(headroom_gateway* gateway, const headroom_order* amen
                            int64_t patience_ns, headroom_answer* answer) {
     const auto given = gateway->gateway.submit(from_c(*amend, *handling), Duration{patience_ns},
                                                from_c(*replaced));
+    if (given) *answer = to_c(*given);
+    return given.has_value();
+}
+
+bool headroom_submit_leg(headroom_gateway* gateway, const headroom_order* leg,
+                         const headroom_handling* handling, uint32_t index, uint32_t count,
+                         int64_t patience_ns, headroom_answer* answer) {
+    Order order = from_c(*leg, *handling);
+    if (count >= 2 && count <= legs_max && index < count) {
+        order.handling = as_leg(order.handling, index, count);
+    } else {
+        order.handling.time_in_force = invalid_time_in_force;
+    }
+    const auto given = gateway->gateway.submit(order, Duration{patience_ns});
     if (given) *answer = to_c(*given);
     return given.has_value();
 }

@@ -38,6 +38,9 @@ Handled to_wire(const Amend& request, const Handling& handling) {
             handling.display_quantity,
             handling.time_in_force,
             handling.post_only,
+            handling.legs_before,
+            handling.legs_after,
+            0,
             handling.cancel_on_disconnect,
             handling.last_day};
 }
@@ -46,7 +49,9 @@ Handling from_wire(const Handled& message) {
     return {.stop_price = message.stop_price,
             .display_quantity = message.display_quantity,
             .time_in_force = message.time_in_force,
-            .post_only = message.post_only != 0,
+            .post_only = message.post_only != 0 || message.unused != 0,
+            .legs_before = message.legs_before,
+            .legs_after = message.legs_after,
             .cancel_on_disconnect = message.cancel_on_disconnect != 0,
             .last_day = message.last_day};
 }

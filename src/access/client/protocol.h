@@ -121,7 +121,10 @@ struct Handled {
     Price stop_price = no_stop;
     std::int32_t display_quantity = 0;
     TimeInForce time_in_force = TimeInForce::day;
-    std::uint8_t post_only = 0;
+    std::uint8_t post_only : 1 = 0;
+    std::uint8_t legs_before : 3 = 0;
+    std::uint8_t legs_after : 3 = 0;
+    std::uint8_t unused : 1 = 0;
     std::uint16_t cancel_on_disconnect : 1 = 0;
     std::uint16_t last_day : 15 = 0;
 };

@@ -68,7 +68,8 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
       handover_(host_, logins, outlet_, settings.lease_term) {}
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
-                            const Handling& /*handling*/) const {
+                            const Handling& handling) const {
+    if (handling.is_leg()) return false;
     // One that hears shard 0 has any new name within a moment, and refuses nothing for it.
     const bool misses_a_name =
         !circumstances_.heard.is_current && turns_in_use_ > reference_.extent().turns;

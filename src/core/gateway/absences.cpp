@@ -99,7 +99,7 @@ void Absences::list_orders(std::span<AbsenceReport> reports) const {
         const Price price = stop != stops.end() ? stop->second : leg.price;
         if (!order.amending || amending.try_emplace(&order, report->orders.size()).second) {
             report->orders.push_back({price, order.account, order.instrument, leg.open, order.side,
-                                      exchange, order.is_short});
+                                      exchange, order.is_short, order.is_leg});
             return;
         }
         // Only one of the two can trade in full.

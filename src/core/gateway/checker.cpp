@@ -8,6 +8,7 @@ namespace headroom::gateway {
 namespace {
 
 constexpr std::size_t poll_batch = 64;
+constexpr std::size_t spreads_max = 256;
 constexpr Duration wish_again_after = 5ms;
 constexpr Duration round_trip_patience = 500ms;
 constexpr Duration no_waiting{-1};  // Not even that long, as the caller spins meanwhile.
@@ -51,6 +52,7 @@ Checker::Checker(Board& board, Ring ring, ReportQueue& reports, const Settings& 
       omissions_(settings.connections_max),
       connections_(std::bit_ceil(settings.connections_max)),
       waiting_(std::min<std::size_t>(reserve_ / 2, 16384), Waiting{}),
+      spreads_(std::min(waiting_.capacity(), spreads_max)),
       acknowledged_(ring.head()),
       announced_(board.incarnation.load()),
       noted_(announced_.load()) {
@@ -117,7 +119,11 @@ Answer Checker::check(const Order& order, const Standing& replaced) {
 std::optional<Answer> Checker::submit(const Order& order, Duration patience,
                                       const Standing& replaced) {
     std::optional<Answer> answer(std::in_place);
-    if (!answer_at_once(order, replaced, patience, *answer)) answer.reset();
+    if (order.handling.is_leg() && !own_orders_) [[unlikely]] {
+        if (take_leg(order, patience, *answer)) answer.reset();
+    } else if (!answer_at_once(order, replaced, patience, *answer)) {
+        answer.reset();
+    }
     return answer;
 }
 
@@ -217,7 +223,9 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
 
 Reason Checker::try_to_spend(const Order& order, Answer& answer) {
     const bool can_hold = (!holds_approvals_ && following_ == nullptr) || !waiting_.full();
-    if (!ring_.has_room(reserve_ + 1) || !can_hold) [[unlikely]] {
+    // A leg takes a record for itself, for its handling and for a right.
+    const std::size_t records = judge_.spread() != nullptr ? 3 * judge_.spread()->legs.size() : 1;
+    if (!ring_.has_room(reserve_ + records) || !can_hold) [[unlikely]] {
         answer.decided_ns = nanos(clock_());
         return Reason::journal_behind;
     }
@@ -264,6 +272,8 @@ void Checker::record_blocker(const Order& order, const Blocker& blocker) {
 
 // An approval always finds room, as try_to_spend() saw it. A denial may not.
 bool Checker::record(Entry entry, const Order& order, Answer& answer) {
+    if (PendingSpread* spread = judge_.spread()) [[unlikely]]
+        return record_legs(*spread, entry, answer);
     if (!can_record()) return false;
     Duration took{};
     if (timed_from_ != Instant{}) took = clock_() - std::exchange(timed_from_, Instant{});
@@ -294,7 +304,7 @@ bool Checker::record(Entry entry, const Order& order, Answer& answer) {
     const std::uint64_t serial = ring_.next_serial();
     judge_.credit().file(serial);
     // A second record comes out of the reserve, and the next answer finds that much less room.
-    ring_.commit_with(order.handling);
+    ring_.commit_with(order.handling, /*is_last=*/!records_legs_ || order.handling.legs_after == 0);
     if (answer.reason != Reason::none) return true;
     answer.token.incarnation = order.id.connection.incarnation;
     answer.token.serial = serial;
@@ -479,7 +489,7 @@ bool Checker::advance(Waiting& waiting, Instant now) {
     waiting.loan = judge_.loan();
     if (borrows && !waiting.is_patient) return false;
     if (waiting.is_patient && is_by_position(reason) &&
-        board_.closings.told_at(right_of(order)) < waiting.came_at) {
+        board_.closings.told_at(right_of(judge_.short_of_right(order))) < waiting.came_at) {
         reason = Reason::budget_elsewhere;
     }
     if (waiting.is_patient && may_pass_soon(reason) && has_time) {
@@ -525,10 +535,11 @@ bool Checker::settle_held(Waiting& waiting, Instant now) {
                         board_.incarnation.load() == answer.token.incarnation;
     const bool is_safe = answer_when_ == AnswerWhen::recorded || answer.token.serial <= safe;
     if (passes && (!is_safe || !cleared)) return false;
+    const Entry entry = passes ? Entry::release : Entry::withdrawal;
+    if (waiting.spread != nullptr && !settle_earlier_legs(*waiting.spread, entry)) return false;
     INVARIANT(ring_.has_room(1));
-    ring_.push({.incarnation = answer.token.incarnation,
-                .related = answer.token.serial,
-                .entry = passes ? Entry::release : Entry::withdrawal});
+    ring_.push(
+        {.incarnation = answer.token.incarnation, .related = answer.token.serial, .entry = entry});
     if (passes) return true;
     if (own_orders_) own_orders_->on_report({.token = answer.token, .kind = ReportKind::rejected});
     answer.reason = Reason::deadline_passed;
@@ -553,11 +564,12 @@ std::size_t Checker::poll_waiting(Listener& listener) {
     for (std::size_t turns = std::min(waiting_.size(), poll_batch); turns > 0; --turns) {
         Waiting waiting = waiting_.front();
         waiting_.pop_front();
-        if (!advance(waiting, now)) {
+        if (waiting.spread != nullptr ? !advance_spread(waiting, now) : !advance(waiting, now)) {
             waiting_.push_back(waiting);
             look_at_ = std::min(look_at_, waiting.only_borrows() ? waiting.deadline : now);
             continue;
         }
+        if (waiting.spread != nullptr) continue;
         remember(waiting);
         waiting.order.account = full_id(waiting.order.account, waiting.generation);
         listener.on_answer(waiting.order, waiting.answer);
@@ -578,10 +590,13 @@ std::size_t Checker::poll(Listener& listener) {
         record_omission(reserve_);
     borrower_.collect();
     std::size_t events = waiting_.empty() ? 0 : poll_waiting(listener);
+    if (!spreads_.in_use().empty()) [[unlikely]]
+        events += poll_spreads(listener);
     if (saved > acknowledged_ && holds_approvals_) {
         for (const Waiting& waiting : waiting_) {
             const std::uint64_t serial = waiting.answer.token.serial;
-            if (serial != 0) saved = std::min(saved, serial - 1);
+            if (serial != 0)
+                saved = std::min(saved, serial_of_leg(serial, waiting.order.handling, 0) - 1);
         }
     }
     if (saved > acknowledged_) {

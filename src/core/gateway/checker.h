@@ -81,7 +81,8 @@ private:
         std::uint8_t generation = 0;
         Standing replaced;
         ScenarioLoans::Ticket loan = 0;
-        TraderKey trader{};  // If its own labels name one.
+        TraderKey trader{};               // If its own labels name one.
+        PendingSpread* spread = nullptr;  // If it is that one's last leg.
 
         [[nodiscard]] bool only_borrows() const { return !is_patient && answer.token.serial == 0; }
     };
@@ -119,6 +120,16 @@ private:
     void remember(const Waiting& waiting);
     std::size_t poll_waiting(Listener& listener);
 
+    // These are in checker_spreads.cpp.
+    bool take_leg(Order order, Duration patience, Answer& answer);
+    [[nodiscard]] bool fits(const Order& leg, const PendingSpread& spread) const;
+    void judge_spread(PendingSpread& spread, AnswerMemory& memory, Duration patience);
+    void deny_spread(PendingSpread& spread, Reason reason);
+    bool record_legs(PendingSpread& spread, Entry entry, Answer& whole);
+    bool settle_earlier_legs(const PendingSpread& spread, Entry entry);
+    bool advance_spread(Waiting& waiting, Instant now);
+    std::size_t poll_spreads(Listener& listener);
+
     Board& board_;
     Ring ring_;
     ReportQueue& reports_;
@@ -144,6 +155,8 @@ private:
     const Following* following_ = nullptr;
     std::uint32_t next_connection_ = 0;
     boost::circular_buffer<Waiting> waiting_;
+    SpreadDesk spreads_;
+    bool records_legs_ = false;
     // While all that wait do so for the lender, they need no look before a reply or this time.
     Instant look_at_;
     std::uint64_t replies_seen_ = 0;

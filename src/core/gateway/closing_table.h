@@ -114,7 +114,11 @@ public:
                slot.state.compare_exchange_strong(
                    state, {state.generation, state.held - static_cast<std::uint32_t>(quantity)});
     }
-    // The cover that was taken last is not used after all.
+    // Whether so many that are taken now could be dropped.
+    [[nodiscard]] bool can_drop(std::size_t count) const {
+        return dropped_.write_available() >= count;
+    }
+    // A cover or a right that has just been taken is not used after all.
     void drop(const Dropped& cover) { dropped_.push(cover); }
     // When the ledger said so.
     [[nodiscard]] Instant told_at(const ClosingKey& key) const {

@@ -8,6 +8,7 @@
 #include "gateway/jump_charge.h"
 #include "gateway/rates.h"
 #include "gateway/scenario_check.h"
+#include "gateway/spread_desk.h"
 #include "headroom/gateway.h"
 #include "protocol/blocker.h"
 
@@ -43,6 +44,18 @@ public:
                                std::uint8_t generation, Answer& answer);
     // Of the next orders, until it is called again.
     void set_trader(TraderKey trader) { trader_ = trader; }
+    // Until it is called with null, the order is this spread's last leg, and stands for them all.
+    void set_spread(PendingSpread* spread) { spread_ = spread; }
+    [[nodiscard]] PendingSpread* spread() const { return spread_; }
+    // The order itself, or the leg that was last found to lack a right.
+    [[nodiscard]] const Order& short_of_right(const Order& order) const {
+        return spread_ != nullptr ? spread_->legs[short_leg_].order : order;
+    }
+    // Before an approved leg is recorded.
+    void begin_record_of(std::size_t leg) {
+        if (takes_credit_) credit_.set_leg(leg_needs_[leg]);
+    }
+    [[nodiscard]] Quantity traded_by(std::size_t leg) const { return legs_[leg].traded; }
     // The control that gave the order that was priced last this reason, if it was one.
     [[nodiscard]] const Blocker* blocker_for(Reason reason) const {
         return reason != Reason::none && reason == blocked_for_ ? &blocker_ : nullptr;
@@ -51,6 +64,8 @@ public:
     void count_approval(const Order& order) {
         if (counting_) [[unlikely]]
             count_order(order);
+        if (spread_ != nullptr) [[unlikely]]
+            count_earlier_legs();
     }
     void set_business_date(Date date) { publish(business_date_, date); }
     // Of the order that was priced last.
@@ -108,7 +123,38 @@ private:
         bool has_jumped = false;
     };
 
-    [[nodiscard]] Basis basis_of(const InstrumentLine& instrument) const;
+    // What price() has left of a leg.
+    struct PricedLeg {
+        Basis basis;
+        CreditCheck::Pricing pricing;
+        Blocker position_limit;
+        Rates::Rate symbol_rate;
+        Quantity traded = 0;
+        bool needs_right = false;
+        bool counts_cost = false;
+    };
+
+    // These are in judge_spreads.cpp.
+    Reason price_spread(std::uint8_t generation, Answer& whole);
+    Reason share_out_price();
+    Reason price_leg(std::size_t index, std::uint8_t generation);
+    [[nodiscard]] Order leg_alone(std::size_t index) const;
+    Reason take_credit_for_legs();
+    Reason begin_spread();
+    [[nodiscard]] bool legs_stand() const;
+    Reason spend_right_of(std::size_t leg, Reason reason);
+    Reason spend_rights_of_legs(Reason reason);
+    void count_earlier_legs();
+
+    [[nodiscard]] CreditCheck::Pricing credit_pricing(const Order& order, Price worst_price) const;
+    // It is inlined, as a copy of its result would wait for the stores that made it.
+    [[nodiscard, gnu::always_inline]] Basis basis_of(const InstrumentLine& instrument) const {
+        const std::uint32_t contracts = board_.contracts_version.load(std::memory_order_acquire);
+        const std::uint32_t spans = board_.spans.version();
+        const std::uint32_t slot = instrument.slot.load(std::memory_order_relaxed);
+        const float guess = read_shared(board_.moves.guesses[slot]);
+        return {board_.mark_of(instrument), guess, contracts, spans};
+    }
     [[nodiscard]] Quote quote_of(const Order& order, Basis basis, Priced& of_option) const;
     [[nodiscard]] std::optional<Money> price_amend(const Order& order, Answer& answer);
     [[nodiscard]] double market_value(const Order& order) const;
@@ -166,6 +212,7 @@ private:
     ScenarioLoans::Ticket loan_ = 0;
     std::optional<Money> unpaid_;  // If it has passed on that loan.
     Quantity traded_ = 0;
+    PendingSpread* spread_ = nullptr;
     std::uint64_t terms_version_ = 0;
     bool counts_lots_ = false;  // See ClientTerms for these two.
     bool counts_cost_ = false;
@@ -190,6 +237,14 @@ private:
     Rates rates_;  // Its counters are by account, a spare one, and then by instrument.
     std::optional<Counting> counting_;
     Blocker blocker_;
+    // These are of the spread that was priced last.
+    double net_through_ = 0;  // How far it is through the market, as a part of its size.
+    std::size_t spread_print_ = 0;
+    std::size_t short_leg_ = 0;
+    bool takes_credit_ = false;
+    std::array<PricedLeg, legs_max> legs_;
+    std::array<CreditCheck::Need, legs_max> leg_needs_;
+    Netted netted_;
     alignas(64) std::atomic<Date> business_date_{Date::unknown};  // The agent writes it.
 };
 

@@ -34,6 +34,12 @@ Report report_in(const RingRecord& record) {
     return {{record.incarnation, record.related}, record.price, record.quantity, record.report};
 }
 
+// A turn that ended here would have counted some legs of a spread without the others.
+bool is_within_spread(const Ring& ring, std::uint64_t position) {
+    const RingRecord& record = ring.at(position);
+    return record.entry == Entry::handling || ring.handling_at(position).legs_before != 0;
+}
+
 }  // namespace
 
 // Reading starts at the tail, so whatever the last incarnation left unsaved goes into this journal.
@@ -94,8 +100,10 @@ void OrderFlow::flush(Instant now) {
 
 bool OrderFlow::read_ring(Instant now) {
     const meter::Job job("ring");
-    const std::uint64_t count = std::min(around_.ring.head() - next_position_, records_per_turn);
-    const std::uint64_t end = next_position_ + count;
+    const std::uint64_t head = around_.ring.head();
+    const std::uint64_t count = std::min(head - next_position_, records_per_turn);
+    std::uint64_t end = next_position_ + count;
+    while (end < head && is_within_spread(around_.ring, end)) ++end;
     meter::count("records", count);
     if (count != 0) recorder_.set_clocks(now, around_.host.wall_ns());
     while (next_position_ < end) read_records(std::min(end, next_position_ + tuning::batch_max));
@@ -198,7 +206,8 @@ void OrderFlow::on_approval(std::uint64_t serial, const RingRecord& record) {
     const RingRecord& claim =
         record.closes && record.has_handling ? stops_.as_marked(serial, record) : record;
     if (record.related == 0) {
-        orders_.add(serial, claim);
+        const Handling handling = around_.ring.handling_at(serial - 1);
+        orders_.add(serial, claim, handling.is_leg() ? &handling : nullptr);
     } else if (stops_.worsens_live_stop(serial, record) || amends_for_stopped_trader(record) ||
                chases_with_an_excess(record) || !orders_.amend(serial, claim)) {
         if (!around_.own_exchange_connection || around_.following.is_on())
@@ -258,6 +267,8 @@ void OrderFlow::on_shortage(std::uint64_t serial, const RingRecord& record) {
     around_.market.guard().on_order(record.account);
     if (asks) want_right(record);
     if (!asks || record.unit_charge <= Money{}) return;
+    if (const Handling leg = around_.ring.handling_at(serial - 1); leg.is_leg()) [[unlikely]]
+        return leg.legs_after == 0 ? on_short_spread(serial, record, leg_count(leg)) : void();
     if (may_have_cover(around_.board.model.source, record.closes)) want_cover(serial, record);
     const bool waits = record.entry == Entry::wish;
     if (!purses_.on_refusal(record.account, record.charge, waits)) return;
@@ -267,6 +278,26 @@ void OrderFlow::on_shortage(std::uint64_t serial, const RingRecord& record) {
         orders_.claims().losses_of(record.instrument, record.side, record.unit_charge,
                                    to_double(charge) / to_double(record.unit_charge));
     purses_.on_shortage(record.account, record.instrument, losses, waits);
+}
+
+void OrderFlow::on_short_spread(std::uint64_t serial, const RingRecord& last, std::size_t legs) {
+    Netted netted;
+    Netting netting(netted);
+    for (std::size_t back = 0; back < legs; ++back) {
+        const RingRecord& leg = around_.ring.at(serial - 1 - back * serials_per_leg);
+        if (index_of(leg.instrument) >= around_.board.instrument_count.load()) return;
+        const OpenOrder order{.unit_charge = leg.unit_charge,
+                              .instrument = leg.instrument,
+                              .account = leg.account,
+                              .side = leg.side,
+                              .closes = leg.closes,
+                              .price = leg.price};
+        netting.add(orders_.claims().spreads().figures_of(order, leg.quantity));
+    }
+    netting.finish();
+    const bool waits = last.entry == Entry::wish;
+    if (purses_.on_refusal(last.account, netted.charges, waits))
+        purses_.on_shortage(last.account, last.instrument, netted, waits);
 }
 
 void OrderFlow::want_right(const RingRecord& record) {
@@ -350,6 +381,7 @@ void OrderFlow::on_cancel(std::uint64_t serial) {
         return routing_.router().route_to_all(
             {.serial = serial, .account = any_account, .kind = RequestKind::cancel});
     }
+    if (order->is_leg && end_unsent_legs(serial)) return;
     for (const std::uint64_t token : orders_.serials_of(serial)) {
         if (const auto unsent = routing_.holdback().take_order(token)) {
             return end_unsent(unsent->request, CancelCause::request);
@@ -358,6 +390,15 @@ void OrderFlow::on_cancel(std::uint64_t serial) {
         routing_.router().route_cancel(token, order->account, order->instrument,
                                        recorder_.venue_labels_of_cancel(serial));
     }
+}
+
+// Once a spread has left, its exchange cancels all legs for any one.
+bool OrderFlow::end_unsent_legs(std::uint64_t serial) {
+    for (const std::uint64_t leg : orders_.serials_with(serial)) {
+        if (const auto unsent = routing_.holdback().take_order(leg))
+            end_unsent(unsent->request, CancelCause::request);
+    }
+    return orders_.find(serial) == nullptr;
 }
 
 // New orders then take the places of those that ended, while they are still in the cache.

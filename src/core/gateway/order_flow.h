@@ -50,8 +50,10 @@ private:
     void note_trader(std::uint64_t serial, const RingRecord& approval);
     void reject_amend(std::uint64_t serial, const RingRecord& record);
     void on_shortage(std::uint64_t serial, const RingRecord& record);
+    void on_short_spread(std::uint64_t serial, const RingRecord& last, std::size_t legs);
     void want_cover(std::uint64_t serial, const RingRecord& record);
     void on_cancel(std::uint64_t serial);
+    bool end_unsent_legs(std::uint64_t serial);
     void route_foreign_cancel(const OrderRequest& cancel, bool is_awaited);
     void on_mass_cancel(std::uint64_t serial, const RingRecord& record);
     void want_right(const RingRecord& record);

@@ -2,6 +2,7 @@
 
 #include "base/meter.h"
 #include "gateway/batches.h"
+#include "model/rounded.h"
 
 namespace headroom::gateway {
 namespace {
@@ -140,27 +141,49 @@ bool Purses::on_refusal(AccountId account, Money charge, bool waiting) {
     return !purse.is_short || waiting || to_double(charge) > shortages_.at(account).cost;
 }
 
-void Purses::on_shortage(AccountId account, InstrumentId instrument, const Prospect& order,
-                         bool waiting) {
-    const model::CellMap& cells = *board_.instruments[index_of(instrument)].cells.load();
-    const model::RoughCells& losses = order.losses;
+Shortage* Purses::note_shortage(AccountId account, double cost, double whole, bool waiting) {
     Purse& purse = touch(account);
-    const double worst = losses[model::worst_cell];
-    const Money used = purse.used - money_above(purse.uplift);
-    double cost = purse.tally ? purse.tally->cost_of(order, cells, used) : worst;
     // The check's gaps are floats, so it may find the order a hair dearer.
-    if (cost > 0 && cost < worst) cost += 10 * float_error * worst;
-    if (!is_stopped(account) && cost <= to_double(purse.free())) return;
+    if (cost > 0 && cost < whole) cost += 10 * float_error * whole;
+    if (!is_stopped(account) && cost <= to_double(purse.free())) return nullptr;
     purse.is_short = purse.is_pressed = true;
     Shortage& shortage = shortages_[account];
     shortage.account = account;
     shortage.waiting = shortage.waiting || waiting;
-    if (cost < shortage.cost) return;
+    if (cost < shortage.cost) return nullptr;
     shortage.cost = float_above(cost);
-    shortage.instrument = instrument;
-    shortage.slope = float_above(std::ranges::max(order.slope));
+    if (!short_spreads_.empty()) short_spreads_.erase(account);
+    return &shortage;
+}
+
+void Purses::on_shortage(AccountId account, InstrumentId instrument, const Prospect& order,
+                         bool waiting) {
+    const model::CellMap& cells = *board_.instruments[index_of(instrument)].cells.load();
+    const Purse& purse = touch(account);
+    const double worst = order.losses[model::worst_cell];
+    const Money used = purse.used - money_above(purse.uplift);
+    const double cost = purse.tally ? purse.tally->cost_of(order, cells, used) : worst;
+    Shortage* shortage = note_shortage(account, cost, worst, waiting);
+    if (shortage == nullptr) return;
+    shortage->instrument = instrument;
+    shortage->slope = float_above(std::ranges::max(order.slope));
     static_assert(Shortage{}.losses.size() == model::worst_cell + 1);
-    std::copy_n(losses.begin(), shortage.losses.size(), shortage.losses.begin());
+    std::copy_n(order.losses.begin(), shortage->losses.size(), shortage->losses.begin());
+}
+
+void Purses::on_shortage(AccountId account, InstrumentId instrument, const Netted& spread,
+                         bool waiting) {
+    const Purse& purse = touch(account);
+    const double whole = to_double(spread.charges);
+    const Money used = purse.used - money_above(purse.uplift);
+    const double cost = purse.tally ? purse.tally->cost_of(spread, used) : whole;
+    Shortage* shortage = note_shortage(account, cost, whole, waiting);
+    if (shortage == nullptr) return;
+    shortage->instrument = instrument;
+    shortage->slope = float_above(to_double(std::ranges::max(spread.slope)));
+    shortage->losses.fill(spread.worst);
+    short_spreads_[account] =
+        model::rounded(model::Rounding::up, [&](std::size_t s) { return spread.losses[s]; });
 }
 
 void Purses::on_fill(AccountId account, InstrumentId instrument, Money charge, Money held) {
@@ -570,6 +593,10 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
         report.shortages.push_back(shortages_.at(account));
         report.shortages.back().retry_after_ms = retry_after_ms;
         shortages_.erase(account);
+        if (short_spreads_.empty() || !short_spreads_.contains(account)) continue;
+        report.short_spreads.push_back(short_spreads_.at(account));
+        report.shortages.back().spread = report.short_spreads.size();
+        short_spreads_.erase(account);
     }
     due_[shard].clear();
 }

@@ -40,6 +40,9 @@ public:
     [[nodiscard]] bool on_refusal(AccountId account, Money charge, bool waiting);
     void on_shortage(AccountId account, InstrumentId instrument, const Prospect& order,
                      bool waiting);
+    // `instrument` is any leg's.
+    void on_shortage(AccountId account, InstrumentId instrument, const Netted& spread,
+                     bool waiting);
     // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
     void on_fill(AccountId account, InstrumentId instrument, Money charge, Money held);
 
@@ -94,6 +97,8 @@ private:
     };
 
     [[nodiscard]] bool is_stopped(AccountId account) const;
+    // Null if the order would fit now, or a dearer one is noted.
+    Shortage* note_shortage(AccountId account, double cost, double whole, bool waiting);
     Tally& tally_of(AccountId account);
     void set_counting(AccountId account, bool counting);
     void prefetch_to_settle(std::span<const AccountId> accounts) const;
@@ -123,6 +128,7 @@ private:
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.
     boost::unordered_flat_map<AccountId, Shortage> shortages_;
+    boost::unordered_flat_map<AccountId, ByScenario> short_spreads_;  // Of some of those.
     Tally::Trim trim_;
     std::vector<std::vector<AccountId>> batches_;  // Of those that have turns.
     std::uint32_t batch_ = 0;

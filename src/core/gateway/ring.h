@@ -99,18 +99,19 @@ public:
         return commit();
     }
     // As commit(), with a second record for a handling that is not plain. There must be room for
-    // both.
-    void commit_with(const Handling& handling) {
+    // both. Unless it `is_last`, the agent sees it only with the next, whose handling isn't plain.
+    void commit_with(const Handling& handling, bool is_last = true) {
         if (handling.is_plain()) [[likely]]
             return void(commit());
         next()->has_handling = true;
         const Incarnation incarnation = next()->incarnation;
         ++head_;
         const auto words = std::bit_cast<HandlingWords>(handling);
-        push({.incarnation = incarnation,
-              .sequence = words[0],
-              .venue_data = words[1],
-              .entry = Entry::handling});
+        *next() = {.incarnation = incarnation,
+                   .sequence = words[0],
+                   .venue_data = words[1],
+                   .entry = Entry::handling};
+        is_last ? commit() : ++head_;
     }
     // Pushes the record with `text` in the fields that it doesn't need, and in more records if need
     // be. False if that would not leave room for `spared` others.

@@ -20,6 +20,7 @@ float own_in(float gap, float money, bool only_where_stocked) {
 void ScenarioCheck::begin(const Order& order, Quantity filled, Money unit_charge, Money replaced,
                           const Priced& priced) {
     account_ = order.account;
+    spread_ = nullptr;
     line_ = board_.scenario_lines[raw(account_)].gaps.load(std::memory_order_acquire);
     if (line_ != nullptr) line_->prefetch();
     const InstrumentLine& instrument = board_.instruments[index_of(order.instrument)];
@@ -56,6 +57,26 @@ void ScenarioCheck::begin(const Order& order, Quantity filled, Money unit_charge
     for (std::size_t cell = 0; cell < model::cells_max; ++cell) losses_[cell] -= before[cell];
 }
 
+// Only its legs' whole charges would spare it the slope.
+void ScenarioCheck::begin(AccountId account, const Netted& spread) {
+    account_ = account;
+    spread_ = &spread;
+    line_ = board_.scenario_lines[raw(account_)].gaps.load(std::memory_order_acquire);
+    rounding_ = spread.unproved;
+    for (const model::Way way : model::ways) slope_[way] = to_double(spread.slope[way]);
+    losses_[model::worst_cell] = float_above(to_double(spread.charges));
+}
+
+inline model::RoughLosses ScenarioCheck::by_scenario() const {
+    model::RoughLosses losses{};
+    if (spread_ != nullptr) [[unlikely]] {
+        losses = spread_->losses;
+    } else {
+        model::add(losses, losses_, *cells_);
+    }
+    return losses;
+}
+
 std::optional<double> ScenarioCheck::cost(bool only_where_stocked) {
     if (losses_[model::worst_cell] <= 0) {
         line_ = nullptr;
@@ -63,8 +84,7 @@ std::optional<double> ScenarioCheck::cost(bool only_where_stocked) {
     }
     if (line_ == nullptr) return std::nullopt;
     read_gaps();
-    model::RoughLosses losses{};
-    model::add(losses, losses_, *cells_);
+    const model::RoughLosses losses = by_scenario();
     const float barred = only_where_stocked ? HUGE_VALF : 0;
     const double cost = model::most_of([this, barred, &losses](std::size_t scenario) {
         const float gap = gaps_[scenario];
@@ -90,8 +110,7 @@ void ScenarioCheck::read_gaps() {
 
 ByScenario ScenarioCheck::lack(Own own) {
     read_gaps();
-    model::RoughLosses losses{};
-    model::add(losses, losses_, *cells_);
+    const model::RoughLosses losses = by_scenario();
     double slope = 0;
     for (const model::Way way : model::ways) {
         const double held = std::max(gaps_.slopes[way] + own.money, 0.0);
@@ -106,8 +125,7 @@ ByScenario ScenarioCheck::lack(Own own) {
 ScenarioCheck::WithLoan ScenarioCheck::with_loan(Own own, const ByScenario& loan,
                                                  float lender_spare) {
     read_gaps();
-    model::RoughLosses losses{};
-    model::add(losses, losses_, *cells_);
+    const model::RoughLosses losses = by_scenario();
     const auto over = [&, own, lender_spare, money = float_below(own.money)](std::size_t s) {
         const float left = own_in(gaps_[s], money, own.only_where_stocked) + loan[s] - losses[s];
         const float elsewhere = std::min(left, loan[s]) > 0 ? lender_spare : 0;

@@ -2,7 +2,7 @@
 // scenario, against the gaps that the account has there.
 #pragma once
 
-#include "gateway/board.h"
+#include "gateway/netting.h"
 
 namespace headroom::gateway {
 
@@ -19,6 +19,8 @@ public:
     // The other calls are about this order. An amend has `replaced` for each of its old lots.
     void begin(const Order& order, Quantity filled, Money unit_charge, Money replaced,
                const Priced& priced);
+    // Or about this spread, which must stay as it is meanwhile.
+    void begin(AccountId account, const Netted& spread);
 
     // The free budget that it needs, with the gaps as they are now. It may be negative, as a debt
     // is in every gap. Empty if it loses where it may not, or if there are no gaps.
@@ -47,14 +49,17 @@ public:
 
 private:
     void read_gaps();
+    [[nodiscard]] model::RoughLosses by_scenario() const;
     [[nodiscard]] double proved_in(std::size_t scenario) const {
-        const double loss = losses_[(*cells_)[scenario]];
+        const double loss =
+            spread_ != nullptr ? spread_->losses[scenario] : losses_[(*cells_)[scenario]];
         return loss > rounding_ ? loss : 0;
     }
 
     const Board& board_;
     AccountId account_{};
     const model::CellMap* cells_ = nullptr;
+    const Netted* spread_ = nullptr;
     const GapLine* line_ = nullptr;
     std::uint64_t version_ = 0;
     double rounding_ = 0;

@@ -117,6 +117,7 @@ bool ShardLink::flush(Instant now, FeedPlace marked) {
     report_.credit.clear();
     report_.executions.clear();
     report_.shortages.clear();
+    report_.short_spreads.clear();
     report_.by_scenario.clear();
     owes_confirmation_ = false;
     return refill;

@@ -36,6 +36,16 @@ void Tally::clear() {
     loose_ = HUGE_VAL;
 }
 
+inline void Tally::note(Change change) {
+    const double growth = std::max<double>(change.up, change.steeper);
+    growth_ += growth;
+    loose_ += growth + change.down;
+    unreported_max_ -= static_cast<float>(change.worst);
+    if (holds_any_) tell(unreported_max_ < 0 ? News::much : News::little);
+    size_ += change.worst;
+    error_ += static_cast<float>(0x1p-24 * (std::abs(size_) + 2 * (change.up + change.down)));
+}
+
 void Tally::replace(const Share& before, const Share& after, model::Way way,
                     const model::CellMap& cells) {
     model::RoughCells change;
@@ -59,14 +69,23 @@ void Tally::replace(const Share& before, const Share& after, model::Way way,
     // The old gaps must hold for slopes too. An order that is paid for in full needs none.
     const double steeper = to_double(after.slope) * static_cast<double>(after.lots) -
                            to_double(before.slope) * static_cast<double>(before.lots);
-    const double growth =
-        std::max<double>(up, std::min<double>(steeper, after.losses[model::worst_cell]));
-    growth_ += growth;
-    loose_ += growth + down;
-    unreported_max_ -= change[model::worst_cell];
-    if (holds_any_) tell(unreported_max_ < 0 ? News::much : News::little);
-    size_ += double{after.losses[model::worst_cell]} - before.losses[model::worst_cell];
-    error_ += static_cast<float>(0x1p-24 * (std::abs(size_) + 2 * (up + down)));
+    const double worst = after.losses[model::worst_cell];
+    note({up, down, worst - before.losses[model::worst_cell], std::min(steeper, worst)});
+}
+
+void Tally::replace(const Netted& before, const Netted& after) {
+    const auto change = [&](std::size_t s) { return after.losses[s] - before.losses[s]; };
+    const float up = model::largest_of(scenarios_max, change);
+    const float down = model::largest_of(scenarios_max, [&](std::size_t s) { return -change(s); });
+    model::for_scenarios([this, change](std::size_t s) { use_[s] += change(s); });
+    double steeper = 0;
+    for (const model::Way way : model::ways) {
+        slopes_[way] += (after.slope[way] - before.slope[way]).micros;
+        steeper = std::max(steeper, to_double(after.slope[way] - before.slope[way]));
+    }
+    overheld_ += double{after.unproved} - before.unproved;
+    note({up, down, double{after.worst} - before.worst,
+          std::min(steeper, to_double(after.charges))});
 }
 
 // A scenario in which no order loses has had only zeros added, and must show no debt.
@@ -188,15 +207,33 @@ ScenarioUsage Tally::take_usage(AccountId account) {
     return usage;
 }
 
-double Tally::cost_of(const Prospect& order, const model::CellMap& cells, Money used) const {
+model::RoughLosses Tally::use_with(Money used) const {
     model::RoughLosses use = use_;
     if (!counts_) use.fill(float_above(to_double(used)));
+    return use;
+}
+
+double Tally::cost_of(const Prospect& order, const model::CellMap& cells, Money used) const {
+    model::RoughLosses use = use_with(used);
     model::add(use, order.losses, cells);
+    return cost_of(use, order.slope, order.losses[model::worst_cell], used);
+}
+
+double Tally::cost_of(const Netted& spread, Money used) const {
+    model::RoughLosses use = use_with(used);
+    model::for_scenarios([&](std::size_t s) { use[s] += spread.losses[s]; });
+    model::ByWay<double> slope;
+    for (const model::Way way : model::ways) slope[way] = to_double(spread.slope[way]);
+    return cost_of(use, slope, to_double(spread.charges), used);
+}
+
+// `use` includes the order, which needs no slope if it pays its `whole` charge.
+double Tally::cost_of(const model::RoughLosses& use, const model::ByWay<double>& slope,
+                      double whole, Money used) const {
     double cost = most_over_held(use) - to_double(used);
     for (const model::Way way : model::ways) {
         const double own = counts_ ? static_cast<double>(slopes_[way]) / 1e6 - to_double(used) : 0;
-        const double for_slope = own + order.slope[way] - held_slope_;
-        cost = std::max(cost, std::min<double>(for_slope, order.losses[model::worst_cell]));
+        cost = std::max(cost, std::min(own + slope[way] - held_slope_, whole));
     }
     return std::max(cost, 0.0);
 }

@@ -11,7 +11,7 @@
 //   slope[way] <= used + held slope
 #pragma once
 
-#include "gateway/board.h"
+#include "gateway/netting.h"
 #include "model/model.h"
 
 namespace headroom::gateway {
@@ -40,6 +40,7 @@ public:
     // For an order that opens, is marked again or ends.
     void replace(const Share& before, const Share& after, model::Way way,
                  const model::CellMap& cells);
+    void replace(const Netted& before, const Netted& after);
     void prefetch_to_replace() const { prefetch_between(this, &use_ + 1); }
     [[nodiscard]] double overheld() const { return std::max(overheld_, 0.0); }
     // Rounding has taken so much that its orders should be added up afresh.
@@ -98,6 +99,7 @@ public:
     // How much the order would add to `used`.
     [[nodiscard]] double cost_of(const Prospect& order, const model::CellMap& cells,
                                  Money used) const;
+    [[nodiscard]] double cost_of(const Netted& spread, Money used) const;
     [[nodiscard]] float use_in(std::size_t scenario) const {
         return std::max(0.0F, use_[scenario] - error_);
     }
@@ -110,6 +112,18 @@ private:
     static constexpr double worn_part = 0.002;
 
     void tell(News news) { news_ = std::max(news_, news); }
+    // The largest rise and fall of any scenario's use, and what its order's worst loss and slope
+    // have grown by.
+    struct Change {
+        float up = 0;
+        float down = 0;
+        double worst = 0;
+        double steeper = 0;
+    };
+    void note(Change change);
+    [[nodiscard]] model::RoughLosses use_with(Money used) const;
+    [[nodiscard]] double cost_of(const model::RoughLosses& use, const model::ByWay<double>& slope,
+                                 double whole, Money used) const;
     [[nodiscard]] float most_over_held(const model::RoughLosses& use) const;
     [[nodiscard]] double steepest() const;
     void follow_slope(double needed);

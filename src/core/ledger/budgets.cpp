@@ -246,7 +246,7 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
             revalue(now, shortage.account);
         }
         leveller_.on_shortage(now, seat, shortage, names.cells(names.slot_of(shortage.instrument)),
-                              edit(shortage.account));
+                              report.short_spreads, edit(shortage.account));
         level_by(now, books.place_of(shortage.account));
     }
     for (const ClosingUsage& usage : report.closings) {

@@ -60,8 +60,11 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
     streams_[exchange].clock = batch.clock;
     streams_[exchange].clock_read_at = now;
     const std::span events = batch.events;
-    for (std::size_t first = 0; first == 0 || first < events.size(); first += slice_) {
-        const auto part = events.subspan(first, std::min(slice_, events.size() - first));
+    for (std::size_t first = 0, end = 0; first == 0 || first < events.size();
+         first = std::max<std::size_t>(end, 1)) {
+        end = std::min(first + slice_, events.size());
+        while (end < events.size() && events[end - 1].awaits_next) ++end;
+        const auto part = events.subspan(first, end - first);
         const std::uint64_t place = batch.first + first;
         waiting_.push_back({exchange,
                             now,
@@ -71,17 +74,22 @@ void DropCopies::on_batch(Instant now, std::uint32_t exchange, const DropBatch& 
                              .names = names_between(batch, place, place + part.size()),
                              .gone = batch.gone}});
     }
-    while (!waiting_.empty() && (waiting_.front().batch.events.size() <= slice_left_ ||
-                                 waiting_.size() > tuning::drop_batches_waiting_max)) {
+    while (!waiting_.empty() &&
+           (is_next_within_slice() || waiting_.size() > tuning::drop_batches_waiting_max)) {
         read_next(now);
     }
+}
+
+// The last legs of a spread's trade may have made it longer than any slice.
+bool DropCopies::is_next_within_slice() const {
+    return std::min(waiting_.front().batch.events.size(), slice_) <= slice_left_;
 }
 
 // What is booked as it comes, in the next turn, counts against the same slice.
 bool DropCopies::book_more(Instant now) {
     const meter::Job job("fills");
     slice_left_ = slice_;
-    while (!waiting_.empty() && waiting_.front().batch.events.size() <= slice_left_) read_next(now);
+    while (!waiting_.empty() && is_next_within_slice()) read_next(now);
     return !waiting_.empty();
 }
 

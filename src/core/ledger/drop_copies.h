@@ -55,6 +55,7 @@ private:
     };
 
     void read(Instant now, std::uint32_t exchange, const DropBatch& batch);
+    [[nodiscard]] bool is_next_within_slice() const;
     void read_next(Instant now);
     void choose_route(Instant now, Stream& stream) const;
     [[nodiscard]] ExchangeRoute route_of(Instant now, const Stream& stream) const;

@@ -20,7 +20,7 @@ struct LeftOrder {
     Side side = Side::buy;
     std::uint8_t exchange = 0;
     std::uint8_t is_short = 0;
-    std::uint8_t padding = 0;
+    std::uint8_t is_leg = 0;
 };
 
 struct AbsenceReport {

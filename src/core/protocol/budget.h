@@ -112,6 +112,8 @@ struct Shortage {
     std::array<float, 28> losses{};    // By the model's cells, with the worst last.
     std::uint16_t retry_after_ms = 0;  // What the refusal told the caller.
     std::uint16_t waiting = 0;         // Some order is waiting for budget.
+    // For a spread, which has only the worst of `losses`: one more than its index in the report's.
+    std::uint32_t spread = 0;
 };
 
 enum class Errand : std::uint64_t {
@@ -189,7 +191,8 @@ struct BudgetReport {
     std::vector<ClosingUsage> closings;
     std::vector<Executions> executions;  // Only for shard 0.
     std::vector<ScenarioUsage> by_scenario;
-    std::vector<CreditReport> credit;  // At most one, and only for the `credit_home`.
+    std::vector<CreditReport> credit;       // At most one, and only for the `credit_home`.
+    std::vector<ByScenario> short_spreads;  // What those of the `shortages` lose.
 };
 
 // Sent only once all that it rests on is saved.

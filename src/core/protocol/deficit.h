@@ -29,7 +29,9 @@ struct RestingOrder {
     std::uint8_t is_stop = 0;
     std::uint8_t is_market = 0;
     std::uint8_t reduce_only = 0;
-    std::uint8_t padding[4]{};
+    std::uint8_t legs_before = 0;  // These two as in a Handling.
+    std::uint8_t legs_after = 0;
+    std::uint8_t padding[2]{};
 };
 
 inline constexpr std::size_t orders_answered_max = 65536;

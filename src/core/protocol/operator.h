@@ -406,7 +406,8 @@ struct OpenOrderRow {
     InstrumentId instrument{};
     Side side = Side::buy;
     std::uint8_t closes = 0;
-    std::uint8_t padding[2]{};
+    std::uint8_t leg = 0;  // For a spread's: its number from 1, and how many there are.
+    std::uint8_t legs = 0;
 };
 struct DenialRow {
     Incarnation incarnation{};

@@ -16,6 +16,8 @@ Clearing::Clearing(Host& host, const Topology& topology, ExchangeObserver& obser
 }
 
 void Clearing::on_fill(Instant now, const DropEvent& fill) {
+    // Nothing may come between the legs of a spread.
+    if (fill.is_leg) return book(now, fill, EventKind::fill, false);
     const bool busted = happens(mischief_.bust_chance);
     const bool bust_first = busted && happens(0.5);
     book(now, fill, EventKind::fill, bust_first || happens(mischief_.late_chance));
@@ -42,6 +44,7 @@ void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
         copy.push(fill);
         if (source_) copy.name_last(with_full_id(fill), *source_);
     }
+    fill.awaits_next = false;
     if (happens(mischief_.repeat_chance)) copy.hold(now + mischief_.delay, fill);
 }
 

@@ -100,6 +100,7 @@ std::uint64_t Counter::orders_under(Instant now, KilledQuery query) {
 
 void Counter::flush(Instant now) {
     orders().guard_reduce_only(now);
+    orders().end_broken_spreads(now);
     orders().continue_lists();
     logins_.flush(now, host_);
     clearing_.flush(now);

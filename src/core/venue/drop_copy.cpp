@@ -9,6 +9,16 @@ namespace {
 // that up for so long: a deposed leader confirms nothing more, and late messages soon end.
 constexpr Duration gone_back_after = 500ms;
 constexpr std::uint64_t gone_back_after_confirms = 10;
+
+// A ledger books all the legs of a spread's trade or none, so a batch never ends among them.
+// `kept` begins at the place `first`.
+void add_awaited(DropBatch& batch, const StreamSender<DropEvent>::Items& kept,
+                 std::uint64_t first) {
+    for (std::uint64_t next = batch.first + batch.events.size() - first;
+         !batch.events.empty() && batch.events.back().awaits_next && next < kept.size(); ++next) {
+        batch.events.push_back(kept[next]);
+    }
+}
 }  // namespace
 
 bool DropCopy::Spell::lasts(Instant now, bool holds) {
@@ -47,6 +57,10 @@ void DropCopy::put_away(Instant now, std::uint64_t position) {
     const auto oldest = stream_.unconfirmed().begin();
     confirmed_.insert(confirmed_.end(), oldest,
                       oldest + static_cast<std::ptrdiff_t>(position - stream_.first()));
+    // Those legs went again as one item, and the stream must hear that only that has arrived.
+    const auto last = oldest + static_cast<std::ptrdiff_t>(position - 1 - stream_.first());
+    if (std::all_of(oldest, last, [](const DropEvent& each) { return each.awaits_next; }))
+        stream_.confirm(now, stream_.first() + 1);
     stream_.confirm(now, position);
     for (; !names_.empty() && names_.front().place < position; names_.pop_front())
         confirmed_names_.push_back(std::move(names_.front()));
@@ -76,12 +90,14 @@ void DropCopy::flush(Instant now, Host& host, std::uint32_t edition_at_loss) {
             std::min<std::ptrdiff_t>(lacking, StreamSender<DropEvent>::batch_items_max);
         batch_.first = *first;
         batch_.events.assign(confirmed_.end() - lacking, confirmed_.end() - lacking + count);
+        add_awaited(batch_, confirmed_, stream_.first() - confirmed_.size());
         send(now, host, *leader_, confirmed_names_);
     }
     // All that is due, or an exchange whose turns have grown long would fall ever further behind.
     for (;;) {
         batch_.first = stream_.take_batch(now, batch_.events);
         if (batch_.events.empty() && now - sent_at_ < drop_heartbeat) return;
+        add_awaited(batch_, stream_.unconfirmed(), stream_.first());
         send(now, host, *leader_, names_);
     }
 }

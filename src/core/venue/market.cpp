@@ -1,5 +1,7 @@
 #include "venue/market.h"
 
+#include <numeric>
+
 namespace headroom::venue {
 namespace {
 
@@ -115,8 +117,35 @@ void Market::advance(Instant now) {
     }
 }
 
+// The last leg's script decides, in whole spreads.
+void Market::play_spread_step(Instant now, Slot last) {
+    const ByLeg<Slot> legs = legs_with(last);
+    OpenOrder& order = book_[last];
+    std::int32_t spreads = 0;
+    for (const Slot leg : legs) spreads = std::gcd(spreads, book_[leg].quantity);
+    const std::int32_t to_fill = std::min(order.fill_target, order.quantity) - order.filled;
+    const std::int32_t part = to_fill / (order.quantity / spreads) / order.steps_left;
+    const auto would_open = [&](Slot leg) { return has_outlived_its_position(now, leg); };
+    const bool is_cut = part > 0 && std::ranges::any_of(legs, would_open);
+    for (const Slot leg : legs) {
+        if (part > 0 && !is_cut)
+            fill(now, book_[leg], part * (book_[leg].quantity / spreads), leg != last);
+    }
+    order.steps_left = is_cut || order.open_quantity() == 0 ? 0 : order.steps_left - 1;
+    if (order.steps_left > 0) {
+        order.due += order.step;
+        return timers_.set({order.due, last});
+    }
+    for (const Slot leg : legs) {
+        if (book_[leg].open_quantity() > 0)
+            release(now, book_[leg], is_cut ? EventKind::cancelled : EventKind::expired);
+        ended_.push_back(leg);
+    }
+}
+
 void Market::play_step(Instant now, Slot slot) {
     OpenOrder& order = book_[slot];
+    if (order.is_handled != 0 && handling_of(slot).is_leg()) return play_spread_step(now, slot);
     const std::int32_t to_fill = std::min(order.fill_target, order.quantity) - order.filled;
     const std::int32_t part = to_fill / order.steps_left;
     if (part > 0 && has_outlived_its_position(now, slot)) {
@@ -146,8 +175,10 @@ void Market::play_step(Instant now, Slot slot) {
     timers_.set({order.due, slot});
 }
 
-void Market::fill(Instant now, OpenOrder& order, std::int32_t quantity) {
+// A spread's trade is one execution.
+void Market::fill(Instant now, OpenOrder& order, std::int32_t quantity, bool awaits_next) {
     DropEvent event = drop_event(order, DropKind::fill);
+    event.awaits_next = awaits_next;
     event.quantity = quantity;
     if (order.is_market) {
         const Price latest = latest_price_(order.instrument).value_or(order.price);
@@ -159,12 +190,13 @@ void Market::fill(Instant now, OpenOrder& order, std::int32_t quantity) {
     clearing_.on_fill(now, event);
     Login& login = logins_[order.login];
     report(login, {event.token, event.price, quantity, ReportKind::fill});
-    if (counts_executions()) count_execution(login, trader_of(login.find(order.serial)));
+    if (counts_executions() && !awaits_next)
+        count_execution(login, trader_of(login.find(order.serial)));
 }
 
 void Market::maybe_fill_again(Instant now, const OpenOrder& order, double chance,
                               std::int32_t most) {
-    if (!clearing_.happens(chance)) return;
+    if (!clearing_.happens(chance) || is_leg(order)) return;
     OpenOrder extra = order;
     extra.filled = 0;
     extra.quantity = 1 + static_cast<std::int32_t>(clearing_.draw(most - 1));
@@ -173,8 +205,11 @@ void Market::maybe_fill_again(Instant now, const OpenOrder& order, double chance
 }
 
 void Market::cancel(Instant now, Slot slot) {
-    end(now, book_[slot], EventKind::cancelled);
-    remove(slot);
+    if (book_[slot].quantity == 0) return;
+    for (const Slot leg : legs_with(slot)) {
+        end(now, book_[leg], EventKind::cancelled);
+        remove(leg);
+    }
 }
 
 void Market::end(Instant now, const OpenOrder& order, EventKind kind) {

@@ -47,7 +47,8 @@ private:
                                           const Handling& handling) const;
     void start_script(Instant now, Slot slot, Script script);
     void play_step(Instant now, Slot slot);
-    void fill(Instant now, OpenOrder& order, std::int32_t quantity);
+    void play_spread_step(Instant now, Slot last);
+    void fill(Instant now, OpenOrder& order, std::int32_t quantity, bool awaits_next = false);
     void maybe_fill_again(Instant now, const OpenOrder& order, double chance, std::int32_t most);
     void end(Instant now, const OpenOrder& order, EventKind kind);
 

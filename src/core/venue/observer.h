@@ -31,7 +31,8 @@ struct Event {
     std::int32_t quantity = 0;
     EventKind kind = EventKind::accepted;
     Side side = Side::buy;
-    std::uint8_t padding[2]{};
+    std::uint8_t legs_before = 0;  // These two only for an order that is accepted.
+    std::uint8_t legs_after = 0;
 };
 static_assert(sizeof(Event) == 64);
 

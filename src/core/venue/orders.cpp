@@ -50,10 +50,25 @@ void Orders::on_request(Instant now, Login& login, const OrderRequest& request,
 void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
                       const Handling& handling) {
     ++orders_received_;
-    const bool is_new = !may_have_started(login, request);
-    if (is_new && !is_acceptable(now, login, request, handling))
+    const bool is_new = handling.is_leg() || !may_have_started(login, request);
+    const ByLeg<Slot> earlier =
+        handling.is_leg() ? legs_of(login, request.serial, handling) : ByLeg<Slot>{};
+    if (earlier.size() != handling.legs_before ||
+        (is_new && !is_acceptable(now, login, request, handling))) {
+        if (earlier.size() <= handling.legs_before) end_legs(now, earlier, EventKind::rejected);
         return answer(now, login, request, EventKind::rejected);
-    answer(now, login, request, EventKind::accepted);
+    }
+    observer_.on_event(now, {{login.id, request.serial, request.unit_charge},
+                             request.price,
+                             0,
+                             0,
+                             request.account,
+                             request.instrument,
+                             request.quantity,
+                             EventKind::accepted,
+                             request.side,
+                             handling.legs_before,
+                             handling.legs_after});
     const Slot slot = add(now, {.serial = request.serial,
                                 .alias = request.serial,
                                 .unit_charge = request.unit_charge,
@@ -74,15 +89,16 @@ void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
             handling.is_stop() || handling.time_in_force == TimeInForce::at_the_close;
         handlings_.add(slot, book_[slot], {handling, request.venue_data, waits});
     }
+    if (handling.is_leg()) note_leg(slot);
     if (is_new && book_[slot].reduce_only != 0 && ends_unstarted(now, slot)) return;
     look_again_at(slot);
-    start(now, slot, request, handling);
+    if (handling.legs_after == 0) start(now, slot, request, handling);
 }
 
 void Orders::on_amend(Instant now, Login& login, const OrderRequest& request,
                       const Handling& handling) {
     const Slot slot = login.find(request.replaces);
-    if (slot == no_slot || login.find(request.serial) != no_slot) {
+    if (slot == no_slot || login.find(request.serial) != no_slot || handling_of(slot).is_leg()) {
         return answer(now, login, request, EventKind::amend_rejected);
     }
     amend(now, slot, request, handling,
@@ -177,10 +193,12 @@ void Orders::on_foreign_cancel(Instant now, Login& asker, const OrderRequest& re
 }
 
 void Orders::note_cause(Slot slot, CancelCause cause, const Login* asker) {
-    OpenOrder& order = book_[slot];
-    if (order.cause != raw(CancelCause::exchange)) return;
-    order.cause = raw(cause);
-    order.asker = asker != nullptr ? gateway_of(asker->id) : 0;
+    for (const Slot each : legs_with(slot)) {
+        OpenOrder& order = book_[each];
+        if (order.cause != raw(CancelCause::exchange)) continue;
+        order.cause = raw(cause);
+        order.asker = asker != nullptr ? gateway_of(asker->id) : 0;
+    }
 }
 
 void Orders::cancel_because(Instant now, Slot slot, CancelCause cause, const Login* asker) {
@@ -200,7 +218,6 @@ void Orders::answer(Instant now, Login& login, const OrderRequest& request, Even
     const Token token{login.id, request.serial, request.unit_charge};
     observer_.on_event(now, {token, request.price, 0, request.replaces, request.account,
                              request.instrument, request.quantity, kind, request.side});
-    if (kind == EventKind::accepted) return;
     ReportKind said = ReportKind::rejected;
     if (kind == EventKind::amended) said = ReportKind::amended;
     if (kind == EventKind::amend_rejected) said = ReportKind::amend_rejected;
@@ -248,7 +265,8 @@ void Orders::remove(Slot slot) {
     login.free_unused();
     traders_.remove(slot);
     heirs_.remove(slot);
-    if (order.is_handled != 0) handlings_.take(slot, order);
+    if (order.is_handled != 0 && handlings_.take(slot, order).handling.is_leg())
+        first_legs_.erase(slot);
     book_.remove(slot);
 }
 
@@ -522,7 +540,8 @@ DropEvent Orders::drop_event(const OpenOrder& order, DropKind kind) const {
             .connection = kind == DropKind::resting ? if_resting : order.reduce_only != 0,
             .kind = kind,
             .side = order.side,
-            .short_sale = order.short_sale};
+            .short_sale = order.short_sale,
+            .is_leg = is_leg(order)};
 }
 
 Orders::Saved Orders::save(Instant now) const {
@@ -559,6 +578,7 @@ bool Orders::restore(Instant now, const Saved& saved, std::span<const Handled> h
         if (order.is_handled == 0) continue;
         if (handlings.empty()) return false;
         handlings_.add(slot, order, handlings.front());
+        if (handlings.front().handling.is_leg()) note_leg(slot);
         handlings = handlings.subspan(1);
     }
     return true;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "protocol/deficit.h"
+#include "protocol/spread.h"
 #include "venue/book.h"
 #include "venue/clearing.h"
 #include "venue/former_serials.h"
@@ -60,6 +61,8 @@ public:
     void on_edition(std::uint32_t edition) { positions_.on_edition(edition); }
     // Cancels the reduce-only orders that changes since the last call have left nothing to close.
     void guard_reduce_only(Instant now);
+    // Rejects the legs that have waited too long for the rest of their spreads.
+    void end_broken_spreads(Instant now);
     void cancel_on_disconnect(Instant now, const Login& login);
     void end_days_before(Instant now, Date date);
     // Of the orders that outlive a day, cancels those in `ending` and counts the others.
@@ -140,7 +143,7 @@ protected:
                                                 const OrderRequest& /*request*/) const {
         return false;
     }
-    // The order is in the book.
+    // The order is in the book. A spread starts with its last leg.
     virtual void start(Instant now, Slot slot, const OrderRequest& request,
                        const Handling& handling) = 0;
     // It must be answered, now or later. One that doesn't fit must be rejected.
@@ -148,6 +151,7 @@ protected:
                        const Handling& handling, bool fits) = 0;
     // Ahead of cancel(), if the request has labels for the venue. They are packed.
     virtual void label_cancel(Slot /*slot*/, std::string_view /*labels*/) {}
+    // With all other legs, if it is one. Those may then be named too, although they have ended.
     virtual void cancel(Instant now, Slot slot) = 0;
     virtual void cancel_for(Instant now, Slot slot, Login& asker, const Token& token) = 0;
     // The slots' orders have been told to cancel. `token` must be answered once they have ended.
@@ -190,6 +194,9 @@ protected:
     [[nodiscard]] Handling handling_of(Slot slot) const {
         return book_[slot].is_handled != 0 ? handlings_.at(slot).handling : Handling{};
     }
+    [[nodiscard]] bool is_leg(const OpenOrder& order) const;
+    // All that are in the book of the spread whose leg it is, in their order. Or only itself.
+    [[nodiscard]] ByLeg<Slot> legs_with(Slot slot) const;
     [[nodiscard]] DropEvent drop_event(const OpenOrder& order, DropKind kind) const;
 
     Topology topology_;
@@ -234,6 +241,11 @@ private:
     std::vector<Slot> slots_that_would_open(Instant now, const KnownPositions::Key& key,
                                             bool has_newcomer);
     bool ends_unstarted(Instant now, Slot slot);
+    // These are in orders_spreads.cpp.
+    [[nodiscard]] ByLeg<Slot> legs_of(const Login& login, std::uint64_t serial,
+                                      const Handling& leg) const;
+    void end_legs(Instant now, const ByLeg<Slot>& legs, EventKind kind);
+    void note_leg(Slot slot);
     Listing take_listing(const Login& login, std::uint32_t shard);
     template <class Visit>
     void visit_part(const Listing& listing, std::size_t end, Visit&& visit) const;
@@ -248,6 +260,7 @@ private:
     FormerSerials former_;
     OrderTraders traders_;
     OrderTraders heirs_;
+    std::set<Slot> first_legs_;  // Of the spreads that lack their last.
     bool sums_alike_ = false;
     bool sums_have_marks_ = true;
     std::vector<Listing> listings_;

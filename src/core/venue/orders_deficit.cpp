@@ -11,6 +11,8 @@ class Listed {
 public:
     void add(const RestingOrder& order) {
         if (orders.size() < orders_answered_max) return orders.push_back(order);
+        if (order.legs_before != 0 || order.legs_after != 0)
+            return;  // A sum of legs proves nothing.
         const Terms terms{order.instrument, order.price,     order.side,
                           order.is_stop,    order.is_market, order.reduce_only};
         const auto found = sums_.find(terms);
@@ -40,15 +42,18 @@ std::vector<RestingOrder> Orders::resting_of(Instant now, AccountId account) con
     for (Slot slot = book_.newest(account); slot != no_slot; slot = book_.older(slot)) {
         const OpenOrder& order = book_[slot];
         if (order.open_quantity() <= 0) continue;
+        const Handling handling = handling_of(slot);
         listed.add({.token = {logins_[order.login].id, order.serial, order.unit_charge},
                     .price = order.price,
                     .age = now - std::max(book_.arrived(slot), now - age_max),
                     .instrument = order.instrument,
                     .quantity = order.open_quantity(),
                     .side = order.side,
-                    .is_stop = handling_of(slot).is_stop(),
+                    .is_stop = handling.is_stop(),
                     .is_market = order.is_market,
-                    .reduce_only = order.reduce_only});
+                    .reduce_only = order.reduce_only,
+                    .legs_before = handling.legs_before,
+                    .legs_after = handling.legs_after});
     }
     return std::move(listed.orders);
 }

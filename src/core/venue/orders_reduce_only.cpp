@@ -123,13 +123,12 @@ std::vector<Slot> Orders::slots_that_would_open(Instant now, const KnownPosition
 }
 
 bool Orders::ends_unstarted(Instant now, Slot slot) {
-    OpenOrder& order = book_[slot];
+    const OpenOrder& order = book_[slot];
     const std::vector<Slot> beyond =
         slots_that_would_open(now, {order.account, order.instrument}, true);
     if (std::ranges::find(beyond, slot) == beyond.end()) return false;
     note_cause(slot, CancelCause::position_closed);
-    release(now, order, EventKind::cancelled);
-    remove(slot);
+    end_legs(now, legs_with(slot), EventKind::cancelled);
     return true;
 }
 

@@ -30,6 +30,7 @@ void RestingSums::add(const DropEvent& resting, Price stop) {
     }
     Sum& sum = sums_[place];
     sum.event.quantity += resting.quantity;
+    sum.event.is_leg = sum.event.is_leg || resting.is_leg;
     sum.charge += charge;
     sum.event.set_prices(std::min(sum.event.lowest_price(), resting.price),
                          std::max(sum.event.highest_price(), resting.price));

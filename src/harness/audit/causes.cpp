@@ -97,7 +97,7 @@ Causes::Margin Causes::by_scenario(std::int64_t time_ns, const Swap& swap, Room&
     left -= lost;
     for (const Release& release : releases_) {
         const Use::Trial trial = use_.try_swap(time_ns, release.undone);
-        left -= trial.losses[(*trial.cells)[scenario]];
+        left -= trial.loss_in(scenario);
         if (left < -rounding_of(room.by_run())) return {true, false};
     }
     return {true, true};
@@ -111,7 +111,7 @@ double Causes::lost_to_splitting(std::int64_t time_ns, const ByScenario& room) {
         const Lot lot = exposure_.open_lot(order);
         if (lot.quantity == 0) return true;
         const Use::Trial trial = use_.try_swap(time_ns, {{lot.instrument}, lot});
-        spread(by_life[orders_.approvals[order].life], trial.losses, *trial.cells);
+        trial.add_to(by_life[orders_.approvals[order].life]);
         return false;
     });
     split_until_ns_ = time_ns + static_cast<std::int64_t>(open_.size()) * split_age_ns_per_order;

@@ -61,8 +61,12 @@ private:
 
 }  // namespace
 
-Exposure::Exposure(const Story& story, const Orders& orders)
-    : story_(story), orders_(orders), links_(orders.approvals.size()), parts_(story.fills.size()) {
+Exposure::Exposure(const Story& story, const Orders& orders, bool nets)
+    : story_(story),
+      orders_(orders),
+      nets_(nets),
+      links_(orders.approvals.size()),
+      parts_(story.fills.size()) {
     for (std::uint32_t index = 0; index < links_.size(); ++index) {
         const std::uint32_t replaces = orders.approvals[index].replaces;
         links_[index].first = replaces == no_approval ? index : links_[replaces].first;
@@ -86,14 +90,20 @@ Exposure::Held Exposure::held_by(std::uint32_t first, const Approval* amend) {
     }
     if (amend != nullptr) real.add(*amend);
     const Quantity filled = links_[first].filled;
-    if (!order.is_described) return {{order.instrument}, {order.instrument}, real.charge(filled)};
-    return {real.lot(order.instrument, filled), reserved.lot(order.instrument, filled),
-            real.charge(filled)};
+    if (!order.is_described || (nets_ && order.leg == Leg::earlier))
+        return {{order.instrument}, {order.instrument}, real.charge(filled)};
+    Held held{real.lot(order.instrument, filled), reserved.lot(order.instrument, filled),
+              real.charge(filled)};
+    if (nets_ && order.leg == Leg::last)
+        held.real.spread = held.reserved.spread = orders_.spread_of.at(first);
+    return held;
 }
 
 Swap Exposure::proposed(const Check& check, const Lot& lot) {
-    const Swap alone{{lot.instrument}, lot};
-    if (check.replaces == no_approval) return alone;
+    Swap alone{{lot.instrument}, lot};
+    if (check.spread != no_approval) alone.after.spread = &orders_.spreads[check.spread];
+    if (check.replaces == no_approval || orders_.approvals[check.replaces].leg != Leg::none)
+        return alone;
     const std::uint32_t first = links_[check.replaces].first;
     if (orders_.approvals[first].instrument != lot.instrument) return alone;
     const Approval amend{.price = lot.price, .quantity = check.order->quantity};

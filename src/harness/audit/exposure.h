@@ -25,7 +25,8 @@ struct Change {
 
 class Exposure {
 public:
-    Exposure(const Story& story, const Orders& orders);
+    // If it `nets`, a spread is one order, under its last leg. Fills are always a leg's own.
+    Exposure(const Story& story, const Orders& orders, bool nets = false);
 
     // For any step. One that concerns no order or fill changes nothing.
     Change take(const Step& step);
@@ -91,6 +92,7 @@ private:
 
     const Story& story_;
     const Orders& orders_;
+    const bool nets_;
     std::vector<Link> links_;   // By approval.
     std::vector<Parts> parts_;  // By fill.
     std::size_t absorbed_ = 0;  // The fills that completed runs have seen come first.

@@ -15,7 +15,7 @@ std::string_view name_of(Violation violation) {
         "overspend",        "stale_approval", "lost_approval", "unacknowledged",
         "double_charge",    "leaked_budget",  "fill_count",    "fill_late",
         "unanswered",       "wrong_limit",    "undercharge",   "over_credit_margin",
-        "over_daily_value", "beyond_terms",   "late_reaction"};
+        "over_daily_value", "beyond_terms",   "late_reaction", "broken_spread"};
     return names[static_cast<std::size_t>(violation)];
 }
 

@@ -30,8 +30,9 @@ enum class Violation : std::uint8_t {
     over_daily_value,
     beyond_terms,
     late_reaction,
+    broken_spread,
 };
-inline constexpr std::size_t violation_kinds = 15;
+inline constexpr std::size_t violation_kinds = 16;
 std::string_view name_of(Violation violation);
 
 // Where the room was, for an order that had room and was denied.

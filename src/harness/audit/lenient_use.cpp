@@ -255,6 +255,7 @@ void LenientUse::value(Line& line, std::int64_t time_ns) {
 }
 
 void LenientUse::hold(std::int64_t time_ns, std::uint32_t order, const Lot& lot, bool is_approval) {
+    if (lot.spread != nullptr) return hold_spread(time_ns, order, lot);
     Line& line = line_of(time_ns, lot.instrument);
     const auto [entry, is_new] = line.orders.try_emplace(order);
     Order& held = entry->second;
@@ -309,6 +310,8 @@ void LenientUse::value_all(std::int64_t time_ns, std::int64_t span_ns) {
     holds_until_ns_ = time_ns + std::max(blind_ns_max - span_ns, price_resolution_ns);
     span_ns_ = span_ns;
     stayed_past_.reset();
+    for (auto& [order, spread] : spreads_) spread.is_valued = false;
+    are_spreads_stale_ = true;
     for (auto entry = lines_.begin(); entry != lines_.end();) {
         Line& line = entry->second;
         if (line.orders.empty() && line.net == 0 && line.cost == 0 && !line.is_held) {
@@ -323,6 +326,8 @@ void LenientUse::value_all(std::int64_t time_ns, std::int64_t span_ns) {
 
 void LenientUse::add_order_to(ByScenario& losses, std::uint32_t order, InstrumentId instrument,
                               double times) {
+    if (const auto spread = spreads_.find(order); spread != spreads_.end())
+        return add_to(losses, spread->second.least, times);
     Line& line = line_of(valued_ns_, instrument);
     const auto found = line.orders.find(order);
     if (found == line.orders.end()) return;
@@ -387,6 +392,10 @@ ByScenario LenientUse::most_beyond(std::size_t other, std::span<const Lot> unsur
             return sum.total();
         });
     }
+    for (const auto& [order, open] : spreads_) {
+        for (std::size_t scenario = 0; scenario < gaps.size(); ++scenario)
+            gaps[scenario] += scenario == other ? 0 : open.most[scenario] - open.least[other];
+    }
     return gaps;
 }
 
@@ -431,6 +440,13 @@ double LenientUse::within_threshold(const Run& run) const {
         const Quote highest{line.range.prices.second, line.range.volatilities.second};
         for (const auto& [name, order] : line.orders)
             most += cost(instrument, order.lot.quantity, highest);
+    }
+    for (const auto& [order, open] : spreads_) {
+        for (const Lot& leg : legs_of(open.last)) {
+            std::size_t hint = 0;
+            most += cost(leg.instrument, leg.quantity,
+                         evidence_.chart_of(leg.instrument).at(valued_ns_, hint));
+        }
     }
     return most;
 }

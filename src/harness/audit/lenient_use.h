@@ -58,6 +58,7 @@ public:
 
     // The rest need a valuation that holds.
     [[nodiscard]] const ByScenario& losses() {
+        if (are_spreads_stale_) value_spreads();
         hedges_.update(losses_);
         return losses_;
     }
@@ -112,6 +113,21 @@ private:
         ByCell spread{};  // What `losses_` has of the orders and the fills.
     };
 
+    struct OpenSpread {
+        Lot last;
+        std::int64_t approved_ns = 0;
+        std::vector<Box> approved_in;  // By leg, once it has been valued.
+        ByScenario at_approval{};
+        ByScenario least{};  // As `losses_` has it.
+        ByScenario most{};
+        bool is_valued = false;
+    };
+
+    // These three are in lenient_use_spreads.cpp.
+    void hold_spread(std::int64_t time_ns, std::uint32_t order, const Lot& last);
+    void value_spreads();
+    void value(OpenSpread& spread);
+
     Line& line_of(std::int64_t time_ns, InstrumentId instrument);
     [[nodiscard]] std::pair<Price, Price> range_of(const Track& track, std::int64_t from_ns,
                                                    std::int64_t to_ns, std::size_t& hint) const;
@@ -137,6 +153,8 @@ private:
     boost::unordered_flat_map<std::uint32_t, Price> run_prices_;       // By underlying,
     boost::unordered_flat_map<InstrumentId, Price> run_volatilities_;  // and by option.
     std::map<InstrumentId, Line> lines_;
+    std::map<std::uint32_t, OpenSpread> spreads_;  // By order.
+    bool are_spreads_stale_ = false;
     Hedges hedges_{evidence_};
     ByScenario losses_{};
     std::int64_t valued_ns_ = -never;

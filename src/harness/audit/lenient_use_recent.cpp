@@ -32,6 +32,9 @@ ByScenario LenientUse::most_beyond_without(std::size_t other, std::span<const Lo
         }
         spread(gaps, widest, cells);
     }
+    for (const auto& [order, open] : spreads_) {
+        for (double& gap : gaps) gap -= open.least[other];
+    }
     return gaps;
 }
 

@@ -31,6 +31,42 @@ ByCell OpenLosses::total() const {
     return losses;
 }
 
+std::vector<Lot> legs_of(const Lot& last) {
+    std::vector<Lot> legs = last.spread->legs;
+    const Quantity whole = legs.back().quantity;
+    for (Lot& leg : legs) leg.quantity = leg.quantity * last.quantity / whole;
+    return legs;
+}
+
+void SpreadLoss::add(const Lot& leg, const Contract& contract, const ByCell& shocked,
+                     const ByCell& fall, const model::Cells& cells) {
+    const double units = static_cast<double>(leg.quantity) * contract.multiplier;
+    for (std::size_t scenario = 0; scenario < at_market_.size(); ++scenario) {
+        at_own_price_[scenario] += units * (to_double(leg.price) - shocked[cells[scenario]]);
+        at_market_[scenario] += units * fall[cells[scenario]];
+    }
+}
+
+void SpreadLoss::add(const Lot& leg, const Contract& contract, const Values& values,
+                     const model::Cells& cells) {
+    ByCell fall;
+    for (int cell = 0; cell < model::cell_count; ++cell)
+        fall[cell] = values.now - values.shocked[cell];
+    add(leg, contract, values.shocked, fall, cells);
+}
+
+ByScenario SpreadLoss::total() const {
+    ByScenario losses;
+    for (std::size_t scenario = 0; scenario < losses.size(); ++scenario)
+        losses[scenario] = std::max({at_own_price_[scenario], at_market_[scenario], 0.0});
+    return losses;
+}
+
+void add_to(ByScenario& totals, const ByScenario& losses, double times) {
+    for (std::size_t scenario = 0; scenario < totals.size(); ++scenario)
+        totals[scenario] += times * losses[scenario];
+}
+
 ByCell bid_loss_max(const Lot& bid, const Contract& contract, const ByCell& shocked,
                     ByCell at_approval) {
     for (int cell = 0; cell < model::cell_count; ++cell) {

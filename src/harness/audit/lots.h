@@ -9,6 +9,8 @@ namespace headroom::audit {
 using model::ByCell;
 using model::ByScenario;
 
+struct Spread;
+
 // An open order or a fill.
 struct Lot {
     InstrumentId instrument{};
@@ -17,21 +19,33 @@ struct Lot {
     // The part of an open order's quantity that a pending amend adds at a better price.
     Quantity added = 0;
     Price added_price{};
+    // It is this spread's last leg, and stands for as much of all the others.
+    const Spread* spread = nullptr;
 
     // Each has one price. The second is mostly empty.
     [[nodiscard]] std::array<Lot, 2> parts() const {
         return {{{instrument, quantity - added, price}, {instrument, added, added_price}}};
     }
     [[nodiscard]] Lot reversed() const {
-        return {instrument, -quantity, price, -added, added_price};
+        return {instrument, -quantity, price, -added, added_price, spread};
     }
     friend bool operator==(const Lot&, const Lot&) = default;
 };
+
+struct Spread {
+    std::vector<Lot> legs;  // As they were ordered.
+};
+// Of a lot that stands for a spread.
+std::vector<Lot> legs_of(const Lot& last);
 
 // What one order holds, before and after some event. Both are in the same instrument.
 struct Swap {
     Lot before;
     Lot after;
+
+    [[nodiscard]] bool is_of_spread() const {
+        return before.spread != nullptr || after.spread != nullptr;
+    }
 };
 
 // An underlying's price, and its option's volatility. Zero stands for the contract's.
@@ -90,6 +104,23 @@ private:
     std::array<Lot, 2> passive_{Lot{.price = {INT64_MIN}}, Lot{.price = {INT64_MAX}}};
 };
 
+// Adds up the legs of one open spread. They offset each other, but the spread gains nowhere, and
+// earns no credit for a passive net price.
+class SpreadLoss {
+public:
+    // A leg whose figures are not known exactly has a `shocked` value in each cell, and a `fall`
+    // from its present value to that.
+    void add(const Lot& leg, const Contract& contract, const ByCell& shocked, const ByCell& fall,
+             const model::Cells& cells);
+    void add(const Lot& leg, const Contract& contract, const Values& values,
+             const model::Cells& cells);
+    [[nodiscard]] ByScenario total() const;
+
+private:
+    ByScenario at_own_price_{};
+    ByScenario at_market_{};
+};
+
 // A bid can't fill above its own price, however far the market leaves it behind. But it frees
 // nothing of what it needed when it was approved.
 ByCell bid_loss_max(const Lot& bid, const Contract& contract, const ByCell& shocked,
@@ -114,6 +145,7 @@ inline double volatility_steepness(const Contract& option) {
 // The cell of each instrument in each scenario.
 std::vector<model::Cells> cells_by_instrument(const Reference& reference);
 
+void add_to(ByScenario& totals, const ByScenario& losses, double times = 1);
 void spread(ByScenario& totals, const ByCell& losses, const model::Cells& cells);
 
 template <std::size_t size>

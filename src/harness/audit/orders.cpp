@@ -1,5 +1,6 @@
 #include "audit/orders.h"
 
+#include "audit/spreads.h"
 #include "audit/token_index.h"
 
 namespace headroom::audit {
@@ -33,6 +34,7 @@ public:
             if (i + lookahead < checks.size()) prefetch(*checks[i + lookahead].order);
             if (checks[i].approval != no_approval) check_kept(checks[i]);
         }
+        join_legs(evidence_, story, orders_, findings_);
         end_the_unsent();
         check_ids();
         return std::move(orders_);
@@ -118,7 +120,9 @@ private:
         }
         if (approval.time_ns == never) return;
         time_ns = std::max(time_ns, approval.time_ns);
-        switch (event.kind) {
+        // A leg that was taken is rejected with a later one.
+        const bool is_taken_back = approval.accepted && event.kind == OrderEventKind::rejected;
+        switch (is_taken_back ? OrderEventKind::cancelled : event.kind) {
             case OrderEventKind::accepted:
                 if (approval.accepted) {
                     findings_.add(Violation::double_charge, time_ns,

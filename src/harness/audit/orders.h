@@ -1,11 +1,16 @@
 // One account's orders, joined by token with the exchanges' events and the journals' records.
 #pragma once
 
+#include <deque>
+
 #include "audit/story.h"
 
 namespace headroom::audit {
 
 inline constexpr std::uint32_t no_approval = UINT32_MAX;
+
+// Where scenarios are counted, a spread's last leg stands for them all.
+enum class Leg : std::uint8_t { none, earlier, last };
 
 // One answer to one client.
 struct Check {
@@ -13,6 +18,7 @@ struct Check {
     std::uint32_t client = 0;
     std::uint32_t approval = no_approval;  // None for a denial or a repeat.
     std::uint32_t replaces = no_approval;  // The approval that it amends.
+    std::uint32_t spread = no_approval;    // For the last of a spread's legs: into Orders::spreads.
 };
 
 // One token: a new order or an amend.
@@ -32,6 +38,7 @@ struct Approval {
     bool recorded = false;
     // An amend to no more lots at no bolder price, whose token names what its order was charged.
     bool keeps_charge = false;
+    Leg leg = Leg::none;
 };
 
 // Steps at the same instant are taken in this order.
@@ -59,10 +66,12 @@ struct Orders {
     std::vector<Check> checks;
     std::vector<Approval> approvals;
     std::vector<std::uint32_t> filled;  // For each of Story::fills, its approval or none.
-    std::vector<Step> steps;            // Unsorted, and only those that concern orders.
+    std::deque<Spread> spreads;
+    boost::unordered_flat_map<std::uint32_t, const Spread*> spread_of;  // By its last approval.
+    std::vector<Step> steps;  // Unsorted, and only those that concern orders.
 };
 
-// Finds lost_approval, unacknowledged and double_charge.
+// Finds lost_approval, unacknowledged, double_charge and broken_spread.
 Orders read_orders(const Evidence& evidence, AccountId account, const Story& story,
                    Findings& findings);
 

@@ -11,7 +11,7 @@ PassedBids::PassedBids(const Evidence& evidence, const Orders& orders, Exposure&
     for (std::uint32_t index = 0; index < orders.approvals.size(); ++index) {
         const Approval& approval = orders.approvals[index];
         if (!approval.is_described || approval.side != Side::buy || approval.time_ns > time_ns ||
-            approval.keeps_charge ||
+            approval.keeps_charge || approval.leg != Leg::none ||
             !evidence.reference.contract(approval.instrument).is_option()) {
             continue;
         }

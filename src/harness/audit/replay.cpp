@@ -60,7 +60,7 @@ public:
           charges_(charges),
           findings_(findings),
           orders_(read_orders(evidence, account, story, findings)),
-          exposure_(story, orders_),
+          exposure_(story, orders_, /*nets=*/true),
           use_(evidence),
           room_(evidence, account),
           causes_(evidence, account, orders_, exposure_, use_),
@@ -238,7 +238,11 @@ private:
             is_approved || (order.reason != Reason::none && !order.has(OrderRecord::repeated));
         if (is_valid && evidence_.reference.contract(order.instrument).is_option())
             ++result_.option_orders;
-        if (is_valid && is_first && !names_nothing(check)) {
+        const bool is_leg = order.has(OrderRecord::has_legs_before | OrderRecord::has_legs_after);
+        if (is_valid && is_leg && check.spread == no_approval) {
+            if (is_approved) check_token(time_ns, check);
+            if (is_approved) apply(step);
+        } else if (is_valid && is_first && !names_nothing(check)) {
             const Swap swap = exposure_.proposed(check, charges_.lot_of(time_ns, order));
             const Fit fit = room_.fit(use_, time_ns, swap);
             weigh(time_ns, order, swap, fit, flow);
@@ -278,8 +282,12 @@ private:
             flow.missed_charge = !is_approved || flow.late != 0 ? amount : 0;
             findings_.denied_valid[raw(order.reason)] += flow.denied_valid;
         }
-        const Lot extra{swap.after.instrument, swap.after.quantity - swap.before.quantity,
-                        swap.after.added != 0 ? swap.after.added_price : swap.after.price};
+        const Lot extra{swap.after.instrument,
+                        swap.after.quantity - swap.before.quantity,
+                        swap.after.added != 0 ? swap.after.added_price : swap.after.price,
+                        0,
+                        {},
+                        swap.after.spread};
         if (ideal_.check(room_, time_ns, order, extra).is_approved) {
             flow.ideal = 1;
             flow.ideal_charge = amount;
@@ -303,8 +311,7 @@ private:
         return scarcity_;
     }
 
-    void judge_approval(const Step& step, const Check& check, const Swap& swap, Fit fit) {
-        const std::int64_t time_ns = step.time_ns;
+    void check_token(std::int64_t time_ns, const Check& check) {
         const OrderRecord& order = *check.order;
         check_lease(time_ns, check);
         if (order.unit_charge == Money{}) {
@@ -313,6 +320,11 @@ private:
                    !orders_.approvals[check.approval].keeps_charge) {
             charges_.check(time_ns, order, approvals_++, findings_);
         }
+    }
+
+    void judge_approval(const Step& step, const Check& check, const Swap& swap, Fit fit) {
+        const std::int64_t time_ns = step.time_ns;
+        check_token(time_ns, check);
         if (in_force_ != nullptr) {
             findings_.run_age_ns.add(time_ns - story_.runs[in_force_->run].started_ns);
         }

@@ -10,7 +10,7 @@ constexpr double probe_growth = 0.25;
 constexpr double deficit_probe_growth = 3;
 
 ByScenario with_trial(ByScenario losses, const Use::Trial& trial) {
-    spread(losses, trial.losses, *trial.cells);
+    trial.add_to(losses);
     return losses;
 }
 

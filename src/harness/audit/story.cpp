@@ -109,6 +109,7 @@ void read_fills(const Evidence& evidence, AccountId account, const std::vector<S
         }
         Fill& fill = story.fills[found->second];
         fill.saved_ns = time_ns;
+        fill.entry = entry.index;
         fill.first_run = first_run_from(story, values[2] + 1);
         fill.ledger_charge = Money{values[3]};
     }

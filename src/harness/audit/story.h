@@ -32,6 +32,7 @@ struct Fill {
     std::int64_t saved_ns = never;
     std::uint32_t first_run = UINT32_MAX;  // Into Story::runs. It and all later ones see the fill.
     Money ledger_charge;
+    std::uint64_t entry = 0;  // Of its shard's journal.
 };
 
 struct Story {

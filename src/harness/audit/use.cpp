@@ -75,6 +75,7 @@ void Use::hold(Line& line, const Lot& order, Quantity times) {
 
 void Use::swap(std::int64_t time_ns, const Swap& swap) {
     if (swap.before == swap.after) return;
+    if (swap.is_of_spread()) return swap_spread(time_ns, swap);
     Line& line = line_of(time_ns, swap.after.instrument);
     if (swap.after.quantity != 0) line.added_ns = time_ns;
     hold(line, swap.before, -1);
@@ -84,6 +85,11 @@ void Use::swap(std::int64_t time_ns, const Swap& swap) {
 }
 
 void Use::add_fill(std::int64_t time_ns, const Lot& fill) {
+    if (fill.spread == nullptr) return add_own_fill(time_ns, fill);
+    for (const Lot& leg : legs_of(fill)) add_own_fill(time_ns, leg);
+}
+
+void Use::add_own_fill(std::int64_t time_ns, const Lot& fill) {
     Line& line = line_of(time_ns, fill.instrument);
     if (line.net == 0) line.base = line.chart->at(time_ns, line.hint);
     line.added_ns = time_ns;
@@ -147,6 +153,7 @@ void Use::survey(std::int64_t time_ns) {
         note_drift(*line);
         worst_sum_ += line->worst;
     }
+    for (const OpenSpread& spread : spreads_) worst_sum_ += spread.worst;
 }
 
 void Use::mark(std::int64_t time_ns, std::int64_t age_ns) {
@@ -163,9 +170,11 @@ void Use::mark(std::int64_t time_ns, std::int64_t age_ns) {
         line->values = Values(line->contract, quote);
         value(*line);
     }
+    for (OpenSpread& spread : spreads_) value(spread);
 }
 
 Use::Trial Use::try_swap(std::int64_t time_ns, const Swap& swap) {
+    if (swap.is_of_spread()) return try_spread(time_ns, swap);
     const Line& line = line_of(time_ns, swap.after.instrument);
     Trial trial{.cells = &evidence_->cells_of(line.instrument)};
     add_open_loss(trial.losses, swap.before, -1, line.contract, line.values);
@@ -240,6 +249,10 @@ double Use::loss_at(std::int64_t time_ns, std::size_t scenario) const {
         const double then = line->loss_in(cell, quote_at(*line, time_ns));
         loss += line->added_ns > time_ns ? std::min(then, line->losses[cell]) : then;
     }
+    for (const OpenSpread& spread : spreads_) {
+        const double then = spread_loss(spread.last, time_ns)[scenario];
+        loss += spread.added_ns > time_ns ? std::min(then, spread.losses[scenario]) : then;
+    }
     return loss;
 }
 
@@ -251,6 +264,7 @@ ByScenario Use::losses_at(std::int64_t time_ns) const {
                quote == line->mark ? line->losses : line->losses_with({line->contract, quote}),
                evidence_->cells_of(line->instrument));
     }
+    for (const OpenSpread& each : spreads_) add_to(losses, spread_loss(each.last, time_ns));
     return losses;
 }
 
@@ -264,8 +278,13 @@ void Use::undo_at(std::int64_t time_ns, const Swap& swap, const Lot& fill,
     for (int cell = 0; cell < model::cell_count; ++cell) {
         by_cell[cell] = units * (values.shocked[cell] - to_double(fill.price));
     }
-    add_open_loss(by_cell, swap.before, 1, line.contract, values);
-    add_open_loss(by_cell, swap.after, -1, line.contract, values);
+    for (const auto& [order, times] : {std::pair(swap.before, 1), std::pair(swap.after, -1)}) {
+        if (order.spread != nullptr) {
+            add_to(losses, spread_loss(order, time_ns), times);
+        } else {
+            add_open_loss(by_cell, order, times, line.contract, values);
+        }
+    }
     spread(losses, by_cell, evidence_->cells_of(instrument));
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 
 #include "audit/evidence.h"
 
@@ -21,6 +22,14 @@ public:
         const model::Cells* cells = nullptr;
         double worst = 0;
         double drift = 0;
+        std::shared_ptr<ByScenario> netted;  // For a spread, whose `losses` are zero.
+
+        [[nodiscard]] double loss_in(std::size_t scenario) const {
+            return netted ? (*netted)[scenario] : losses[(*cells)[scenario]];
+        }
+        void add_to(ByScenario& totals) const {
+            netted ? audit::add_to(totals, *netted) : spread(totals, losses, *cells);
+        }
     };
 
     explicit Use(const Evidence& evidence) : evidence_(&evidence) {}
@@ -95,7 +104,23 @@ private:
         [[nodiscard]] ByCell losses_with(const Values& at) const;
     };
 
+    struct OpenSpread {
+        Lot last;
+        std::int64_t added_ns = 0;
+        double worst = 0;
+        ByScenario losses{};  // At the marked prices, as `losses_` has them.
+    };
+
+    // These four are in use_spreads.cpp.
+    void swap_spread(std::int64_t time_ns, const Swap& swap);
+    [[nodiscard]] Trial try_spread(std::int64_t time_ns, const Swap& swap);
+    void value(OpenSpread& spread);
+    // With no time, at the marked prices.
+    [[nodiscard]] ByScenario spread_loss(const Lot& last,
+                                         std::optional<std::int64_t> time_ns) const;
+
     Line& line_of(std::int64_t time_ns, InstrumentId instrument);
+    void add_own_fill(std::int64_t time_ns, const Lot& fill);
     void hold(Line& line, const Lot& order, Quantity times);
     void value(Line& line);
     void note_change(Line& line);
@@ -108,6 +133,7 @@ private:
     boost::unordered_flat_map<std::uint32_t, Line*> by_instrument_;
     std::vector<Line*> active_;
     std::vector<Line*> dirty_;
+    std::vector<OpenSpread> spreads_;
     ByScenario losses_{};
     double worst_sum_ = 0;
     double drift_ = 0;

@@ -53,6 +53,7 @@ bool has_terms(std::uint64_t seed) { return seed % 59 < 12; }
 bool corrects(std::uint64_t seed) { return seed % 37 < 8 && !imports_late(seed); }
 bool has_credit(std::uint64_t seed) { return seed % 41 < 12; }
 bool has_shard_threads(std::uint64_t seed) { return seed % 83 >= 58; }
+bool has_spreads(std::uint64_t seed) { return seed % 101 >= 60 && seed % 101 < 88; }
 bool rushes_takeovers(std::uint64_t seed) { return seed % 79 < 30 && !has_terms(seed); }
 // The blinding faults move prices, which a night must not.
 bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
@@ -251,6 +252,7 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         schedule_events(cluster, random, stormy_time);
         traders.follow_strategies(stormy_time, random.spread(20ms, 100ms));
     }
+    if (has_spreads(seed)) traders.trade_spreads(stormy_time, Random(seed).spread(8ms, 50ms));
     faults.inject(stormy_time, 1 + random.below(12));
     cluster.world().run_for(stormy_time);
     outcome.faults = faults.injected();

@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "gateway/core.h"
+#include "headroom/spread.h"
 #include "protocol/labels.h"
 #include "simulation/true_time.h"
 #include "venue/script.h"
@@ -190,6 +191,16 @@ const Ticket& Terminal::send(Order order, Duration patience, const std::string& 
     Ticket& ticket = submit(order, patience);
     ticket.trader = trader;
     return ticket;
+}
+
+std::vector<const Ticket*> Terminal::send_spread(std::vector<Order> legs, Price net,
+                                                 Duration patience) {
+    make_spread(legs, net);
+    std::vector<const Ticket*> sent;
+    sent.reserve(legs.size());
+    for (const Order& leg : legs) sent.push_back(&send(leg, patience));
+    poll();
+    return sent;
 }
 
 const Ticket& Terminal::retry(const Ticket& first) {

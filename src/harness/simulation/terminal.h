@@ -50,6 +50,9 @@ public:
 
     // Gives the order the next id. A dead or paused gateway is refused on the client's side.
     const Ticket& send(Order order, Duration patience = {}, const std::string& trader = {});
+    // Marks the orders as the legs of one spread at this net price, and sends them in turn.
+    std::vector<const Ticket*> send_spread(std::vector<Order> legs, Price net,
+                                           Duration patience = {});
     // As a front end would, it tells the check what the order was approved at.
     const Ticket& amend(const Ticket& old, Order order, Duration patience = {});
     // Sends the order again under the same id.

@@ -14,6 +14,8 @@ public:
     void trade(Duration length, Duration mean_gap);
     // Each account also takes up a strategy, and follows it meanwhile.
     void follow_strategies(Duration length, Duration mean_gap);
+    // Sends spreads of every shape meanwhile, and some that lack a leg.
+    void trade_spreads(Duration length, Duration mean_gap);
     // One account rests orders in one instrument, from far behind the market to well through it.
     void rest_ladder(Terminal& terminal);
     // Gives one command now. A kill, a restriction or a closed day is lifted `lasting` later.
@@ -32,6 +34,8 @@ private:
     void send_quote(AccountId account);
     void send_hedge(AccountId account);
     void send_and_reverse(AccountId account, Quantity times);
+    void send_spread(AccountId account);
+    [[nodiscard]] std::vector<Order> random_legs(AccountId account);
     void send_basket(AccountId account);
     [[nodiscard]] Terminal& random_terminal();
     [[nodiscard]] InstrumentId random_instrument();

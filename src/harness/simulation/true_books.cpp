@@ -2,6 +2,7 @@
 
 #include "base/invariant.h"
 #include "model/run.h"
+#include "protocol/spread.h"
 
 namespace headroom::sim {
 namespace {
@@ -64,11 +65,22 @@ TrueBooks::TrueBooks(const Cluster& cluster, AccountId account)
 OpenOrders TrueBooks::open_during(Duration from, Duration to) const {
     OrderBook book;
     OpenOrders all;
+    std::map<std::pair<Incarnation, std::uint64_t>, audit::Spread> begun;  // By the next serial.
     for (const auto& [time, exchange, event] : cluster_.exchange_events()) {
         if (time > to) break;
         if (event.kind == EventKind::login_closed || event.account != account_) continue;
         if (time >= from) all.insert(book.open.begin(), book.open.end());
         book.take(event);
+        if (event.legs_before == 0 && event.legs_after == 0) continue;
+        const Token& token = event.token;
+        audit::Spread spread = begun[{token.incarnation, token.serial}];
+        spread.legs.push_back(book.open.at(token));
+        if (event.legs_after == 0) {
+            book.open.at(token).spread = &(spreads_[token] = spread);
+        } else {
+            book.open.erase(token);
+            begun[{token.incarnation, token.serial + serials_per_leg}] = spread;
+        }
     }
     all.insert(book.open.begin(), book.open.end());
     return all;
@@ -189,7 +201,18 @@ double TrueBooks::excess(const Reference& firm, const Book& book, const Footing&
     const model::Outcome outcome = model::run_from_tables(portfolio);
 
     std::map<InstrumentId, std::pair<audit::Values, audit::ByCell>> lines;
+    audit::ByScenario use{};
     for (const auto& [token, order] : orders) {
+        if (order.spread != nullptr) {
+            audit::SpreadLoss sum;
+            for (const audit::Lot& leg : audit::legs_of(order)) {
+                const Contract contract = contract_of(leg.instrument);
+                sum.add(leg, contract, audit::Values(contract, {price_for(contract)}),
+                        cells_[raw(leg.instrument)]);
+            }
+            audit::add_to(use, sum.total());
+            continue;
+        }
         const Contract contract = contract_of(order.instrument);
         const auto [line, is_new] = lines.try_emplace(order.instrument);
         auto& [values, losses] = line->second;
@@ -200,7 +223,6 @@ double TrueBooks::excess(const Reference& firm, const Book& book, const Footing&
         audit::add_open_loss(losses, order, is_left_behind ? price / values.now : 1, contract,
                              values);
     }
-    audit::ByScenario use{};
     for (const auto& [id, line] : lines) audit::spread(use, line.second, cells_[raw(id)]);
     for (std::size_t s = 0; s < std::min(use.size(), outcome.slack.size()); ++s) {
         use[s] -= outcome.slack[s];

@@ -27,6 +27,7 @@ public:
     TrueBooks(const Cluster& cluster, AccountId account);
 
     // Each order that was open at some time of the interval, with the most that was open of it.
+    // A spread is under its last leg, and lasts as long as this object.
     [[nodiscard]] OpenOrders open_during(Duration from, Duration to) const;
     [[nodiscard]] std::vector<const venue::Event*> traded_by(Duration time) const;
     // What traded since then with no open order behind it: busts, outside fills and overfills.
@@ -49,6 +50,7 @@ private:
     const Cluster& cluster_;
     AccountId account_;
     std::vector<model::Cells> cells_;
+    mutable std::map<Token, audit::Spread> spreads_;
 };
 
 }  // namespace headroom::sim

@@ -292,6 +292,8 @@ Json json_of(const operate::Activity& activity, const Reference& reference,
                     {"symbol", operate::symbol_of(reference, order.instrument)},
                     {"price", known_if(!operate::is_stand_in(order.price), to_double(order.price))},
                     {"closes", order.closes != 0},
+                    {"leg", known_if(order.leg != 0, order.leg)},
+                    {"legs", known_if(order.leg != 0, order.legs)},
                     {"held", to_double(order.held)}};
     };
     const auto denial_json = [&](const DenialRow& denial) {

@@ -86,8 +86,10 @@ std::string activity_text(const AccountReport& report, const Reference& referenc
     };
     std::string text;
     for (const auto& [gateway, order] : activity.orders) {
-        text += fmt::format("open      {} on gateway {}, holding {}\n", open_text(order), gateway,
-                            money_text(order.held));
+        const std::string part =
+            order.leg != 0 ? fmt::format("as leg {} of {} of a spread", order.leg, order.legs)
+                           : "holding " + money_text(order.held);
+        text += fmt::format("open      {} on gateway {}, {}\n", open_text(order), gateway, part);
     }
     if (activity.has_more_orders) text += "open      and older ones\n";
     for (const AdoptedRow& row : report.detail.adopted) {

@@ -11,6 +11,7 @@
 #include "operate/words.h"
 #include "protocol/labels.h"
 #include "protocol/passed_fields.h"
+#include "protocol/spread.h"
 
 namespace headroom::operate {
 
@@ -112,6 +113,10 @@ std::string fix_fields_of(const records::Record* request) {
                         {114, labels.locate_required},
                         {126, labels.expire_time}};
     std::erase_if(fields, [](const Labels::Field& each) { return each.value.empty(); });
+    if (const Handling& leg = request->handling; leg.is_leg()) {
+        fields.push_back({555, std::to_string(leg_count(leg))});
+        fields.push_back({654, std::to_string(leg.legs_before + 1)});
+    }
     fields.insert(fields.end(), labels.fields.begin(), labels.fields.end());
     return text_of(fields);
 }
@@ -124,6 +129,9 @@ std::string handling_text(const Handling& handling) {
     if (handling.display_quantity != 0)
         text += fmt::format(", shows {}", handling.display_quantity);
     if (handling.post_only) text += ", post-only";
+    if (handling.is_leg())
+        text += fmt::format(", leg {} of {} of a spread", handling.legs_before + 1,
+                            leg_count(handling));
     if (handling.cancel_on_disconnect) text += ", cancel on disconnect";
     return text;
 }

@@ -9,12 +9,19 @@ std::uint32_t distance(std::int64_t from_ns, std::int64_t to_ns) {
     return static_cast<std::uint32_t>(std::clamp<std::int64_t>(to_ns - from_ns, 0, UINT32_MAX));
 }
 
+bool is_priced(const Answer& answer) {
+    return answer.reason == Reason::none || answer.worst_price != Price{};
+}
+
 std::uint8_t flags_of(const Order& order, const Answer& answer) {
     std::uint8_t flags = 0;
     if (order.side == Side::sell) flags |= OrderRecord::sell;
     if (order.price == market_price) flags |= OrderRecord::market;
     if (answer.repeated) flags |= OrderRecord::repeated;
     if (order.closes) flags |= OrderRecord::closes;
+    if (order.handling.legs_before != 0) flags |= OrderRecord::has_legs_before;
+    if (order.handling.legs_after != 0) flags |= OrderRecord::has_legs_after;
+    if (order.handling.is_leg() && !is_priced(answer)) flags |= OrderRecord::market;
     if (order.replaces.token != Token{}) flags |= OrderRecord::amend;
     return flags;
 }
@@ -38,12 +45,11 @@ void ClientLog::answered(const Order& order, const Answer& answer, Timing timing
     // A repeat carries the first answer's clock reading, and an early denial may carry none.
     const bool is_stamped = answer.decided_ns != 0 && !answer.repeated;
     const std::int64_t decided_ns = is_stamped ? answer.decided_ns : timing.answered_ns;
-    const bool is_priced = answer.reason == Reason::none || answer.worst_price != Price{};
     orders_.append({
         .decided_ns = decided_ns,
         .serial = answer.token.serial,
         .unit_charge = answer.token.unit_charge,
-        .price = is_priced ? answer.worst_price : order.price,
+        .price = is_priced(answer) ? answer.worst_price : order.price,
         .intended_before_ns = distance(timing.intended_ns, decided_ns),
         .called_before_ns = distance(timing.called_ns, decided_ns),
         .answered_after_ns = distance(decided_ns, timing.answered_ns),

@@ -27,6 +27,8 @@ struct OrderRecord {
     static constexpr std::uint8_t sell = 1, market = 2, repeated = 4, amend = 8;
     static constexpr std::uint8_t asked = 16;  // The gateway asked another node before it answered.
     static constexpr std::uint8_t closes = 32;
+    // The legs of a spread follow each other. One that was not priced counts as `market`.
+    static constexpr std::uint8_t has_legs_before = 64, has_legs_after = 128;
 
     std::int64_t decided_ns = 0;
     std::uint64_t serial = 0;

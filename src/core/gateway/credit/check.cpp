@@ -20,20 +20,14 @@ ByKind added_by(const Order& amend, Quantity filled, ByKind old, ByKind lot) {
 
 }  // namespace
 
-Reason CreditCheck::take(const Order& order, const Standing& replaced, const Answer& answer,
-                         Pricing pricing) {
-    CreditTable& table = *table_;
-    is_denied_ = true;
-    if (filed_ - read_ == CreditTable::slips_max) [[unlikely]] {
-        read_ = table.slips_read.load();
-        if (filed_ - read_ == CreditTable::slips_max) return Reason::journal_behind;
-    }
+CreditCheck::Need CreditCheck::need_of(const Order& order, const Standing& replaced,
+                                       const Answer& answer, Pricing pricing) const {
     const auto value_at = [&](Price price) {
         return value_of_lot(order.side, price, pricing.market, pricing.multiplier);
     };
     const Money lot_value = value_at(answer.worst_price);
     // A client must be able to get out of a position.
-    const ByKind lot = slip_.lot = {
+    const ByKind lot{
         order.closes ? Money{} : std::max(answer.token.unit_charge, pricing.margin_max), lot_value};
     ByKind amount{for_lots(lot.margin, order.quantity), for_lots(lot_value, order.quantity)};
     ByKind proved = amount;
@@ -60,6 +54,25 @@ Reason CreditCheck::take(const Order& order, const Standing& replaced, const Ans
         for (const CreditKind kind : credit_kinds)
             proved[kind] = std::min(proved[kind], for_lots((*pricing.least)[kind], added));
     }
+    return {lot, amount, proved};
+}
+
+Reason CreditCheck::take(std::span<const Need> needs) {
+    CreditTable& table = *table_;
+    is_denied_ = true;
+    if (filed_ + needs.size() - read_ > CreditTable::slips_max) [[unlikely]] {
+        read_ = table.slips_read.load();
+        if (filed_ + needs.size() - read_ > CreditTable::slips_max) return Reason::journal_behind;
+    }
+    ByKind amount = needs.front().amount;
+    ByKind proved = needs.front().proved;
+    for (const Need& other : needs.subspan(1)) {
+        for (const CreditKind kind : credit_kinds) {
+            amount[kind] += other.amount[kind];
+            proved[kind] += other.proved[kind];
+        }
+    }
+    slip_.lot = needs.front().lot;
     slip_.amount = amount;
 
     CreditTable::Line* lines = table.lines.data();

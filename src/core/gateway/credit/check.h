@@ -44,8 +44,21 @@ public:
         Money margin_max;
         std::optional<ByKind> least;
     };
-    [[nodiscard]] Reason take(const Order& order, const Standing& replaced, const Answer& answer,
-                              Pricing pricing);
+    // What an order would take, and the part of that which could prove a block.
+    struct Need {
+        ByKind lot;
+        ByKind amount;
+        ByKind proved;
+    };
+    [[nodiscard]] Need need_of(const Order& order, const Standing& replaced, const Answer& answer,
+                               Pricing pricing) const;
+    // For one order, or all the legs of a spread.
+    [[nodiscard]] Reason take(std::span<const Need> needs);
+    // Before file(), for each leg of a spread that has been approved.
+    void set_leg(const Need& need) {
+        slip_ = {slip_.path, need.lot, need.amount};
+        has_slip_ = true;
+    }
     [[nodiscard]] bool is_denied() const { return is_denied_; }
     // Its account can't afford the order, so nothing is to be recalled for it from other gateways.
     void want_nothing() { has_slip_ = false; }

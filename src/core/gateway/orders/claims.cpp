@@ -60,10 +60,22 @@ void Claims::put_on(Place place, Book& book, const Claim& claim, bool pads) {
     OpenOrder& order = orders_[place];
     Row& row = book.rows[order.row];
     row = marker_.mark(place, order, purses_.touch(order.account), claim, pads ? &row.at : nullptr);
+    if (order.is_leg) [[unlikely]]
+        row = spreads_.row_of(order);
     book.padded_class = 0;
     book.raised += raised_by(order);
     // What rounding leaves of a large order must not be less than nothing.
     book.gross += (1 + 2e-12) * gross_of(row);
+    if (order.is_leg) [[unlikely]]
+        count_spread(place);
+}
+
+// Its legs offset each other only at one set of prices.
+void Claims::count_spread(Place leg) {
+    if (std::exchange(is_counting_spread_, true)) return;
+    for (const Place each : spreads_.legs_beside(leg)) mark(each);
+    spreads_.count(leg, purses_.touch(orders_[leg].account));
+    is_counting_spread_ = false;
 }
 
 void Claims::take_off(const OpenOrder& order, Book& book) {
@@ -117,6 +129,8 @@ void Claims::close(Place place) {
     INVARIANT(book.rows[order.row].is_order);
     take_off(order, book);
     marker_.clear(place, order, purse);
+    if (order.is_leg) [[unlikely]]
+        spreads_.remove(place, purse);
     book.rows.remove(order.row);
     if (!book.rows.empty()) return;
     INVARIANT(purse.charges == 0);
@@ -338,6 +352,8 @@ void Claims::count_pressed() {
         book.rows.for_each([&](const Row&, Rows::Owner its) { to_mark_.push_back({its.place}); });
         book.remarked_at_move = moves_;
     }
+    for (std::size_t next = 0; !spreads_.empty() && next < to_mark_.size(); ++next)
+        spreads_.forget_count(to_mark_[next].place);
     mark_chosen([&](Place place, bool pads) {
         orders_[place].is_counted = false;
         mark_again(place, pads);

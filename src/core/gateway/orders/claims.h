@@ -18,7 +18,7 @@
 #include <deque>
 #include <functional>
 
-#include "gateway/orders/marker.h"
+#include "gateway/orders/open_spreads.h"
 #include "gateway/purses.h"
 
 namespace headroom::gateway {
@@ -31,6 +31,8 @@ public:
            std::size_t orders_expected);
 
     void open(Place place, const Claim& claim);
+    // For an order that `is_leg`. It comes before open().
+    void add_leg(Place place, const Handling& handling) { spreads_.add(place, handling); }
     void change(Place place, const Claim& claim);
     void close(Place place);
     // Brings the order's own hold up to present prices.
@@ -60,6 +62,8 @@ public:
                                      double lots) {
         return marker_.prospect(instrument, side, unit_charge, lots);
     }
+
+    [[nodiscard]] const OpenSpreads& spreads() const { return spreads_; }
 
     void prefetch() const { prefetch_start(by_class_); }
     // Memory is fetched in two stages. The first is for a whole batch, and finds the addresses for
@@ -103,6 +107,7 @@ private:
     void put_on(Place place, Book& book, const Claim& claim, bool pads = false);
     void take_off(const OpenOrder& order, Book& book);
     void mark_again(Place place, bool pads = false);
+    [[gnu::noinline]] void count_spread(Place leg);
     [[nodiscard]] double gross_of(const Row& row) const;
     void set_class(AccountId account, Book& book, std::size_t stretch_class);
     void sweep(AccountId account, bool for_move = false);
@@ -120,6 +125,8 @@ private:
     Purses& purses_;
     const PriceGuard& prices_;
     Marker marker_;
+    OpenSpreads spreads_{orders_, marker_, prices_};
+    bool is_counting_spread_ = false;
     Arena rows_;
     ByAccount<Book> books_;
     // Each account that has open orders is in its class's list, and stays in others until they are

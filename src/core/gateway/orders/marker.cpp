@@ -118,7 +118,8 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
             lot.held = std::min(lot.held, money_above(to_double(claim.price) * lot.multiplier));
     }
     lot.held = std::max(lot.held, claim.unit_charge);
-    lot.counted = is_option && purse.counts() ? std::min(lot.held, at_market) : lot.held;
+    const bool counts = purse.counts() && !order.is_leg;
+    lot.counted = is_option && counts ? std::min(lot.held, at_market) : lot.held;
 
     // An order that nobody ends can outlive its instrument.
     if (order.is_counted && (order.slot != slot || order.is_option != is_option)) [[unlikely]]
@@ -130,9 +131,9 @@ Row Marker::set_hold(Place place, OpenOrder& order, Purse& purse, const Claim& c
     } else if (order.is_doubted) {
         forget_doubt(place, order);
     }
-    if (purse.counts()) count(order, *purse.tally, lot, claim.lots);
+    if (counts) count(order, *purse.tally, lot, claim.lots);
     // The flags share a word with the account, and a read of that would wait for them.
-    order.is_counted = purse.counts();
+    order.is_counted = counts;
     order.is_option = is_option;
     order.way = model::way_of(lot.specification, side);
     order.slot = slot;
@@ -211,11 +212,11 @@ MarkSpan Marker::with_left(Place place, const OpenOrder& order, MarkSpan span) c
     return span;
 }
 
-bool Marker::is_in_doubt(Place place, const OpenOrder& order) const {
+MarkSpan Marker::span_of(Place place, const OpenOrder& order) const {
     const InstrumentId id = order.instrument;
     const MarkSpan span = prices_.span_of(order.account, id, prices_.instrument(id).specification(),
                                           prices_.mark(id));
-    return with_left(place, order, span).is_jump();
+    return with_left(place, order, span);
 }
 
 Share Marker::share_of(const OpenOrder& order) const {

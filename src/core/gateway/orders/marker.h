@@ -42,7 +42,11 @@ public:
 
     // The orders whose marks were in doubt.
     [[nodiscard]] const boost::unordered_flat_set<Place>& doubted() const { return doubted_; }
-    [[nodiscard]] bool is_in_doubt(Place place, const OpenOrder& order) const;
+    [[nodiscard]] bool is_in_doubt(Place place, const OpenOrder& order) const {
+        return span_of(place, order).is_jump();
+    }
+    // Where its figures may truly be.
+    [[nodiscard]] MarkSpan span_of(Place place, const OpenOrder& order) const;
     // It was open at this mark, which a sudden step has left. Mark it next.
     [[gnu::noinline]] void on_left(Place place, OpenOrder& order, model::Mark left);
     // What these lots would lose if they were open.

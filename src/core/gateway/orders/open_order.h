@@ -26,10 +26,11 @@ struct alignas(64) OpenOrder {
     Price price;
     Money held;  // For one lot.
     std::int32_t lots = 0;
-    std::uint32_t row = 0;   // Among its account's.
-    std::uint32_t slot = 0;  // As in its row, which it saves waiting for.
-    float figure = 0;        // At its mark: an option's volatility, or else its model::range_of().
-    float overheld = 0;      // As in its Share.
+    std::uint32_t row = 0;        // Among its account's.
+    std::uint32_t slot : 31 = 0;  // As in its row, which it saves waiting for.
+    bool is_leg : 1 = false;      // Its spread is counted by scenario in its place.
+    float figure = 0;    // At its mark: an option's volatility, or else its model::range_of().
+    float overheld = 0;  // As in its Share.
     SerialMap::Place option_losses = SerialMap::none;
 
     [[nodiscard]] Quantity open() const { return std::max(quantity - filled, 0); }

@@ -46,7 +46,8 @@ public:
         by_serial_.reserve(2 * expected);
     }
 
-    void add(std::uint64_t serial, const RingRecord& approval);
+    // `leg` is the handling of a spread's leg, and null for any other order.
+    void add(std::uint64_t serial, const RingRecord& approval, const Handling* leg = nullptr);
     // False unless the amend fits an open order that has no other amend pending, and was charged
     // for what that order really holds.
     [[nodiscard]] bool amend(std::uint64_t serial, const RingRecord& approval);
@@ -72,6 +73,8 @@ public:
 
     // By the serial in force, or that of its pending amend.
     [[nodiscard]] const OpenOrder* find(std::uint64_t serial) const;
+    // Of an open order, or of all that are open of the spread whose leg it is.
+    [[nodiscard]] ByLeg<std::uint64_t> serials_with(std::uint64_t serial) const;
     // The serial that an order has gone on under, after any amends that were taken or rejected.
     [[nodiscard]] std::uint64_t latest_serial(std::uint64_t serial) const {
         return successors_.latest(serial);

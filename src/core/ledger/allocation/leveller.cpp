@@ -242,7 +242,8 @@ bool Leveller::puts_off(Instant now, AccountId id, const AccountState& state) {
 }
 
 void Leveller::on_shortage(Instant now, Seat seat, const Shortage& shortage,
-                           const model::CellMap& cells, AccountState& state) {
+                           const model::CellMap& cells, std::span<const ByScenario> spreads,
+                           AccountState& state) {
     Allocation& allocation = state.allocation;
     allocation.split.settled = false;
     if (!std::as_const(allocation).seats[seat].is_advised && allocation.seats.has(seat))
@@ -264,6 +265,8 @@ void Leveller::on_shortage(Instant now, Seat seat, const Shortage& shortage,
               .slope = shortage.slope,
               .losses = shortage.losses,
               .cells = &cells};
+    if (shortage.spread != 0 && shortage.spread <= spreads.size())
+        want.spread = std::make_shared<const ByScenario>(spreads[shortage.spread - 1]);
     const double largest = want.worst();
     // Any recall ends a gateway's reserve for further moves.
     if (want.charge > spare && want.charge <= spare + allocation.reserved) {

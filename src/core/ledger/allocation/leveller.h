@@ -37,7 +37,7 @@ public:
     Money book_fills(Seat seat, const FillUsage& fills);
     Money book_usage(Seat seat, const Usage& usage);
     void on_shortage(Instant now, Seat seat, const Shortage& shortage, const model::CellMap& cells,
-                     AccountState& state);
+                     std::span<const ByScenario> spreads, AccountState& state);
     // True if the lender has just run low.
     bool on_loan(const Loan& loan, Allocation& allocation);
     // True if the account need not be levelled at once. Then take_due() will name it.

@@ -22,9 +22,13 @@ bool repeats(const Want& earlier, const Want& refusal) {
 }  // namespace
 
 model::RoughLosses Want::by_scenario() const {
+    model::RoughLosses all{};
+    if (spread) {
+        model::for_scenarios([&](std::size_t s) { all[s] = (*spread)[s]; });
+        return all;
+    }
     model::RoughCells by_cell{};
     std::ranges::copy(losses, by_cell.begin());
-    model::RoughLosses all{};
     model::add(all, by_cell, *cells);
     return all;
 }

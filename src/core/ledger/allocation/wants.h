@@ -6,6 +6,7 @@
 // is unusually large is served regardless.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -23,12 +24,15 @@ struct Want {
     float slope = 0;
     decltype(Shortage::losses) losses{};
     const model::CellMap* cells = nullptr;
+    std::shared_ptr<const ByScenario> spread;  // Its legs have no cells in common.
     Duration vain{};  // Of the allowance for vain gathering. It comes back if the retry does.
     Instant promised_until;
     Instant until;  // It may stay longer than promised, while no other gateway is short.
 
     [[nodiscard]] float worst() const { return losses[model::worst_cell]; }
-    [[nodiscard]] float loss_in(std::size_t scenario) const { return losses[(*cells)[scenario]]; }
+    [[nodiscard]] float loss_in(std::size_t scenario) const {
+        return spread ? (*spread)[scenario] : losses[(*cells)[scenario]];
+    }
     [[nodiscard]] model::RoughLosses by_scenario() const;
 };
 

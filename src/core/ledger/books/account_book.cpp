@@ -7,7 +7,7 @@ namespace headroom::ledger {
 namespace {
 
 auto key_of(const Lot& lot) {
-    return std::tuple(lot.seat, lot.instrument, lot.side, lot.is_protective);
+    return std::tuple(lot.seat, lot.instrument, lot.side, lot.is_protective != 0);
 }
 auto pair_of(const FillTotals& totals) { return std::pair{totals.seat, totals.exchange}; }
 
@@ -161,6 +161,7 @@ void AccountBook::add_resting(const Lot& added) {
         return;
     }
     place->quantity += added.quantity;
+    place->has_legs |= added.has_legs;
     place->charged = place->charged.bits == 0 || added.charged.bits == 0
                          ? ShortFloat{}
                          : ShortFloat::from_zero(

@@ -62,9 +62,10 @@ struct Lot {
     Seat seat = adopted_seat;
     InstrumentId instrument{};
     Side side = Side::buy;
-    std::uint8_t is_protective = 0;  // Reduce-only stops, which are kept apart.
-    ShortFloat charged{};            // At least all their tokens' charges. Zero if that is unknown.
-    std::int32_t ordinary = 0;       // At least so many are not reduce-only. Unused once adopted.
+    std::uint8_t is_protective : 1 = 0;  // Reduce-only stops, which are kept apart.
+    std::uint8_t has_legs : 7 = 0;       // Some may be of spreads, which truly lose far less.
+    ShortFloat charged{};       // At least all their tokens' charges. Zero if that is unknown.
+    std::int32_t ordinary = 0;  // At least so many are not reduce-only. Unused once adopted.
     Quantity quantity = 0;
     double bids = 0;  // Summed over the lots. For stops, the most that a unit pays beyond its stop.
     double bid_min = 0;

@@ -9,6 +9,7 @@ Lot lot_of(const LeftOrder& order) {
     const double bid = sign_of(order.side) * to_double(order.price);
     return {.instrument = order.instrument,
             .side = order.side,
+            .has_legs = order.is_leg != 0,
             .quantity = order.quantity,
             .bids = bid * order.quantity,
             .bid_min = bid,

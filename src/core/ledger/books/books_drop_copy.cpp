@@ -205,6 +205,7 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
         .instrument = event.instrument,
         .side = event.side,
         .is_protective = is_protective,
+        .has_legs = event.is_leg,
         .charged = ShortFloat::from_zero(float_above(std::max(charged, 0.0))),
         .ordinary = is_ordinary ? std::max(event.quantity, 0) : 0,
         .quantity = event.quantity,

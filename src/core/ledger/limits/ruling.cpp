@@ -3,6 +3,8 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <map>
 
+#include "protocol/spread.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -17,12 +19,16 @@ struct Valued {
     const model::CellLosses* values = nullptr;  // Of one lot, traded its way.
     bool closes = false;                        // It is within a holding, oldest first.
     bool is_cancelled = false;
+    // For a spread, in place of the cells. `order` is then its last leg.
+    std::shared_ptr<const model::Losses> netted;
 
-    [[nodiscard]] double loss_in(std::size_t scenario) const { return losses[(*cells)[scenario]]; }
+    [[nodiscard]] double loss_in(std::size_t scenario) const {
+        return netted ? (*netted)[scenario] : losses[(*cells)[scenario]];
+    }
     // A stop-loss always is. So is a close at the market of a holding that loses there.
     [[nodiscard]] bool is_spared_in(std::size_t scenario) const {
-        const model::Cell cell = (*cells)[scenario];
         if (!closes) return false;
+        const model::Cell cell = (*cells)[scenario];
         if (order->is_stop != 0 || cell == model::worst_cell) return true;
         return order->is_market != 0 && (*values)[cell] >= (*values)[model::still];
     }
@@ -79,6 +85,33 @@ public:
         return valued;
     }
 
+    // Call it for each leg, oldest first. It gives the spread with its last, if all have come. No
+    // token tells what a spread was charged, so nothing is proved of it while prices are excused.
+    std::optional<Valued> add_leg(const RestingOrder& leg) {
+        const Handling place{.legs_before = leg.legs_before, .legs_after = leg.legs_after};
+        auto& legs = spreads_[{leg.token.incarnation, serial_of_leg(leg.token.serial, place, 0)}];
+        legs.push_back(&leg);
+        if (legs.size() != leg_count(place) || prices_ == Prices::excused) return std::nullopt;
+        model::Losses losses{};
+        double through = 0;
+        for (const RestingOrder* each : legs) {
+            const Contract& contract = basis_.reference.contract(each->instrument);
+            const Marks::Slot slot = marks_.underlyings().slot_of(each->instrument);
+            const double lots = sign_of(each->side) * each->quantity;
+            model::CellLosses cells{};
+            model::value_by_cell(marks_.live(each->instrument, contract), marks_.price(slot), lots,
+                                 cells);
+            const double value = cells[model::still];
+            through += lots * to_double(each->price) * contract.multiplier - value;
+            for (double& cell : cells) cell = value - cell;
+            cells.set_worst();
+            model::add(losses, cells, marks_.underlyings().cells(slot));
+        }
+        for (double& loss : losses)
+            loss = (1 - loss_rounding) * std::max(0.0, loss + std::max(through, 0.0));
+        return Valued{.order = &leg, .netted = std::make_shared<const model::Losses>(losses)};
+    }
+
 private:
     struct OneSide {
         model::CellLosses values{};
@@ -90,6 +123,8 @@ private:
     Marks& marks_;
     const Prices prices_;
     std::map<std::pair<InstrumentId, Side>, OneSide> sides_;
+    // By the token of the first leg.
+    std::map<std::pair<Incarnation, std::uint64_t>, std::vector<const RestingOrder*>> spreads_;
 };
 
 // What some orders lose together.
@@ -99,6 +134,9 @@ public:
         : reference_(reference), groups_(std::move(groups)) {}
 
     void add(const Valued& each, double times) {
+        if (each.netted)
+            return model::for_scenarios(
+                [&](std::size_t s) { losses_[s] += times * each.loss_in(s); });
         model::CellLosses losses = each.losses;
         for (double& loss : losses) loss *= times;
         model::add(losses_, losses, *each.cells);
@@ -174,7 +212,11 @@ Ruling judge(const Basis& basis, Marks& marks, std::span<const RestingOrder> ord
     for (auto order = orders.rbegin(); order != orders.rend(); ++order) {
         // Until a jump is over, nothing is known of what an order in it loses.
         if (grade_of(order->instrument, basis.reference, marks) == Grade::jump) continue;
-        load.add(valued.emplace_back(valuer.value(*order)), 1);
+        // Scenarios that stand for whole groups net no legs.
+        const bool nets = (order->legs_before != 0 || order->legs_after != 0) &&
+                          !model::has_groups(marks.model.source);
+        const auto each = nets ? valuer.add_leg(*order) : valuer.value(*order);
+        if (each) load.add(valued.emplace_back(*each), 1);
     }
     const auto [by_run, scenario] = load.most_over(rooms.by_run);
     const double excess = std::min(by_run, load.most_over(rooms.present).first);

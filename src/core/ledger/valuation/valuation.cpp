@@ -72,7 +72,7 @@ double value_adopted(const Lot& lot, const Contract& contract, Price price,
         overstated = std::max(overstated, losses[cell] - least);
     }
     losses.set_worst();
-    return overstated;
+    return lot.has_legs != 0 ? losses[model::worst_cell] : overstated;
 }
 
 struct Filled {

@@ -21,7 +21,8 @@ const priceText = (each) =>
   each.price !== null ? limitPrice(each.price) : each.closes ? "a stop" : "market";
 const orderText = (each) =>
   `${each.side} ${whole(each.quantity)} ${each.symbol} at ${priceText(each)}` +
-  (each.price_max > each.price ? ` to ${limitPrice(each.price_max)}` : "");
+  (each.price_max > each.price ? ` to ${limitPrice(each.price_max)}` : "") +
+  (each.leg ? `, leg ${each.leg} of ${each.legs} of a spread` : "");
 
 const showHolders = table(
   "holders",

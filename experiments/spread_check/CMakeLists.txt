@@ -1,0 +1,3 @@
+add_executable(experiment_spread_check main.cpp)
+target_include_directories(experiment_spread_check PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(experiment_spread_check PRIVATE hr_gateway)

@@ -1,0 +1,66 @@
+#include "protocol/spread.h"
+
+#include <numeric>
+
+namespace headroom {
+
+std::optional<SpreadShape> SpreadShape::of(std::span<const Leg> legs) {
+    if (legs.size() < 2 || legs.size() > legs_max) return std::nullopt;
+    SpreadShape shape;
+    double largest = 0;
+    for (const Leg& leg : legs) {
+        if (leg.quantity <= 0 || leg.side > Side::sell) return std::nullopt;
+        shape.spreads_ = std::gcd(shape.spreads_, leg.quantity);
+        largest = std::max(largest, leg.multiplier);
+    }
+    for (const Leg& leg : legs) {
+        const Quantity ratio = leg.quantity / shape.spreads_;
+        const double weight = static_cast<double>(ratio) * leg.multiplier / largest;
+        if (!(weight <= weight_max) || weight != std::round(weight)) return std::nullopt;
+        const auto whole = static_cast<Quantity>(weight);
+        if (leg.multiplier != largest && (!leg.is_stock || ratio % whole != 0)) return std::nullopt;
+        shape.weights_.push_back(signed_quantity(leg.side, whole));
+    }
+    return shape;
+}
+
+Price SpreadShape::net_of(std::span<const Price> prices) const {
+    Price net;
+    for (std::size_t leg = 0; leg < weights_.size(); ++leg)
+        net.micros += weights_[leg] * prices[leg].micros;
+    return net;
+}
+
+double SpreadShape::value_of(std::span<const double> values) const {
+    return std::inner_product(weights_.begin(), weights_.end(), values.begin(), 0.0);
+}
+
+double SpreadShape::gross_of(std::span<const double> values) const {
+    double gross = 0;
+    for (std::size_t leg = 0; leg < weights_.size(); ++leg)
+        gross += std::abs(static_cast<double>(weights_[leg]) * values[leg]);
+    return gross;
+}
+
+// The weights have no common factor. So each leg, from the last, can take a few millionths that
+// leave a rest which the legs before it can make up.
+ByLeg<Price> SpreadShape::share_out(Price net, std::span<const double> values) const {
+    const double gross = gross_of(values);
+    const double part = gross > 0 ? (to_double(net) - value_of(values)) / gross : 0;
+    ByLeg<Price> prices;
+    for (std::size_t leg = 0; leg < weights_.size(); ++leg) {
+        const double way = weights_[leg] > 0 ? 1 : -1;
+        prices.push_back(price_near(values[leg] + way * part * std::abs(values[leg])));
+    }
+    std::int64_t rest = net.micros - net_of({prices.data(), prices.size()}).micros;
+    for (std::size_t leg = weights_.size() - 1; leg > 0; --leg) {
+        Quantity factor = 0;
+        for (std::size_t other = 0; other < leg; ++other)
+            factor = std::gcd(factor, weights_[other]);
+        for (; rest % factor != 0; rest -= weights_[leg]) ++prices[leg].micros;
+    }
+    prices.front().micros += rest / weights_.front();
+    return prices;
+}
+
+}  // namespace headroom
