@@ -8,14 +8,18 @@
 
 **Fix.** A snapshot of a cluster with an adapter states its time in `as_of.csv`, and a firm's own files may. The drop copy's proved time begins a minute before it.
 
-**Still open** for midday files that don't say so: they can't be told from the morning's. Three ways were weighed, and none was built.
+**Later,** for midday files that don't say so. They can't be told from the morning's, so three ways were weighed.
 
-| Way | Why not |
+| Way | Verdict |
 | --- | --- |
 | Hold each trade from before the first start. | That is the ordinary midday start on last night's files. The morning's trades would each need a `correct`. |
-| Hold those from before the files were last written. | A copy to another machine changes that time, and so does a fix of one row. It would hold the same sound mornings, and by chance. |
-| Refuse a first start during the files' day, unless they state a time. | It is the only sure one, but it refuses every first start that the manual describes, for a fault that few have. |
+| Refuse a first start during the files' day, unless they state a time. | It refuses every first start that the manual describes, for a fault that few have. |
+| Hold that day's trades from before `positions.csv` was last written. | Chosen. A file has no trade from after its writing, and a copy can only make that time later, so an error holds a trade and never doubles one. |
 
-**Test.** `Founding.NoTradeOfAMiddaySnapshotIsBookedAgain`.
+The third was first turned down, as a copy at midday holds a sound morning. But that stops those accounts and says why, where the old way gave them a wrong position in silence.
+Files of an earlier date have said that they are its close, and those written before their day began are an ordinary statement. Neither holds anything.
+The time is read at each start and not stored. If it moves later, a trade that is booked already is still known as a repeat.
 
-**Cost.** Trades of the snapshot's last minute are held.
+**Test.** `Founding.NoTradeOfAMiddaySnapshotIsBookedAgain`, `FilesThatStateNoTimeMayHaveEachTradeFromBeforeTheyWereWritten`.
+
+**Cost.** Trades of the snapshot's last minute are held. So are the morning's, if last night's files were copied at midday with a new time. No order pays for it.

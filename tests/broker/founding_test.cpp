@@ -1,4 +1,6 @@
 // The drop copy's first session: it must bring the founding day's trades, and no earlier day's.
+#include <fstream>
+
 #include "broker/session_fixture.h"
 #include "fix_venue/as_of.h"
 #include "fix_venue/bookmark.h"
@@ -116,6 +118,33 @@ TEST(Founding, NoTradeOfAMiddaySnapshotIsBookedAgain) {
     EXPECT_EQ(judge(reset_s, noon_s + 9), unclear);
     EXPECT_EQ(judge(noon_s, noon_s), unclear);
     EXPECT_EQ(judge(noon_s + 1, noon_s + 1), later);
+}
+
+TEST(Founding, FilesThatStateNoTimeMayHaveEachTradeFromBeforeTheyWereWritten) {
+    const std::int64_t noon_s = midnight_s + 12 * hour_s;
+    const auto judge = [&](std::int32_t date, std::int64_t written_s, std::int64_t time_s) {
+        return Founding::at_first_start(date, noon_s + hour_s, {})
+            .judge({.day = today, .time_s = time_s}, first_sent_at(time_s), written_s);
+    };
+    for (const std::int32_t date : {today, 0}) {
+        EXPECT_EQ(judge(date, noon_s, noon_s - 1), before_writing);
+        EXPECT_EQ(judge(date, noon_s, noon_s), later);
+        // Last night's statement lacks the evening session that belongs to today.
+        EXPECT_EQ(judge(date, midnight_s - hour_s, midnight_s - 2 * hour_s), later);
+    }
+    EXPECT_EQ(judge(today - 1, noon_s, reset_s), later);
+}
+
+TEST(Founding, OnlyFilesThatStateNoTimeGoByWhenTheyWereWritten) {
+    const support::TemporaryFolder folder;
+    EXPECT_EQ(when_written(folder.path()), 0);
+    const std::filesystem::path positions = folder.path() / "positions.csv";
+    std::ofstream(positions) << "account,symbol,quantity\n";
+    std::filesystem::last_write_time(
+        positions, std::chrono::file_clock::from_sys(std::chrono::sys_seconds(reset_s * 1s)));
+    EXPECT_EQ(when_written(folder.path()), reset_s);
+    ASSERT_TRUE(write_as_of(folder.path(), midnight_s));
+    EXPECT_EQ(when_written(folder.path()), 0);
 }
 
 TEST(Founding, EachTradeOfItsDayOrSinceTheFirstStartIsBooked) {

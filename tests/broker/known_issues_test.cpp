@@ -1,7 +1,6 @@
 // Bugs of an adapter's books that are still open. See docs/known-issues.md.
 #include "broker/matrices_fixture.h"
 #include "broker/tickets.h"
-#include "fix_venue/founding.h"
 #include "fix_venue/requests.h"
 #include "protocol/labels.h"
 #include "protocol/late_mass_cancel.h"
@@ -47,14 +46,6 @@ TEST_F(KnownIssueAtAVenue, ALostTradeThatTheStatementLacksThoughItIsOlderIsHeld)
                    .may_be_repeat = true,
                    .is_listed = true}});
     known_issue("lost-trade-before-the-load", is_stopped(), {.right = true, .wrong = false});
-}
-
-TEST_F(KnownIssueAtAVenue, MiddayFilesThatStateNoTimeGetNoTradeOfTheMorningAgain) {
-    const auto founding =
-        fix_venue::Founding::at_first_start(20270121, seconds_at("20270121-12:00:00"), {});
-    const auto verdict = founding.judge({.time_s = seconds_at("20270121-09:00:00")}, {});
-    known_issue("midday-files-with-no-time", verdict == fix_venue::Founding::Verdict::later,
-                {.right = false, .wrong = true});
 }
 
 TEST_F(KnownIssueAtAVenue, AFillInAnUnstatedCurrencyOfHalfTheValueIsHeld) {

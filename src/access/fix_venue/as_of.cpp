@@ -30,4 +30,14 @@ Result<> write_as_of(const std::filesystem::path& folder, std::int64_t time_s) {
     return writer.finish();
 }
 
+std::int64_t when_written(const std::filesystem::path& folder) {
+    std::error_code error;
+    const auto positions = csv::find_table(folder, "positions");
+    if (!positions || std::filesystem::exists(folder / file_name, error)) return 0;
+    const auto time = std::filesystem::last_write_time(*positions, error);
+    return error
+               ? 0
+               : std::chrono::file_clock::to_sys(time).time_since_epoch() / std::chrono::seconds(1);
+}
+
 }  // namespace headroom::fix_venue

@@ -24,7 +24,8 @@ Founding Founding::at_first_start(std::int32_t business_date, std::int64_t wall_
 
 // An earlier day's trade that the venue first reported on a later one may have missed the
 // statement.
-Founding::Verdict Founding::judge(const adapter::Event& trade, const fix::Incoming& message) const {
+Founding::Verdict Founding::judge(const adapter::Event& trade, const fix::Incoming& message,
+                                  std::int64_t written_s) const {
     const bool is_resent = message.field(fix::tag::poss_dup_flag) == "Y";
     if (trade.time_s >= first_start_s && !is_resent) return Verdict::later;
     const std::int64_t sent_s =
@@ -42,8 +43,14 @@ Founding::Verdict Founding::judge(const adapter::Event& trade, const fix::Incomi
     const bool is_past = business_date != 0 && business_date < first_day;
     const std::int32_t first_open_day =
         business_date == 0 ? first_day : business_date + (is_past ? 1 : 0);
-    if (trade.day != 0 ? trade.day >= first_open_day : !is_before(time_s, from_s))
-        return Verdict::later;
+    if (trade.day != 0 ? trade.day >= first_open_day : !is_before(time_s, from_s)) {
+        // Files that are of a close, or of a day to come, have said which trades they lack.
+        const bool may_be_later =
+            written_s > from_s && (business_date == 0 || business_date == first_day);
+        return may_be_later && is_before(time_s, written_s + trade.clock_lead_s)
+                   ? Verdict::before_writing
+                   : Verdict::later;
+    }
     if (trade.is_listed) return trade.time_s < from_s ? Verdict::in_positions : Verdict::unclear;
     constexpr std::int64_t day_s = 86'400;
     const bool is_sure = business_date != 0 && is_before(sent_s, from_s - (is_past ? day_s : 0));

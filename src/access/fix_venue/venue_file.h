@@ -46,7 +46,8 @@ struct VenueFile {
     bool has_only_trades = false;
     frontend::Listings listings;       // These are the cluster's,
     std::int64_t founded_as_of_s = 0;  // and so is the time that its founding files state, if any.
-    std::int64_t restored_s = 0;       // See when_restored().
+    std::int64_t founding_written_s = 0;  // See when_written().
+    std::int64_t restored_s = 0;          // See when_restored().
 };
 
 // It holds passwords, so it is refused if other users have access to it.

@@ -45,6 +45,7 @@ Result<> run_adapter(const config::ClusterFile& file, NodeId self, const Descrip
     const auto as_of_s = fix_venue::read_as_of(file.reference_folder);
     if (!as_of_s) return tl::unexpected(as_of_s.error());
     venue->founded_as_of_s = *as_of_s;
+    venue->founding_written_s = fix_venue::when_written(file.reference_folder);
     if (venue->currency.empty()) {
         // The files' "usd" is a venue's USD, but their GBp is not its GBP.
         const bool is_lower = boost::to_lower_copy(listings->currency) == listings->currency;
