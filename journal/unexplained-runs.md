@@ -9,7 +9,7 @@ Outside tests saw each on real processes, on a host with two to four times more 
 | At 66ae897, a sound reduce-only order was cancelled after an adapter's outage, a `correct`, an outside sale and a ledger that started 4 s late. | Nothing. |
 | At fdefac1, after many faults, quiet names were estimated about 2.8% higher while their market stood still. A short had 1,142 too little room. | A smaller cluster had none in 46 faults. A [restarted feed](bugs/restarts-lose-or-invent-estimates.md) can do this. |
 
-With six copies of `ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed` on two such cores, an account stayed `recalled` for 30 s, as it does at 1fbdca7. Risk runs have the lowest priority, so they probably got no time.
+With six copies of `ASplitLeavesLimitsAsTheyWereAndWaitsForTheFeed` on two such cores, an account stayed `recalled` for 30 s, as it does at 1fbdca7. Risk runs have the lowest priority, and [got no time](bugs/starved-runs-keep-an-account-stopped.md).
 
 ## At a load of about 100, on 339d8c8f
 

@@ -1,6 +1,7 @@
 #include "risk/worker.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include <thread>
 
@@ -135,6 +136,31 @@ TEST_F(WorkerTest, ThreadsDoTheFullRunAndReportItsCpuTime) {
     }
     EXPECT_GT(replies[0].second.cpu, 0ms);
     EXPECT_EQ(replies[0].second.outcome, wire::encode(model::run_from_tables(portfolio)));
+}
+
+// Beside two busy threads, one of the lowest priority would take minutes over each of these.
+TEST_F(WorkerTest, RunsEndOnACoreThatIsNeverIdle) {
+    portfolio.holdings.resize(1);
+    std::jthread([&] {
+        cpu_set_t one;
+        CPU_ZERO(&one);
+        CPU_SET(sched_getcpu(), &one);
+        ASSERT_EQ(sched_setaffinity(0, sizeof(one), &one), 0);
+        worker = make_worker(*this, settings, make_thread_executor(1));
+        const auto spin = [](const std::stop_token& stop) {
+            while (!stop.stop_requested()) continue;
+        };
+        const std::array busy{std::jthread(spin), std::jthread(spin)};
+        request(1, 0);
+        request(2, 0);
+        for (int polls = 0; polls < 12'000 && replies.size() < 2; ++polls) {
+            pass(10ms);
+            std::this_thread::sleep_for(10ms);
+        }
+    }).join();
+    ASSERT_EQ(replies.size(), 2);
+    for (const auto& [to, reply] : replies)
+        EXPECT_EQ(reply.outcome, wire::encode(model::run_from_tables(portfolio)));
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ public:
 };
 
 // Runs model::run on threads of the lowest scheduling priority, and reports their CPU time.
+// While those get no CPU, one of ordinary priority does a run after each second of rest.
 // Destroying it waits for the runs under way.
 std::unique_ptr<Executor> make_thread_executor(std::uint32_t threads);
 
