@@ -78,7 +78,7 @@ TEST_F(GainOfAPrint, HidesNoLossInAnotherNameBeforeTheNextRun) {
 }
 
 // After the confirmed fall there is no room for the order, which needs 4,500.
-TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoLossInItsOwnSector) {
+TEST_F(GainOfAPrint, HidesNoLossInItsOwnSector) {
     const AccountId holder =
         add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {bravo, 0, -2000}});
     start();
@@ -90,7 +90,56 @@ TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoLossInItsOwnSector) {
     print(bravo, 36, 100ms);
     const bool passes = insist(0, more, 3s) != nullptr;
     apply_to(Role::risk, Fault::start);
-    wrongly("small-print-hides-other-loss", passes);
+    EXPECT_FALSE(passes);
+}
+
+// Likewise, though the prints are in most names.
+TEST_F(GainOfAPrint, HidesNoLossThatHasLastedWhileTheWholeMarketIsInDoubt) {
+    const AccountId holder =
+        add_account(blueprint.firm, 10'000, {{alfa, 0, 1000}, {bravo, 0, -2000}});
+    start();
+    apply_to(Role::risk, Fault::kill);
+    print(alfa, 90, 100ms);
+    confirm(500ms);
+    const Order more = order(holder, 600, delta);
+    ASSERT_FALSE(insist(0, more, 1s));
+    std::vector<InstrumentId> others = blueprint.firm.underlyings();
+    std::erase_if(others, [](InstrumentId id) { return id == alfa || id == delta; });
+    cluster().market().move(others, 0.9);
+    world().run_for(100ms);
+    const bool passes = insist(0, more, 3s) != nullptr;
+    apply_to(Role::risk, Fault::start);
+    EXPECT_FALSE(passes);
+}
+
+// The fall is too small to be doubted. It leaves 17,500, and the order needs 18,700.
+TEST_F(GainOfAPrint, HidesNoLossThatComesWithIt) {
+    const AccountId holder =
+        add_account(blueprint.firm, 20'000, {{alfa, 0, 1000}, {corn, 0, -1000}});
+    start();
+    apply_to(Role::risk, Fault::kill);
+    ASSERT_TRUE(insist(0, order(holder, 1, delta), 1s));
+    cluster().market().set(alfa, price_near(97.2));
+    print(corn, 18.6, 100ms);
+    const bool passes = insist(0, order(holder, 1600), 3s) != nullptr;
+    EXPECT_TRUE(passes || insist(0, order(holder, 1400), 3s));
+    apply_to(Role::risk, Fault::start);
+    EXPECT_FALSE(passes);
+}
+
+// Likewise, but the print is in the sector of the fall.
+TEST_F(KnownIssueOfRoom, ASmallPrintHidesNoSmallLossInItsOwnSector) {
+    const AccountId holder =
+        add_account(blueprint.firm, 20'000, {{alfa, 0, 1000}, {bravo, 0, -2000}});
+    start();
+    apply_to(Role::risk, Fault::kill);
+    print(alfa, 97.2, 100ms);
+    const Order more = order(holder, 2500, delta);
+    ASSERT_FALSE(insist(0, more, 1s));
+    print(bravo, 36, 100ms);
+    const bool passes = insist(0, more, 3s) != nullptr;
+    apply_to(Role::risk, Fault::start);
+    wrongly("small-print-hides-small-loss", passes);
 }
 
 // The bid needs about 15,600, and 10,000 more at the quote.
