@@ -24,13 +24,25 @@ protected:
         wait_for([&](const ShardView& view) { return view.prices[acme] == price_near(60); });
         close();
     }
-    void open_the_last_day() {
+    // The feed stops on that price. NEW is short 20 puts at 95.
+    void close_after_a_small_step(double factor) {
+        open_the_last_day(95);
+        ASSERT_EQ(run(fmt::format("move-prices {} ACME", factor)).exit_code, 0);
+        const std::size_t acme = index_of(id_of("ACME"));
+        wait_for(
+            [&](const ShardView& view) { return view.prices[acme] == price_near(100 * factor); });
+        close();
+        must(cluster_->kill("feed:0"));
+        wait_for([](const ShardView& view) { return view.prices_fresh == 0; });
+    }
+    void open_the_last_day(int strike = 80) {
         order("close-day");
         wait_for([](const ShardView& view) { return view.has_closes != 0; });
         order("open-day --date 2027-03-19");
-        write("puts.csv", std::string(option_header) + "P80,ACME,,put,100,,,80,2027-03-19,0.3\n");
+        write("puts.csv",
+              fmt::format("{}PUT,ACME,,put,100,,,{},2027-03-19,0.3\n", option_header, strike));
         write("new.csv", "account,desk,kind,equity\nNEW,d,client,1000000\n");
-        write("held.csv", "account,symbol,quantity\nNEW,P80,-20\n");
+        write("held.csv", "account,symbol,quantity\nNEW,PUT,-20\n");
         order("import --instruments puts.csv --accounts new.csv --positions held.csv");
     }
     void close() {
@@ -101,6 +113,35 @@ TEST_F(Closes, OptionsExpireAtAJumpOnceItIsConfirmed) {
     wait_for([](const ShardView& view) { return view.doubted_closes.empty(); });
     order("open-day");
     EXPECT_EQ(positions("NEW"), (Lots{{"ACME", 2000}}));
+}
+
+TEST_F(Closes, OptionsExpireAtASmallStepThatDecidesThemOnceItIsConfirmed) {
+    close_after_a_small_step(0.93);
+    EXPECT_THAT(refusal("open-day"),
+                HasSubstr("'PUT' is held and expires, but 'ACME' closed at 93 just after 100"));
+    order("confirm-prices ACME");
+    order("open-day");
+    EXPECT_EQ(positions("NEW"), (Lots{{"ACME", 2000}}));
+}
+
+TEST_F(Closes, OrAtTheCloseThatALoadStates) {
+    close_after_a_small_step(0.93);
+    std::filesystem::create_directory(folder_ / "files");
+    write("files/instruments.csv",
+          "symbol,sector,kind,multiplier,price,scan_range\nACME,tech,stock,1,100,0.12\n");
+    write("files/accounts.csv", "account,desk,kind,equity\n");
+    write("files/positions.csv", "account,symbol,quantity\n");
+    order("load files --date 2027-03-22 --apply");
+    wait_for([](const ShardView& view) { return view.before_closes.empty(); });
+    order("open-day");
+    EXPECT_EQ(positions("NEW"), Lots{});
+}
+
+TEST_F(Closes, ASmallStepThatDecidesNoExpiryHoldsUpNoNight) {
+    close_after_a_small_step(1.07);
+    wait_for([](const ShardView& view) { return !view.before_closes.empty(); });
+    order("open-day");
+    EXPECT_EQ(positions("NEW"), Lots{});
 }
 
 class BriefDoubts : public Closes {

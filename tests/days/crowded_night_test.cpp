@@ -65,11 +65,80 @@ TEST_F(Night, OptionsExpireBeforeADividendThatNobodyIsPaid) {
     }
 }
 
-TEST_F(Night, OptionsExpireBeforeALargeDividendThatNobodyIsPaid) {
+// The files, with this in an ex_dividend column of ACME's row.
+Files saying(const std::string& dividend, Files files) {
+    files.instruments.insert(files.instruments.find('\n'), ",,,,,,," + dividend);
+    files.last_column = "ex_dividend";
+    return files;
+}
+
+TEST_F(Night, ALargeFallThatMayBeADividendNobodyIsPaidIsAskedAbout) {
+    const Files next{.instruments = listed(90, 99), .positions = "A,C,-10\n"};
+    for (const auto& [dividend, shares] : {std::pair{"10", -1000}, {"8", 0}, {"0", 0}}) {
+        found({.instruments = listed(100, 99), .positions = next.positions});
+        EXPECT_THAT(plan_of(next).objections, ElementsAre(HasSubstr("ex_dividend")));
+        for (int times = 0; times < 2; ++times) {
+            EXPECT_THAT(load(saying(dividend, next)).objections, IsEmpty()) << dividend;
+            EXPECT_EQ(lots("ACME"), shares) << dividend;
+            EXPECT_NEAR(cash() + 90.0 * shares, 100'000, 0.01) << dividend;
+        }
+    }
+}
+
+TEST_F(Night, ALargeFallThatTheEquitiesShowIsNotAskedAbout) {
     found({.instruments = listed(100, 99), .positions = "A,C,-10\n"});
-    load({.instruments = listed(90, 99), .positions = "A,C,-10\n"});
-    support::known_issue("large_unseen_dividend_settles_expiry", lots("ACME"),
-                         {.right = -1000, .wrong = 0});
+    EXPECT_THAT(load({listed(90, 99), "A,d,client,101000\n", "A,C,-10\n"}).objections, IsEmpty());
+    EXPECT_EQ(lots("ACME"), 0);
+}
+
+TEST_F(Night, AStatedDividendCountsOnceHoweverOftenItIsLoaded) {
+    found({});
+    for (int times = 0; times < 2; ++times) {
+        EXPECT_THAT(load(saying("10", {.instruments = "ACME,,tech,stock,1,90,0.12\n"})).objections,
+                    IsEmpty());
+        EXPECT_EQ(ours().contract({}).superseded_price(), price_near(100));
+        EXPECT_NEAR(cash(), 10'000, 0.01);
+    }
+}
+
+TEST_F(Night, AFallThatIsStatedToBeNoDividendIsNoneThoughADepositFitsIt) {
+    found({});
+    load(saying("0", {.instruments = "ACME,,tech,stock,1,98,0.12\n"}));
+    EXPECT_EQ(ours().contract({}).superseded_price(), Price{});
+}
+
+TEST_F(Night, OptionsExpireBeforeAStatedDividendUnderTheSimulatedFeed) {
+    has_own_feed_ = false;
+    found({.instruments = listed(100, 99), .positions = "A,C,-10\n"});
+    EXPECT_THAT(
+        load(saying("2", {.instruments = listed(98, 99), .positions = "A,C,-10\n"})).objections,
+        IsEmpty());
+    EXPECT_EQ(lots("ACME"), -1000);
+    EXPECT_EQ(ours().contract({}).superseded_price(), Price{});
+}
+
+TEST_F(Night, ADividendThatIsNegativeOrAnOptionsIsRefused) {
+    found({});
+    EXPECT_THAT([&] { load(saying("-1", {})); },
+                testing::ThrowsMessage<std::exception>(HasSubstr("can't be negative")));
+    const Files files{.instruments = acme + "C,ACME,,call,100,,,99,2027-03-19,0.2,,,,1\n",
+                      .last_column = "ex_dividend"};
+    EXPECT_THAT([&] { load(files); },
+                testing::ThrowsMessage<std::exception>(HasSubstr("only a stock has one")));
+}
+
+TEST_F(Night, OptionsExpireAtTheLowerCloseIfASecondLoadTakesTheDividendBack) {
+    const std::string held = "A,C,-10\nB,ACME,5000\n";
+    const std::string accounts = "A,d,client,250000\nB,d,client,250000\n";
+    found({listed(100, 99), accounts, held});
+    load({listed(98, 99), accounts, held});
+    ASSERT_EQ(lots("ACME"), -1000);
+    for (int times = 0; times < 2; ++times) {
+        load({listed(98, 99), "A,d,client,251000\nB,d,client,240000\n", held});
+        EXPECT_EQ(lots("ACME"), 0);
+        EXPECT_NEAR(cash(), 251'000, 0.01);
+        EXPECT_EQ(ours().contract({}).superseded_price(), Price{});
+    }
 }
 
 TEST_F(Night, OptionsExpireAtALowerCloseThatTheEquitiesShow) {
@@ -181,14 +250,62 @@ TEST_F(Night, ALoadThatIsRepeatedAfterAnothersExpiryKeepsTheDeliveredDividend) {
     EXPECT_EQ(books_->final_prices().at(id_of("P")), price_near(100));
 }
 
-TEST_F(Night, KnownIssueDividendsThatCancelInTheirOnlyHolderAreSeen) {
-    const std::string held = "A,ACME,1000\nA,BOLT,-2000\n";
-    found({.instruments = acme + "BOLT,,tech,stock,1,50,0.12\n", .positions = held});
-    load({.instruments = "ACME,,tech,stock,1,98,0.12\nBOLT,,tech,stock,1,49,0.12\n",
-          .positions = held});
-    support::known_issue("fall-takes-a-dividends-cash",
-                         to_double(ours().contract({}).superseded_price()),
-                         {.right = 100, .wrong = 0});
+// ACME falls by 2 and BOLT by 1, which cancel in A.
+class CancellingFalls : public Night {
+protected:
+    static Files at(double acme_price, double bolt_price, const std::string& more_held = {}) {
+        return {fmt::format("ACME,,tech,stock,1,{},0.12\nBOLT,,tech,stock,1,{},0.12\n", acme_price,
+                            bolt_price),
+                "A,d,client,100000\nB,d,client,100000\n",
+                "A,ACME,1000\nA,BOLT,-2000\n" + more_held};
+    }
+    std::pair<double, double> superseded() {
+        return {to_double(ours().contract(id_of("ACME")).superseded_price()),
+                to_double(ours().contract(id_of("BOLT")).superseded_price())};
+    }
+};
+
+TEST_F(CancellingFalls, AreDividendsIfAnotherHolderOfOneHasItsCash) {
+    found(at(100, 50, "B,ACME,500\n"));
+    EXPECT_THAT(load(at(98, 49, "B,ACME,500\n")).objections, IsEmpty());
+    EXPECT_EQ(superseded(), std::pair(100.0, 50.0));
+}
+
+TEST_F(CancellingFalls, AreNoneIfThatHolderHasLostByIt) {
+    found(at(100, 50, "B,ACME,500\n"));
+    Files next = at(98, 49, "B,ACME,500\n");
+    next.accounts = "A,d,client,100000\nB,d,client,99000\n";
+    EXPECT_THAT(load(next).objections, IsEmpty());
+    EXPECT_EQ(superseded(), std::pair(0.0, 0.0));
+}
+
+TEST_F(CancellingFalls, HoldUpNoNightIfTheBooksAreTheSameEitherWay) {
+    found(at(100, 50));
+    EXPECT_THAT(load(at(98, 49)).objections, IsEmpty());
+}
+
+TEST_F(CancellingFalls, AreAskedAboutIfAHolderIsNotInTheFiles) {
+    found(at(100, 50, "B,ACME,500\n"));
+    Files next = at(98, 49);
+    next.accounts = "A,d,client,100000\n";
+    EXPECT_THAT(plan_of(next).objections, ElementsAre(HasSubstr("ACME: it closed at 100")));
+    EXPECT_THAT(load(saying("2", next)).objections, IsEmpty());
+    EXPECT_EQ(superseded(), std::pair(100.0, 50.0));
+}
+
+TEST_F(CancellingFalls, AreAskedAboutOnlyIfOptionsThatExpireWouldEndOtherwise) {
+    for (const auto& [strike, objections] : {std::pair{110, 0U}, {50, 1U}}) {
+        const auto with_calls = [&, strike = strike](double acme_price, double bolt_price,
+                                                     int equity) {
+            Files files = at(acme_price, bolt_price, "B,C,1\n");
+            files.instruments += fmt::format("C,ACME,,call,100,,,{},2027-03-19,0.2\n", strike);
+            files.accounts = fmt::format("A,d,client,100000\nB,d,client,{}\n", equity);
+            return files;
+        };
+        found(with_calls(100, 50, 100'000));
+        EXPECT_EQ(plan_of(with_calls(98, 49, strike < 100 ? 99'800 : 100'000)).objections.size(),
+                  objections);
+    }
 }
 
 class PairBesideADividend : public Night {

@@ -105,7 +105,7 @@ protected:
                   .own_days = std::exchange(own_days_, {})};
         const Market market(ours(), feed_);
         const bool is_dated = books_->standing().turnover.day_is_dated != 0;
-        Firm firm{ours(), books, market, split_, killed_, true, is_dated, renamed_};
+        Firm firm{ours(), books, market, split_, killed_, has_own_feed_, is_dated, renamed_};
         firm.controlled_desks = controlled_;
         firm.ruled = ruled_;
         firm.barred = barred_;
@@ -189,6 +189,7 @@ protected:
     std::vector<LoadedFiles> traded_since_;
     std::map<InstrumentId, std::uint32_t> own_days_;
     Command last_load_;
+    bool has_own_feed_ = true;
 };
 
 }  // namespace headroom::operate

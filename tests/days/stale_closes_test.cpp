@@ -18,6 +18,11 @@ TEST_F(Days, AnImportIsValuedAtTheLastPricesOfAFeedThatStoppedBeforeTheClose) {
         order(name == "NIGHT" ? "close-day" : "open-day");
         write("new.csv", fmt::format("account,desk,kind,equity\n{},d,client,20000\n", name));
         write("held.csv", fmt::format("account,symbol,quantity\n{},ACME,1000\n", name));
+        if (name == "NIGHT") {
+            EXPECT_THAT(refusal("import --accounts new.csv --positions held.csv"),
+                        HasSubstr("closed at 115 just after 100"));
+            order("confirm-prices ACME");
+        }
         order("import --accounts new.csv --positions held.csv");
         EXPECT_EQ(look().has_closes, 0);
         EXPECT_TRUE(eventually([&] { return std::abs(cash(name) + 95'000) < 0.01; })) << name;

@@ -75,6 +75,11 @@ protected:
         command({.kind = CommandKind::close_day});
         world().run_for(100ms);
     }
+    std::optional<Price> before_close() {
+        return price_among(
+            cluster().tool().shard(0, {.with_market = 1}).value_or(ShardView{}).before_closes,
+            alfa);
+    }
     double close_after(double price) {
         print(alfa, price, 100ms);
         const ShardView view = cluster().tool().shard(0, {.with_market = 1}).value_or(ShardView{});
@@ -105,13 +110,49 @@ TEST_F(WideClose, StandsOnceItIsConfirmed) {
     EXPECT_EQ(close_after(100), 115);
 }
 
-TEST_F(WideClose, StandsWhateverAStoppedFeedBringsInTheMorning) {
+TEST_F(WideClose, StaysUnprovedIfItsFeedStopsAndIsBackAtTheOldPrice) {
     close_at(115);
     cluster().apply(Fault::pause, Market::feed);
     world().run_for(2 * gain_wait);
+    EXPECT_EQ(before_close(), price_near(100));
     cluster().apply(Fault::resume, Market::feed);
     world().run_for(500ms);
+    print(alfa, 100, 2 * gain_wait);
+    EXPECT_EQ(before_close(), price_near(100));
     EXPECT_EQ(close_after(100), 115);
+}
+
+TEST_F(WideClose, IsUnprovedThroughAFailoverUntilItHasLasted) {
+    close_at(106);
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::power_loss, leader);
+    world().run_for(2s);
+    cluster().apply(Fault::start, leader);
+    EXPECT_EQ(before_close(), price_near(100));
+    world().run_for(gain_wait + 1s);
+    EXPECT_EQ(before_close(), std::nullopt);
+    command({.kind = CommandKind::open_day});
+}
+
+TEST_F(WideClose, IsNotUnprovedOnceItHasGivenWayOrIsConfirmed) {
+    close_at(108);
+    print(alfa, 100.5, 500ms);
+    EXPECT_EQ(before_close(), std::nullopt);
+    print(alfa, 108, 500ms);
+    EXPECT_EQ(before_close(), price_near(100));
+    confirm(100ms);
+    EXPECT_EQ(before_close(), std::nullopt);
+    command({.kind = CommandKind::open_day});
+}
+
+TEST_F(WideClose, AStepOfTheWholeMarketNeedsNoProof) {
+    start();
+    cluster().market().move(blueprint.firm.underlyings(), 0.93);
+    world().run_for(100ms);
+    command({.kind = CommandKind::close_day});
+    world().run_for(100ms);
+    EXPECT_EQ(before_close(), std::nullopt);
+    command({.kind = CommandKind::open_day});
 }
 
 TEST_F(WideClose, OneWithinARangeGivesWayIfThePriceComesBack) {

@@ -1,5 +1,6 @@
 #include "ledger/doubt_watch.h"
 
+#include "ledger/prices/close_steps.h"
 #include "ledger/prices/doubted_room.h"
 
 namespace headroom::ledger {
@@ -114,6 +115,7 @@ void DoubtWatch::confirm(std::optional<InstrumentId> id, std::int64_t given_wall
     }
     pass_on();
     if (is_elsewhere) return;
+    confirm_close_steps(office_, id);
     records::ClosesDoubted left{office_.books.noted_figures().doubted_closes};
     if (std::erase_if(left.underlyings,
                       [&](InstrumentId each) { return each == id.value_or(each); }) != 0)

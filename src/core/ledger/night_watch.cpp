@@ -1,5 +1,7 @@
 #include "ledger/night_watch.h"
 
+#include "ledger/prices/close_steps.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -47,6 +49,7 @@ bool NightWatch::on_tick(Instant now) {
     mend_wide_closes(now);
     mend_closes();
     settle_doubted_closes();
+    settle_close_steps(office_, doubts_);
     return has_changed;
 }
 
@@ -147,6 +150,7 @@ void NightWatch::note_closes(Instant now) {
     }
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
     office_.commit(record);
+    note_close_steps(office_, doubts_);
     records::ClosesDoubted doubted;
     closes_noted_at_ = now;
     wide_closes_.clear();

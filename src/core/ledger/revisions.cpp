@@ -1,5 +1,7 @@
 #include "ledger/revisions.h"
 
+#include "ledger/prices/close_steps.h"
+
 namespace headroom::ledger {
 
 // While an exchange is away, a dead gateway can't be reclaimed and a fill may be stuck. What they
@@ -110,6 +112,7 @@ void Revisions::add_to(Instant now, ShardView& view, bool exchanges_heard) const
         view.at_close.push_back({id, 0, figure});
     }
     view.before_jumps = before_jumps(now);
+    view.before_closes = unproved_closes(office_.books);
 }
 
 std::vector<InstrumentId> Revisions::in_doubt() const {

@@ -317,6 +317,8 @@ struct ShardView {
     // What the last close truly had, ascending, where `closes` or an option's contract may not say
     // so. It may be `unknown_at_close`, or for a volatility that was in doubt, zero.
     std::vector<UnderlyingPrice> at_close;
+    // The prices that closes have left by a step which is no jump, and has yet to last.
+    std::vector<UnderlyingPrice> before_closes;
     Cutoffs cutoffs;                      // Only with_additions.
     std::uint32_t retired_exchanges = 0;  // One bit for each.
     std::uint8_t has_next_page = 0;

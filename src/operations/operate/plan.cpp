@@ -16,6 +16,22 @@ constexpr double small_amount = 100;
 constexpr std::string_view other_ways =
     "bring the account with a load, or import it with no positions and book those with `correct`";
 
+// Shares that are delivered either way come at the strike.
+bool ends_alike(const Contract& ended, const Contract& underlying, Price one, Price other) {
+    const double by_one = lot_value(ended, one);
+    const double by_other = lot_value(ended, other);
+    const bool delivers = ended.is_option() && !ended.pays_cash && !underlying.pays_cash;
+    return delivers ? (by_one > 0) == (by_other > 0) : by_one == by_other;
+}
+
+std::string unproved_close(InstrumentId id, const Reference& reference, const Market& market) {
+    return fmt::format(
+        "'{}' closed at {} just after {:.6g}, which may be a bad print; `confirm-prices` it if the "
+        "move is real",
+        reference.symbol(id), client::decimal_of(market.closes[index_of(id)].micros),
+        to_double(market.before_closes.at(id)));
+}
+
 }  // namespace
 
 Market::Market(const Reference& reference, const ShardView& view)
@@ -33,6 +49,8 @@ Market::Market(const Reference& reference, const ShardView& view)
     for (const UnderlyingPrice& each : view.at_close) {
         if (each.price == unknown_at_close) unseen_closes.insert(each.underlying);
     }
+    for (const UnderlyingPrice& each : view.before_closes)
+        before_closes[each.underlying] = each.price;
     believed = heard;
     // A ledger that has heard no price since it started has the opening price.
     for (std::size_t index = 0; index < heard.size() && !is_fresh; ++index) {
@@ -239,16 +257,37 @@ Result<> check_settlements(const Plan& plan, const Reference& reference, const M
     return {};
 }
 
-Result<> check_unseen_closes(std::span<const Position> positions, const Reference& before,
+Result<> check_close_step(InstrumentId underlying, const Reference& reference, const Market& market,
+                          bool is_day_open) {
+    const auto left = market.before_closes.find(underlying);
+    if (left == market.before_closes.end()) return {};
+    // The next day's trading bears it out.
+    const auto from = [&](Price other) {
+        return std::abs(market.heard[index_of(underlying)].micros - other.micros);
+    };
+    if (is_day_open && market.is_fresh &&
+        from(market.closes[index_of(underlying)]) < from(left->second))
+        return {};
+    return failure("{}; or else {}", unproved_close(underlying, reference, market), other_ways);
+}
+
+Result<> check_ending_closes(std::span<const Position> positions, const Reference& before,
                              const Reference& after, const Market& market) {
     for (const Position& each : positions) {
         if (!before.is_listed(each.instrument)) continue;
         const Contract& contract = before.contract(each.instrument);
-        if (contract.retired != 0 || after.contract(each.instrument).retired == 0 ||
-            awaits_settlement(after.contract(each.instrument)) ||
-            !market.unseen_closes.contains(contract.underlying)) {
-            continue;
+        const Contract& ended = after.contract(each.instrument);
+        if (contract.retired != 0 || ended.retired == 0 || awaits_settlement(ended)) continue;
+        const InstrumentId id = contract.underlying;
+        if (const auto left = market.before_closes.find(id);
+            left != market.before_closes.end() &&
+            !ends_alike(ended, after.contract(id), market.closes[index_of(id)], left->second)) {
+            return failure(
+                "'{}' is held and expires, but {}, or `load` files that have the true close, even "
+                "with no accounts",
+                before.symbol(each.instrument), unproved_close(id, before, market));
         }
+        if (!market.unseen_closes.contains(id)) continue;
         return failure(
             "'{}' is held and expires, but the ledger did not see the close of '{}'; `load` files "
             "that have that price, even with no accounts",
@@ -266,9 +305,7 @@ void check_expiries_at(Plan& plan, const Firm& firm, InstrumentId stock, Price c
         const Contract& option = firm.reference.contract(each.instrument);
         const Contract ended = aged(option, static_cast<std::uint32_t>(night));
         if (option.underlying != stock || option.retired != 0 || ended.retired == 0) return false;
-        const double by_close = lot_value(ended, close);
-        const double by_split = lot_value(ended, stated);
-        return option.pays_cash ? by_close != by_split : (by_close > 0) != (by_split > 0);
+        return !ends_alike(ended, firm.reference.contract(stock), close, stated);
     };
     for (const AccountDetail& book : firm.books) {
         const auto found = std::ranges::find_if(book.positions, ends_otherwise);

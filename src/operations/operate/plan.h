@@ -60,6 +60,7 @@ struct Market {
     std::set<InstrumentId> jumped_closes;  // Underlyings whose close may be a bad print.
     // Those whose close no leader saw. `closes` has an older price, or the feed's first since.
     std::set<InstrumentId> unseen_closes;
+    std::map<InstrumentId, Price> before_closes;  // See ShardView.
     std::set<InstrumentId> outlived;  // Those that have traded away from their superseded prices.
     std::set<InstrumentId> awaited;   // The feed may still quote them in other shares.
     std::vector<UnderlyingPrice> before_jumps;
@@ -125,8 +126,12 @@ Result<Price> closing_figure(InstrumentId id, const Reference& all, const ShardV
 Result<> check_close(InstrumentId underlying, const Reference& reference, const Market& market);
 // Fails if the plan settles anything at a close that is in doubt.
 Result<> check_settlements(const Plan& plan, const Reference& reference, const Market& market);
-// Fails if any of the positions ends `after` the plan, at a close that no leader saw.
-Result<> check_unseen_closes(std::span<const Position> positions, const Reference& before,
+// For an import. Fails if its close came by a step that may be a bad print.
+Result<> check_close_step(InstrumentId underlying, const Reference& reference, const Market& market,
+                          bool is_day_open);
+// Fails if any of the positions ends `after` the plan, at a close that no leader saw, or otherwise
+// than it would if its close is a bad print.
+Result<> check_ending_closes(std::span<const Position> positions, const Reference& before,
                              const Reference& after, const Market& market);
 
 // A split's price takes the close's place. Objects if a held option would expire otherwise for

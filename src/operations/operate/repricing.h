@@ -1,8 +1,9 @@
 // Whether a statement's price of a stock or the feed's is the one that fits the statement's books.
 //
 // Usually the feed's does: where they differ, the market has moved since the statement was cut. But
-// a statement that has a split's new shares, or a dividend's cash, is ahead of the feed. Neither is
-// marked in the files, so both are told from what has happened to the stock's holders.
+// a statement that has a split's new shares, or a dividend's cash, is ahead of the feed. Neither
+// need be marked in the files, so both are told from what has happened to the stock's holders.
+// Where that can't tell a dividend from a fall, and the books would differ, the files must say.
 #pragma once
 
 #include "operate/ex_dividend.h"
@@ -17,6 +18,7 @@ struct Loaded {
     const Reference& stated;
     std::span<const InstrumentId> left_out_options;
     const ExpiringByStock& expiring;
+    const std::map<InstrumentId, Price>& dividends;  // See csv::Statement.
 };
 
 // Makes the stocks that split wait for the feed, and has the feed's price superseded for those that

@@ -156,6 +156,7 @@ public:
         std::vector<Price> closes = prices;
         std::ranges::copy(firm_.market.at_close(), closes.begin());
         Market unstated = firm_.market;
+        std::map<InstrumentId, Price> dividends;
         for (const InstrumentId id : stated_.ids_beyond({})) {
             const auto own = ids_[index_of(id)];
             if (!own) continue;
@@ -163,9 +164,12 @@ public:
             unstated.doubted_closes.erase(*own);
             unstated.jumped_closes.erase(*own);
             unstated.unseen_closes.erase(*own);
+            unstated.before_closes.erase(*own);
+            const auto dividend = statement_.dividends.find(stated_.instrument(id).symbol);
+            if (dividend != statement_.dividends.end()) dividends[*own] = dividend->second;
         }
         for (const AccountDetail& book : books) {
-            if (auto known = check_unseen_closes(book.positions, ours_, *after, unstated); !known)
+            if (auto known = check_ending_closes(book.positions, ours_, *after, unstated); !known)
                 return known;
         }
         for (const auto& [id, close] : firm_.closes_with_dividends) {
@@ -173,7 +177,7 @@ public:
                 plan_.closes_with_dividends[id] = close;
         }
         const ExpiringByStock expiring = list_expiring(*after, books);
-        const Loaded loaded{*after, books, prices, stated_, left_out_options_, expiring};
+        const Loaded loaded{*after, books, prices, stated_, left_out_options_, expiring, dividends};
         if (auto done = reprice(plan_, firm_, loaded); !done) return done;
         keep_superseded_prices(plan_.revision, ours_, firm_.market.outlived);
         for (const auto& [id, close] : plan_.closes_with_dividends) closes[index_of(id)] = close;
@@ -480,7 +484,7 @@ private:
         const Market& market = firm_.market;
         if (plan_.revision.contracts.size() == changes && !contract.is_option() &&
             (market.closes[index_of(own)] != contract.opening_price ||
-             market.unseen_closes.contains(own))) {
+             market.unseen_closes.contains(own) || market.before_closes.contains(own))) {
             plan_.revision.contracts.push_back({.instrument = own, .contract = before});
         }
         return {};

@@ -93,7 +93,8 @@ enum : std::uint8_t {
     deliverable_column,
     month_column,
     time_column,
-    former_column
+    former_column,
+    dividend_column
 };
 
 std::optional<Date> date_in(std::string_view text, Reading reading) {
@@ -208,6 +209,18 @@ void read_former_name(Reader& reader, std::size_t column, const std::string& nam
     }
 }
 
+void read_dividend(Reader& reader, const Instrument& instrument, Reading reading) {
+    if (reading.statement == nullptr || is_blank(reader.text(dividend_column))) return;
+    const Price dividend{reader.rounded_micros(dividend_column)};
+    if (dividend < Price{}) {
+        reader.fail(dividend_column, "it can't be negative");
+    } else if (instrument.contract.kind == InstrumentKind::stock) {
+        reading.statement->dividends[instrument.symbol] = dividend;
+    } else if (dividend != Price{}) {
+        reader.fail(dividend_column, "only a stock has one; give it in the stock's row");
+    }
+}
+
 // An earlier release skipped this column, whatever it held.
 std::uint8_t read_exchange_number(Reader& reader, Reading reading) {
     constexpr std::string_view role = "exchange:";
@@ -310,7 +323,8 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"deliverable", false, Holds::number},
                    {"contract_month", false},
                    {"settlement_time", false},
-                   {"former_symbol", false}},
+                   {"former_symbol", false},
+                   {"ex_dividend", false, Holds::number}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -325,6 +339,7 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
         rows.back().rank = read_rank(reader, rank_column, reading);
         read_former_name(reader, former_column, rows.back().instrument.symbol, reading,
                          &Statement::former_symbols);
+        read_dividend(reader, rows.back().instrument, reading);
         if (rows.size() > instruments_max) {
             reader.fail_row(reader.line(),
                             fmt::format("a cluster holds at most {} instruments", instruments_max));

@@ -47,6 +47,8 @@ using Marks = std::map<std::string, Price>;  // Of options, by symbol.
 struct Statement {
     Reference firm;  // What has expired by that day is retired.
     Marks marks;
+    // A share's, of the stocks whose rows say what goes ex that night. It may be zero.
+    std::map<std::string, Price> dividends;
     // The options that traded on the files' business date, if that is earlier, with their days
     // then.
     std::map<std::string, double> days_when_cut;

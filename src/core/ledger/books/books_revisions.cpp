@@ -202,7 +202,9 @@ void Books::await(const Revision& revision) {
     for (const InstrumentId id : noted_figures_.doubted_closes) {
         if (closes.contains(id)) doubted.insert(id);
     }
+    std::set<InstrumentId> stated;
     const auto restate = [&](InstrumentId id) {
+        if (!noted_figures_.before_closes.empty()) stated.insert(id);
         const Contract& contract = reference_.contract(id);
         if (!contract.is_option()) {
             closes[id] = contract.opening_price;
@@ -231,6 +233,8 @@ void Books::await(const Revision& revision) {
         closes[id] = is_superseded ? stock.opening_price : price;
         doubted.erase(id);
     }
+    std::erase_if(noted_figures_.before_closes,
+                  [&](const UnderlyingPrice& each) { return stated.contains(each.underlying); });
     noted_figures_.doubted_closes.assign(doubted.begin(), doubted.end());
     standing_.closes.clear();
     for (const auto& [id, price] : closes) standing_.closes.push_back({id, 0, price});

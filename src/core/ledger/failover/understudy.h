@@ -29,7 +29,7 @@ public:
                                 FillsRisen, SlackLent, SlackEarmarked, GivenUp, Sealed, MarksNoted,
                                 VolatilitiesNoted, BeliefsNoted, InterimsNoted, SuspicionNoted,
                                 GuessesNoted, StocksFollowed, CeilingSet, LoansBarred, VenueNamed,
-                                WatchNoted, AnchorsNoted, HoldingsNoted>) {
+                                WatchNoted, AnchorsNoted, HoldingsNoted, CloseStepsNoted>) {
             return true;
         } else if constexpr (is_one_of<Record, ClosingMoved>) {
             if (!counts_orders(record.key.right)) forget(record.key.account);

@@ -1,5 +1,7 @@
 #include "ledger/prices/closing_figures.h"
 
+#include "ledger/prices/close_steps.h"
+
 namespace headroom::ledger {
 namespace {
 
@@ -42,8 +44,11 @@ bool is_close_the_last(InstrumentId id, const Office& office, const Marks& marks
 std::optional<Price> closing_price(InstrumentId id, const Office& office, const Marks& marks) {
     const Books& books = office.books;
     if (books.is_awaited(id)) return std::nullopt;
-    if (const auto last = last_price_of(id, books, marks))
-        return marks.doubts.is_jump_to(id, *last) ? std::nullopt : last;
+    if (const auto last = last_price_of(id, books, marks)) {
+        const bool is_doubted =
+            marks.doubts.is_jump_to(id, *last) || is_lone_step_to(id, *last, books, marks.doubts);
+        return is_doubted ? std::nullopt : last;
+    }
     const Price close = books.close_of(id);
     return was_last_at(office, marks.underlyings().slot_of(id), close) ? close : unknown_at_close;
 }
@@ -85,6 +90,7 @@ void note_last_prices(Office& office, const Marks& marks) {
     std::ranges::sort(record.closes, {}, &UnderlyingPrice::underlying);
     std::ranges::sort(doubted.underlyings);
     office.commit(record);
+    note_close_steps(office, marks.doubts);
     if (doubted.underlyings != books.noted_figures().doubted_closes) office.commit(doubted);
 }
 
