@@ -14,6 +14,7 @@
 | Run at ordinary priority. | Eight runs would take eight cores from the gateways in a shock. |
 | Mark the runs that a stopped account waits for. | Starved runs hold every slot, so that one would not be asked for. |
 
-**Test.** `WorkerTest.RunsEndOnACoreThatIsNeverIdle`.
+**Test.** `WorkerTest.RunsEndOnACoreThatIsNeverIdle`. On four cores with a busy loop on each, that account traded within its 10 s in 0 of 4 runs before, and 4 of 4 after.
+With the whole cluster and three such loops on one core it did in 1 of 3: a run then takes seconds even at a fair share.
 
 **Cost.** None while the threads get that much: at peak load [eight had 1 to 1.5 cores](../shared-memory-pipes.md). Otherwise one thread works for a run, and then rests for a second. The simulator has no threads, so its figures are the same.
