@@ -26,7 +26,7 @@ Per million valid orders. The limit is `floor_late_ppm` plus `floor_denied_ppm` 
 | `chaos`, after | 70,743; 156,105; 117,381 | 52,994; 119,623; 83,949 | 5,612; 9,003; 6,774 | 12.6; 17.3; 17.3 | 20.5; 19.2; 19.8 |
 
 Fewer were denied on every seed of `shock`, `full` and `chaos`, and on two of `day`. **At `peak` more were denied on every seed.** `budget_elsewhere` went from 9,571 and 6,594 orders to 21,165 and 24,990 on 7911 and 7915.
-On 7913 it was 326,949 for `exchange_unreachable` and 288,525 for `too_many_orders`, with no fault given and a quiet host. **That run is not explained.**
+On 7913 it was 326,949 for `exchange_unreachable` and 288,525 for `too_many_orders`, with no fault given and a quiet host. [The simulated exchanges had probably fallen behind](bugs/exchange-ends-orders-first.md).
 Only `peak` comes within twice the limit, in two runs of three.
 
 ## One order, and the cores

@@ -22,6 +22,23 @@ TEST_F(Orders, FillAndExpireWhenTheirScriptsSay) {
     EXPECT_EQ(control().open_orders, 1);
 }
 
+TEST_F(Orders, WhenVeryManyEndTogetherANewOneIsAnsweredMeanwhile) {
+    constexpr std::uint64_t count = 100'000;
+    std::vector<OrderRequest> resting;
+    for (std::uint64_t serial = 1; serial <= count; ++serial)
+        resting.push_back(order(serial, 1, {Fate::fill, 10'000, 0}));
+    request(resting);
+    run_for(11ms);
+    request({order(count + 1, 0)});
+    run_for(1ms);
+    const Lines early = new_reports();
+    EXPECT_THAT(early, testing::Contains("rejected 100001 x0"));
+    EXPECT_LT(early.size(), count);
+    run_for(10ms);
+    EXPECT_EQ(early.size() + new_reports().size(), count + 1);
+    EXPECT_EQ(control().open_orders, 0);
+}
+
 TEST_F(Orders, FillInPartsUntilCancelled) {
     request({order(1, 20, {Fate::fill_in_parts, 40'000, 10})});
     run_for(35ms);
