@@ -96,4 +96,4 @@ With all that was built, and the leader's beat, single runs of 6 s on a quiet 32
 So there are far fewer messages, and no proved gain in denials on `day`. Accounts with room for over 10,000 mean orders are still refused nearly as often as the average.
 
 Two faults came with this work. A tally that had stopped counting kept a holding under its pad for ever, which the seeds found as `leaked_budget`, and which is fixed.
-And `headroom simulate --seed 1495` fails with `denies_too_much`: an order of about 7,500 keeps getting `budget_elsewhere`. That is one of 1,600 seeds, and was not traced.
+And `headroom simulate --seed 1495` fails with `denies_too_much`: an order of about 7,500 keeps getting `budget_elsewhere`. That is one of 1,600 seeds, and [the drill was wrong](bugs/order-that-fits-finds-no-stock.md).

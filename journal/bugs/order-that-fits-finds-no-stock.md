@@ -1,9 +1,10 @@
-# An order that the drill holds to fit is refused for good
+# The drill asked for an order that did not fit
 
-**Open.** Found by `headroom simulate --seed 1495`, as `denies_too_much`. The seed passes at 3fc5d14, but its run differs from the first 0.1 s, so the fault may be older. It refuses an order, and gives no room.
+**How it showed:** `headroom simulate --seed 1495` failed at 3f5f083c with `denies_too_much`. An order with a charge of 7,496 got `budget_elsewhere` for all of its patience, with no fault left and nothing open.
 
-**How it shows:** An order with a charge of 7,496 gets `budget_elsewhere` for all of its patience, with no fault left and nothing open.
+**Cause:** the ledger was right. Since the account's last run, its fills had gained 23,711 and prices had cost its holdings 16,905. No order may spend that gain before a run, so the room was 2,019, though a new run would have found 8,825.
+The ledger says how much it withholds, which was 7,877, after prices have had their part of the gain. The drill took that off the run's room alone, and not off the room at present prices.
 
-**What is known:** The ledger has the want, and serves it by scenario. It takes the account's room to be between 2,019 and 3,423 in every scenario, though it tells gateways to block only above 108,196. So `Stocker::plan_want` finds that the order does not fit, and grants only its slope. Why the two figures differ, and which of them is right, is not traced.
+**Fix:** the drill takes it off the smaller of the two. That changes nothing unless prices have cost something too.
 
-**Test:** Only that command, as a seed's run changes with the code.
+**Test:** with that change alone, the seed passes at 3f5f083c.
