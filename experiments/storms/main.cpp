@@ -73,10 +73,10 @@ void print_chatter(const Chatter& chatter, double seconds) {
     const auto rate = [&](std::uint64_t count) { return static_cast<double>(count) / seconds; };
     fmt::print(
         "a second: messages in {:.0f} out {:.0f}  usages {:.0f}  budgets {:.0f}  recalls {:.0f}  "
-        "stocks {:.0f}  terms {:.0f}  ledger_cores {:.2f}\n",
+        "stocks {:.0f}  terms {:.0f}  asks {:.0f}  ledger_cores {:.2f}\n",
         rate(chatter.messages_in), rate(chatter.messages_out), rate(chatter.usages),
         rate(chatter.budgets), rate(chatter.recalls), rate(chatter.stocks), rate(chatter.terms),
-        seconds_in(chatter.ledger_time) / seconds);
+        rate(chatter.asks), seconds_in(chatter.ledger_time) / seconds);
     fmt::print("MB/s to gateways:");
     for (const auto& [part, bytes] : chatter.bytes_out)
         fmt::print(" {} {:.1f}", part, static_cast<double>(bytes) / seconds / 1e6);

@@ -310,6 +310,12 @@ Result<Observed> play(const Trial& trial) {
     plan_stalls(cluster, trial);
     plan_turns(cluster, trial);
     count_chatter(cluster.world(), chatter);
+    if (cluster.post())
+        cluster.post()->on_send = [&](NodeId from, NodeId, Frame frame) {
+            const bool is_ask = from.role == Role::gateway && frame.type == LoanAsk::type;
+            chatter.asks += frame.type == ScenarioAsk::type ||
+                            (is_ask && wire::decode<LoanAsk>(frame.body)->account != any_account);
+        };
     stopwatch.spent = {};
 
     std::span<const workload::ScheduledTick> ticks_left(ticks);

@@ -41,6 +41,7 @@ struct Trial {
 struct Chatter {
     std::uint64_t messages_in = 0;
     std::uint64_t messages_out = 0;
+    std::uint64_t asks = 0;    // Datagrams to lenders, but for pings.
     std::uint64_t usages = 0;  // These are entries in those messages.
     std::uint64_t budgets = 0;
     std::uint64_t recalls = 0;

@@ -109,5 +109,49 @@ TEST_F(Borrowing, ALoanDoesNotLiftAStop) {
     EXPECT_EQ(desk.free(), Money{});
 }
 
+class LateLender : public Borrowing {
+protected:
+    // Each step has a ping, or an order that lacks budget. The first ask to find the link free is
+    // refused a round trip later. Returns how many were sent.
+    std::uint64_t asks_in(Duration time, Duration round_trip, bool has_orders) {
+        const std::uint64_t before = desk.lender.asked.number;
+        for (const Instant end = desk.now + time; desk.now < end; desk.now += step) {
+            ScenarioLoans::Ticket ticket = 0;
+            if (has_orders) borrower.ask(desk.now, {Desk::account, dollars(1), dollars(1)}, ticket);
+            if (!has_orders) borrower.ping();
+            if (!reply_due && desk.lender.asked.number != desk.lender.replied.number) {
+                desk.lender.reply({});
+                reply_due = desk.now + round_trip;
+            }
+            desk.lender.has_reply = reply_due && desk.now >= *reply_due;
+            if (desk.lender.has_reply) reply_due.reset();
+            borrower.collect();
+        }
+        return desk.lender.asked.number - before;
+    }
+    bool is_late() { return desk.board.lenders[0].is_late.load(); }
+
+    static constexpr Duration step = 250us;
+    const Clock clock = [this] { return desk.now; };
+    Borrower borrower{desk.board, desk.settings, clock, &desk.lender};
+    std::optional<Instant> reply_due;
+};
+
+TEST_F(LateLender, ItIsSeldomPingedButIsSoonKnownToBePromptAgain) {
+    asks_in(1500ms, 5ms, false);
+    ASSERT_TRUE(is_late());
+    EXPECT_LT(asks_in(500ms, 5ms, false), 10U);
+    asks_in(250ms, {}, false);
+    EXPECT_FALSE(is_late());
+}
+
+TEST_F(LateLender, ItIsAskedLessThanOnceInARoundTrip) {
+    asks_in(1s, 5ms, true);
+    ASSERT_TRUE(is_late());
+    const std::uint64_t asks = asks_in(1s, 5ms, true);
+    EXPECT_GT(asks, 10U);
+    EXPECT_LT(asks, 40U);
+}
+
 }  // namespace
 }  // namespace headroom::gateway

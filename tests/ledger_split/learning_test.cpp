@@ -9,7 +9,7 @@ namespace {
 
 void see(Flow& flow, double size, double elapsed_s = 0.001) {
     Sample sample;
-    flow.gather(sample, 1, size, size * size);
+    flow.gather(sample, {1, size, size * size, 0, 1});
     flow.learn(sample, elapsed_s);
 }
 
@@ -30,6 +30,17 @@ TEST(Flow, LearnsRateMeanAndSpread) {
     EXPECT_NEAR(flow.mean, 1, 0.05);
     EXPECT_NEAR(flow.sigma, 0.7, 0.05);
     EXPECT_NEAR(flow.size_at(0), std::exp(-0.245), 0.05);
+}
+
+TEST(Flow, ABasketIsOneVisitHoweverManyOrdersItHas) {
+    Flow flow;
+    for (const double orders : {100, 500}) {
+        Sample sample;
+        flow.gather(sample, {orders, orders, orders, 0, 1});
+        EXPECT_GT(flow.learn(sample, 0.1), 0.9);
+    }
+    EXPECT_NEAR(flow.run, 300, 30);
+    EXPECT_NEAR(flow.visits_seen, 2, 0.2);
 }
 
 TEST(Flow, OneOrderSaysLittleAboutTheSpread) {
@@ -68,10 +79,10 @@ TEST(Flow, RoomForALargeBasketOutlastsManySmallOrdersButNotAnHour) {
 TEST(Flow, SumsThatAreNotNumbersAreIgnored) {
     const Flow flow = steady_flow();
     Sample sample;
-    flow.gather(sample, 1, NAN, 1);
-    flow.gather(sample, 1, 1, HUGE_VAL);
-    flow.gather(sample, 1, -1, 1);
-    flow.gather(sample, 1, 0, 0);
+    flow.gather(sample, {1, NAN, 1, 0, 1});
+    flow.gather(sample, {1, 1, HUGE_VAL, 0, 1});
+    flow.gather(sample, {1, -1, 1, 0, 1});
+    flow.gather(sample, {1, 0, 0, 0, 1});
     EXPECT_EQ(sample.orders, 0);
 }
 
@@ -109,7 +120,7 @@ protected:
         return count;
     }
 
-    Flow flow{.orders_per_s = 1000, .orders_seen = 500, .mean = 1, .large = 8};
+    Flow flow{.orders_per_s = 1000, .mean = 1, .large = 8, .remembered = {.orders = 500}};
     Instant now{1h};
     Wants wants;
 };

@@ -57,7 +57,8 @@ Split random_split(sim::Random& random) {
     split.pot.round_trip_s = scale(1e-4, 1);
     split.pot.flow = {.orders_per_s = scale(1e-3, 1e6),
                       .mean = random.chance(0.05) ? 0 : mean,
-                      .sigma = random.between(0.1, 1.5)};
+                      .sigma = random.between(0.1, 1.5),
+                      .run = random.chance(0.5) ? 1 : scale(1, 1e4)};
     const double used = random.fraction();
     for (Share& share : split.shares) {
         if (random.chance(used)) share.weight = scale(1e-3, 1e5);
@@ -125,6 +126,21 @@ TEST(Split, ItRefusesFewerThanEqualOrProportionalShares) {
             return stock * share.weight / weights;
         })) << spare;
     }
+}
+
+TEST(Split, WithoutQuickLoansAWholeRunOfOrdersIsInStockWhereItIsLikely) {
+    Split split(1000);
+    for (std::size_t home = 0; home < 4; ++home) split.shares[home].weight = 5;
+    split.run();
+    EXPECT_LT(split.shares[0].target, 130);
+    split.pot.flow.run = 200;
+    split.run();
+    EXPECT_GT(split.shares[0].target, 200);
+    EXPECT_EQ(split.holders(), 4);
+
+    split.pot.spare = 100'000;
+    split.run();
+    EXPECT_GT(split.shares.back().target, 200);
 }
 
 TEST(Split, AVeryScarceAccountHoldsUsefulAmountsOnFewGateways) {

@@ -355,6 +355,20 @@ TEST_F(Lending, OnASlowNetworkOrdersStopWaitingAndBudgetGoesOut) {
     EXPECT_FALSE(asked(tickets.front()));
 }
 
+// No levelling refills a gateway here, and no ask arrives.
+TEST_F(Lending, AGatewayWhoseAsksAreLateIsRefilledAsItsReportIsRead) {
+    blueprint.policies.split = [](const ledger::Pot& pot, std::span<ledger::Share> shares) {
+        for (ledger::Share& share : shares) share.target = pot.spare / 5, share.low = 0;
+    };
+    blueprint.post = {1h, 1h};
+    start();
+    for (int run = 0; run < 3; ++run) {
+        burst(0, 10, 100us);
+        world().run_for(50ms);
+    }
+    EXPECT_EQ(std::ranges::count_if(burst(0, 5, 1us), &Ticket::approved), 5);
+}
+
 TEST_F(Lending, OnASlowNetworkAPatientOrderTakesOneRoundTrip) {
     blueprint.post = {200us, 200us};
     start();

@@ -22,6 +22,8 @@ constexpr Duration ask_interval = 10us;
 constexpr int asks_saved_max = 256;
 // Replies are looked for this long after the last ask.
 constexpr Duration reply_wait_max = 20ms;
+// With a late lender, an account that is short twice in this time is in a burst, or is waiting.
+constexpr Duration late_burst_time = 10ms;
 constexpr Duration ping_after = 300us;
 
 // Each prompt reply counts one up, and each late one down. At the bottom nothing waits, but for one
@@ -152,12 +154,23 @@ void Borrower::ask_ahead(Instant now, AccountId account, Money left, Money charg
     send(now, account, {}, is_bursting ? refill : std::max(refill - left, charge));
 }
 
+// An account that this gateway has no terms for gets them from the lender sooner than otherwise.
+bool Borrower::is_in_pace(Instant now, AccountId account) {
+    const AccountLine& known = board_.accounts[raw(account)];
+    if (!board_.lenders[known.shard].is_late.load(std::memory_order_relaxed) ||
+        is_untold(known.terms.load())) {
+        return true;
+    }
+    const Instant before = std::exchange(lines_[raw(account)].short_at, now);
+    return links_[known.shard].pace.take(now, now - before < late_burst_time);
+}
+
 // The term is read first. If the rest is newer than that, the loan is void anyway.
 bool Borrower::send(Instant now, AccountId account, Money need, Money want,
                     const ByScenario* lack) {
     const std::uint32_t shard = board_.accounts[raw(account)].shard;
     const std::uint64_t term = board_.lenders[shard].term.load();
-    if (!LenderLine::is_open(term) || paid_until_ > now) return false;
+    if (!LenderLine::is_open(term) || paid_until_ > now || !is_in_pace(now, account)) return false;
     paid_until_ = std::max(paid_until_, now - asks_saved_max * ask_interval) + ask_interval;
 
     Line& line = lines_[raw(account)];
@@ -184,7 +197,8 @@ void Borrower::ping() {
     const std::uint64_t term = board_.lenders[shard].term.load();
     if (courier_ == nullptr || !LenderLine::is_open(term)) return;
     const Instant now = clock_();
-    if (now - asked_at_ < ping_after) return;
+    const bool is_late = board_.lenders[shard].is_late.load(std::memory_order_relaxed);
+    if (now - asked_at_ < ping_after || (is_late && !links_[shard].pace.may_ping(now))) return;
     ++asks_;
     transmit(now, term, {.shard = shard, .account = any_account});
 }
@@ -196,6 +210,7 @@ void Borrower::transmit(Instant now, std::uint64_t term, LoanAsk ask, const BySc
         link.timed = asks_;
         link.timed_from = now;
     }
+    link.pace.on_sent(now, asks_);
     ++unanswered_;
     asked_at_ = now;
     const LenderLine& lender = board_.lenders[ask.shard];
@@ -216,12 +231,13 @@ void Borrower::note_timing(std::uint32_t shard, bool was_prompt) {
     }
 }
 
-void Borrower::on_reply(const LoanReply& reply) {
+void Borrower::on_reply(Instant now, const LoanReply& reply) {
     if (reply.incarnation != board_.incarnation.load() || reply.shard >= links_.size()) return;
     const std::uint32_t shard = reply.shard;
     Link& link = links_[shard];
     if (reply.number <= link.replied) return;
     link.replied = reply.number;
+    link.pace.on_reply(now, reply.number);
     ++replies_;
     if (reply.number > given_up_) unanswered_ -= std::min<std::uint64_t>(unanswered_, 1);
     // One that is found after its time may have lain here for most of that.
@@ -252,7 +268,7 @@ bool Borrower::collect_replies() {
     bool has_any = false;
     for (std::optional<LoanReply> reply;
          unanswered_ != 0 && (reply = courier_->receive<LoanReply>()); has_any = true) {
-        on_reply(*reply);
+        on_reply(now, *reply);
     }
     for (std::uint32_t shard = 0; shard < links_.size(); ++shard) {
         Link& link = links_[shard];

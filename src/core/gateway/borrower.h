@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "gateway/ask_pace.h"
 #include "gateway/scenario_loans.h"
 #include "protocol/courier.h"
 
@@ -71,6 +72,7 @@ private:
         std::uint64_t awaited = 0;
         Instant asked_at;
         Instant answered_at;
+        Instant short_at;       // When it last wanted to ask a late lender.
         Money want;             // Of the last ask,
         Money unpromised;       // and how much of that no waiting order counts on.
         Money lender_left;      // As of the last reply.
@@ -87,6 +89,7 @@ private:
         Instant timed_from;
         int promptness = 0;
         Instant waited_at;
+        AskPace pace;
     };
 
     [[nodiscard]] Money refill_for(Instant now, AccountId account, Money charge);
@@ -94,7 +97,8 @@ private:
     [[nodiscard]] static bool is_hopeless(Instant now, const Line& line, Money need,
                                           const ByScenario* lack);
     bool collect_replies();
-    void on_reply(const LoanReply& reply);
+    void on_reply(Instant now, const LoanReply& reply);
+    [[nodiscard]] bool is_in_pace(Instant now, AccountId account);
     bool send(Instant now, AccountId account, Money need, Money want,
               const ByScenario* lack = nullptr);
     void transmit(Instant now, std::uint64_t term, LoanAsk ask, const ByScenario* lack = nullptr);

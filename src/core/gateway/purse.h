@@ -42,7 +42,8 @@ struct alignas(64) Purse {
     bool has_reported_use = false;
     bool is_dismissed = false;  // The journal has all that it could report.
     std::uint8_t pressed_turns = 0;
-    Coarse pad_part;  // As in a Budget.
+    Coarse pad_part;           // As in a Budget.
+    std::uint16_t visits = 0;  // As in a Usage.
 
     [[nodiscard]] Money free() const { return (granted - returned) - used; }
     // It is short of budget, or is being recalled.

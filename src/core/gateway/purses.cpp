@@ -369,6 +369,7 @@ Money Purses::advance_of(AccountId account, Purse& purse) {
 void Purses::give_back(AccountId account, Purse& purse) {
     const Total before = purse.returned;
     const bool is_busy = purse.has_new_orders || purse.is_short;
+    if (purse.has_new_orders && purse.visits < UINT16_MAX) ++purse.visits;
     purse.has_new_orders = false;
     if (purse.keep >= 0) {
         purse.returned += take_from_board(account, money_above(std::exchange(purse.keep, -1.0F)));
@@ -554,6 +555,7 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .demand = std::exchange(purse.demand, 0.0F),
             .demand_squares = std::exchange(purse.demand_squares, 0.0F),
             .spared = std::exchange(purse.spared, 0.0F),
+            .visits = std::exchange(purse.visits, 0),
             .recalled = std::exchange(purse.recalled, false),
             .blocked = std::exchange(purse.blocked, false)};
 }

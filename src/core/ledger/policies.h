@@ -14,7 +14,7 @@ namespace headroom::ledger {
 struct Share {
     double free = 0;
     double spent = 0;        // By its open orders.
-    double weight = 0;       // The account's recent orders here.
+    double weight = 0;       // The account's recent visits here. See Sample.
     double wanted = 0;       // An order that it had to refuse, and that is expected again.
     bool is_idle = false;    // It is one of many, and has had no order lately.
     bool has_right = false;  // Under a position limit, its wanted order may pass.

@@ -80,8 +80,9 @@ struct Usage {
     float demand = 0;               // The sum of the orders' charges,
     float demand_squares = 0;       // and of their squares.
     float spared = 0;               // Free budget that it has given back since the last report.
-    std::uint16_t recalled = 0;     // It answers a recall.
-    std::uint16_t blocked = 0;      // A client has been told the room.
+    std::uint16_t visits = 0;       // The agent's turns that had some of the orders.
+    std::uint8_t recalled = 0;      // It answers a recall.
+    std::uint8_t blocked = 0;       // A client has been told the room.
 };
 
 // It comes with a Usage, if it has changed. A session's first report has all that are not empty.

@@ -19,7 +19,7 @@ struct SeatState {
     float reserved = 0;              // As in a Usage.
     float keep = -1;                 // It goes out as a Budget, and is negative until set.
     float low = 0;                   // With more free than this, a report needs no answer.
-    float orders = 0;                // The account's recent ones here.
+    float visits = 0;                // The account's recent ones here. See Sample.
     float free_max = -1;             // As in a Budget.
     float spare_told = NAN;          // The account's, as the gateway now reckons it.
     std::uint32_t active_ms = 0;     // When it last had an order.

@@ -6,9 +6,12 @@
 namespace headroom::ledger {
 namespace {
 
-// Orders are remembered by count, so a quiet account's history lasts and a busy one's is fresh.
-constexpr double places_remembered_orders = 512;
-constexpr double places_remembered_s = 0.5;
+// Visits are remembered by count, so a quiet account's history lasts and a busy one's is fresh.
+// Those that send runs of orders change gateways sooner, and lose more by it.
+constexpr double places_remembered_lone_orders = 512;
+constexpr double places_remembered_lone_s = 0.5;
+constexpr double places_remembered_visits = 20;
+constexpr double places_remembered_s = 0.15;
 constexpr double sizes_remembered_orders = 2048;
 constexpr double rate_remembered_s = 1;
 constexpr double surge_remembered_s = 2;
@@ -39,12 +42,16 @@ double Flow::burst(double used, double spare) const {
                     burst_part_max * spare);
 }
 
-void Flow::gather(Sample& sample, double orders, double sizes, double squares) const {
+void Flow::gather(Sample& sample, const Sample& report) const {
+    const double orders = report.orders;
+    const double sizes = report.sizes;
+    const double squares = report.squares;
     if (!(orders > 0 && sizes > 0 && squares > 0 && std::isfinite(sizes + squares))) return;
     // This is the largest order's size if it dwarfs the others, and otherwise less.
     const double largest = squares / sizes;
     const double cut = mean > 0 ? std::min(1.0, freak_means * mean / largest) : 1;
     sample.orders += orders;
+    sample.visits += report.visits;
     sample.sizes += sizes * cut;
     sample.squares += squares * cut * cut;
     sample.largest = std::max(sample.largest, largest);
@@ -61,7 +68,9 @@ double Flow::learn(const Sample& sample, double elapsed_s) {
     remembered = {remembered.orders * sizes_kept + sample.orders,
                   remembered.sizes * sizes_kept + sample.sizes,
                   remembered.squares * sizes_kept + sample.squares,
-                  std::max(remembered.largest * sizes_kept, sample.largest)};
+                  std::max(remembered.largest * sizes_kept, sample.largest),
+                  remembered.visits * sizes_kept + sample.visits};
+    run = std::max(remembered.orders / remembered.visits, 1.0);
     mean = remembered.sizes / remembered.orders;
     const double variance = std::log(remembered.squares / remembered.sizes / mean);
     const double trust = remembered.orders / (remembered.orders + prior_orders);
@@ -69,9 +78,11 @@ double Flow::learn(const Sample& sample, double elapsed_s) {
         std::clamp(trust * variance + (1 - trust), sigma_min * sigma_min, sigma_max * sigma_max));
     large = std::max(remembered.largest, size_at(large_deviations));
 
-    const double memory = std::max(places_remembered_orders, orders_per_s * places_remembered_s);
-    const double kept = memory / (memory + sample.orders);
-    orders_seen = (orders_seen + sample.orders) * kept;
+    const double memory_s = std::max(places_remembered_lone_s / run, places_remembered_s);
+    const double memory = std::max({places_remembered_lone_orders / (run * run),
+                                    places_remembered_visits, orders_per_s / run * memory_s});
+    const double kept = memory / (memory + sample.visits);
+    visits_seen = (visits_seen + sample.visits) * kept;
     return kept;
 }
 

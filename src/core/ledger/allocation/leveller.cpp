@@ -6,7 +6,7 @@ namespace {
 // A refused order's budget is kept at its gateway for at least so many round trips.
 constexpr int wanted_round_trips = 8;
 // For each gateway.
-constexpr double inherited_orders_max = 32;
+constexpr double inherited_visits_max = 32;
 // With room for so many large orders, a change of less than this part of it is in no hurry.
 constexpr double roomy_orders = 30;
 constexpr double calm_part = 0.02;
@@ -212,8 +212,12 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
     allocation.orders = std::min<std::uint64_t>(allocation.orders + usage.orders, UINT8_MAX);
     if (allocation.orders > tuning::casual_orders_max)
         allocation.habit = std::min(allocation.habit, Habit::regular);
-    seated.orders += static_cast<float>(usage.orders);
-    allocation.flow.gather(allocation.unlearned, usage.orders, usage.demand, usage.demand_squares);
+    const double visits = std::min<double>(std::max<double>(usage.visits, 1), usage.orders);
+    seated.visits += static_cast<float>(visits);
+    allocation.flow.gather(allocation.unlearned, {.orders = static_cast<double>(usage.orders),
+                                                  .sizes = usage.demand,
+                                                  .squares = usage.demand_squares,
+                                                  .visits = visits});
     if (std::abs(spent) + to_double(returned) >= calm_part * allocation.split.spare)
         allocation.has_surged = true;
     // The last leader may have lent what a first report returns.
@@ -221,6 +225,7 @@ void Leveller::on_usage(Instant now, Seat seat, const Usage& usage, bool is_firs
         const Money spared = money_below(std::min<double>(usage.spared, to_double(money_max)));
         relend(usage.account, state.safety.fit, allocation, std::min(spared, returned));
     }
+    if (!is_first) top_up(seat, usage, state.safety.fit, allocation);
 }
 
 // While loans are quick, gateways and the lender move a roomy account's budget by themselves.
@@ -312,13 +317,14 @@ void Leveller::learn_flow(Instant now, Allocation& allocation) {
     // A new leader has seen no orders, but what gateways use shows where they came.
     if (was_blind && flow.mean > 0) {
         for (auto& [seat, seated] : allocation.seats) {
-            const double orders = std::min(seated.used / flow.mean, inherited_orders_max);
-            seated.orders = std::max(seated.orders, static_cast<float>(orders));
+            const double visits =
+                std::min(seated.used / flow.mean / flow.run, inherited_visits_max);
+            seated.visits = std::max(seated.visits, static_cast<float>(visits));
         }
     }
     // Denormal floats are slow.
     for (auto& [seat, seated] : allocation.seats) {
-        seated.orders = seated.orders > 1e-3 ? seated.orders * kept : 0;
+        seated.visits = seated.visits > 1e-3 ? seated.visits * kept : 0;
     }
 }
 
@@ -405,7 +411,7 @@ void Leveller::add_budget(Seat seat, AccountId id, AccountState& state,
     seated.converts = allocation.counting == Counting::whole;
     seated.gap_told = seated.gap_max;
     seated.is_advised =
-        state.safety.fit.pace == Pace::one_of_few || seated.orders > 0 || seated.knows_room;
+        state.safety.fit.pace == Pace::one_of_few || seated.visits > 0 || seated.knows_room;
     const Probes plain =
         advice.plain && seated.is_advised ? *advice.plain : Probes{any, any, any, any};
     update.budgets.push_back(

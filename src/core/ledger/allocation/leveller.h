@@ -98,6 +98,7 @@ private:
     void tell_gaps(AccountId id, Allocation& allocation);
     [[nodiscard]] static double claims_max(const Fit& fit, const Allocation& allocation);
     void relend(AccountId id, const Fit& fit, Allocation& allocation, Money spared);
+    void top_up(Seat seat, const Usage& usage, const Fit& fit, Allocation& allocation);
     void restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed);
 
     // In leveller_advice.cpp.

@@ -57,7 +57,7 @@ void Leveller::advise_plainly(AccountId id, const Safety& safety, Allocation& al
     }
     advice.plain = room;
     for (const auto& [seat, seated] : allocation.seats) {
-        if (seated.is_advised || seated.orders > 0 || safety.fit.pace == Pace::one_of_few)
+        if (seated.is_advised || seated.visits > 0 || safety.fit.pace == Pace::one_of_few)
             mark_changed(seat, id, allocation);
     }
 }
@@ -169,7 +169,7 @@ void Leveller::tell_spare(Instant now, AccountId id, const Fit& fit, Allocation&
         seated.blocked = false;
         if (!has_blocked) {
             const bool is_likely =
-                roster_.seats.size() <= few_gateways || (is_slow && seated.orders > 0);
+                roster_.seats.size() <= few_gateways || (is_slow && seated.visits > 0);
             if (!is_likely || told_until_ > now + 1s) continue;
             told_until_ = std::max(told_until_, now) + telling_cost;
         }

@@ -11,7 +11,7 @@ namespace {
 
 using namespace tuning;
 
-// A split stands until the spare changes by this part, or twice that of its orders are new.
+// A split stands until the spare changes by this part, or twice that of its visits are new.
 constexpr double stale_part = 0.2;
 constexpr Duration stale_after = 1s;
 // The pool is dry below this part of its reserve. Stocks may take it down to the second.
@@ -74,7 +74,7 @@ bool Leveller::split_stands(Instant now, const Allocation& allocation, double po
     return last.settled && last.roster == rosters_ && now - allocation.flow_at < stale_after &&
            pool >= last.pool_min && pool <= last.pool_max &&
            std::abs(spare - last.spare) <= stale_part * last.spare &&
-           allocation.unlearned.orders <= 2 * stale_part * allocation.flow.orders_seen;
+           allocation.unlearned.visits <= 2 * stale_part * allocation.flow.visits_seen;
 }
 
 // Returns the shares' free budget.
@@ -85,8 +85,8 @@ double Leveller::fill_shares(AccountId id, const Allocation& allocation) {
         const SeatState& seated = allocation.seats[roster_.seats[place]];
         Share& share = shares_[place];
         share.spent = seated.used;
-        share.weight = seated.orders;
-        share.is_idle = seated.orders < 0.5 && shares_.size() > few_gateways;
+        share.weight = seated.visits;
+        share.is_idle = seated.visits < 0.5 && shares_.size() > few_gateways;
         all_free += share.free = to_double(seated.free);
     }
     for (const Want& want : allocation.wants.all()) {
@@ -303,6 +303,28 @@ void Leveller::relend(AccountId id, const Fit& fit, Allocation& allocation, Mone
         if (want.served && want.charge > to_double(allocation.allotted)) most -= want.charge;
     }
     if (most > 0) allotments_.relend(id, allocation, std::min(spared, money_below(most)));
+}
+
+// A gateway whose asks come late is refilled as its report is read, for its next run of orders.
+// That needs no review, so it doesn't wait for a busy leader to level the account.
+void Leveller::top_up(Seat seat, const Usage& usage, const Fit& fit, Allocation& allocation) {
+    SeatState& seated = allocation.seats[seat];
+    if (!sessions_.all()[seat].asks_late || usage.orders == 0 || seated.free_max < 0 ||
+        !fit.may_grant() || allocation.habit == Habit::casual || seated.recalling)
+        return;
+    const double target = std::max<double>(seated.free_max / free_max_targets,
+                                           usage.demand / std::max<double>(usage.visits, 1));
+    const double free = to_double(seated.free);
+    if (!(free < low_mark_part * target)) return;
+    const Money want = money_below(std::min(target - free, to_double(money_max)));
+    const Money debt = office_.books.account(usage.account).stake_of(seat).debt;
+    const Money amount = allotments_.top_up(usage.account, allocation, seat, want + debt);
+    if (amount == Money{}) return;
+    const Money freed = std::max(amount - debt, Money{});
+    seated.free += freed;
+    allocation.free += freed.micros;
+    seated.free_max = std::max(seated.free_max, static_cast<float>(to_double(seated.free)));
+    mark_changed(seat, usage.account, allocation);
 }
 
 // The pool stays with the lender. `claimed` is as in the Fit, with what has been granted and taken

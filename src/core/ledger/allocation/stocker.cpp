@@ -183,7 +183,7 @@ void Stocker::plan_shares(const Allocation& allocation, double largest) {
     for (std::size_t place = 0; place < plans_.size(); ++place) {
         const Plan& plan = plans_[place];
         const SeatState& seated = allocation.seats[plan.seat];
-        shares_[place].weight = seated.orders;
+        shares_[place].weight = seated.visits;
         shares_[place].free = plan.holder->stock.slope;
         open += std::max(seated.used, plan.holder->open.slope);
     }

@@ -56,7 +56,8 @@ void Wants::on_refusal(Instant now, const Want& refusal, bool waiting, const Flo
         }
         other.until = other.promised_until;
     }
-    const bool special = again || charge >= flow.large || flow.orders_seen < usual_after_orders;
+    const bool special =
+        again || charge >= flow.large || flow.remembered.orders < usual_after_orders;
     if (special) want->until += linger;
     paid_until_ = std::max(paid_until_, now - saving_max);
     want->served = special || waiting || paid_until_ <= now;

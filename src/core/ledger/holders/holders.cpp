@@ -203,7 +203,7 @@ void Holders::on_levelled(Instant now, AccountId id) {
     Allocation& allocation = with_.states.edit(place).allocation;
     if (allocation.habit == Habit::everywhere) return;
     for (auto& [seat, seated] : allocation.seats) {
-        if (allocation.habit != Habit::casual || seated.orders == 0) continue;
+        if (allocation.habit != Habit::casual || seated.visits == 0) continue;
         const bool has_too_much = to_double(seated.free) > 2 * casual_reserve_part * seated.used;
         if (has_too_much) with_.leveller.leave_no_stock(seat, id, allocation);
         seated.free_max = casual_reserve_part * std::max(seated.used, 0.0F);

@@ -63,6 +63,14 @@ Money Allotments::take_back(AccountId id, Allocation& allocation, Money most) {
     return taken;
 }
 
+Money Allotments::top_up(AccountId id, Allocation& allocation, Seat seat, Money want) {
+    if (allocation.allotted == Money{}) return {};
+    const Money amount = till_->take_for(sessions_.all()[seat].incarnation, id, want);
+    allocation.allotted -= amount;
+    if (amount != Money{}) stakes_.unallot(id, amount, seat);
+    return amount;
+}
+
 std::optional<Loan> Allotments::next_loan() {
     Loan loan;
     return till_ != nullptr && till_->next_loan(loan) ? std::optional(loan) : std::nullopt;

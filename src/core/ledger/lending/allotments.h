@@ -36,6 +36,8 @@ public:
     void relend(AccountId id, Allocation& allocation, Money amount);
     // It needs no round trip. The result is less than `most` if the rest has been lent.
     Money take_back(AccountId id, Allocation& allocation, Money most);
+    // A loan that nobody asked for, and that is a grant at once. It may be less than `want`.
+    Money top_up(AccountId id, Allocation& allocation, Seat seat, Money want);
     // The next loan that has been made. The caller passes it to book().
     [[nodiscard]] std::optional<Loan> next_loan();
     // Turns the loan into a grant, and returns the seat. That of a reclaimed gateway just ends.

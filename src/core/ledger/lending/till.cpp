@@ -85,6 +85,11 @@ Money Till::take(AccountId account, Money most) {
     return {std::min(seen, most.micros)};
 }
 
+Money Till::take_for(Incarnation gateway, AccountId account, Money want) {
+    if (std::ranges::count(barred_, gateway) != 0) return {};
+    return take(account, amount_for({.want = want}, Money{cash_of(account).load()}));
+}
+
 Drawer& Till::drawer_of(AccountId account) {
     std::atomic<Drawer*>& place = drawer_places_[raw(account) / shards_];
     if (place.load(std::memory_order_relaxed) == nullptr) place.store(&drawers_.emplace_back());

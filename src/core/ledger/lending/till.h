@@ -59,6 +59,8 @@ public:
     void close() { open(0); }
     void put(AccountId account, Money amount);
     [[nodiscard]] Money take(AccountId account, Money most);
+    // What the lender would give that gateway if it asked for `want`. The caller books it.
+    [[nodiscard]] Money take_for(Incarnation gateway, AccountId account, Money want);
     // A series of calls ends with the loans that were there at its first, however fast others come.
     [[nodiscard]] bool next_loan(Loan& loan) {
         if (calls_left_ == 0) calls_left_ = loans_.read_available() + 1;
