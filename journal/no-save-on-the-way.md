@@ -1,7 +1,5 @@
 # No save on an order's way to its venue
 
-**Names that are saved ahead are switched off,** because of [an open bug](bugs/order-that-went-ahead-called-absent.md). The figures below were taken with them on.
-
 ## The problem
 
 A FIX order was answered in about 50 us, and then waited for two saves in a row: its ticket's in the gateway, and its own in the adapter. On six busy cores, at 33,000 orders a
@@ -26,6 +24,7 @@ Giving slots in turn was the first plan. A busy session would then push out ever
 
 With that, `send_before_saving` was made the default. That was wrong, and lasted ten minutes. The games and the bench all have a venue that acknowledges at once and resends everything.
 An outside test had others, and [got an overspend](bugs/orders-that-only-a-venue-knows.md). The model has the same blind spot: it takes a session that is in step to have told of every order.
+It became the default again once a successor could [count what the venue has had](counting-lost-requests.md).
 
 ## The session: names that are saved ahead
 
@@ -40,7 +39,7 @@ An outside test had others, and [got an overspend](bugs/orders-that-only-a-venue
 | --- | --- |
 | A connection's ids must ascend, and amends come between. | A stretch takes every eighth id. If others overtake it, a new one begins. No other order may have one of its ids, even one that never leaves, as its record would be taken for that name's. |
 | The lists have no TimeInForce or ExpireTime, and a mass cancel can't reach an order that is not known yet. | The first answer was to cancel every recovered order, as none had been acknowledged. The check of the promises called that a cancel without cause, and rightly: its client had been told that it was approved. Now it lives on. An order with an ExpireTime waits, and cancels and mass cancels are kept for the doubted names. |
-| An amend waits, and later orders stood behind it. With an amend in each save, all would. | An order that goes ahead waits only in its own instrument. |
+| An amend waits, and later orders stood behind it. With an amend in each save, all would. | An order that goes ahead waits only behind those on its underlying. At first that was its instrument, and [a hedge overtook its stock](bugs/order-that-went-ahead-called-absent.md). |
 | The successor doubts the very names that its client uses next. | A stretch is 64 names unless the flow needs more. A note beside the ring narrows the doubt to names that were used. With no ring, the Logon waits for the records. |
 | `void from 812` may be false. | The News waits for the doubts, and says `settled` if an order was recovered. |
 

@@ -57,10 +57,17 @@ bool outside;
 #define may_ask_gateway in_step
 #endif
 
-#ifdef CLOSES_OUT_OF_STEP
-#define may_close true
+/* The venue's numbers say whether it has had the order, and its word of that may come late. */
+#ifdef CLOSES_ON_SILENCE
+#define is_counted true
 #else
-#define may_close (!doubts || in_step)
+#define is_counted (received == 0 || reported[1] || journal.ticket != none)
+#endif
+
+#ifdef CLOSES_OUT_OF_STEP
+#define may_close (!doubts || is_counted)
+#else
+#define may_close (!doubts || (in_step && is_counted))
 #endif
 
 inline send(a) {
@@ -122,7 +129,7 @@ active proctype all() {
                 (journal.ticket == unsent || journal.ticket == sent -> asked : journal.ticket)
         :: taken_over && session == 0 -> session = 1
         :: session == 1 && received > 0 && !reported[1] -> hear(1)
-        :: session == 1 && (received == 0 || reported[1]) -> in_step = true
+        :: session == 1 -> in_step = true
         :: taken_over && may_ask_gateway && !dead && !has_end ->
             has_end = true;
             is_before_end = approved

@@ -1,11 +1,15 @@
-# A FIX order was called absent, though its approval was on record
+# A FIX order was overtaken by its hedge, and then lost
 
-**Open, and kept from users:** `Backend::saves_names_ahead` is false in every gateway, so each order waits for its ticket's save, as in 0.5.0. It was never released.
+**Found by:** `tests/promises`, once in two whole runs with names saved ahead, as `denied_but_live` and `missed_report`. It was never released.
 
-**Found by:** `tests/promises`, once in two whole runs with names saved ahead, on an overloaded machine, as `denied_but_live` and `missed_report`.
+**How it showed:** An order had its Pending New as the whole cluster was being killed. Its approval was salvaged from the ring, and no exchange had it. The client was told `gateway_down`.
 
-**How it showed:** An order had its Pending New as the whole cluster was being killed. Its approval was salvaged from the ring, and no exchange had it. The client cancelled it after the restart, and was told `gateway_down` and "the order has ended".
+**Cause:** What the client was told was true. Both checks hold an order to have arrived if a later one of its session has, in the same stock or its put. An order that went ahead waited only behind those in its own instrument,
+so a put could pass a stock order that waited for its save. A crash just then left the hedge without what it hedged.
 
-**Cause:** Not traced. That names saved ahead are to blame is inferred, as they changed just this path. A suspect is the cancel of a doubted name, or the note that rejects an unsaved order.
+The first suspects, the cancel of a doubted name and the note that rejects an unsaved order, were wrong. The failed run was not kept, so this is inferred from what the two checks have in common.
+A passing run then showed that the inference of the checks was false in just this way: of 16,721 neighbouring pairs of a session's orders, 60 reached the exchange in the wrong order, and each was a stock and its put.
 
-**Test:** None yet. The seeded games of `fix_ahead_game_test.cpp` don't reach it.
+**Fix:** No order overtakes another on its underlying, in a gateway or an adapter. The checks are unchanged.
+
+**Test:** `Holdbacks.NoOptionOvertakesAnOrderInItsStock`.

@@ -153,8 +153,8 @@ void add_ways_flags(CLI::App& command, bench::WaysOptions& options) {
                "Make each exchange an adapter to a FIX venue")
         ->excludes("--hosts")
         ->excludes("--exchange-cores");
-    command.add_flag("--send-before-saving", options.sends_before_saving,
-                     "Turn that key on in each venue file");
+    command.add_flag("--send-before-saving,!--save-before-sending", options.sends_before_saving,
+                     "Set that key in each venue file. It is on by default");
     command.add_flag("--tls", options.tls, "Encrypt the sockets of --via and --venue");
     command
         .add_flag("--failover", options.fails_over,

@@ -124,8 +124,7 @@ TEST_F(Bench, LosingAGatewayAndItsAdapterAheadOfTheirSavesDoublesNoOrderAndHides
           "4000000,start,gateway:0\n4000000,start,exchange:0\n");
     const auto report = bench(
         "peak --via fix --venue fix --failover --gateways 2 --exchanges 1 --shards 1 "
-        "--accounts 200 --rate 3000 --tick-rate 2000 --seconds 6 --faults faults.csv "
-        "--send-before-saving");
+        "--accounts 200 --rate 3000 --tick-rate 2000 --seconds 6 --faults faults.csv");
     EXPECT_GT(report.at("fills"), 0);
 }
 

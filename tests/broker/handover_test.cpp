@@ -3,9 +3,10 @@
 #include <random>
 
 #include "broker/broker_fixture.h"
+#include "broker/control.h"
 #include "broker/id_blocks.h"
 #include "broker/kept_broker.h"
-#include "support/known_issue.h"
+#include "broker/lost_requests.h"
 
 namespace headroom::broker {
 namespace {
@@ -14,6 +15,7 @@ class Ahead : public BrokerTest {
 protected:
     // Its first order has given the login its letters, and nothing is saved from then on.
     Ahead() {
+        EXPECT_TRUE(reference_.add({"T", "all", reference_.contract(InstrumentId{0})}));
         auto made = std::make_unique<KeptBroker>(static_cast<Host&>(*this), settings_, reference_,
                                                  static_cast<Outlet&>(*this));
         kept_ = made.get();
@@ -80,6 +82,8 @@ protected:
         });
     }
 
+    static constexpr InstrumentId other_stock{2};
+
     std::string account_ = "A";  // In the venue's reports.
     KeptBroker* kept_ = nullptr;
 };
@@ -103,10 +107,12 @@ TEST_F(Ahead, WithoutThatACancelStillLeavesOnceSavingHasStalled) {
     EXPECT_EQ(leaving_at(1s), (Lines{"2", "2-1"}));
 }
 
-TEST_F(Ahead, OrdersAndCancelsLeaveAtOnceButNoneOvertakesAnAmendInItsInstrument) {
+TEST_F(Ahead, OrdersAndCancelsLeaveAtOnceButNoneOvertakesAnAmendOnItsUnderlying) {
     OrderRequest other = order(9, 1);
-    other.instrument = InstrumentId{1};
-    request({order(5, 10), cancel(5), amend(7, 1, 20), order(8, 1), other}), pass();
+    other.instrument = other_stock;
+    OrderRequest option = order(8, 1);
+    option.instrument = InstrumentId{1};
+    request({order(5, 10), cancel(5), amend(7, 1, 20), option, other}), pass();
     EXPECT_EQ(new_requests(), (Lines{"order 5", "cancel 5-1 5", "order 9"}));
     EXPECT_EQ(report_batches_.back().requests_wanted, 1);
     kept_->save_all();
@@ -210,16 +216,74 @@ TEST_F(Ahead, OneWhoseReportsNameNoAccountKeepsItsLoginOpenUntilItIsCancelled) {
     EXPECT_TRUE(is_closed());
 }
 
-// It may acknowledge late, or skip its reports and leave the order out of its list.
-TEST_F(Ahead, KnownIssueOneThatItsVenueHasYetToTellOfStaysCharged) {
+// It may acknowledge late, and leave the order out of its list.
+TEST_F(Ahead, OneThatItsVenueHasYetToTellOfKeepsItsLoginOpen) {
+    request({order(7, 10), order(8, 10)});
+    lose_adapter();
+    says({.news = News::accepted, .id = "8", .open = 10});
+    set_up();
+    now_ += 2 * settings_.lease_term, pass();
+    // Neither a repeat, nor a saved order, nor this adapter's own cancel stands in for it.
+    ASSERT_EQ(std::ranges::count(new_requests(), "cancel 8-1 8"), 1);
+    says({.news = News::described, .id = "8", .open = 10});
+    says({.news = News::described, .id = "1", .open = 10});
+    says({.news = News::ended, .id = "8-1"});
+    EXPECT_FALSE(is_closed()) << "disowned";
+    says({.news = News::accepted, .id = "7", .open = 10});
+    ASSERT_TRUE(is_closed());
+    EXPECT_TRUE(is_listed(7));
+}
+
+TEST_F(Ahead, AnothersFillIsBookedMeanwhileAndItsGatewayIsNoLongerHeard) {
+    request({order(7, 10), order(8, 10)});
+    lose_adapter();
+    venue_tells_of_order_7();
+    set_up();
+    EXPECT_FALSE(is_closed());
+    EXPECT_EQ(std::ranges::count(new_drops(), "fill 7 x4"), 1);
+    lose_adapter();
+    kept_->let_gateway_repeat(now_);
+    EXPECT_EQ(kept_->broker().open_orders(), 2);
+}
+
+TEST_F(Ahead, OneThatTurnsUpLateMakesTheBooksForgetNoOther) {
+    for (std::uint64_t serial = 2; serial < 300; ++serial) request({order(serial, 1)});
+    pass(), kept_->save_all();
+    request({order(300, 10)});
+    lose_adapter();
+    now_ += 1min;
+    says({.news = News::accepted, .id = "300", .open = 10});
+    set_up();
+    ASSERT_TRUE(is_closed());
+    EXPECT_TRUE(is_listed(299));
+    EXPECT_TRUE(is_listed(300));
+}
+
+TEST_F(Ahead, WhatTheVenueHasYetToTellOfOutlivesAnotherLoss) {
+    request({order(7, 10), order(8, 10), cancel(1)});
+    lose_adapter();
+    says({.news = News::accepted, .id = "8", .open = 10});
+    lose_adapter();
+    says({.news = News::accepted, .id = "8", .open = 10});
+    says({.news = News::ended, .id = "1-1"});
+    set_up();
+    EXPECT_FALSE(is_closed());
+    says({.news = News::accepted, .id = "7", .open = 10});
+    EXPECT_TRUE(is_closed());
+}
+
+TEST_F(Ahead, AnOperatorIsCalledForOneThatItsVenueNeverTellsOf) {
     request({order(7, 10)});
     lose_adapter();
     set_up();
-    support::known_issue("orders-that-only-a-venue-knows", is_closed() && !is_listed(7),
-                         {.right = false, .wrong = true});
+    const VenueCommand end{1, VenueAction::end_order, std::string(LostRequests::name)};
+    for (int second = 0; second < 12; ++second, now_ += 1s) EXPECT_FALSE(is_closed());
+    EXPECT_EQ(alerts_, 1);
+    tell(venue::ledger, end);
+    EXPECT_TRUE(is_closed());
 }
 
-TEST_F(Ahead, KnownIssueAFillWithNoClOrdIdThatComesFirstIsItsOrders) {
+TEST_F(Ahead, AFillWithNoClOrdIdThatComesFirstIsItsOrders) {
     request({order(7, 10)});
     lose_adapter();
     says_by_name({.venue_id = "V7", .quantity = 4, .trade = "V7/T", .open = 6, .filled = 4});
@@ -227,16 +291,18 @@ TEST_F(Ahead, KnownIssueAFillWithNoClOrdIdThatComesFirstIsItsOrders) {
     set_up();
     ASSERT_TRUE(is_closed());
     now_ += 5s, pass(), pass();
-    const bool is_its_own = std::ranges::any_of(drops_[0], [](const DropEvent& each) {
-        return each.kind == DropKind::fill && each.token.serial == 7;
-    });
-    support::known_issue("orders-that-only-a-venue-knows", is_its_own,
-                         {.right = true, .wrong = false});
+    std::map<std::uint64_t, Quantity> by_serial;
+    for (const DropEvent& each : drops_[0]) {
+        if (each.kind == DropKind::fill)
+            by_serial[each.token.serial] += signed_quantity(each.side, each.quantity);
+    }
+    EXPECT_EQ(by_serial[7], 4);
+    EXPECT_EQ(by_serial[0], 0);
 }
 
-TEST_F(Ahead, AnOrderWhoseIdItsNameCouldNotTellWaitsButHoldsUpNoOtherInstrument) {
+TEST_F(Ahead, AnOrderWhoseIdItsNameCouldNotTellWaitsButHoldsUpNoOtherUnderlying) {
     EXPECT_EQ(place_as(2, {8, 1}), "");
-    EXPECT_NE(place_as(3, {7, 1003}, InstrumentId{1}), "");
+    EXPECT_NE(place_as(3, {7, 1003}, other_stock), "");
     kept_->save_all();
     EXPECT_EQ(new_requests(), Lines{"order 2"});
     EXPECT_NE(place_as(4, {8, 2}), "");
@@ -267,13 +333,13 @@ TEST_P(AheadGames, EachOrderThatOnlyTheVenueRemembersIsListedUnderItsClientsId) 
         const std::uint64_t connection = 10 + random() % (random() % 2 == 0 ? 3 : 1000);
         const std::uint64_t step = 1 + random() % (random() % 8 == 0 ? 50'000 : 50);
         const IdBlocks::Id id = ids[serial] = {connection, sequences[connection] += step};
-        const std::string name = place_as(serial, id, InstrumentId(random() % 2));
+        const std::string name = place_as(serial, id, InstrumentId(random() % 3));
         if (!name.empty()) unsaved.push_back(name);
     }
     pass();
     kept_->take_over(now_, random() % 3);
     kept_->saves_at_once = true;
-    for (const std::string& name : unsaved)
+    for (const std::string& name : kept_->sent_orders)
         says_by_name({.news = News::accepted, .id = name, .venue_id = name, .open = 10});
     set_up();
     tell(venue::ledger, CloseLogin{0, venue::login, 1}), pass();

@@ -17,7 +17,8 @@ public:
     }
 
     bool saves_at_once = true;
-    [[nodiscard]] const Broker& broker() const { return *broker_; }
+    std::vector<std::string> sent_orders;
+    [[nodiscard]] Broker& broker() { return *broker_; }
     [[nodiscard]] std::size_t unsaved() const { return unsaved_.size(); }
 
     void save_all() {
@@ -36,6 +37,7 @@ public:
         ASSERT_TRUE(broker_->take_over(now, rows_));
         tell(now, own_, Restarted{});
         tell(now, own_, StateChanged{});
+        broker_->on_first_wanted(next_number_);
         on_tick(now);
         save_all();
     }
@@ -55,6 +57,7 @@ public:
         const Instant next = broker_->on_tick(now);
         if (is_repeating_ && (query_ || !std::exchange(has_repeated_, true))) repeat(now);
         if (gate_->has_news()) {
+            gate_->note_next_number(next_number_);
             broker_->write_changes(now, unsaved_.emplace_back());
             gate_->on_written(now);
         }
@@ -102,6 +105,8 @@ private:
     }
     void depart() {
         for (auto& [request, expires] : std::exchange(gate_->departures(), {})) {
+            next_number_ += request.ask != adapter::Ask::status ? 1 : 0;
+            if (request.ask == adapter::Ask::order) sent_orders.push_back(request.id);
             venue_.send(std::move(request), expires);
         }
     }
@@ -127,6 +132,7 @@ private:
     std::deque<Changes> unsaved_;
     std::vector<std::pair<NodeId, OrderBatch>> batches_;
     std::optional<RequestsQuery> query_;
+    std::uint64_t next_number_ = 1;
     bool is_repeating_ = true;
     bool has_repeated_ = true;
 };

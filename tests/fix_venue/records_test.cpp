@@ -36,7 +36,7 @@ TEST_F(VenueTest, ItsIdsReachTheRecordsAndItsTradeFromBeforeASplitIsHeld) {
     };
     const Rows orders =
         rows_of("export approvals", {{"order"}, {"venue_cl_ord_id"}, {"venue_order_id"}});
-    ASSERT_THAT(orders, ElementsAre(MatchesRegex("[^ ]+ [A-Z]{6}-[0-9]+ [^ ]+ ")));
+    ASSERT_THAT(orders, ElementsAre(MatchesRegex("[^ ]+ [A-Z]{6}-[A-Z]{5}[0-9A-Z]+ [^ ]+ ")));
     const std::vector<csv::Column> columns{
         {"order"}, {"venue_cl_ord_id"}, {"venue_order_id"}, {"venue_exec_id"}};
     const Rows fills = rows_of("export fills", columns);

@@ -89,9 +89,6 @@ protected:
         if (command.empty()) file.placements["exchange:0"].venue_file = venue.file();
         if (!has_standby) return file;
         file.placements["standby:0"];
-        const std::string keys =
-            "send_before_saving = true\n" + must(config::read_file(venue.file()));
-        must(config::replace_file(venue.file(), keys, config::Readers::owner));
         return file;
     }
 

@@ -32,7 +32,6 @@ public:
     [[nodiscard]] bool ready() const override { return is_ready; }
     [[nodiscard]] Incarnation incarnation() const override { return life; }
     [[nodiscard]] bool holds_answers() const override { return is_strict; }
-    [[nodiscard]] bool saves_names_ahead() const override { return true; }
     [[nodiscard]] bool knows_kills() const override { return has_heard_rules; }
     [[nodiscard]] bool is_killed(std::string_view login) const override {
         return login == killed_login;

@@ -71,23 +71,36 @@ TEST_F(Holdbacks, OneThatIsLetAheadLeavesAtOnceButNotAheadOfAnotherInItsInstrume
     EXPECT_EQ(resting_after(waiting.id), 3U);
 }
 
+TEST_F(Holdbacks, NoOptionOvertakesAnOrderInItsStock) {
+    begin();
+    const Order stock = order(roomy, 10);
+    approve(stock);
+    Order put = order(roomy, 1);
+    put.instrument = blueprint.firm.find_instrument("ALFA-C105").value();
+    put.price = market_price;
+    ASSERT_TRUE(checker().send_through(put.id, /*alone=*/true));
+    approve(put);
+    EXPECT_EQ(resting_after({connection}), 0U) << "overtaken";
+    EXPECT_EQ(resting_after(stock.id), 2U);
+}
+
 // Or in a steady flow of amends, a busy instrument's orders would never catch up.
-TEST(Holdback, OneThatIsLetAheadWaitsForNoOtherInstrument) {
+TEST(Holdback, OneThatIsLetAheadWaitsForNoOtherUnderlying) {
     gateway::Holdback holdback;
     holdback.send_through(1, 0);
-    const auto hold = [&](std::uint64_t sequence, InstrumentId instrument) {
-        ASSERT_TRUE(holdback.holds(1, sequence, instrument));
-        holdback.add({{.serial = sequence,
-                       .client_sequence = sequence,
-                       .connection = 1,
-                       .instrument = instrument}});
+    const auto hold = [&](std::uint64_t sequence, gateway::Holdback::Underlying underlying) {
+        ASSERT_TRUE(holdback.holds(1, sequence, underlying));
+        holdback.add({{.serial = sequence, .client_sequence = sequence, .connection = 1},
+                      {},
+                      {},
+                      underlying});
     };
-    hold(1, InstrumentId{1});
-    hold(2, InstrumentId{2});
+    hold(1, 1);
+    hold(2, 2);
     for (const std::uint64_t sequence : {3, 4, 5}) holdback.let_ahead(1, sequence);
-    hold(3, InstrumentId{1});
-    hold(4, InstrumentId{2});
-    EXPECT_FALSE(holdback.holds(1, 5, InstrumentId{3}));
+    hold(3, 1);
+    hold(4, 2);
+    EXPECT_FALSE(holdback.holds(1, 5, 3));
     std::vector<std::uint64_t> freed;
     for (const auto& each : holdback.send_through(1, 1)) freed.push_back(each.request.serial);
     EXPECT_THAT(freed, ElementsAre(1, 3));

@@ -201,7 +201,7 @@ public:
                 quick_->note_load(broker().cutoffs().load.time_s);
             }
             link_->poll();
-            if (quick_ != nullptr && !quick_->sends_ahead()) gate().allow_ahead(false);
+            if (quick_ != nullptr) hear_of_receipts();
         }
         if (now - reference_heard_at_ > broker::reference_silence_max) {
             hear_of_reference(
@@ -309,6 +309,13 @@ private:
         broker().on_report(quick_ != nullptr ? ticked_at_ : runtime::now(), event, stop_price);
     }
 
+    void hear_of_receipts() {
+        if (!quick_->sends_ahead()) gate().allow_ahead(false);
+        const auto [first_wanted, refused] = quick_->take_receipts();
+        if (first_wanted) broker().on_first_wanted(*first_wanted);
+        for (const std::string& id : refused) broker().on_refused(id);
+    }
+
     // The only way by which a request reaches a link.
     void send(const Request& request) {
         mirror_ ? mirror_->on_request(runtime::now(), request, state_ == State::up)
@@ -337,6 +344,7 @@ private:
     }
 
     void write(Instant now) {
+        if (quick_ != nullptr) gate().note_next_number(quick_->next_number());
         books_.write(now);
         written_at_ = now;
     }

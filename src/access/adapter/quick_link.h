@@ -2,6 +2,7 @@
 #pragma once
 
 #include <stdexcept>
+#include <vector>
 
 #include "headroom/adapter.h"
 
@@ -14,6 +15,15 @@ public:
     // a time, and tell the next of every order that it has had. It may turn false later.
     // See broker/handover.h.
     [[nodiscard]] virtual bool sends_ahead() const = 0;
+    // The number that its next message to the venue will have. It counts every message, so one
+    // that is no order, amend or cancel should wait for a save. See broker/lost_requests.h.
+    [[nodiscard]] virtual std::uint64_t next_number() const = 0;
+    // After each poll(). They are for the calls of broker::Broker that have their names.
+    struct Receipts {
+        std::optional<std::uint64_t> first_wanted;  // Once, before it is first in step.
+        std::vector<std::string> refused;
+    };
+    virtual Receipts take_receipts() = 0;
     // Before each poll(). It must be able to cancel so many with no save.
     virtual void note_open_orders(std::uint64_t count) = 0;
     // Likewise. It is the time of the last statement's load, since 1970, or zero.

@@ -295,7 +295,6 @@ void Blotter::on_new_order(const Incoming& message) {
     check(ticket, instruction, ticket.expires_us == 0 ? place : std::nullopt);
     // Under a stricter answer setting an order waits for a save anyway, and a shadow sends none.
     const frontend::Backend& backend = switchboard_.backend();
-    if (!backend.saves_names_ahead()) return;
     if (!connection_ || store_.doubted().any() || backend.holds_answers() || backend.is_shadow())
         return;
     store_.ahead().look_ahead(name, {*connection_, sequence_});

@@ -23,6 +23,8 @@ constexpr Duration gap_patience = 2s;
 constexpr Duration gap_patience_before_reset = 10s;
 constexpr Duration queue_patience = 250ms;  // For what a venue sends behind its Logon.
 constexpr Duration write_patience = 100ms;
+// Heartbeats and cancels must go on while nothing can be saved.
+constexpr Duration save_patience = write_patience / 2;
 // An outgoing number must be saved before it is used. Setting many aside spares a wait for each,
 // and costs one gap fill after a crash. A busy session takes enough to outlast a slow save.
 constexpr fix::Sequence set_aside_min = 256;
@@ -202,6 +204,9 @@ void Session::receive(Instant now, const fix::Incoming& message) {
     if (is_in_step_ && type == "5") was_logged_out_ = is_next;
     if (leaves_for_reset_ && type == "5" && is_next) may_reset_ = true;
     engine_.receive(now, message);
+    if (const fix::Sequence wanted = knows_first_wanted_ ? 0 : first_wanted_by(message);
+        wanted > 0 && engine_.is_logged_on())
+        note_first_wanted(wanted);
     if (is_logged_on_ || !engine_.is_logged_on()) return;
     is_logged_on_ = true;
     if (line_) line_->keep_address();
@@ -252,10 +257,17 @@ void Session::note_answer(const fix::Incoming& message) {
     if (const auto sequence = test_answered_by(message)) gaps_.on_answered(*sequence);
 }
 
+// A venue that wants the first message of all may have begun its numbers again.
+void Session::note_first_wanted(fix::Sequence wanted) {
+    if (std::exchange(knows_first_wanted_, true)) return;
+    first_wanted_ = wanted > 1 ? static_cast<std::uint64_t>(wanted) : UINT64_MAX;
+}
+
 // It is seamless if it comes on a connection that has just brought all that was before it.
 void Session::note_reset(bool is_seamless) {
     highest_seen_ = 0;
     suspects_loss_ = has_been_reset_ = true;
+    note_first_wanted(0);
     Gap gap = gaps_.on_reset(wall_ms());
     if (settings_.is_drop_copy && !is_seamless) listener_.on_gap(std::move(gap));
 }
@@ -345,6 +357,7 @@ void Session::on_session(const fix::Incoming& message) {
         return;
     }
     first_question_.reset();
+    note_first_wanted(0);
     is_in_step_ = true;
     has_told_open_gap_ = false;
     pause_ = {};
@@ -373,8 +386,10 @@ void Session::add(Sent sent, std::string_view type, std::string_view fields, boo
     if (unanswered_since_ == Instant::max()) unanswered_since_ = runtime::now();
     if (is_order && order_unsent_since_ == Instant::max()) order_unsent_since_ = runtime::now();
     sent.sequence = numbers_.next_outgoing;
+    is_adding_request_ = is_order || sent.type == 'F';
     sent_.push_back(std::move(sent));
     engine_.send(type, fields);
+    is_adding_request_ = false;
 }
 
 const Sent& Session::refused_by(const fix::Incoming& message) const {
@@ -389,6 +404,10 @@ void Session::write(const std::string& text) {
         gaps_.on_answered(saving_test_->number);  // This has taken its number.
         saving_test_.reset();
         save_before_sending();
+    }
+    if (saves_before_others_ && !is_adding_request_) {
+        saving_other_ = {listener_.begin_saving(),
+                         saving_other_ ? saving_other_->second : runtime::now()};
     }
     if (!waits_for_save() && numbers_.next_outgoing <= saved_unused_from_)
         return output_.append(bytes_of(text));
@@ -417,6 +436,11 @@ void Session::flush() {
     if (order_unsent_since_ < runtime::now() - write_patience) {
         return on_disconnect("an order could not be sent in time");
     }
+    if (saving_other_ && !broken_ && !listener_.is_saved(saving_other_->first) &&
+        runtime::now() - saving_other_->second < save_patience) {
+        return;
+    }
+    saving_other_.reset();
     if (const auto written = line_->write(output_, order_unsent_since_ != Instant::max()); !written)
         on_disconnect(written.error());
     if (output_.empty() && !waits_for_save()) order_unsent_since_ = Instant::max();
@@ -456,6 +480,7 @@ void Session::hang_up(Instant now) {
     }
     if (saving_test_) gaps_.on_answered(saving_test_->number);
     saving_test_ = saving_unused_from_ = std::nullopt;
+    saving_other_.reset();
     line_.reset();
     gaps_.on_hang_up();
     tell_open_gap();

@@ -61,6 +61,8 @@ public:
     void keep_spare_numbers(fix::Sequence count) { spare_ = count; }
     // The next message waits for a save of all that has happened so far.
     void save_before_sending();
+    // From now on so does each that is no order, amend or cancel, though only for a moment.
+    void save_before_other_messages() { saves_before_others_ = true; }
     [[nodiscard]] bool waits_for_save() const { return !unsaved_output_.empty(); }
     // It is first in step once the venue has also read this.
     void begin_with(fix::Outgoing question) { first_question_ = std::move(question); }
@@ -75,6 +77,10 @@ public:
 
     [[nodiscard]] const std::string& name() const { return settings_.name; }
     [[nodiscard]] Place place() const { return before_reset_.value_or(place_); }
+    [[nodiscard]] fix::Sequence next_outgoing() const { return numbers_.next_outgoing; }
+    // The first number that the venue has not had from earlier processes, or the largest if that
+    // can't be told. It is given once.
+    std::optional<std::uint64_t> take_first_wanted() { return std::exchange(first_wanted_, {}); }
     [[nodiscard]] const GapNotes& gap_notes() const { return gaps_.notes(); }
     [[nodiscard]] bool is_logged_on() const { return is_logged_on_; }
     [[nodiscard]] bool is_in_step() const { return is_in_step_; }
@@ -102,6 +108,7 @@ private:
     void receive_behind_low_logon(const fix::Incoming& message);
     void note_answer_to_logon(const fix::Incoming& message);
     void note_answer(const fix::Incoming& message);
+    void note_first_wanted(fix::Sequence wanted);
     void note_reset(bool is_seamless);
     void tell_open_gap();
     void note_skipped(fix::Sequence first, fix::Sequence end);
@@ -136,6 +143,12 @@ private:
     fix::Sequence set_aside_ = 0;  // The last time,
     Instant set_aside_at_;         // which was then.
     fix::Sequence spare_ = 0;
+    // The last save that the output waits for, and since when it has waited.
+    std::optional<std::pair<std::uint64_t, Instant>> saving_other_;
+    bool saves_before_others_ = false;
+    bool is_adding_request_ = false;
+    std::optional<std::uint64_t> first_wanted_;
+    bool knows_first_wanted_ = false;
     fix::Numbering numbers_;
     fix::Engine engine_;
     Gaps gaps_;  // Only a drop copy's count: the venue can be asked about our own orders.

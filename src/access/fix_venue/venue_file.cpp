@@ -189,7 +189,7 @@ Result<VenueFile> load_venue_file(const std::filesystem::path& path, bool is_sha
     top.require(step >= 1e-6 && step <= 1e6, "price_step", steps);
     file.asks_for_open_orders = top.value("ask_for_open_orders", true, "true or false");
     file.asks_for_trades = top.value("ask_for_trades", true, "true or false");
-    file.sends_ahead = top.value("send_before_saving", false, "true or false");
+    file.sends_ahead = top.value("send_before_saving", true, "true or false");
     const bool shares = top.value("shares_drop_copy", false, "true or false");
     if (document->contains("shares_drop_copy")) {
         file.sharing = shares ? adapter::DropCopy::shared : adapter::DropCopy::own;

@@ -35,11 +35,7 @@ struct VenueFile {
     std::string currency;  // As the venue spells that of the books. Empty if the file doesn't say.
     bool asks_for_open_orders = true;
     bool asks_for_trades = true;
-    // It spares each order the wait for a save, which is most of its time to the venue. It is off
-    // because an order that the books have lost then counts only if its venue tells of it in time.
-    // Turn it on for a venue that acknowledges each order at once, and resends its reports. See
-    // journal/no-save-on-the-way.md.
-    bool sends_ahead = false;
+    bool sends_ahead = true;  // See broker/handover.h.
     adapter::DropCopy sharing = adapter::DropCopy::unstated;
     std::vector<std::string> whole_symbols;  // Futures whose names only look like a root and month.
     bool is_shadow = false;

@@ -16,10 +16,6 @@ public:
     [[nodiscard]] virtual Incarnation incarnation() const = 0;
     // Whether one of the stricter answer settings is in force.
     [[nodiscard]] virtual bool holds_answers() const = 0;
-    // It spares a FIX order the wait for its ticket's save. It is off, as after a crash a client
-    // was told that a recorded approval was absent. Turn it on once that is traced and mended. See
-    // journal/bugs/order-that-went-ahead-called-absent.md.
-    [[nodiscard]] virtual bool saves_names_ahead() const { return false; }
     [[nodiscard]] virtual bool is_shadow() const { return false; }
     virtual std::uint64_t names_version() = 0;
     virtual std::optional<AccountId> find_account(std::string_view name) = 0;

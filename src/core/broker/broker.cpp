@@ -104,6 +104,7 @@ public:
         host_.dispatch<RequestsEnd>(frame,
                                     [&](const auto& end) { orders_.handover().on_answer(end); });
         host_.dispatch<NamesInUse>(frame, [&](auto used) { orders_.on_turns_in_use(used.turns); });
+        if (orders_.handover().has_doubts() && !hears_despite_doubts(now, frame)) return;
         Counter::on_message(now, from, frame);
         unpark(now);
     }
@@ -195,6 +196,11 @@ public:
     }
 
     void write_changes(Instant now, Changes& changes) override { scribe_.write(now, changes); }
+
+    void on_first_wanted(std::uint64_t number) override {
+        orders_.handover().lost().on_first_wanted(number);
+    }
+    void on_refused(std::string_view id) override { orders_.count_as_lost(id); }
 
     [[nodiscard]] bool awaits_gateways(Instant now) const override {
         return orders_.handover().awaits_gateways(now);
@@ -296,12 +302,29 @@ private:
         }
     }
 
-    // Its gateway will repeat nothing more.
+    // The fills of the orders that have turned up must not wait for those that haven't.
+    bool hears_despite_doubts(Instant now, Frame frame) {
+        host_.dispatch<CloseLogin>(frame, [&](const CloseLogin& close) {
+            const venue::Login* login = logins_.find(close.login);
+            if (login != nullptr && login->session && orders_.handover().give_up(*login))
+                adopt_orders_of(now, logins_[login->place]);
+        });
+        Incarnation login{};
+        const bool is_batch = frame.type == OrderBatch::type || frame.type == LabelledBatch::type;
+        return !is_batch || !wire::take(frame.body, login) ||
+               !orders_.handover().has_given_up(login);
+    }
+
     void before_closing(Instant now, venue::Login& login) override {
+        adopt_orders_of(now, login);
+        orders_.handover().blocks().forget(login.place);
+    }
+
+    // Its gateway will repeat nothing more.
+    void adopt_orders_of(Instant now, venue::Login& login) {
         const auto adopted =
             orders_told_in(orders_.handover(), login.place, reference_, securities_);
         for (const auto& [order, number] : adopted) orders_.adopt(now, login, order, number);
-        orders_.handover().blocks().forget(login.place);
         unpark(now);
         for (const auto& [order, number] : adopted) {
             if (Ticket* ticket = ticket_of({login.place, order.serial}))
@@ -449,6 +472,7 @@ private:
     }
 
     void on_named(Instant now, const adapter::Event& event, Price stop_price) {
+        if (orders_.handover().lost().any()) orders_.count_lost_in(event);
         if (orders_.handover().has_doubts() &&
             orders_.attribution().find(event).ticket == nullptr &&
             orders_.handover().park(event, stop_price)) {
@@ -511,6 +535,8 @@ private:
             may_be_late(event) ? Arrival::before_the_night : reference_.edition()};
         if (orders_.may_be_unanswered(event) || orders_.may_be_own(event))
             unclaimed_.add({arrival, orders_.last_ticket()});
+        else if (orders_.may_be_of_a_lost_order(event))
+            unclaimed_.add({arrival, UINT64_MAX});
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
         } else if (!waits_for_its_order(now, arrival) && !waits_for_a_cutoff(now, arrival) &&

@@ -75,6 +75,12 @@ struct Learned {
     std::vector<RestatedAccount> restated;
 };
 
+// How far an outlet has come.
+struct Sending {
+    std::uint64_t next_number = 0;      // Of the messages to its venue.
+    std::vector<std::uint64_t> unsent;  // Prints of the names of the requests that have none yet.
+};
+
 class Outlet {
 public:
     virtual ~Outlet() = default;
@@ -87,6 +93,8 @@ public:
     [[nodiscard]] virtual std::uint64_t coming_save() const { return 0; }
     // Only the next order waits for that one.
     virtual void hold_next_order(std::uint64_t /*save*/) {}
+    // Only if it sends ahead.
+    [[nodiscard]] virtual Sending sending() const { return {}; }
     // The ledgers have booked more than these books ever sent them. They must not be used.
     virtual void on_books_lost(std::uint32_t shard) = 0;
 };
@@ -100,6 +108,11 @@ public:
     virtual void write_changes(Instant now, Changes& changes) = 0;
     // As a ReportedStop, with no copy.
     virtual void on_report(Instant now, const adapter::Event& event, Price stop_price) = 0;
+    // These two are for LostRequests. The number is that of the first message that the venue has
+    // not had from earlier processes, or the largest if that can't be told.
+    virtual void on_first_wanted(std::uint64_t number) = 0;
+    // The venue has refused this cancel or amend, which its events need not name.
+    virtual void on_refused(std::string_view id) = 0;
     // For a moment after a restart, gateways are repeating requests that the venue may have. Its
     // reports are best left unread until then.
     [[nodiscard]] virtual bool awaits_gateways(Instant now) const = 0;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration ask_interval = 50ms;
 constexpr Duration gateway_patience = 300ms;
+constexpr Duration venue_patience = 10s;
 // A seventh of all that there are, so that a draw seldom has to be repeated.
 constexpr std::size_t letters_avoided = 1 << 16;
 
@@ -46,12 +47,14 @@ Handover::Doubt Handover::doubt_of(std::uint32_t login) {
 void Handover::on_restart(Instant now) {
     restarted_at_ = now;
     has_been_up_ = false;
+    if (doubts_.empty()) starts_before_doubts_ = starts_;
     for (std::uint32_t place = 0; place < letters_.size(); ++place) {
         const bool is_doubted = is_ahead_ || doubts_.contains(place);
         if (is_doubted && logins_[place].session && !letters_[place].empty()) {
             doubts_[place] = doubt_of(place);
         }
     }
+    lost_.on_restart(is_ahead_);
     if (!std::ranges::all_of(letters_, &std::string::empty)) ++starts_;
 }
 
@@ -76,6 +79,12 @@ void Handover::on_tick(Instant now) {
         const venue::Login& login = logins_[each.first];
         return !login.session || login.requests_wanted >= each.second.end;
     });
+    std::erase_if(given_up_, [&](std::uint32_t place) { return !logins_[place].session; });
+    if (doubts_.empty() || !lost_.any()) lost_.clear();
+    if (!given_up_.empty() && lost_.any() && now >= complains_at_.value_or(now)) {
+        if (complains_at_) host_.log(Severity::alert, lost_.text());
+        complains_at_ = complains_at_ ? Instant::max() : now + venue_patience;
+    }
     for (auto& [place, doubt] : doubts_) {
         if (doubt.query == 0 || (has_been_up_ && !doubt.is_last_query)) {
             doubt = {doubt.end, host_.random() | 1, now, has_been_up_};
@@ -91,6 +100,38 @@ bool Handover::awaits_gateways(Instant now) const {
         return !has_been_up_ && now - restarted_at_ < gateway_patience &&
                logins_[each.first].requests_wanted < each.second.answer.value_or(UINT64_MAX);
     });
+}
+
+bool Handover::give_up(const venue::Login& login) {
+    if (!has_been_up_ || !awaits_venue(login)) return false;
+    return given_up_.insert(login.place), true;
+}
+
+bool Handover::has_given_up(Incarnation login) const {
+    return std::ranges::any_of(given_up_,
+                               [&](std::uint32_t place) { return logins_[place].id == login; });
+}
+
+std::string Handover::complaint() const {
+    return !given_up_.empty() && lost_.any() ? lost_.text() : "";
+}
+
+// The ticket of an order that has ended may have been forgotten.
+bool Handover::is_unsaved(const RequestName& name) {
+    const std::uint64_t serial = serial_in(name.number);
+    for (auto& [place, doubt] : doubts_) {
+        if (letters_[place] != name.books || !logins_[place].session) continue;
+        const venue::RecentOrders& recent = *logins_[place].recent;
+        if (doubt.saved_serials.empty()) {
+            recent.visit_last(recent.size(), [&serials = doubt.saved_serials](auto entry, auto) {
+                serials.push_back(entry.serial);
+            });
+            std::ranges::sort(doubt.saved_serials);
+        }
+        return serial > recent.forgotten_serial() &&
+               !std::ranges::binary_search(doubt.saved_serials, serial);
+    }
+    return false;
 }
 
 bool Handover::may_have_gone(const venue::Login& login) const {
@@ -130,7 +171,12 @@ std::vector<Handover::Parked> Handover::take_parked(
 }
 
 Handover::Saved Handover::save(bool with_names) const {
-    Saved saved{.parked = parked_, .starts = starts_, .is_ahead = is_ahead_};
+    Saved saved{.parked = parked_,
+                .starts = starts_,
+                .is_ahead = is_ahead_,
+                .lost = lost_.save(outlet_.sending()),
+                .given_up = {given_up_.begin(), given_up_.end()},
+                .starts_before_doubts = starts_before_doubts_};
     if (with_names) {
         saved.letters = letters_;
         saved.letters.resize(logins_.size());
@@ -147,6 +193,11 @@ void Handover::restore(Saved saved) {
     parked_ = std::move(saved.parked);
     starts_ = saved.starts;
     is_ahead_ = saved.is_ahead;
+    lost_.restore(saved.lost);
+    starts_before_doubts_ = saved.starts_before_doubts;
+    for (const std::uint32_t place : saved.given_up) {
+        if (place < logins_.size()) given_up_.insert(place);
+    }
     for (const std::uint32_t place : saved.doubted) {
         if (place < logins_.size()) doubts_[place] = doubt_of(place);
     }

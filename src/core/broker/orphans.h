@@ -25,8 +25,9 @@ public:
 
     // For news of an order that has no ticket.
     void on_event(const adapter::Event& event, bool is_an_adapters);
-    // Only while cancels can be sent.
-    void on_tick(Instant now, const std::function<bool(std::string_view id)>& is_spared);
+    // Only while cancels can be sent. It gives the names of those.
+    std::vector<std::string> on_tick(Instant now,
+                                     const std::function<bool(std::string_view id)>& is_spared);
     [[nodiscard]] bool has(std::string_view id) const;
     [[nodiscard]] bool is_being_cancelled(const std::string& first_id) const;
     // False if it has no such order.

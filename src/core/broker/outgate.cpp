@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "broker/order_ids.h"
 #include "protocol/editions.h"
 #include "protocol/kept_kill.h"
 #include "protocol/requests_end.h"
@@ -14,6 +15,11 @@ struct HeldFrame {
     std::uint32_t type = 0;
     std::uint32_t size = 0;
 };
+
+const std::string& underlying_in(const adapter::Request& request) {
+    const adapter::Security& security = request.security;
+    return security.underlying.empty() ? security.symbol : security.underlying;
+}
 
 }  // namespace
 
@@ -47,7 +53,7 @@ void Outgate::send(adapter::Request request, std::uint32_t expires) {
         batch = std::max({batch, std::exchange(next_order_waits_for_, 0),
                           unsaved_requests_ > unsaved_requests_max ? own : orders_wait_for_});
     }
-    const std::string& symbol = request.security.symbol;
+    const std::string& symbol = underlying_in(request);
     if (const auto queue = queues_.empty() ? queues_.end() : queues_.find(symbol);
         queue != queues_.end()) {
         batch = std::max(batch, queue->second);
@@ -57,6 +63,20 @@ void Outgate::send(adapter::Request request, std::uint32_t expires) {
     queues_[symbol] = batch;
     has_new_cancels_ = has_new_cancels_ || request.ask == adapter::Ask::cancel;
     waiting_[batch].push_back({std::move(request), expires});
+}
+
+Sending Outgate::sending() const {
+    Sending sending{next_number_};
+    const auto add = [&](const std::vector<Departure>& requests) {
+        for (const auto& [request, expires] : requests) {
+            if (request.ask != adapter::Ask::status)
+                sending.unsent.push_back(OrderIds::print_of(request.id));
+        }
+    };
+    if (!sends_ahead_) return sending;
+    add(departures_);
+    for (const auto& [batch, requests] : waiting_) add(requests);
+    return sending;
 }
 
 void Outgate::let_cancels_pass(Instant now) {
@@ -105,7 +125,7 @@ void Outgate::on_saved(std::uint64_t batch) {
     }
     while (!waiting_.empty() && waiting_.begin()->first <= batch) {
         for (auto first = waiting_.extract(waiting_.begin()); Departure & each : first.mapped()) {
-            const auto queue = queues_.find(each.request.security.symbol);
+            const auto queue = queues_.find(underlying_in(each.request));
             if (queue != queues_.end() && queue->second <= batch) queues_.erase(queue);
             departures_.push_back(std::move(each));
         }

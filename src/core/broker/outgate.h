@@ -1,7 +1,7 @@
 // Holds what a broker says, to the cluster or to its venue, until its cause is saved.
 //
 // If its link allows, some requests go ahead of that: see Handover. An amend never does, and no
-// request overtakes another in its instrument. Batches of changes are counted from 1.
+// request overtakes another on its underlying. Batches of changes are counted from 1.
 #pragma once
 
 #include "broker/broker.h"
@@ -25,6 +25,8 @@ public:
 
     // It can be taken back at any time, but be given only before the venue is up.
     void allow_ahead(bool is_allowed = true) { sends_ahead_ = is_allowed; }
+    // Before the broker's changes are written. All departures that have been taken have numbers.
+    void note_next_number(std::uint64_t number) { next_number_ = number; }
     // Ahead of the broker's.
     void on_message(NodeId from, Frame frame);
     // Something waits for the next batch.
@@ -52,6 +54,7 @@ public:
     void hold_back() override { orders_wait_for_ = ask_for_batch(); }
     [[nodiscard]] std::uint64_t coming_save() const override { return written_ + 1; }
     void hold_next_order(std::uint64_t save) override { next_order_waits_for_ = save; }
+    [[nodiscard]] Sending sending() const override;
     void on_books_lost(std::uint32_t shard) override { lacks_ = shard; }
     // The shard that has heard of more than the books hold. Nothing leaves from then on.
     [[nodiscard]] std::optional<std::uint32_t> lacks() const { return lacks_; }
@@ -79,12 +82,13 @@ private:
     Batch next_;
     std::deque<Batch> unsaved_;
     std::uint64_t written_ = 0;
+    std::uint64_t next_number_ = 0;
     std::size_t unsaved_requests_ = 0;
     std::uint64_t orders_wait_for_ = 0;
     std::uint64_t next_order_waits_for_ = 0;
     std::vector<Departure> departures_;
     std::map<std::uint64_t, std::vector<Departure>> waiting_;  // By batch.
-    // By symbol, the batch of its last waiting request.
+    // By underlying, the batch of its last waiting request.
     boost::unordered_flat_map<std::string, std::uint64_t> queues_;
 };
 

@@ -1,7 +1,6 @@
 #include "broker/placed_orders.h"
 
 #include <boost/container/static_vector.hpp>
-#include "broker/adoption.h"
 
 #include "broker/control.h"
 #include "broker/terms_shown.h"
@@ -19,8 +18,6 @@ using adapter::State;
 using venue::EventKind;
 using venue::Login;
 using venue::OpenOrder;
-
-constexpr std::uint64_t versions_skipped = 10;
 
 bool is_named_by_v1(const Ticket& ticket) {
     return !RequestName::is_signed(Tickets::id_of(ticket, 0));
@@ -99,14 +96,15 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
         number = may_have_gone || takes_own_ ? handover_.number_of(login, request)
                                              : handover_.give_number(login, request);
     }
-    const Ticket& ticket = tickets_.add({.login = login.place,
-                                         .terms = {request, handling},
-                                         .books = letters,
-                                         .labels = std::string(labels_),
-                                         .first_serial = number,
-                                         .starts = handover_.starts() - (may_have_gone ? 1 : 0),
-                                         .is_adopted = is_adopted},
-                                        host_.random(), follows_v1_);
+    const Ticket& ticket = tickets_.add(
+        {.login = login.place,
+         .terms = {request, handling},
+         .books = letters,
+         .labels = std::string(labels_),
+         .first_serial = number,
+         .starts = may_have_gone ? handover_.starts_before_doubts() : handover_.starts(),
+         .is_adopted = is_adopted},
+        host_.random(), follows_v1_);
     if (slot >= numbers_.size()) numbers_.resize(slot + 1);
     numbers_[slot] = ticket.number;
     if (takes_own_) {
@@ -117,6 +115,7 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
     record_names(ticket, ticket.terms, {});
     if (may_have_gone) {
         const std::string id = Tickets::id_of(ticket, 0);
+        handover_.lost().expect(id);
         if (orphans_.is_being_cancelled(id)) {
             tickets_.at(ticket.number).wants_cancel = true;
             note_cause(slot, CancelCause::exchange_control);
@@ -126,26 +125,6 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
     }
     tickets_.await(now, ticket);
     send(Ask::order, ticket, ticket.terms, 0);
-}
-
-// A predecessor may have given the next few to cancels that it never saved.
-std::uint64_t PlacedOrders::next_version(Ticket& ticket) {
-    const std::uint32_t starts = handover_.starts();
-    return ticket.last_version +=
-           1 + versions_skipped * (starts - std::exchange(ticket.starts, starts));
-}
-
-void PlacedOrders::adopt(Instant now, Login& login, const OrderRequest& order,
-                         std::uint64_t number) {
-    adopted_number_ = number;
-    on_request(now, login, order, {}, {});
-    adopted_number_ = 0;
-}
-
-void PlacedOrders::give_up_adopted(Instant now, Ticket& ticket) {
-    if (!ticket.is_open()) return;
-    give_up(now, ticket, "was sent just before its adapter and its gateway were lost");
-    review(now, ticket);
 }
 
 void PlacedOrders::amend(Instant now, Slot slot, const OrderRequest& request,
@@ -217,6 +196,8 @@ std::string PlacedOrders::doubt() const {
     const bool is_shut =
         circumstances_.closed_in_step && (open_orders() == 0 || circumstances_.is_logged_out);
     if (!is_up() && !is_shut) return "is not in step with its venue, which may have trades for it";
+    if (!handover_.complaint().empty())
+        return "waits for its venue's word on lost requests; see `headroom venue list`";
     // A venue that has shut can't answer the questions that follow a restart.
     const std::size_t count = tickets_.count_awaited([&](const Ticket& each) {
         return (each.is_open() && (is_up() || each.is_in_doubt())) || each.lacks_fills();
@@ -281,16 +262,6 @@ void PlacedOrders::tell_ledger(const DropEvent& event) {
     if (!follows_v5_) clearing_.drop_copy(topology_.shard_of(event.account)).push(event);
 }
 
-// One that went ahead, and whose reports name no account, stays charged until it is cancelled.
-bool PlacedOrders::has_unlistable_order(const Login& login) {
-    const auto told = orders_told_in(handover_, login.place, reference_, securities_);
-    return std::ranges::any_of(handover_.parked(), [&](const Handover::Parked& each) {
-        return each.login == login.place && orphans_.has(each.report.event.id) &&
-               !std::ranges::binary_search(told, each.serial, {},
-                                           [](const Adopted& one) { return one.order.serial; });
-    });
-}
-
 // The list of a login's orders must hold their last terms, or the ledger would free too much.
 bool PlacedOrders::may_close(const Login& login) {
     if (handover_.awaits_venue(login) || has_unlistable_order(login)) return false;
@@ -351,7 +322,8 @@ void PlacedOrders::on_restart(Instant now) {
 void PlacedOrders::on_tick(Instant now) {
     tickets_.venue_ids().forget_ended(now, Tickets::ended_max);
     if (state_ == State::down) return;
-    orphans_.on_tick(now, [&](std::string_view id) { return handover_.may_be_repeated(now, id); });
+    const auto is_spared = [&](std::string_view id) { return handover_.may_be_repeated(now, id); };
+    for (const std::string& id : orphans_.on_tick(now, is_spared)) handover_.lost().leave_out(id);
     if (is_up()) proofs_.ask();
     for (const std::uint64_t number : std::exchange(abandoned_, {})) {
         Ticket* ticket = tickets_.find(number);
@@ -1039,6 +1011,8 @@ void PlacedOrders::take_first_count(Ticket& ticket, Quantity filled) {
 
 bool PlacedOrders::end(Instant now, std::string_view id) {
     Ticket* ticket = tickets_.find(id).ticket;
+    if (id == LostRequests::name && !handover_.complaint().empty())
+        return handover_.lost().clear(), true;
     if (ticket == nullptr) return orphans_.end(id);
     if (!tickets_.is_awaited(*ticket)) return false;
     if (ticket->is_open()) note_cause(slot_of(*ticket), CancelCause::exchange_control);
@@ -1059,6 +1033,7 @@ bool PlacedOrders::end(Instant now, std::string_view id) {
 }
 
 void PlacedOrders::list(std::vector<std::string>& lines) {
+    if (std::string line = handover_.complaint(); !line.empty()) lines.push_back(std::move(line));
     orphans_.list(lines);
     for (const Ticket& ticket : tickets_.all()) {
         if (lines.size() >= VenueAnswer::lines_max) return;

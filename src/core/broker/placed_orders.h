@@ -139,6 +139,11 @@ public:
     // For such an order, whatever the venue's count lacks was undone.
     void take_first_count(Ticket& ticket, Quantity filled);
 
+    // These five are in placed_orders_lost.cpp. The first two are for LostRequests.
+    void count_as_lost(std::string_view id);
+    void count_lost_in(const adapter::Event& event);
+    // For a fill with no name. Its order may come to have a ticket.
+    bool may_be_of_a_lost_order(const adapter::Event& fill);
     // For an order that only its venue remembered, with this number in its name.
     void adopt(Instant now, venue::Login& login, const OrderRequest& order, std::uint64_t number);
     // Once it has been given that one's reports.

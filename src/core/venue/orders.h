@@ -204,6 +204,7 @@ protected:
     Clearing& clearing_;
     Book book_;
     Handlings handlings_;
+    Duration remember_for_;
     std::string_view labels_;  // Of the order or amend, during start() and amend(). Packed.
 
 private:
@@ -252,7 +253,6 @@ private:
     template <class Push>
     void list_part(const Listing& listing, std::size_t end, Push&& push) const;
 
-    Duration remember_for_;
     Duration lease_term_;
     Instant restored_at_;
     ExchangeObserver& observer_;

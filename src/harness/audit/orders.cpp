@@ -102,6 +102,8 @@ private:
         // A record of something else is no record of this approval.
         approval.recorded |= approval.unit_charge == record.token.unit_charge &&
                              approval.quantity == record.quantity;
+        approval.is_adopted |=
+            record.token.unit_charge == Money{} && approval.quantity == record.quantity;
     }
 
     void read_event(const OrderEvent& event, std::int64_t time_ns) {
@@ -174,6 +176,7 @@ private:
                           name(), order.serial, client.gateway());
         }
         if (approval.recorded) return;
+        if (approval.is_adopted && acknowledgement == nullptr && fate.ring_lost) return;
         if (acknowledgement != nullptr) {
             report_lost(approval.time_ns, approval, order.serial, "was acknowledged");
         } else if (approval.sent) {

@@ -36,6 +36,7 @@ struct Approval {
     bool sent = false;          // An exchange got it.
     bool accepted = false;
     bool recorded = false;
+    bool is_adopted = false;  // A record has it from its venue's reports, which lack its charge.
     // An amend to no more lots at no bolder price, whose token names what its order was charged.
     bool keeps_charge = false;
     Leg leg = Leg::none;

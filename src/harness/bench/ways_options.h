@@ -12,7 +12,7 @@ struct WaysOptions {
     bool has_venues = false;               // Each exchange is an adapter to a FIX venue.
     bool tls = false;
     bool fails_over = false;  // FIX clients try other gateways, and adapters have standbys.
-    bool sends_before_saving = false;
+    bool sends_before_saving = true;
 
     [[nodiscard]] bool is_used() const { return via || has_venues; }
 };

@@ -5,6 +5,7 @@
 #include "ledger/node.h"
 #include "prices/relay.h"
 #include "risk/worker.h"
+#include "simulation/adapter_node.h"
 #include "simulation/disk_node.h"
 #include "simulation/lending_node.h"
 #include "simulation/narration.h"
@@ -163,11 +164,7 @@ void Cluster::add_nodes() {
             return prices::make_relay(host, settings_of({Role::prices, index}));
         });
     }
-    for (std::uint32_t index = 0; index < topology.exchanges; ++index) {
-        world_->add({Role::exchange, index}, [this, index](Host& host) {
-            return venue::make_exchange(host, settings(), firm(), &venues_->exchanges[index]);
-        });
-    }
+    for (std::uint32_t index = 0; index < topology.exchanges; ++index) add_exchange(index);
     for (std::uint32_t index = 0; index < topology.keepers; ++index) {
         add_with_disk({Role::keeper, index}, [this, index](Host& host, journal::Disk& disk) {
             return journal::make_keeper(host, disk, settings_of({Role::keeper, index}), index,
@@ -195,6 +192,17 @@ void Cluster::add_with_disk(NodeId node, const DiskFactory& make) {
     world_->add(node, [this, node, &disk, make](Host& host) {
         disk.advance(world_->clock(node));
         return std::make_unique<DiskNode>(disk, make(host, disk));
+    });
+}
+
+void Cluster::add_exchange(std::uint32_t index) {
+    if (blueprint_.has_adapters)
+        real_venues_.emplace_back(*world_, index, world_->random().split());
+    world_->add({Role::exchange, index}, [this, index](Host& host) -> std::unique_ptr<Node> {
+        if (!blueprint_.has_adapters)
+            return venue::make_exchange(host, settings(), firm(), &venues_->exchanges[index]);
+        return make_adapter(*world_, settings(), firm(), index, real_venues_[index],
+                            blueprint_.adapters_send_ahead);
     });
 }
 

@@ -12,6 +12,7 @@
 #include "ledger/policies.h"
 #include "simulation/market.h"
 #include "simulation/operator.h"
+#include "simulation/real_venue.h"
 #include "simulation/terminal.h"
 
 namespace headroom::sim {
@@ -37,6 +38,9 @@ struct Blueprint {
     bool lenders_spin = true;
     // If set, each shard has a thread, which may take so long to notice a message.
     std::optional<Duration> shard_lag_max;
+    // Each exchange is then an adapter in front of a RealVenue.
+    bool has_adapters = false;
+    bool adapters_send_ahead = true;
     // If set, each ledger node runs inside what this returns, such as a stopwatch.
     std::function<std::unique_ptr<Node>(std::unique_ptr<Node>)> wrap_ledger;
     std::FILE* log = nullptr;  // If set, gets every fault, log line, trace and answer.
@@ -89,6 +93,7 @@ public:
     [[nodiscard]] const std::vector<std::string>& alerts() const { return alerts_; }
     [[nodiscard]] const std::vector<Accepted>& accepted() const { return accepted_; }
     [[nodiscard]] const std::deque<ExchangeEvent>& exchange_events() const { return events_; }
+    [[nodiscard]] const std::deque<RealVenue>& real_venues() const { return real_venues_; }
     [[nodiscard]] const std::vector<Played>& tape() const { return tape_; }
 
     // Until every shard has done its opening runs and every gateway is ready.
@@ -125,6 +130,7 @@ private:
         return blueprint_.founding ? *blueprint_.founding : blueprint_.firm;
     }
     void add_nodes();
+    void add_exchange(std::uint32_t index);
     void add_ledger(std::uint32_t index);
     std::unique_ptr<Node> make_ledger(Host& host, journal::Disk& disk, std::uint32_t index);
     void add_with_disk(NodeId node, const DiskFactory& make);
@@ -153,6 +159,7 @@ private:
     std::optional<Post> post_;
     Market market_;
     std::unique_ptr<Venues> venues_;
+    std::deque<RealVenue> real_venues_;
     std::deque<Terminal> terminals_;
     Operator* tool_ = nullptr;
     Duration ready_at_{};

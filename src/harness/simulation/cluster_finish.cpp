@@ -117,6 +117,7 @@ Result<audit::Findings> Cluster::finish() {
     if (const auto safe = check_inner_rules(*this); !safe) return tl::unexpected(safe.error());
     if (!progress) return failure("no progress: {}", progress.error());
 
+    for (const RealVenue& venue : real_venues_) venue.record(recorder_);
     history::Setup setup{settings(), firm().instruments(), firm().accounts(), history_ns(ready_at_),
                          history_ns(end)};
     for (const Terminal& terminal : terminals_) setup.orders_scheduled += terminal.tickets().size();

@@ -19,6 +19,8 @@ public:
     // A keeper then restarts while another is down, and any site may be lost.
     void add_keeper_kinds();
     void add_slow_links();
+    // Over half of the faults are then the loss of an adapter.
+    void add_adapter_kinds(Traders& traders);
     // Gateways then restart while an exchange is away.
     void add_exchange_kinds() {
         kinds_.insert(kinds_.end(), 3, &Faults::restart_beside_lost_exchange);
@@ -50,6 +52,7 @@ private:
     void cut_power_everywhere(Duration length);
     void lose_centre(Duration length);
     void lose_most_gateways(Duration length);
+    void lose_adapter(Duration length);
     void lose_site(Duration length);
     void restart_beside_lost_keeper(Duration length);
     void restart_beside_lost_exchange(Duration length);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulation/adapter_drill.h"
 #include "simulation/archiving.h"
 #include "simulation/changes.h"
 #include "simulation/checks.h"
@@ -315,6 +316,25 @@ Result<> play_storage(Cluster& cluster, Random& random, Outcome& outcome) {
         .and_then([&] { return drill.check(); });
 }
 
+Result<> play_adapters(Cluster& cluster, Random& random, Outcome& outcome) {
+    constexpr Duration stormy_time = 5s;
+    if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
+    Traders traders(cluster, cluster.settings().topology.shards);
+    if (auto open = require_approvals(cluster, traders); !open) return open;
+    Faults faults(cluster);
+    faults.add_adapter_kinds(traders);
+    traders.trade(stormy_time, random.spread(3ms, 15ms));
+    faults.inject(stormy_time, 1 + random.below(8));
+    cluster.world().run_for(stormy_time);
+    outcome.faults = faults.injected();
+    cluster.world().narrate("all faults are repaired");
+    return require_lost_requests_to_be_counted(cluster)
+        .and_then([&] { return require_approvals(cluster, traders); })
+        .and_then([&] { return cluster.finish(); })
+        .and_then(judge)
+        .and_then([&] { return check_venues(cluster); });
+}
+
 void count_events(Cluster& cluster, Outcome& outcome) {
     const Topology& topology = cluster.settings().topology;
     for (std::uint32_t gateway = 0; gateway < topology.gateways; ++gateway) {
@@ -340,6 +360,11 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
         return for_storage(draw_blueprint(random, /*varied=*/false, 2), random);
     Blueprint blueprint =
         draw_blueprint(random, is_varied(seed), archivers_of(seed), has_shard_threads(seed));
+    if (seed >= first_adapter_seed) {
+        blueprint.has_adapters = true;
+        blueprint.adapters_send_ahead = seed % 8 != 0;
+        return blueprint;
+    }
     if (imports_late(seed)) add_late_entries(blueprint);
     if (has_lenders(seed)) add_lenders(blueprint, seed);
     if (works_in_slices(seed)) {
@@ -376,8 +401,9 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
         cluster.firm().accounts().size(), answer_when_names.at(raw(settings.answer_when)));
 
     Outcome outcome;
-    const Result<> played = seed >= first_storage_seed ? play_storage(cluster, random, outcome)
-                                                       : play(cluster, random, seed, outcome);
+    const Result<> played = seed >= first_storage_seed   ? play_storage(cluster, random, outcome)
+                            : seed >= first_adapter_seed ? play_adapters(cluster, random, outcome)
+                                                         : play(cluster, random, seed, outcome);
     if (!played) outcome.problem = played.error();
     count_events(cluster, outcome);
     return outcome;

@@ -1,9 +1,10 @@
 // Approved orders whose caller must first save something of its own, such as their names.
 //
 // Only connections that have asked for it wait, and none waits for another. Each one's orders
-// leave in the order of their approvals, but one that is let ahead waits only for those in its own
-// instrument. No cancel waits: one for an order that is still here ends it here. An amend stays,
-// and its exchange then rejects it. What is not let go in time ends here too.
+// leave in the order of their approvals, but one that is let ahead waits only for those on its own
+// underlying, so that no hedge overtakes what it hedges. No cancel waits: one for an order that is
+// still here ends it here. An amend stays, and its exchange then rejects it. What is not let go in
+// time ends here too.
 #pragma once
 
 #include <algorithm>
@@ -18,10 +19,11 @@ namespace headroom::gateway {
 class Holdback {
 public:
     using Parcel = Router::Parcel;
+    using Underlying = std::uint32_t;
 
     [[nodiscard]] bool is_used() const { return !lines_.empty(); }
     [[nodiscard]] bool holds(std::uint32_t connection, std::uint64_t sequence,
-                             InstrumentId instrument) const {
+                             Underlying underlying) const {
         const auto found = lines_.find(connection);
         if (found == lines_.end()) return false;
         const Line& line = found->second;
@@ -29,7 +31,7 @@ public:
             return sequence > line.sent_through || !line.parcels.empty();
         return line.parcels.size() > overtaken_max ||
                std::ranges::any_of(line.parcels, [&](const auto& each) {
-                   return each.second.request.instrument == instrument;
+                   return each.second.underlying == underlying;
                });
     }
     void let_ahead(std::uint32_t connection, std::uint64_t sequence) {
@@ -135,16 +137,16 @@ private:
                    parcels.begin()->second.request.client_sequence <= sent_through) {
                 free.push_back(std::move(parcels.extract(parcels.begin()).mapped()));
             }
-            std::vector<InstrumentId> waiting;
+            std::vector<Underlying> waiting;
             for (auto next = parcels.begin();
                  !ahead.empty() && next != parcels.end() && waiting.size() <= overtaken_max;) {
                 const auto each = next++;
                 const OrderRequest& request = each->second.request;
                 if (is_let_ahead(request.client_sequence) &&
-                    std::ranges::find(waiting, request.instrument) == waiting.end()) {
+                    std::ranges::find(waiting, each->second.underlying) == waiting.end()) {
                     free.push_back(std::move(parcels.extract(each).mapped()));
                 } else {
-                    waiting.push_back(request.instrument);
+                    waiting.push_back(each->second.underlying);
                 }
             }
         }

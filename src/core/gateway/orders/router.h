@@ -33,6 +33,7 @@ public:
         OrderRequest request;
         Handling handling;
         std::string labels;
+        std::uint32_t underlying = 0;  // Its slot. It is set only for the holdback.
     };
 
     static OrderRequest request_for(std::uint64_t serial, const RingRecord& approval,

@@ -62,7 +62,8 @@ void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
     } else if (around_.own_exchange_connection) {
         return;
     } else if (record.has_handling || !labels.empty() ||
-               holdback_.holds(record.connection, record.sequence, record.instrument)) {
+               (holdback_.is_used() && holdback_.holds(record.connection, record.sequence,
+                                                       underlying_of(record.instrument)))) {
         route(parcel());
     } else {
         router_.route(serial, record, expiry_of(record, {}));
@@ -165,8 +166,9 @@ void Routing::publish_routes(Instant now) {
 
 void Routing::route(Router::Parcel parcel) {
     const OrderRequest& request = parcel.request;
+    parcel.underlying = underlying_of(request.instrument);
     const bool waits =
-        holdback_.holds(request.connection, request.client_sequence, request.instrument);
+        holdback_.holds(request.connection, request.client_sequence, parcel.underlying);
     waits ? holdback_.add(std::move(parcel)) : router_.route(std::move(parcel));
 }
 

@@ -52,6 +52,9 @@ private:
     [[nodiscard]] bool is_killed(AccountId account, std::string_view labels) const;
     [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval,
                                           std::string_view labels) const;
+    [[nodiscard]] Holdback::Underlying underlying_of(InstrumentId id) const {
+        return around_.board.instruments[index_of(id)].slot.load(std::memory_order_relaxed);
+    }
     void publish_routes(Instant now);
     void route(Router::Parcel parcel);
 
