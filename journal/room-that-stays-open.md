@@ -29,7 +29,7 @@ The worry was a leader's turn. But most accounts have a fill since their run, an
 
 A loss in the print's own sector was then left out, for fear of stopping hedges in a real step. Counting each such loss was tried, and did stop one: the whole sector fell by 5%, which was a step for one leg alone.
 So there, and in a market that has stepped as a whole, a loss counts if it is as large as a step and has lasted. What a print can still hide in its sector is under half a range.
-And the cheap bound between valuations netted a print's gain with a loss that came at the same moment. It now gives no credit for any price in doubt, unless most of some sector is.
+The cheap bound between valuations also nets a print's gain with a loss that comes at the same moment. Giving it no credit for any price in doubt was built too.
 
 | Missed per million, by the same command | Before | With the widest form of both |
 | --- | --- | --- |
@@ -38,7 +38,9 @@ And the cheap bound between valuations netted a print's gain with a loss that ca
 | `day`, seed 2 | 6,070 | 6,322 |
 | `day`, seed 3 | 75,005 | 76,317 |
 
-They differ by under 7% either way, and no run had a violation. But that form, which also netted nothing while a sector had stepped, took the last day from 184,678 valuations to 200,445. Sparing such times leaves 188,853. The other three tests of `GainOfAPrint` show the three cases.
+They differ by under 7% either way, and no run had a violation. But that form, which also netted nothing while a sector had stepped, took the last day from 184,678 valuations to 200,445. Sparing such times left 188,853.
+The change to the bound was taken out: `HidesNoLossThatComesWithIt` passes without it, with two sizes of print, probably as the bound's own doubt calls for a valuation. The narrower rule that is kept was not timed by itself.
+The two other new tests of `GainOfAPrint` fail without that rule.
 
 ## What the fixes beside these cost
 

@@ -54,7 +54,6 @@ void Doubts::add(InstrumentId id, const Contract& contract, Slot slot) {
     entries_[index] = {stated, place, generation_of(id)};
     if (contract.is_option() && place == Entry::none) return;
     least_losses_.resize(std::max<std::size_t>(least_losses_.size(), slot + 1), -HUGE_VALF);
-    least_losses_by_any_.resize(least_losses_.size(), -HUGE_VALF);
     price_versions_.resize(least_losses_.size());
     disputes_.erase(index);
     set_grade(edit(index), Grade::none);
@@ -319,11 +318,8 @@ void Doubts::note_change(const Figure& figure) {
 void Doubts::count_in_sector(const Figure& figure, int times) {
     if (figure.slot == no_slot) return;
     if (figure.sector >= sectors_.size()) sectors_.resize(figure.sector + 1);
-    Sector& sector = sectors_[figure.sector];
-    wide_sectors_ -= int{sector.is_wide()};
-    sector.names += times;
-    if (figure.grade != Grade::none) sector.in_doubt += times;
-    wide_sectors_ += int{sector.is_wide()};
+    sectors_[figure.sector].names += times;
+    if (figure.grade != Grade::none) sectors_[figure.sector].in_doubt += times;
 }
 
 void Doubts::set_grade(Figure& figure, Grade grade) {
@@ -335,7 +331,6 @@ void Doubts::set_grade(Figure& figure, Grade grade) {
     for (int each = 1; each <= raw(grade); ++each) ++at_least_[each];
     if (figure.slot != no_slot) {
         least_losses_[figure.slot] = grade >= Grade::wide ? 0 : -HUGE_VALF;
-        least_losses_by_any_[figure.slot] = grade != Grade::none ? 0 : -HUGE_VALF;
         prices_in_doubt_ += int{before == Grade::none} - int{grade == Grade::none};
     }
     if (std::max(before, grade) >= Grade::wide) note_change(figure);

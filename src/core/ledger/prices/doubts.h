@@ -140,7 +140,9 @@ public:
     }
     // The same, for the whole market or this sector.
     [[nodiscard]] bool is_sector_wide(std::uint32_t sector) const {
-        return is_market_wide() || (sector < sectors_.size() && sectors_[sector].is_wide());
+        return is_market_wide() ||
+               (sector < sectors_.size() &&
+                sectors_[sector].in_doubt > std::max(sectors_[sector].names / 2, 1));
     }
     // It grows whenever a wide span or a jump begins, changes or ends.
     [[nodiscard]] std::uint64_t version() const { return version_; }
@@ -152,12 +154,9 @@ public:
         return index < volatility_versions_.size() && volatility_versions_[index] > since_version;
     }
 
-    // As Slopes::drift_of(), with no credit for what prices in doubt have gained. While the market
-    // or a sector has stepped, that goes only for wide spans, or each hedge would need valuing.
+    // As Slopes::drift_of(), with no credit for what prices with wide spans have gained.
     [[nodiscard]] Slopes::Drift drift_of(std::span<const Slopes::Block> blocks,
                                          const float* prices) const {
-        if (prices_in_doubt_ != 0 && wide_sectors_ == 0 && !is_market_wide())
-            return Slopes::drift_of(blocks, prices, least_losses_by_any_.data());
         return Slopes::drift_of(blocks, prices,
                                 has_any(Grade::wide) ? least_losses_.data() : nullptr);
     }
@@ -205,8 +204,6 @@ private:
     struct Sector {
         int names = 0;
         int in_doubt = 0;
-
-        [[nodiscard]] bool is_wide() const { return in_doubt > std::max(names / 2, 1); }
     };
 
     // Most options never have a tick, and so no Figure.
@@ -266,13 +263,11 @@ private:
     boost::unordered_flat_map<std::uint32_t, std::vector<LeftStay>> past_;  // Of those in doubt.
     Disputes disputes_;
     std::vector<float> least_losses_;                 // By slot, as Slopes::drift_of() takes them.
-    std::vector<float> least_losses_by_any_;          // Likewise, for doubts of any grade.
     std::vector<std::uint64_t> price_versions_;       // By slot.
     std::vector<std::uint64_t> volatility_versions_;  // By index.
     std::array<std::size_t, raw(Grade::jump) + 1> at_least_{};
     std::size_t prices_in_doubt_ = 0;
     std::vector<Sector> sectors_;
-    int wide_sectors_ = 0;
     std::vector<std::uint32_t> due_;
     std::uint64_t feed_life_ = 0;
     std::int64_t wall_ns_ = 0;
