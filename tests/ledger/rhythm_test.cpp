@@ -31,7 +31,7 @@ struct TimedLeader {
             const auto spend = [&](Duration& sum, Duration time) { sum += time, now += time; };
             if (round.looks) spend(looking, look_time);
             if (round.levels) spend(levelling, level_time);
-            if (load.has_unread && !round.looks && !round.levels) spend(reading, read_time);
+            if (round.reads) spend(reading, read_time);
             if (round.looks && rhythm.sends(began, load.is_word_late)) {
                 ++sends;
                 longest_silence = std::max(longest_silence, now - std::exchange(sent_at, now));

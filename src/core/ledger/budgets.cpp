@@ -476,6 +476,7 @@ void Budgets::find_overdue(Instant now) {
 // No look is vouched for, and no terms are replaced, until the lender goes by them.
 bool Budgets::work(Instant now, Instant fills_booked_until, Rhythm::Round round, Duration beat) {
     beat_ = beat;
+    if (round.reads && !price_turn_.has_express_debtors()) return true;
     const meter::Job job("round");
     ages_.on_prices(now, marks_.place());
     meter::wait("prices", now - market_.complete_at());
@@ -486,8 +487,11 @@ bool Budgets::work(Instant now, Instant fills_booked_until, Rhythm::Round round,
     hear_lender(now);
     bars_.note();
     valuations_left_ = refusals_valued_per_call;
-    follow_market(now, fills_booked_until);
-    const bool is_behind = do_work(now, round);
+    // Gateways whose reports are unread would pass for late.
+    if (!round.reads) follow_market(now, fills_booked_until);
+    // No update may go ahead of a sweep's slice.
+    if (round.reads && !is_pressed()) price_turn_.review_express_debtors(now);
+    const bool is_behind = round.reads || do_work(now, round);
     credit_bookings_.on_tick(now);
     credit_home_.on_tick(now);
     audience_.warn_lender(limits_.changed_terms);

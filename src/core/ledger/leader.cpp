@@ -220,8 +220,7 @@ void Leader::do_round(Instant now, bool has_unread) {
     sessions_.on_tick(now);
     if (has_entry) prepare_entry(now);
     const bool opening = has_entry && runs_.on_tick(now);
-    const bool behind = (has_unread && !round.looks && !round.levels) ||
-                        budgets_.work(now, drop_copies_.all_booked_until(), round, rhythm_.beat());
+    const bool behind = budgets_.work(now, drop_copies_.all_booked_until(), round, rhythm_.beat());
     const bool has_stops = budgets_.take_stops();
     const bool sends = (round.looks && rhythm_.sends(now, budgets_.is_word_late())) || has_stops;
     if (has_entry || sends) office_.append(now);

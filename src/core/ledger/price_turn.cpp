@@ -132,16 +132,20 @@ void PriceTurn::try_blind_spots(Instant now, Track& track) {
 
 // A look may be long, and only a stop keeps other gateways from a debt's room. So these wait for
 // no look, in either lane.
-void PriceTurn::review_debtors(Instant now, Track& track) {
+void PriceTurn::review_debtors(Instant now, Track& track, std::size_t most) {
     const meter::Job job("debt_reviews");
     List& debtors = track.debtors;
-    const auto slice = std::span(debtors).first(std::min(debtors.size(), express_.slice));
+    const auto slice = std::span(debtors).first(std::min({debtors.size(), most, slice_max_}));
     meter::count("debt_reviews", slice.size());
     for (const std::uint32_t place : slice)
         with_.states.edit(place).safety.has_new_debt[raw(track.lane)] = false;
     has_stops_ = with_.review(now, slice) > 0 || has_stops_;
     track.debtors_to_settle -= std::min(track.debtors_to_settle, slice.size());
     debtors.erase(debtors.begin(), debtors.begin() + std::ssize(slice));
+}
+
+void PriceTurn::review_express_debtors(Instant now) {
+    review_debtors(now, express_, reviews_between_readings);
 }
 
 void PriceTurn::end_settling(Track& track) {
@@ -156,7 +160,7 @@ void PriceTurn::work(Instant now, bool is_beat, bool holds_word) {
         if (is_beat || !is_express) follow_prices(now, *track, is_beat, holds_word);
         if (is_beat) begin_settling(now, *track);
         if (is_beat || !is_express) try_blind_spots(now, *track);
-        review_debtors(now, *track);
+        review_debtors(now, *track, price_reviews_per_call);
         end_settling(*track);
     }
     vouch(vouched_, common_.covered, express_.covered);

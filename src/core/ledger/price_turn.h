@@ -34,12 +34,15 @@ public:
     // One slice of each job. Between beats, only what the last left unfinished. With `holds_word`,
     // no look is vouched for.
     void work(Instant now, bool is_beat, bool holds_word);
+    // Their stops can't wait until a backlog of reports is read.
+    [[nodiscard]] bool has_express_debtors() const { return !express_.debtors.empty(); }
+    void review_express_debtors(Instant now);
 
     [[nodiscard]] const Vouched& vouched() const { return vouched_; }
     // The express lane has begun on a look, or on blind spots, that one slice did not finish.
     [[nodiscard]] bool is_late() const { return !express_.looked.empty() || express_.settling; }
     // Its word waits for the next call.
-    [[nodiscard]] bool is_awaited() const { return is_late() || !express_.debtors.empty(); }
+    [[nodiscard]] bool is_awaited() const { return is_late() || has_express_debtors(); }
     // Either word does.
     [[nodiscard]] bool is_unfinished() const {
         return is_awaited() || !common_.looked.empty() || common_.settling ||
@@ -85,7 +88,7 @@ private:
     void follow_prices(Instant now, Track& track, bool is_beat, bool holds_word);
     void begin_settling(Instant now, Track& track);
     void try_blind_spots(Instant now, Track& track);
-    void review_debtors(Instant now, Track& track);
+    void review_debtors(Instant now, Track& track, std::size_t most);
     static void end_settling(Track& track);
 
     Parts with_;

@@ -26,7 +26,7 @@ bool Rhythm::reads(Instant now, const Load& load) {
 Rhythm::Round Rhythm::begin(Instant now, const Load& load) {
     const bool is_whole = beat_ == Duration{} || load.is_pressed;
     if (is_whole) due_ = std::min(due_, now);
-    if (reads(now, load)) return {};
+    if (reads(now, load)) return {.reads = true};
     if (is_whole) {
         sends_by_ = now;
         return {.looks = true, .levels = true, .levels_early = true};

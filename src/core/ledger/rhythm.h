@@ -26,8 +26,8 @@ public:
         bool is_pressed = false;    // A command or a first update waits for each round.
         bool is_new = false;        // Some gateway has yet to confirm anything of this leader's.
     };
-    // With neither of the first two, it only reads.
     struct Round {
+        bool reads = false;  // It then does nothing else that can wait.
         bool looks = false;
         bool levels = false;
         bool levels_early = false;  // Also some accounts that are not due.

@@ -33,7 +33,8 @@ inline constexpr std::size_t first_usages_per_call = 8192;
 inline constexpr int first_readings_max = 32;
 inline constexpr std::size_t reviews_per_call = 512;
 inline constexpr std::size_t price_reviews_per_call = 256;   // Of each kind,
-inline constexpr std::size_t common_reviews_per_call = 160;  // or so many in the common lane.
+inline constexpr std::size_t common_reviews_per_call = 160;  // or so many in the common lane,
+inline constexpr std::size_t reviews_between_readings = 32;  // or so many of express debtors.
 // A successor's first updates have so many accounts, and it then opens the others.
 inline constexpr std::size_t reopened_first = 128;
 inline constexpr std::size_t reopened_per_call = 64;
@@ -94,8 +95,6 @@ static_assert(leeway_for_fills + leeway_for_drift + leeway_for_blindness < 1);
 // this far from those that their orders may be marked at.
 inline constexpr double stretch_awaiting_reports_max = 0.1;
 
-// With more blind gateways than this, all that an account has is taken to be with them.
-inline constexpr std::size_t blind_spots_apart_max = 12;
 // The prices that a successor would count from are journalled this often.
 inline constexpr Duration marks_noted_interval = 400ms;
 inline constexpr std::size_t marks_per_record = 32768;

@@ -281,9 +281,8 @@ BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
 }
 
 void BlindSpots::prefetch(const AccountBook& book, const Pool* pool) const {
-    if (gateways_.size() > tuning::blind_spots_apart_max) return;
     for (const Spot& spot : gateways_) {
-        book.stakes.prefetch(spot.seat);
+        if (book.stakes.has(spot.seat)) book.stakes.prefetch(spot.seat);
         if (pool != nullptr) pool->prefetch(spot.seat);
     }
 }
@@ -292,18 +291,15 @@ BlindSpots::Unseen BlindSpots::of(AccountId id, const Allocation& allocation) co
     if (gateways_.empty() && !exchanges_.since) return {};
     const AccountBook& book = office_.books.account(id);
     const Pool* pool = escrow_.pool(id);
-    // So many are a sign of overload, which a pass over them for each account would make worse.
-    if (gateways_.size() > tuning::blind_spots_apart_max) {
-        const double all = to_double(book.claimed) + (pool != nullptr ? pool->slope() : 0);
-        return {all, all > 0 ? all * stretch_max_ : 0};
-    }
     Unseen unseen;
     const auto add = [&](const Spot& spot, double held) {
         unseen.held += held;
         if (held > 0) unseen.rise += held * spot.stretch;
     };
-    for (const Spot& spot : gateways_)
-        add(spot, to_double(book.stake_of(spot.seat).claim()) + escrow_.slope_of(id, spot.seat));
+    for (const Spot& spot : gateways_) {
+        if (const auto* stake = book.stakes.find(spot.seat)) add(spot, to_double(stake->claim()));
+        if (pool != nullptr) add(spot, pool->slope_of(spot.seat));
+    }
     // Any may have borrowed all that the last leader's lender had.
     double inherited = to_double(book.allotted - allocation.allotted);
     if (pool != nullptr && pool->unheard() != nullptr) inherited += pool->unheard()->held.slope;
