@@ -68,6 +68,28 @@ In a trial that kept the best 256 for 100 ms, two pairs of runs of one shard den
 
 That trial would have made a waiting order up to 100 ms late. Voiding the ranking for it brings the old cost back whenever many wait, as after `open-day`. So only its own account is ranked again.
 
+## A large tier after a shock
+
+The aim was every account within 1.3 times what the cores need for one run of each. `experiment_storms --accounts 3000 --rate 20000 --tick-rate 30000 --gateways 4 --seconds 15 --risk-cores 256 --seed 8410`
+is a quarter of the firm on a quarter of 1,024 cores, which need 5.2 s. One run each, and each row includes those above it:
+
+| | Run within 10 s of the fall, of 3,000 | 90%; the last | Runs in all | Missed per million |
+| --- | --- | --- | --- | --- |
+| Before | 2,214 | | 8,269 | 1,461 |
+| A sudden gain holds up no run while most of the market is in doubt | 2,995 | 8.7 s; never | 8,683 | 1,605 |
+| Nor does a wide one. Repeats get a twelfth of the cores, long runs go early, and upkeep is paced. | 3,000 | 5.7 s; 6.2 s | 6,320 | 1,602 |
+
+That is 1.19 times the need, and on 128 cores it was 12.6 s for 10.3, or 1.22.
+
+**A run in doubt is safe.** The room holds in the market that a step has left, whichever market the run saw. The wait was older than that rule.
+We first dropped it for every sudden step, and two tests showed why not. A single false print then shows as a limit of 10,040 for 3,000, though none of it can be spent.
+And a hedge with one leg in doubt is believed only by a run from before the step, so a new run stopped it. Neither applies to a fall of the whole market.
+The accounts that are run pay for the doubt as the others already did, which is probably the tenth more that are missed.
+
+**Busy accounts took 45% of the cores for their second and third runs.** By need they do come first, and with eight cores they must. So six cores of a shard are always theirs.
+
+**Upkeep cost the ledgers 0.65 ms a run,** standbys included, or 0.38 cores on top of 0.47. A tier that is sized for a shock is idle nearly all day, and would have spent that on runs that free nothing.
+
 ## No livelock
 
 A result is always accepted, however far prices have moved since its snapshot. It absorbs its fills

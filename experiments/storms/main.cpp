@@ -57,10 +57,12 @@ void print_safety(const audit::Findings& found) {
 void print_work(const Observed& observed) {
     const audit::Findings& found = observed.findings;
     fmt::print(
-        "runs {}  run_age_s p50 {:.2f}  shocked {}  recomputed {}, the last after {:.1f} s\n",
+        "runs {}  run_age_s p50 {:.2f}  shocked {}  recomputed {}, 90% after {:.1f} s, the last "
+        "after {:.1f} s, one round {:.1f} s\n",
         found.run_cpu_ns.count(), millis(found.run_age_ns.quantile(0.5)) / 1000,
         found.count(Count::accounts_shocked), found.count(Count::accounts_recomputed),
-        millis(found.recomputed_ns.max()) / 1000);
+        millis(found.recomputed_ns.quantile(0.9)) / 1000, millis(found.recomputed_ns.max()) / 1000,
+        seconds_in(observed.one_round));
     const auto& turns = observed.storm_turns;
     if (turns.size() < 30) return;
     fmt::print(

@@ -48,15 +48,27 @@ private:
     Stopwatch& stopwatch_;
 };
 
-// Run times are fitted to the table in docs/internals/risk-model.md.
+// These are fitted to the table in docs/internals/risk-model.md.
+constexpr Duration run_time = 260ms;
+constexpr Duration run_time_per_holding = 7400us;
+constexpr std::ptrdiff_t costly_holdings_max = 200;
+
+Duration one_round(const Reference& firm) {
+    Duration sum{};
+    for (const Account& account : firm.accounts())
+        sum += run_time +
+               run_time_per_holding * std::min(std::ssize(account.positions), costly_holdings_max);
+    return sum;
+}
+
 sim::Blueprint blueprint_for(const Trial& trial, const Reference& firm, Stopwatch& stopwatch) {
     sim::Blueprint blueprint{.firm = firm,
                              .settings = {},
                              .network = {trial.round_trip / 4, trial.round_trip * 3 / 4},
                              .keeper_sizes = {},
                              .replica_sizes = {},
-                             .run_time = 260ms,
-                             .run_time_per_holding = 7400us,
+                             .run_time = run_time,
+                             .run_time_per_holding = run_time_per_holding,
                              .policies = trial.policies};
     blueprint.network.centre_trip = trial.centre_trip;
     blueprint.settings.topology.gateways = trial.recipe.gateways;
@@ -350,7 +362,8 @@ Result<Observed> play(const Trial& trial) {
             const GatewayView view = cluster.tool().gateway(index).value_or(GatewayView{});
             std::ranges::transform(sums, view.price_moves, sums.begin(), std::plus{});
         }
-        return Observed{std::move(findings), std::move(stopwatch.turns), chatter, sums};
+        return Observed{std::move(findings), std::move(stopwatch.turns), chatter, sums,
+                        one_round(script->firm) / trial.risk_cores};
     });
 }
 

@@ -57,6 +57,7 @@ struct Observed {
     std::vector<Duration> storm_turns;
     Chatter chatter;
     PriceCauseCounts price_moves{};
+    Duration one_round{};  // What the risk cores need to run every account once.
 };
 
 Result<Observed> play(const Trial& trial);

@@ -87,6 +87,54 @@ TEST_P(RunOrderAfterARevision, AWaitingOrderDoesNotWaitForTheNextRanking) {
     EXPECT_LT(all_before, 6 * refused);
 }
 
+class LargeTier : public Scenario {
+protected:
+    static constexpr int cores = 120;
+
+    LargeTier() {
+        blueprint.settings.topology.shards = 1;
+        blueprint.settings.topology.risk_workers = cores;
+        blueprint.run_time = 400ms;
+        blueprint.run_time_per_holding = {};
+        for (int index = 0; index < 900; ++index)
+            holders.push_back(
+                add_account(blueprint.firm, 2000, {{alfa, 0, index % 2 * 200 - 100}}));
+    }
+    // With so many cores some run is always completing, and the books would never be at rest.
+    void TearDown() override {
+        for (std::uint32_t index = 1; index < cores; ++index) world().kill({Role::risk, index});
+        Scenario::TearDown();
+    }
+
+    std::vector<AccountId> holders;
+};
+
+// Half of them gain by the fall, which is in doubt for a minute. Others trade near their limits,
+// and always want another run.
+TEST_F(LargeTier, RunsEveryAccountAfterAShockInLittleMoreThanTheCoresNeed) {
+    start();
+    cluster().market().move(cluster().market().underlyings(), 0.95);
+    const Duration fell_at = world().now();
+    const Duration needed = blueprint.run_time * std::ssize(holders) / cores;
+    for (std::size_t turn = 0; world().now() < fell_at + needed * 13 / 10; ++turn) {
+        const AccountId busy = holders[turn % 100];
+        cluster().gateway(0).send(filling(turn / 100 % 2 == 0 ? order(busy, 90) : sale(busy, 90)));
+        world().run_for(1ms);
+    }
+    std::set<AccountId> waiting(holders.begin(), holders.end());
+    for (const Traced& run : traced(TraceKind::run_started, fell_at + 20ms))
+        waiting.erase(AccountId{run.trace.subject});
+    EXPECT_EQ(waiting.size(), 0);
+}
+
+TEST_F(LargeTier, LeavesCoresIdleRatherThanKeepItsLeaderBusy) {
+    start();
+    const Duration began = world().now();
+    world().run_for(5s);
+    EXPECT_GT(traced(TraceKind::run_started, began).size(), 400);
+    EXPECT_LT(traced(TraceKind::run_started, began).size(), 550);
+}
+
 const auto shard_kinds =
     testing::Values(ShardKind{}, ShardKind{.has_dormant = true}, ShardKind{.slice_max = 16});
 INSTANTIATE_TEST_SUITE_P(Shards, RunOrder, shard_kinds);

@@ -47,6 +47,7 @@ struct RunCandidate {
     double unabsorbed = 0;  // These two are what a run could free: what fills have added,
     double withheld = 0;    // and what prices have given that the last run lacks.
     bool shocked = false;
+    bool far_moved = false;   // By several times the threshold.
     bool changed = false;     // It has traded or moved money since its run.
     bool in_deficit = false;  // That is known already.
     double age_s = 0;

@@ -23,6 +23,8 @@ double urgency_of(const RunCandidate& candidate) {
 }
 
 double age_weight_of(const RunCandidate& candidate) {
+    // Long runs go early, so that a round does not end with one.
+    if (candidate.far_moved) return shocked_age_weight * (1 + 10 * candidate.cost_s);
     if (candidate.shocked) return shocked_age_weight;
     const bool has_traded = candidate.changed || candidate.unabsorbed > rounding_max;
     if (candidate.spare >= 0) return has_traded ? changed_age_weight : calm_age_weight;

@@ -34,6 +34,16 @@ constexpr Duration ranking_stands = 100ms;
 constexpr double needed_priority = 1e100;
 constexpr double waiting_orders_per_s = 1e9;
 constexpr Duration refusal_memory = 5s;
+// In price thresholds.
+constexpr double far_move = 4;
+// While accounts that have moved far are waiting, others hold one core in so many, or these few.
+constexpr std::size_t repeats_one_in = 12;
+constexpr std::size_t repeats_min = 6;
+// A run with a lower priority unblocks next to no orders, and costs its leader as much as any. So a
+// large shard starts one only so often, however many cores are idle.
+constexpr double upkeep_priority = 1;
+constexpr Duration upkeep_interval = 10ms;
+constexpr Duration upkeep_burst = 200ms;
 constexpr Duration scout_interval = 4ms;
 constexpr std::size_t awake_per_scouting = 128;
 constexpr std::size_t dormant_per_scouting = 32;
@@ -124,6 +134,10 @@ void Runs::give_up_on(Job& job, Progress progress) {
     job.progress = std::max(job.progress, progress);
 }
 
+bool Runs::is_far_moved(AccountId id) const {
+    return budgets_.state(id).safety.is_shocked(far_move * office_.settings.price_threshold);
+}
+
 RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
     const AccountBook& book = office_.books.account(id);
     RunCandidate each{
@@ -146,6 +160,7 @@ RunCandidate Runs::candidate(AccountId id, std::int64_t wall_ns) const {
     each.unabsorbed = std::max(0.0, filled);
     each.withheld = std::max(0.0, safety.room.prospect() - safety.least);
     each.shocked = safety.is_shocked(office_.settings.price_threshold);
+    each.far_moved = is_far_moved(id);
     each.in_deficit = safety.deficit_since != Instant{};
     return each;
 }
@@ -204,7 +219,8 @@ bool Runs::waits_for_the_feed(Instant now, AccountId id, std::span<const Price> 
 }
 
 // The room takes in every loss without a run. A run would turn a false gain into a limit, and a
-// false loss into a deficit.
+// false loss into a deficit. But a step of the whole market is no stray print, and its gains are
+// no room with a run or without.
 bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const {
     const Books& books = office_.books;
     const Marks& marks = budgets_.marks();
@@ -227,11 +243,15 @@ bool Runs::waits_out_a_doubt(AccountId id, std::span<const Price> market) const 
     const double equity = has_run ? to_double(book.outcome.equity + book.added_since_run())
                                   : equity_at(basis, market);
     const auto bounds = doubted.of_holdings(equity - to_double(book.cap), HUGE_VAL);
-    double gain = std::ranges::max(bounds.fear);
+    const bool is_shock =
+        has_run && marks.doubts.is_market_wide() && doubted.grade() != Grade::jump;
+    double gain = is_shock ? 0 : std::ranges::max(bounds.fear);
     double loss = 0;
     if (has_run) {
-        gain += std::max(0.0, sudden_gain_on_fills(basis, marks.doubts, market) +
-                                  sudden_gain_on_run(basis, marks.doubts, market));
+        if (!is_shock) {
+            gain += std::max(0.0, sudden_gain_on_fills(basis, marks.doubts, market) +
+                                      sudden_gain_on_run(basis, marks.doubts, market));
+        }
         loss = std::ranges::max(bounds.hope);
         gain += marks.discounts.on_new_fills(basis);
     }
@@ -254,9 +274,10 @@ void Runs::rank(Instant now, std::int64_t wall_ns, std::size_t place) {
     const std::optional<double> priority = priority_of(now, id, each);
     if (!priority) return;
     const bool may_be_overdue = !failed_.priority_of(now, id) && (is_awake || each.changed);
-    ranked_.push_back({{*priority, ~last_chosen_[place]},
-                       may_be_overdue ? each.age_s - seconds_in(office_.settings.run_age_max) : 0,
-                       id});
+    (each.far_moved ? far_moved_ : others_)
+        .add({{*priority, ~last_chosen_[place]},
+              may_be_overdue ? each.age_s - seconds_in(office_.settings.run_age_max) : 0,
+              id});
 }
 
 void Runs::rank_next(Instant now, std::size_t awake, std::size_t dormant) {
@@ -281,16 +302,9 @@ void Runs::make_room_for_accounts() {
     doubted_until_.resize(office_.books.size());
 }
 
-// The most overdue stays too.
 void Runs::keep_the_best() {
-    const std::size_t best_kept = this->best_kept();
-    if (ranked_.size() <= best_kept) return;
-    has_left_out_ = true;
-    std::iter_swap(ranked_.begin(), std::ranges::max_element(ranked_, {}, &Ranked::overdue_s));
-    std::ranges::nth_element(ranked_.begin() + 1,
-                             ranked_.begin() + static_cast<std::ptrdiff_t>(best_kept),
-                             ranked_.end(), std::greater{}, &Ranked::priority);
-    ranked_.resize(best_kept);
+    far_moved_.keep_the_best(best_kept());
+    others_.keep_the_best(best_kept());
 }
 
 void Runs::scout(Instant now) {
@@ -323,11 +337,13 @@ void Runs::renew_ranking(Instant now, std::size_t count) {
     const Books& books = office_.books;
     make_room_for_accounts();
     std::set<AccountId> again = std::exchange(awaited_, {});
-    if (books.size() <= best_kept() || now >= ranking_stands_until_ ||
-        (ranked_.size() < count && has_left_out_)) {
+    const bool is_spent =
+        far_moved_.is_short_of(count) || others_.is_short_of(count) ||
+        (books.size() > awake_per_choice && far_moved_.size() + others_.size() < count);
+    if (books.size() <= best_kept() || now >= ranking_stands_until_ || is_spent) {
         ranking_stands_until_ = now + ranking_stands;
-        has_left_out_ = books.size() > awake_per_choice;
-        for (const Ranked& each : std::exchange(ranked_, {})) again.insert(each.id);
+        for (Ranking* each : {&far_moved_, &others_})
+            each->hand_out([&](AccountId id) { again.insert(id); });
         rank_next(now, awake_per_choice, dormant_per_choice);
     }
     const std::int64_t wall_ns = office_.host.wall_ns();
@@ -335,25 +351,54 @@ void Runs::renew_ranking(Instant now, std::size_t count) {
     if (2 * count < best_kept()) keep_the_best();
 }
 
+const Ranking::Entry* Runs::next_ranked(Instant now, bool may_repeat) {
+    const auto larger = [](const Ranking::Entry* one, const Ranking::Entry* other, auto member) {
+        return one == nullptr || (other != nullptr && one->*member < other->*member) ? other : one;
+    };
+    const Ranking::Entry* moved = far_moved_.best();
+    const Ranking::Entry* next = larger(moved, others_.best(), &Ranking::Entry::priority);
+    if (next == nullptr) return nullptr;
+    if (chosen_ % overdue_one_in == 0 && next->priority.first < HUGE_VAL) {
+        const auto* oldest =
+            larger(far_moved_.oldest(), others_.oldest(), &Ranking::Entry::overdue_s);
+        if (oldest->overdue_s > 0) return oldest;
+    }
+    if (next == moved || next->priority.first >= needed_priority) return next;
+    if (moved != nullptr && !may_repeat) return moved;
+    if (next->priority.first >= upkeep_priority || next->overdue_s > 0 ||
+        office_.books.size() <= best_kept_max)
+        return next;
+    if (now < upkeep_at_) return moved;
+    upkeep_at_ = std::max(upkeep_at_, now - upkeep_burst) + upkeep_interval;
+    return next;
+}
+
 std::vector<AccountId> Runs::choose(Instant now, std::size_t count, std::span<const Price> market) {
     const Books& books = office_.books;
     renew_ranking(now, count);
     // Accounts on which the model has hung are tried one at a time.
-    bool tries_hung = std::ranges::any_of(jobs_, [&](const auto& each) {
-        return each.second.request.is_suspect != 0 && is_running(each.first);
-    });
+    bool tries_hung = false;
+    std::size_t running = 0;
+    std::size_t repeats = 0;
+    for (const auto& [id, job] : jobs_) {
+        if (job.progress != Progress::running) continue;
+        tries_hung = tries_hung || (job.request.is_suspect != 0 && is_running(id));
+        ++running;
+        repeats += job.is_repeat ? 1 : 0;
+    }
+    const std::size_t repeats_max = std::max(repeats_min, (running + count) / repeats_one_in);
+    const auto remove_if = [&](auto test) {
+        far_moved_.remove_if(test);
+        others_.remove_if(test);
+    };
     std::vector<AccountId> chosen;
     for (std::size_t doubts = 0; chosen.size() < count && doubts < doubts_per_call;) {
-        if (tries_hung)
-            std::erase_if(ranked_, [&](const auto& each) { return failed_.has_hung(each.id); });
-        if (ranked_.empty()) break;
-        auto next = std::ranges::max_element(ranked_, {}, &Ranked::priority);
-        if (chosen_++ % overdue_one_in == 0 && next->priority.first < HUGE_VAL) {
-            const auto oldest = std::ranges::max_element(ranked_, {}, &Ranked::overdue_s);
-            if (oldest->overdue_s > 0) next = oldest;
-        }
+        if (tries_hung) remove_if([&](AccountId each) { return failed_.has_hung(each); });
+        const Ranking::Entry* next = next_ranked(now, repeats < repeats_max);
+        if (next == nullptr) break;
+        ++chosen_;
         const AccountId id = next->id;
-        std::erase_if(ranked_, [&](const Ranked& each) { return each.id == id; });
+        remove_if([&](AccountId each) { return each == id; });
         if (!may_start(now, id)) continue;
         if (waits_for_prices(now, id, market)) {
             ++doubts;
@@ -361,6 +406,7 @@ std::vector<AccountId> Runs::choose(Instant now, std::size_t count, std::span<co
         }
         tries_hung = tries_hung || failed_.has_hung(id);
         last_chosen_[books.place_of(id)] = chosen_;
+        repeats += is_far_moved(id) ? 0 : 1;
         chosen.push_back(id);
     }
     keep_the_best();
@@ -374,6 +420,7 @@ void Runs::start(Instant now, AccountId id, NodeId worker, std::span<const Price
     if (job.progress != Progress::slow || job.run < office_.books.account(id).first_valid_run) {
         job = make_job(id, market);
     }
+    job.is_repeat = !is_far_moved(id);
     job.worker = worker;
     job.sent_at = now;
     job.progress = Progress::running;

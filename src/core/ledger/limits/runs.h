@@ -3,12 +3,17 @@
 // No promise needs an account to be run again unless its books or contracts were changed: its room
 // follows prices and fills without one. So a dormant account gets only cores that nobody else
 // wants.
+//
+// A shock moves all accounts far from their runs. A large tier then runs each of them once, and
+// keeps only a small part of its cores for busy ones that want another. See
+// journal/run-scheduling.md.
 #pragma once
 
 #include <set>
 
 #include "ledger/budgets.h"
 #include "ledger/limits/failed_runs.h"
+#include "ledger/limits/ranking.h"
 #include "protocol/risk.h"
 
 namespace headroom::ledger {
@@ -46,6 +51,7 @@ private:
         NodeId worker;
         Instant sent_at;
         Progress progress = Progress::running;
+        bool is_repeat = false;  // Prices have not moved far since the last.
     };
     // It goes to each worker in turn until one answers.
     struct Batched {
@@ -54,13 +60,6 @@ private:
         Instant send_at;
         Duration wait{};
         std::uint32_t turn = 0;
-    };
-
-    struct Ranked {
-        std::pair<double, std::uint64_t>
-            priority;  // Of equals, the one chosen longest ago is first.
-        double overdue_s = 0;
-        AccountId id{};
     };
 
     [[nodiscard]] model::Source source() const { return policies_.model->source; }
@@ -81,12 +80,15 @@ private:
     [[nodiscard]] bool may_start(Instant now, AccountId id) const;
     [[nodiscard]] std::size_t best_kept() const;
     void make_room_for_accounts();
-    // These four add to `ranked_`.
+    // These four add to the rankings.
     void rank(Instant now, std::int64_t wall_ns, std::size_t place);
     void rank_next(Instant now, std::size_t awake, std::size_t dormant);
     void scout(Instant now);
     void renew_ranking(Instant now, std::size_t count);
     void keep_the_best();
+    // Null if none is to run now.
+    [[nodiscard]] const Ranking::Entry* next_ranked(Instant now, bool may_repeat);
+    [[nodiscard]] bool is_far_moved(AccountId id) const;
     [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count,
                                                 std::span<const Price> market);
     void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);
@@ -105,8 +107,9 @@ private:
     std::size_t next_to_reopen_ = 0;
     std::uint32_t batched_ = 0;
     std::map<AccountId, Batched> batch_;
-    std::vector<Ranked> ranked_;  // Between calls, the few that most wanted a run when last seen.
-    bool has_left_out_ = false;
+    Ranking far_moved_;
+    Ranking others_;
+    Instant upkeep_at_;
     Instant ranking_stands_until_;
     std::set<AccountId> awaited_;  // By orders, since the last choice.
     std::size_t next_awake_ = 0;
