@@ -203,11 +203,25 @@ Result<> run_drills(Cluster& cluster, const Traders& traders, Random& random, Du
         .and_then([&] { return require_prices_to_be_guarded(cluster, traders, random); });
 }
 
-Result<> test_takeover(Cluster& cluster, Traders& traders, Random random) {
+Duration reopening_delay(std::uint64_t seed) {
+    return works_in_slices(seed) ? Random(seed).spread(5ms, 800ms) : Duration{};
+}
+
+Result<> test_takeover(Cluster& cluster, Traders& traders, std::uint64_t seed) {
+    Random random(seed * 79);
     cluster.tool().confirm_doubted_prices();
     return settle(cluster)
         .and_then([&] { return rush_through_a_takeover(cluster, traders, random); })
-        .and_then([&] { return require_approvals(cluster, traders); });
+        .and_then([&] { return require_approvals(cluster, traders); })
+        .and_then([&]() -> Result<> {
+            if (!has_lenders(seed)) return {};
+            return settle(cluster)
+                .and_then([&] {
+                    return rush_without_a_borrower(cluster, traders, random,
+                                                   reopening_delay(seed) > 250ms);
+                })
+                .and_then([&] { return require_approvals(cluster, traders); });
+        });
 }
 
 Result<> judge(const audit::Findings& findings) {
@@ -278,8 +292,7 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
                                    : Result<>{};
         })
         .and_then([&] {
-            return rushes_takeovers(seed) ? test_takeover(cluster, traders, Random(seed * 79))
-                                          : Result<>{};
+            return rushes_takeovers(seed) ? test_takeover(cluster, traders, seed) : Result<>{};
         })
         .and_then([&] { return cluster.finish(); })
         .and_then(judge)
@@ -369,7 +382,7 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
     if (has_lenders(seed)) add_lenders(blueprint, seed);
     if (works_in_slices(seed)) {
         blueprint.policies.slice_max = 2;
-        blueprint.policies.reopening_delay = Random(seed).spread(5ms, 800ms);
+        blueprint.policies.reopening_delay = reopening_delay(seed);
     }
     // As with sixty gateways, or else a little longer than the tick.
     if (keeps_a_beat(seed)) {
