@@ -20,6 +20,13 @@ A leader in a shock has turns of 20 to 60 ms, which look just like distance. So 
 
 Handing a shard back to its own node now goes by the same comparison. Otherwise a crowded successor would have returned it to the slow node every 3 s.
 
+## A link that is only full
+
+On 76 separate machines, leaders changed with no fault given in four runs of ten. The logs of all such runs had 27 offers for a slow link, against 11 for unheard gateways.
+Typical trips were 31 to 65 ms against 6 to 30. But the leader carries the shard's traffic and the standby none, so the slowness went with the shard, and some successors gave it up in turn.
+It had taken only 0.1 s of evidence. The leader now goes by the shortest of each peer's last six trips, so one quick answer in 0.3 s keeps it. A link that is 60 ms slow is still left within 0.7 s.
+This has run only in the simulator.
+
 ## Figures
 
 Local, in the two runs of [two feeds](two-feeds.md#figures), where the shard has half of a million orders a second. With 60 ms added, the leader offered its shard after 0.33 s, and the successor led after 0.5 s.

@@ -80,6 +80,31 @@ That cost 44,000 to 100,000 orders in each calm failover, more than the failover
 
 **Sheets took seconds to reach the last gateway.** One allowance of rows was shared in the order of seats. Each now has its part, and a sheet that goes to all is not sent again.
 
+## The first 200 ms
+
+Kills still took 181 and 402 ms, and a pause and a cut 471 and 495. We logged each turn of the successor and sampled its core, on seed 8401 with only the leader's faults. In ms:
+
+| Step | A calm kill | A kill in the fall | A pause | What it was | Change | Then, for all four faults |
+| --- | --- | --- | --- | --- | --- | --- |
+| The process ends, until its sockets close | 40 | 29 | | The kernel frees its memory first. | None | 20 to 33 |
+| From then to the bid | 47 | 63 | | Two heartbeats for a leader to dial again | A standby that has lost its own connection too bids at once. | 2 to 8 |
+| The election | 22 | 95 | 30 | 52 ms made the model's tables, on a crowded core, before the bid had left. Each later step waited for a valuation. | Tables are made at the start. The bid leaves and the thread moves first. Nothing is valued after the bid. | 11 to 18 |
+| Invitations leave | 6 | 12 | 21 | They waited for the first round. | They go before it. | 4 to 8 |
+| First reports and waiting fills are read | 45 | 122 | 109 | 138,000 visits to pools in which a new session can hold nothing, and gateways' routine reports | Neither happens. | 21 to 62 |
+| The first look and updates | 6 | 18 | 46 | Valuations in doubt, and levelling | No levelling yet | 8 to 54 |
+| Those are saved, and leave | 15 | 63 | 72 | Two rounds of 20 to 36 ms, which opened other accounts | None is opened until half of the gateways have confirmed. | 4 to 40 |
+| First grant | 181 | 402 | 471 | | | 88, 75, 327 and 376 |
+
+The changes were timed only together, once, and on another host. In the second kill the agents were up to 280 ms late for their invitations, so its last grant came after 351 ms.
+
+**Opening the others cost as much as the outage.** Each round opened 64 accounts for the plan and 64 for refused orders, levelled 96, and sent it all. So the word was late for the busy accounts, which were open already.
+Accounts are now opened between beats, like levelling. In the second after the calm kill, `price_move` went from 28,000 orders to under 1,000, with `recalled` at 7,000 for 8,000.
+After the fall the first went from 166,000 to 34,000, but the second from 16,000 to 48,000.
+
+**A standby that keeps its valuations warm was again not built.** The successor values the busiest accounts while it waits for the gateways' answers, which take as long.
+
+**A stall of the whole machine unseated leaders.** Keepers woke, answered a standby before they had heard the leader, and counted their own sleep as its silence. They now leave that out.
+
 ## How it is checked
 
 `spec/takeover.pml` models brief reports, a journal that has gone back, and an account that waits. Three seeds in ten rush at one account's limit through a takeover, and

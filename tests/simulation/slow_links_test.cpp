@@ -77,6 +77,17 @@ TEST_F(SlowLeader, StaysWhileAllAreSlowAndWhenAllRecover) {
     }
 }
 
+// As a link does that its own traffic fills.
+TEST_F(SlowLeader, StaysWhileItsLinkIsSlowOnlyInSpells) {
+    start();
+    for (int round = 1; round <= 20; ++round) {
+        slow_down(ledger(0), 35ms);
+        EXPECT_EQ(new_terms_in(300ms), 0) << round;
+        slow_down(ledger(0), {});
+        EXPECT_EQ(new_terms_in(150ms), 0) << round;
+    }
+}
+
 TEST_F(SlowLeader, StaysWhileItsGatewaysAreSlowNowAndThen) {
     start();
     for (int round = 1; round <= 40; ++round) {

@@ -161,6 +161,44 @@ TEST_F(WarmTakeover, ANewGatewayIsReadyOnlyOnceEveryAccountIsOpen) {
     EXPECT_EQ(reason(0, order(investor, 1)), Reason::none);
 }
 
+TEST_F(WarmTakeover, ALeaderThatHangsUpOnAllIsReplacedWithinAHeartbeat) {
+    start();
+    const NodeId leader = cluster().leader(0);
+    cluster().apply(Fault::kill, leader);
+    EXPECT_TRUE(
+        world().run_until([&] { return !traced(TraceKind::leading, world().now()).empty(); },
+                          blueprint.settings.leader_heartbeat * 3 / 2));
+    cluster().apply(Fault::start, leader);
+}
+
+TEST_F(WarmTakeover, ALeaderThatHangsUpOnlyOnItsStandbysStays) {
+    start();
+    const Duration began = world().now();
+    for (int turn = 0; turn < 100; ++turn) {
+        for (const std::uint32_t index : {1, 2})
+            world().hang_up(cluster().leader(0), {Role::ledger, index});
+        world().run_for(7ms);
+    }
+    EXPECT_TRUE(traced(TraceKind::leading, began).empty());
+}
+
+// The leader shares the keepers' host, and is the last to get a core again.
+TEST_F(WarmTakeover, AStallOfTheKeepersTooUnseatsNobody) {
+    start();
+    const Duration began = world().now();
+    const NodeId leader = cluster().leader(0);
+    const std::array keepers{NodeId{Role::keeper, 0}, NodeId{Role::keeper, 1},
+                             NodeId{Role::keeper, 2}};
+    cluster().apply(Fault::pause, leader);
+    for (const NodeId keeper : keepers) cluster().apply(Fault::pause, keeper);
+    world().run_for(300ms);
+    for (const NodeId keeper : keepers) cluster().apply(Fault::resume, keeper);
+    world().run_for(50ms);
+    cluster().apply(Fault::resume, leader);
+    world().run_for(1s);
+    EXPECT_TRUE(traced(TraceKind::leading, began).empty());
+}
+
 TEST_F(WarmTakeover, AStallOf150MsUnseatsNobody) {
     start();
     const Duration began = world().now();

@@ -481,10 +481,10 @@ bool Purses::take_turn(AccountId account) {
     if (!purse.touched) show_beside(account, purse);
     if (purse.counts()) relax(account, purse);
     const bool has_aged_news = purse.tally != nullptr && purse.tally->age_news();
-    if (purse.free() != purse.free_reported || purse.unreported_fills > 0 || purse.blocked ||
-        has_aged_news) {
+    const bool has_moved =
+        purse.free() != purse.free_reported && !hushed_[board_.topology.shard_of(account)];
+    if (has_moved || purse.unreported_fills > 0 || purse.blocked || has_aged_news)
         make_due(account);
-    }
     return purse.has_turns = purse.due || purse.charges != 0 || purse.counts() ||
                              (purse.tally != nullptr && purse.tally->loose() > 0);
 }
@@ -512,6 +512,7 @@ void Purses::report(AccountId account) {
 
 // A successor takes a budget that is left out to be all free, so its use is news.
 void Purses::report_all(std::uint32_t shard, bool is_brief) {
+    hushed_[shard] = is_brief;
     board_.slots.for_each([&](AccountId account) {
         if (board_.topology.shard_of(account) != shard) return;
         Purse& purse = purses_[raw(account)];

@@ -73,6 +73,8 @@ public:
     // These two are for a new session. A brief report has only what is due or owed, and what no
     // journal has.
     void report(AccountId account);
+    // From a brief report until this, small news waits, so that a successor has less to read.
+    void on_update(std::uint32_t shard) { hushed_[shard] = false; }
     void report_all(std::uint32_t shard, bool is_brief = false);
     // Call it just after settle().
     void take_usage(std::uint32_t shard, BudgetReport& report);
@@ -133,6 +135,7 @@ private:
     std::vector<std::vector<AccountId>> batches_;  // Of those that have turns.
     std::uint32_t batch_ = 0;
     Instant batch_due_;
+    std::array<bool, shards_max> hushed_{};
 };
 
 }  // namespace headroom::gateway

@@ -45,6 +45,7 @@ bool ShardLink::accept(Instant now, const BudgetUpdate& update) {
     }
     if (update.lends != 0) lender_.open(leader_.index, report_.epoch);
     saved_.on_update(report_.epoch, update);
+    purses_.on_update(report_.shard);
     ++report_.applied;
     report_.seated = 1;
     heard_at_ = now;

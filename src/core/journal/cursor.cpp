@@ -10,6 +10,7 @@ namespace headroom::journal {
 namespace {
 constexpr std::size_t read_ahead_bytes = 2 << 20;
 constexpr Duration poll_interval = 10ms;
+constexpr Duration hurried_poll_interval = 1ms;
 constexpr Duration reply_timeout_min = 60ms;
 constexpr Duration reply_timeout_max = 4s;
 constexpr Duration shun_for = 1s;
@@ -32,6 +33,10 @@ Cursor::Cursor(Host& host, const Topology& topology, JournalId journal, Index fi
 void Cursor::accept(Lineage lineage) {
     accepted_ = std::move(lineage);
     if (!waiting_) ask_at_ = {};
+}
+
+void Cursor::hurry() {
+    if (!waiting_) ask_at_ = std::min(ask_at_, asked_at_ + hurried_poll_interval);
 }
 
 void Cursor::prefer(std::size_t copy) {

@@ -57,6 +57,8 @@ public:
     void accept(Lineage lineage);
     // Asks this copy next, and at once.
     void prefer(std::size_t copy);
+    // More is known to be saved, and something waits for it.
+    void hurry();
 
 private:
     void on_fetched(Instant now, std::size_t copy, Fetched& reply);

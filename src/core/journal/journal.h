@@ -86,6 +86,8 @@ public:
     virtual ~Replica() = default;
     virtual bool on_message(Instant now, NodeId from, Frame frame) = 0;
     virtual void on_tick(Instant now) = 0;
+    // As Node::on_hangup().
+    virtual void on_hangup(Instant now, NodeId peer) = 0;
     // Only between on_elected and on_deposed. It never calls the state machine.
     virtual Index append(Instant now, Bytes entry) = 0;
     [[nodiscard]] virtual Index saved() const = 0;

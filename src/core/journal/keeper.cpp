@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/absence_meter.h"
 #include "journal/compactor.h"
 #include "journal/fetches.h"
 #include "journal/holes.h"
@@ -22,6 +23,7 @@ namespace {
 // Longer than the pause between any writer's heartbeats.
 constexpr Duration writer_absent_after = gateway_heartbeat * 3 / 2;
 constexpr Duration loading_tick = 5ms;
+constexpr Duration usual_gap_max = 25ms;  // Between two turns. An idle keeper's is 10 ms.
 // Each wakes another process, which is slow. The ledger's appends get their turn in between.
 constexpr int bulk_acknowledgements_per_tick = 8;
 
@@ -54,7 +56,7 @@ public:
     Keeper(Host& host, Disk& disk, const Settings& settings, std::uint32_t index, KeeperSizes sizes)
         : host_(host),
           topology_(settings.topology),
-          hangup_silence_(settings.leader_timeout - 2 * settings.leader_heartbeat),
+          hangup_silence_(silence_at_hangup(settings)),
           holder_silence_max_(holder_silence_max(settings)),
           self_{Role::keeper, index},
           cluster_(disk.cluster()),
@@ -73,6 +75,7 @@ public:
           }) {}
 
     void on_message(Instant now, NodeId from, Frame frame) override {
+        excuse_leaders(now);
         if (answer_sounding(host_, from, frame)) return;
         const auto query = [&](const KeeperQuery& got) { on_query(now, from, got); };
         const auto if_held = [&](JournalId journal) {
@@ -123,6 +126,7 @@ public:
     }
 
     Instant on_tick(Instant now) override {
+        excuse_leaders(now);
         if (loader_) {
             peers_.on_tick(now);
             if (!loader_->on_tick(now, peers_.all_loaded())) return now + loading_tick;
@@ -146,6 +150,18 @@ public:
 private:
     [[nodiscard]] bool holds(JournalId journal) const {
         return Placement(topology_, journal).copy_on(self_).has_value();
+    }
+
+    // After a stall, a standby's question may be read before the leader's heartbeats are. And the
+    // leader may have stood still with this keeper, if they share a host.
+    void excuse_leaders(Instant now) {
+        const Duration away = absence_.since_last(now);
+        if (away == Duration{}) return;
+        for (std::uint32_t shard = 0; shard < topology_.shards; ++shard) {
+            const auto users = users_.find(journal_of_shard(shard));
+            if (users != users_.end() && users->second.heard_at != Instant{})
+                users->second.heard_at += away;
+        }
     }
 
     // An earlier release's folder may be another cluster's. So nothing is served from it until the
@@ -345,6 +361,7 @@ private:
     Topology topology_;
     Duration hangup_silence_;
     Duration holder_silence_max_;
+    AbsenceMeter absence_{usual_gap_max};
     NodeId self_;
     std::uint64_t cluster_;
     bool is_unproven_ = false;

@@ -71,6 +71,7 @@ public:
 
     void on_tick(Instant now) override {
         if (started_at_ == Instant{}) started_at_ = now;
+        if (crash_ && (now >= crash_->until || promised_ != crash_->epoch)) crash_.reset();
         if (leading_) attestation_.advance(takeover_->appender().lineage(), takeover_->saved());
         attestation_.on_tick(now);
         checkpoints_.on_tick(now);
@@ -86,9 +87,19 @@ public:
         if (!checkpoints_.drafting()) follow(now);
         watch_for_loss(now);
         if (!takeover_) watch_leader(now);
-        if (may_lead_soon() && state_.prepare(now, /*has_bid=*/takeover_.has_value()) &&
+        if (may_lead_soon(now) && state_.prepare(now, /*has_bid=*/takeover_.has_value()) &&
             takeover_ && takeover_->won()) {
             lead_if_caught_up(now);
+        }
+    }
+
+    // Keepers give a leader that has hung up two heartbeats to dial again. One that has hung up on
+    // its standbys too has crashed.
+    void on_hangup(Instant now, NodeId peer) override {
+        const Topology& topology = settings_.topology;
+        if (ballot_ && peer.role == Role::ledger &&
+            topology.rank_of(raw(journal_), peer.index) == (promised_ & rank_mask)) {
+            crash_ = {promised_, now + 3 * settings_.leader_heartbeat};
         }
     }
 
@@ -208,16 +219,17 @@ private:
 
     [[nodiscard]] bool is_leaderless() const {
         if (leading_) return false;
-        return takeover_ || (ballot_ && ballot_->silent_for(settings_.leader_timeout / 4));
+        return takeover_ || crash_ ||
+               (ballot_ && ballot_->silent_for(settings_.leader_timeout / 4));
     }
 
     // A node that leads another shard leaves this one to an idle standby, if it can. Preparing may
-    // take a core from a leader that is only slow, so it waits, and the third rank leaves it to the
-    // standby that will bid first.
-    [[nodiscard]] bool may_lead_soon() const {
-        return takeover_ ||
-               (rank_ < 2 && ballot_ && ballot_->silent_for(settings_.leader_timeout / 2) &&
-                applied_ >= ballot_->highest_saved() && !state_.is_busy());
+    // take a core from a leader that is only slow, so it waits, and is left to the standby that
+    // will bid first.
+    [[nodiscard]] bool may_lead_soon(Instant now) const {
+        return takeover_ || (ballot_ && place(now) == 0 &&
+                             ballot_->silent_for(settings_.leader_timeout * 3 / 4) &&
+                             applied_ >= ballot_->highest_saved() && !state_.is_busy());
     }
 
     void follow(Instant now) {
@@ -255,7 +267,8 @@ private:
             bids_from_ = now + 2 * settings_.leader_heartbeat;
         }
         if (applied_ <= saved) ahead_.end();
-        if (applied_ >= saved && ballot_->silent_for(patience(now, promised))) {
+        if (applied_ < saved && is_leaderless()) cursor_->hurry();
+        if (applied_ >= saved && ballot_->silent_for(patience(now))) {
             if (now >= bids_from_ && !ahead_of_keepers(now) && keepers_have_all_it_has_seen() &&
                 (promised != 0 || had_time_to_found(now))) {
                 bid(now, Succession::after_silence);
@@ -296,20 +309,27 @@ private:
         });
     }
 
-    [[nodiscard]] Duration patience(Instant now, Epoch promised) const {
-        if (promised == 0) return rank_ * founding_patience * settings_.leader_timeout;
-        // A leader that has only just been lost needs no turn.
-        const bool skips =
-            (promised & rank_mask) < rank_ && now < led_at_ + 2 * settings_.leader_timeout;
-        const std::uint32_t place =
-            now < resigned_until_ ? settings_.topology.replicas() + 1 : rank_ - (skips ? 1 : 0);
-        return settings_.leader_timeout + place * settings_.leader_heartbeat + grace(now);
+    // In the order of bidding. A leader that has only just been lost needs no turn.
+    [[nodiscard]] std::uint32_t place(Instant now) const {
+        if (now < resigned_until_) return settings_.topology.replicas() + 1;
+        const bool is_lost = crash_ || now < led_at_ + 2 * settings_.leader_timeout;
+        return rank_ - ((promised_ & rank_mask) < rank_ && is_lost ? 1 : 0);
+    }
+
+    [[nodiscard]] Duration founding_wait() const {
+        return rank_ * founding_patience * settings_.leader_timeout;
+    }
+
+    [[nodiscard]] Duration patience(Instant now) const {
+        if (promised_ == 0) return founding_wait();
+        return (crash_ ? silence_at_hangup(settings_) : settings_.leader_timeout) +
+               place(now) * settings_.leader_heartbeat + grace(now);
     }
 
     // The keepers may have been up long before the ledgers, so their word alone would let whichever
     // node starts first take every shard.
     [[nodiscard]] bool had_time_to_found(Instant now) const {
-        return now - started_at_ >= patience(now, 0);
+        return now - started_at_ >= founding_wait();
     }
 
     [[nodiscard]] Duration checkpoint_age_max() const {
@@ -389,6 +409,11 @@ private:
     std::uint64_t bytes_since_checkpoint_ = 0;
     Instant started_at_;
     Epoch promised_ = 0;
+    struct Crash {
+        Epoch epoch = 0;
+        Instant until;  // A leader that has not been replaced by then has dialled again.
+    };
+    std::optional<Crash> crash_;
     Index seen_saved_ = 0;
     Instant led_at_;  // When it last saw a leader save.
     Instant bids_from_;

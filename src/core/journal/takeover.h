@@ -13,6 +13,11 @@ namespace headroom::journal {
 
 constexpr std::uint64_t takeovers_in(Epoch epoch) { return epoch >> 32; }
 
+// A keeper counts a leader's hang-up as this much silence.
+inline Duration silence_at_hangup(const Settings& settings) {
+    return settings.leader_timeout - 2 * settings.leader_heartbeat;
+}
+
 class Takeover {
 public:
     Takeover(Host& host, const Settings& settings, JournalId journal, Epoch above, Instant now);

@@ -124,8 +124,11 @@ void Budgets::on_session(Instant now, Seat seat, AccountId id) {
 
 std::vector<AccountId> Budgets::begin_session(Seat seat) {
     std::vector<AccountId> held = audience_.begin_session(seat);
-    std::erase_if(
-        held, [&](AccountId id) { return reopening_.waits(id) && escrow_.pool(id) == nullptr; });
+    // Only an earlier session with this leader can have left it anything in a pool.
+    const bool is_new = sessions_.all()[seat].number == 0;
+    std::erase_if(held, [&](AccountId id) {
+        return reopening_.waits(id) && (is_new || escrow_.pool(id) == nullptr);
+    });
     return held;
 }
 
@@ -239,8 +242,11 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
         if (!books.owns(shortage.account) || !is_awake(shortage.account) ||
             index_of(shortage.instrument) >= names.instruments())
             continue;
-        if (edit(shortage.account).safety.valued_at == Instant{} ||
-            reopening_.waits(shortage.account)) {
+        if (reopening_.waits(shortage.account)) {
+            reopening_.ask_for(shortage.account);
+            continue;
+        }
+        if (edit(shortage.account).safety.valued_at == Instant{}) {
             touch(now, shortage.account);
             if (--valuations_left_ < 0) continue;
             revalue(now, shortage.account);
@@ -540,12 +546,12 @@ bool Budgets::do_work(Instant now, Rhythm::Round round) {
     if (unswept_ > 0) sweep(now);
     // No gateway has an update from this leader before its first sweep is done.
     if (!swept_edition_ && unswept_ > 0) return true;
-    if (!reopening_.is_over()) reopen_more(now);
     price_turn_.work(now, round.looks, holds_word_);
     closings_.trim(now);
-    if (!round.levels) return false;
+    if (!round.levels || reopening_.awaits_first_updates(now)) return false;
     // Every gateway is waiting for the word on this look.
     if (round.looks && price_turn_.is_awaited()) return true;
+    if (!reopening_.is_over()) reopen_more(now);
     power_calls_.on_tick(now);
     if (const auto over = limits_.inquests().work(now)) {
         const auto& [id, evidence] = *over;

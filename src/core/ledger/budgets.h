@@ -87,11 +87,11 @@ public:
     [[nodiscard]] bool is_word_late() const { return price_turn_.is_late(); }
     [[nodiscard]] bool take_stops() { return price_turn_.take_stops(); }
     [[nodiscard]] bool is_hurried() const {
-        return reviews_ < hurry_until_review_ || undiscounted_ > 0;
+        return reviews_ < hurry_until_review_ || undiscounted_ > 0 || !reopening_.is_over();
     }
     // A command or a takeover is under way, and each of its slices goes out at once.
     [[nodiscard]] bool is_pressed() const {
-        return unswept_ > 0 || !reopening_.is_over() || bulletins_.owes_first_updates();
+        return unswept_ > 0 || bulletins_.owes_first_updates();
     }
     // Stops, or the word on prices, wait for the next call.
     [[nodiscard]] bool is_urgent() const { return unswept_ > 0 || price_turn_.is_unfinished(); }

@@ -76,6 +76,12 @@ public:
         if (found == shards_.end() || found->second.leads == 0) detour_.on_message(from, frame);
     }
 
+    void on_hangup(Instant now, NodeId peer) override {
+        if (peer.role != Role::ledger) return;
+        const Buffer body = wire::encode(PeerHungUp{peer});
+        pass_to_all(now, the_front, {PeerHungUp::type, body});
+    }
+
     Instant on_tick(Instant now) override {
         prices_.rest_for(all_stand_by() && wakefulness_.may_rest(now) ? resting_tick : Duration{});
         const Instant next = prices_.on_tick(now);

@@ -50,6 +50,12 @@ struct ShardsLed {
     std::uint32_t count = 0;
 };
 
+// Node::on_hangup(), for another ledger node.
+struct PeerHungUp {
+    static constexpr MessageType type = 189;
+    NodeId peer;
+};
+
 // A keeper's answer names only the client that asked, which is a random number. So some bits of
 // each number that a shard draws say which shard it is. No other use of them looks at those.
 inline constexpr int drawer_shift = 24;

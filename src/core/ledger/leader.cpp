@@ -31,7 +31,9 @@ Leader::Leader(Office office, Understudy&& understudy, const Silences& silences,
       elected_at_(now),
       rhythm_(std::min(office_.settings.topology.gateways, beat_gateways_max) *
                   policies.beat_per_gateway,
-              office_.settings.tick) {}
+              office_.settings.tick) {
+    office_.release();  // Gateways answer its invitations while it values their accounts.
+}
 
 // Each of these messages begins with its shard. That is read in place, since a node that leads
 // several would otherwise decode each message once for each.

@@ -82,7 +82,9 @@ public:
           kept_kills_(premises.host, disk, premises.settings, shard, premises.node),
           replica_(make_replica()),
           abdication_(premises.host, premises.settings.topology, premises.soundings, premises.node,
-                      shard) {}
+                      shard) {
+        warm_tables(*premises.policies.model, premises.founding);
+    }
 
     void apply(Instant now, journal::Index index, Bytes entry) override {
         require(records::for_each_record(entry, [&]<class Record>(const Record& record) {
@@ -123,6 +125,10 @@ public:
     // Books that this node can't lead with are refused only if it is elected.
     bool prepare(Instant now, bool has_bid) override {
         if (!check_room_for_additions()) return true;
+        prepared_at_ = now;
+        has_bid_ = has_bid;
+        // This turn ends first, so that its bid leaves, and its thread gets a leader's core.
+        if (!std::exchange(is_called_, true) && !understudy_) return false;
         if (spare_) {
             understudy_ = std::move(spare_);
             understudy_->resume(premises_.prices);
@@ -132,9 +138,7 @@ public:
         }
         // So that it has a connection to each gateway by the time it leads.
         if (!books_->holders().empty()) premises_.soundings.survey(now);
-        understudy_->rehearse(now, premises_.settings.price_threshold, /*is_brief=*/has_bid);
-        prepared_at_ = now;
-        has_bid_ = has_bid;
+        understudy_->rehearse(now, premises_.settings.price_threshold, /*has_bid=*/has_bid);
         return understudy_->has_states();
     }
 
@@ -148,6 +152,7 @@ public:
             std::move(*understudy_), silences_, premises_.policies, premises_.prices,
             premises_.lender, premises_.node, now);
         understudy_.reset();
+        is_called_ = false;
         for (const CommandRequest& kill : kept_kills_.requests()) {
             leader_->on_message(now, {Role::ledger, premises_.node},
                                 {CommandRequest::type, wire::encode(kill)});
@@ -172,6 +177,10 @@ public:
         return (replica_ && replica_->on_message(now, from, frame)) ||
                (leader_ && leader_->on_message(now, from, frame)) ||
                kept_kills_.on_message(now, from, frame, *books_);
+    }
+
+    void on_hangup(Instant now, NodeId peer) {
+        if (replica_) replica_->on_hangup(now, peer);
     }
 
     // From another ledger node, which may mean another shard.
@@ -208,7 +217,7 @@ public:
 
     [[nodiscard]] Instant elected_at() const { return elected_at_; }
     [[nodiscard]] bool leads() const { return leader_ != nullptr; }
-    [[nodiscard]] bool is_standing_by() const { return !leader_ && !understudy_; }
+    [[nodiscard]] bool is_standing_by() const { return !leader_ && !is_called_; }
 
     Instant on_tick(Instant now, std::span<const InstrumentId> changed_prices) {
         Instant next = now + premises_.settings.tick;
@@ -227,13 +236,18 @@ public:
         }
         if (replica_) replica_->on_tick(now);
         if (relieve_by_) take_offer(now);
-        if (now - prepared_at_ > premises_.settings.leader_timeout) set_understudy_aside();
+        if (now - prepared_at_ > premises_.settings.leader_timeout) {
+            set_understudy_aside();
+            is_called_ = false;
+        }
         keep_spare_understudy(now);
         if (is_standing_by() && premises_.wakefulness.may_rest(now) && replica_ &&
             replica_->is_at_rest())
             return std::max(next,
                             now + std::min(resting_tick, premises_.settings.leader_heartbeat / 5));
-        if (!understudy_ || prepared_at_ != now) return next;
+        if (leader_ && elected_at_ == now) return now;
+        if (!is_called_ || prepared_at_ != now) return next;
+        if (!understudy_) return now;
         return (has_bid_ ? understudy_->has_states() : understudy_->is_ready()) ? next : now;
     }
 
@@ -353,6 +367,7 @@ private:
     Instant spare_due_;
     std::uint32_t edition_seen_ = 0;
     Instant prepared_at_;
+    bool is_called_ = false;  // It has lately been told to prepare.
     bool has_bid_ = false;
     std::unique_ptr<Leader> leader_;
     std::optional<Instant> resigned_at_;
@@ -405,6 +420,8 @@ public:
         if (from == the_front) {
             host_.dispatch<ShardsLed>(frame,
                                       [&](ShardsLed led) { premises_.shards_led = led.count; });
+            host_.dispatch<PeerHungUp>(frame,
+                                       [&](PeerHungUp news) { shard_.on_hangup(now, news.peer); });
             return;
         }
         premises_.wakefulness.on_message(now, from);

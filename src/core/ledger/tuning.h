@@ -37,7 +37,7 @@ inline constexpr std::size_t common_reviews_per_call = 160;  // or so many in th
 inline constexpr std::size_t reviews_between_readings = 32;  // or so many of express debtors.
 // A successor's first updates have so many accounts, and it then opens the others.
 inline constexpr std::size_t reopened_first = 128;
-inline constexpr std::size_t reopened_per_call = 64;
+inline constexpr std::size_t reopened_per_call = 48;
 inline constexpr std::size_t retirements_per_call = 512;
 inline constexpr std::size_t cards_per_call = 256;
 inline constexpr std::size_t cancels_per_call = 4096;

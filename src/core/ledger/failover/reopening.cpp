@@ -71,15 +71,26 @@ void Reopening::open(Instant now, AccountId id) {
     take_use(now, id, latest_[place]);
     if (--left_ != 0) return;
     order_ = {};
+    asked_for_ = {};
     kept_ = {};
     latest_ = {};
 }
 
-std::optional<AccountId> Reopening::next(Instant now) {
-    const auto served = std::ranges::count_if(with_.sessions.all(), &Session::updates);
+bool Reopening::awaits_first_updates(Instant now) {
+    if (has_served_ || is_over()) return false;
+    const auto has_confirmed = [](const Session& each) {
+        return each.updates > each.unconfirmed.size();
+    };
+    const auto served = std::ranges::count_if(with_.sessions.all(), has_confirmed);
     const auto live = std::ranges::count(with_.office.books.holders(), Stage::live, &Holder::stage);
-    const Duration wait = 4 * served < 3 * live ? with_.office.settings.leader_timeout : Duration{};
-    if (now - began_at_ < wait + with_.policies.reopening_delay) return std::nullopt;
+    has_served_ = 2 * served >= live || now - began_at_ >= with_.office.settings.leader_timeout;
+    return !has_served_;
+}
+
+std::optional<AccountId> Reopening::next(Instant now) {
+    while (!asked_for_.empty() && !waits(asked_for_.front())) asked_for_.pop_front();
+    if (!asked_for_.empty()) return asked_for_.front();
+    if (now - began_at_ < with_.policies.reopening_delay) return std::nullopt;
     while (!order_.empty() && !waiting_[order_.back()]) order_.pop_back();
     if (order_.empty()) return std::nullopt;
     return with_.office.books.account_at(order_.back());

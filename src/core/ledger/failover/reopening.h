@@ -43,7 +43,11 @@ public:
     void greet(Instant now, Seat seat, AccountId id);
     // It makes the seats, if the account waits. The caller has it reviewed.
     void open(Instant now, AccountId id);
-    // The busiest that waits. None while opening more would only hold up the first updates.
+    // An order of an account that waits has been refused.
+    void ask_for(AccountId id) { asked_for_.push_back(id); }
+    // Until most gateways have theirs, any work that can wait would only hold them up.
+    [[nodiscard]] bool awaits_first_updates(Instant now);
+    // One that an order has asked for, or else the busiest that waits.
     [[nodiscard]] std::optional<AccountId> next(Instant now);
 
 private:
@@ -59,6 +63,8 @@ private:
 
     Parts with_;
     std::vector<std::uint32_t> order_;  // The next last.
+    std::deque<AccountId> asked_for_;
+    bool has_served_ = false;
     Places waiting_;
     std::size_t left_ = 0;
     std::deque<Kept> kept_;

@@ -16,7 +16,10 @@ constexpr Duration role_answer_term = 3s;
 bool Soundings::on_message(Instant now, NodeId from, Frame frame) {
     return host_.dispatch<Sounding>(frame, [&](const Sounding& sounding) {
         const Answer answer{now, attended_ - sounding.attended, now - sounding.sent};
-        for (LastTwo* last : {&peers_[from], &roles_[from.role]}) *last = {answer, last->front()};
+        for (Answers* last : {&peers_[from], &roles_[from.role]}) {
+            std::shift_right(last->begin(), last->end(), 1);
+            last->front() = answer;
+        }
     });
 }
 
@@ -51,7 +54,7 @@ Distance Soundings::distance(Instant now, bool is_least) const {
         std::vector<Duration> trips;
         for (const auto& [peer, last] : peers_) {
             if (peer.role != Distance::roles[leg] || now - last[1].at > answer_term) continue;
-            trips.push_back(is_least ? std::min(last[0].at_least, last[1].at_least)
+            trips.push_back(is_least ? std::ranges::min(last, {}, &Answer::at_least).at_least
                                      : std::max(last[0].at_most, last[1].at_most));
         }
         std::ranges::sort(trips);

@@ -2,8 +2,10 @@
 //
 // A leader can't tell its own slow link from slow peers, or from a centre that is far away. So it
 // has its standbys measure the same trips at the same time, and hands over only to one that is much
-// nearer. All doubt counts for the leader: it takes the shorter of two trips, and leaves out its
-// own long turns, while a standby takes the longer. See journal/slow-leaders.md.
+// nearer. All doubt counts for the leader: it takes the shortest of six trips, and leaves out
+// its own long turns, while a standby takes the longer of two. A link that is only full has a short
+// trip now and then, and its load would follow the shard to any successor. See
+// journal/slow-leaders.md.
 #pragma once
 
 #include <map>
@@ -38,15 +40,15 @@ private:
         Duration at_least{};
         Duration at_most{};
     };
-    using LastTwo = std::array<Answer, 2>;  // The newer first.
+    using Answers = std::array<Answer, 6>;  // The newest first.
 
     [[nodiscard]] Distance distance(Instant now, bool is_least) const;
 
     Host& host_;
     const Settings& settings_;
     const std::uint32_t shard_;
-    std::map<NodeId, LastTwo> peers_;
-    std::map<Role, LastTwo> roles_;
+    std::map<NodeId, Answers> peers_;
+    std::map<Role, Answers> roles_;
     Duration attended_{};  // The time so far, without the most of each long turn.
     Instant ticked_at_;
     Instant sound_at_;

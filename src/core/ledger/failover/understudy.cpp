@@ -1,5 +1,7 @@
 #include "ledger/failover/understudy.h"
 
+#include <ranges>
+
 #include "ledger/tuning.h"
 
 namespace headroom::ledger {
@@ -7,6 +9,12 @@ namespace {
 // A millisecond or two, so that heartbeats go on.
 constexpr std::size_t holdings_per_call = 4096;
 }  // namespace
+
+void warm_tables(const model::Model& model, const Reference& reference) {
+    constexpr std::size_t names_max = 1024;  // So many reach every table.
+    for (const InstrumentId id : reference.underlyings() | std::views::take(names_max))
+        model.cells_of(id, reference.contract(id).sector);
+}
 
 Understudy::Understudy(const model::Model& model, const Books& books, const Activity& activity,
                        prices::Client& market)
@@ -50,13 +58,14 @@ void Understudy::forget(AccountId id) {
     next_ = std::min(next_, books_.place_of(id));
 }
 
-void Understudy::rehearse(Instant now, double price_threshold, bool is_brief) {
+void Understudy::rehearse(Instant now, double price_threshold, bool has_bid) {
     std::size_t work = 0;
     for (; !has_states() && work < holdings_per_call; ++stated_, ++work) {
         if (!needs_state(books_.account(books_.account_at(stated_)))) continue;
         states.add(stated_);
         work += 8;
     }
+    if (has_bid) return;
     if (has_states() && busiest_.empty()) {
         busiest_.assign(states.places().begin(), states.places().end());
         activity.sort(busiest_);
@@ -65,7 +74,7 @@ void Understudy::rehearse(Instant now, double price_threshold, bool is_brief) {
     for (const std::uint32_t place : busiest_) {
         if (work < holdings_per_call) work += value(now, place, price_threshold);
     }
-    for (; !is_brief && !is_ready() && work < holdings_per_call; ++next_)
+    for (; !is_ready() && work < holdings_per_call; ++next_)
         work += 1 + value(now, next_, price_threshold);
 }
 

@@ -11,6 +11,9 @@
 
 namespace headroom::ledger {
 
+// A model makes its tables when they are first used, which would add 50 ms to a takeover.
+void warm_tables(const model::Model& model, const Reference& reference);
+
 class Understudy {
 public:
     Understudy(const model::Model& model, const Books& books, const Activity& activity,
@@ -43,8 +46,8 @@ public:
     }
     [[nodiscard]] bool survives(const records::Dropped& record);
 
-    // Values a few more accounts. If it is brief, only those that the first updates will have.
-    void rehearse(Instant now, double price_threshold, bool is_brief = false);
+    // Values a few more accounts. Once it has bid, that would hold up each step of the election.
+    void rehearse(Instant now, double price_threshold, bool has_bid = false);
     [[nodiscard]] bool has_states() const { return stated_ == states.size(); }
     [[nodiscard]] bool is_ready() const { return next_ == states.size(); }
 
