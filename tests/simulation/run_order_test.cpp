@@ -129,10 +129,12 @@ TEST_F(LargeTier, RunsEveryAccountAfterAShockInLittleMoreThanTheCoresNeed) {
 
 TEST_F(LargeTier, LeavesCoresIdleRatherThanKeepItsLeaderBusy) {
     start();
+    world().run_for(5s);  // The overnight runs are overdue.
     const Duration began = world().now();
     world().run_for(5s);
-    EXPECT_GT(traced(TraceKind::run_started, began).size(), 400);
-    EXPECT_LT(traced(TraceKind::run_started, began).size(), 550);
+    const std::size_t runs = traced(TraceKind::run_computed, began).size();
+    EXPECT_GT(runs, 400);
+    EXPECT_LT(runs, 550);
 }
 
 const auto shard_kinds =

@@ -194,7 +194,9 @@ void Leader::prepare_entry(Instant now) {
     editions_.on_tick(now);
     counts_.on_tick(now);
     unsettled_.on_tick();
-    if (now < prices_.fresh_until()) runs_.reopen_revised(now, prices_.prices());
+    if (now >= prices_.fresh_until()) return;
+    runs_.reopen_revised(now, prices_.prices());
+    runs_.start_awaited(now, prices_.prices());
 }
 
 // All that was committed has been appended.

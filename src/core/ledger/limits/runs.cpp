@@ -450,9 +450,25 @@ std::size_t Runs::slots_offered(Instant now, NodeId worker, const WorkerStatus& 
 void Runs::on_status(Instant now, NodeId worker, const WorkerStatus& status,
                      std::span<const Price> market) {
     heard_at_[worker] = now;
-    const std::size_t offered = slots_offered(now, worker, status);
-    if (offered == 0 || !opened() || market.empty()) return;
-    for (const AccountId id : choose(now, offered, market)) start(now, id, worker, market);
+    fill_slots(now, worker, slots_offered(now, worker, status), market);
+}
+
+void Runs::fill_slots(Instant now, NodeId worker, std::size_t count,
+                      std::span<const Price> market) {
+    declined_.erase(worker);
+    if (count == 0 || !opened() || market.empty()) return;
+    const std::vector<AccountId> chosen = choose(now, count, market);
+    for (const AccountId id : chosen) start(now, id, worker, market);
+    if (chosen.size() < count) declined_[worker] = count - chosen.size();
+}
+
+// An idle worker would not offer its slots again before its next heartbeat.
+void Runs::start_awaited(Instant now, std::span<const Price> market) {
+    if (awaited_.empty()) return;
+    std::erase_if(declined_, [&](const auto& each) { return !heard_at_.contains(each.first); });
+    if (declined_.empty()) return;
+    const auto [worker, count] = *declined_.begin();
+    fill_slots(now, worker, count, market);
 }
 
 void Runs::on_reply(Instant now, const RunReply& reply) {

@@ -28,6 +28,8 @@ public:
                    std::span<const Price> market);
     // Some of its orders may be waiting for a run.
     void on_report(const BudgetReport& report);
+    // Starts those on slots that it has been offered and has left idle.
+    void start_awaited(Instant now, std::span<const Price> market);
     void on_reply(Instant now, const RunReply& reply);
     // True while accounts are still waiting for their opening run.
     bool on_tick(Instant now);
@@ -91,6 +93,7 @@ private:
     [[nodiscard]] bool is_far_moved(AccountId id) const;
     [[nodiscard]] std::vector<AccountId> choose(Instant now, std::size_t count,
                                                 std::span<const Price> market);
+    void fill_slots(Instant now, NodeId worker, std::size_t count, std::span<const Price> market);
     void start(Instant now, AccountId id, NodeId worker, std::span<const Price> market);
 
     // In runs_overnight.cpp.
@@ -122,6 +125,7 @@ private:
     std::map<AccountId, Job> jobs_;
     FailedRuns failed_;
     std::map<NodeId, Instant> heard_at_;
+    std::map<NodeId, std::size_t> declined_;  // Slots, of each worker's last offer.
     Instant workers_awaited_until_;
 };
 
