@@ -1,7 +1,5 @@
 #include "ledger/failover/understudy.h"
 
-#include <ranges>
-
 #include "ledger/tuning.h"
 
 namespace headroom::ledger {
@@ -12,8 +10,9 @@ constexpr std::size_t holdings_per_call = 4096;
 
 void warm_tables(const model::Model& model, const Reference& reference) {
     constexpr std::size_t names_max = 1024;  // So many reach every table.
-    for (const InstrumentId id : reference.underlyings() | std::views::take(names_max))
-        model.cells_of(id, reference.contract(id).sector);
+    std::vector<InstrumentId> names = reference.underlyings();
+    names.resize(std::min(names.size(), names_max));
+    for (const InstrumentId id : names) model.cells_of(id, reference.contract(id).sector);
 }
 
 Understudy::Understudy(const model::Model& model, const Books& books, const Activity& activity,
