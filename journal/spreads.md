@@ -42,6 +42,30 @@ price, and an exchange recovers it from the legs. Venues disagree on the net pri
 Half a trade in the books is a false deficit, or false room if the half that is booked is a hedge. A fill says whether it awaits the next one.
 Batches and slices end only after a last leg, so all the legs are in one journal entry. The audit checks that.
 
+A real venue reports the legs one at a time, in parts, and twice.
+
+| Option | Verdict |
+| --- | --- |
+| Book each at once, and hold its event back from the ledger | The held events need their own saving, and must keep their order with ends and lists. |
+| **Hold the venue's reports until they make whole spreads** | The adapter already keeps and saves fills that wait. Each leg then goes the way of any order's fill. |
+
+A fill must be booked within 2 s, so a leg that stays alone is booked after 0.5 s, in one step with a stop of its account.
+
+A FIX session also has a ticket for each leg, so recovery after a crash follows ordinary orders. Its reports don't repeat the group of legs, which
+an engine with no dictionary rejects.
+
+## Speed
+
+`experiment_spread_check` times an iron condor from its first leg to its last answer, on one busy core with the tests' desk for an agent.
+
+| The account has | One option, p50; p99 in ns | Four legs | Four legs, each valued three times |
+| --- | --- | --- | --- |
+| Money free | 300; 351 | 1,703; 2,034 | 3,326; 5,500 |
+| Room only by scenario | 561; 752 | 2,545; 4,058 | 5,200; 20,238 |
+
+The last column is the first build, which valued each leg for its share of the price, for its charge and for the netting. It ran on a busier machine, where
+one option took 311 and 1,002 at p50.
+
 ## What is left
 
 - The ledger counts an ended gateway's open legs one by one, by their tokens. That proves no deficit, but it takes room.

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "headroom/labels.h"
 #include "headroom/types.h"
@@ -36,6 +37,16 @@ enum class Ask : std::uint8_t {
     status,
 };
 
+struct Leg {
+    Security security;
+    Side side = Side::buy;
+    ShortSale short_sale = ShortSale::none;
+    Quantity ratio = 1;
+    std::uint64_t venue_data = 0;
+    bool closes = false;
+    std::string position_effect;  // As its client gave it.
+};
+
 struct Request {
     Ask ask = Ask::order;
     std::string id;        // Capitals, digits and dashes. Only a status repeats one.
@@ -52,6 +63,10 @@ struct Request {
     std::uint64_t venue_data = 0;
     bool closes = false;  // It is reduce-only.
     Labels labels;        // Its own, and its order's for any that it leaves out.
+    // Only with Options::takes_spreads. The request then buys `quantity` spreads of these at the
+    // net `price`, and its `security` is the last leg's. Events count spreads too, but for each
+    // leg's own trades, which are Part::leg and name its security.
+    std::vector<Leg> legs;
 };
 
 enum class News : std::uint8_t {
@@ -174,6 +189,7 @@ struct Options {
     // request. It reports the firm's drop copy, with the firm's own names of its orders as `id`.
     bool shadow = false;
     bool has_only_trades = false;  // That drop copy doesn't tell when an order is taken or ends.
+    bool takes_spreads = false;    // The link reads Request::legs. Otherwise they are rejected.
 };
 
 // Any call throws std::runtime_error, with the cause, if the books can't be read or kept, or if a

@@ -98,6 +98,8 @@ public:
     [[nodiscard]] std::optional<std::uint32_t> home_of(AccountId account);
     // "stock", "future", "call" or "put". Empty for an unknown instrument.
     [[nodiscard]] std::string_view kind_of(InstrumentId instrument);
+    // The units in one lot. Zero for an unknown instrument.
+    [[nodiscard]] double multiplier_of(InstrumentId instrument);
     // The options with this strike that still trade, on a stock or a future. An option stands for
     // itself alone. The first call after a change of contracts takes a pass over all of them.
     [[nodiscard]] std::vector<ListedOption> find_options(InstrumentId underlying, Price strike);
@@ -151,7 +153,7 @@ public:
 
     // Like check(), but never spins, and waits up to `patience` for budget that is elsewhere.
     // If it returns nothing, as any order that asks for a loan does, the answer comes through
-    // Listener::on_answer.
+    // Listener::on_answer. It also takes the legs of a spread: see headroom/spread.h.
     [[nodiscard]] std::optional<Answer> submit(const Order& order, Duration patience = {});
     [[nodiscard]] std::optional<Answer> submit(const Order& amend, Duration patience,
                                                const Standing& replaced);

@@ -60,7 +60,8 @@ Initiator::~Initiator() { application_->initiator.stop(); }
 
 bool Initiator::logged_on() const { return application_->initiator.isLoggedOn(); }
 
-void Initiator::send(const std::string& type, const FixFields& fields) {
+void Initiator::send(const std::string& type, const FixFields& fields,
+                     const std::vector<FixFields>& legs) {
     FIX::Message message;
     message.getHeader().setField(FIX::FIELD::MsgType, type);
     for (const auto& field : fields) {
@@ -68,6 +69,11 @@ void Initiator::send(const std::string& type, const FixFields& fields) {
                                   ? static_cast<FIX::FieldMap&>(message.getHeader())
                                   : message;
         part.setField(field.first, field.second);
+    }
+    for (const FixFields& leg : legs) {
+        FIX::Group group(FIX::FIELD::NoLegs, FIX::FIELD::LegSymbol);
+        for (const auto& field : leg) group.setField(field.first, field.second);
+        message.addGroup(group);
     }
     FIX::Session::sendToTarget(message, *application_->initiator.getSessions().begin());
 }

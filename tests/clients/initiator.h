@@ -19,7 +19,8 @@ public:
 
     bool logged_on() const;
     // While it is not logged on, the engine keeps the message for a resend.
-    void send(const std::string& type, const FixFields& fields);
+    void send(const std::string& type, const FixFields& fields,
+              const std::vector<FixFields>& legs = {});
     // The application messages so far.
     std::vector<FixFields> received() const;
 

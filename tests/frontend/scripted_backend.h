@@ -8,6 +8,7 @@
 #include "base/units.h"
 #include "frontend/backend.h"
 #include "frontend/clients.h"
+#include "protocol/spread.h"
 #include "protocol/traders.h"
 
 namespace headroom::frontend {
@@ -70,6 +71,12 @@ public:
     std::string_view kind_of(InstrumentId instrument) override {
         return raw(instrument) < instruments.size() ? instruments[raw(instrument)].second : "";
     }
+    double multiplier_of(InstrumentId instrument) override {
+        return kind_of(instrument) == "stock" ? 1 : kind_of(instrument) == "future" ? 1000 : 100;
+    }
+    std::optional<std::uint32_t> exchange_of(InstrumentId instrument) override {
+        return symbol_of(instrument).starts_with("FAR") ? 1 : 0;
+    }
     std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) override {
         return options[{underlying, strike}];
     }
@@ -101,6 +108,7 @@ public:
                                  const Standing& replaced) override {
         last_replaced = replaced;
         checked.push_back(order);
+        if (gathers_legs && order.handling.is_leg()) return take_leg(order), std::nullopt;
         if (patience == Duration{}) return decide(order);
         waiting_.push_back(order);
         return std::nullopt;
@@ -202,6 +210,7 @@ public:
     bool is_strict = false;
     bool has_room = true;
     bool takes_cancels = true;
+    bool gathers_legs = false;         // They must then come as whole spreads.
     Price worst_price = market_price;  // Of each approval.
     Listings listed;
     std::uint8_t generation = 0;  // Of every account.
@@ -235,6 +244,15 @@ public:
     std::map<OrderId, lookup::LateAnswer> late_answers;
 
 private:
+    // The last leg decides for all.
+    void take_leg(const Order& last) {
+        if (last.handling.legs_after != 0) return;
+        for (const Order& leg : std::span(checked).last(leg_count(last.handling))) {
+            serial_ += serials_per_leg - 1;
+            events_.emplace_back(
+                [leg, answer = decide(last)](Listener& to) { to.on_answer(leg, answer); });
+        }
+    }
     Answer decide(const Order& order) {
         if (order.quantity > 1000)
             return {.verdict = Verdict::block, .reason = Reason::no_headroom};

@@ -78,7 +78,8 @@ public:
         : signals_(options.stops_on_signals ? runtime::catch_stop_signals() : Descriptor{}),
           file_(std::move(file)),
           self_{Role::exchange, options.index},
-          siblings_{siblings_of(file_, self_), options.drop_copy} {
+          siblings_{siblings_of(file_, self_), options.drop_copy},
+          takes_spreads_(options.takes_spreads) {
         if (!watched_) throw std::runtime_error("no event loop: " + last_error());
         if (options.shadow) {
             mirror_.emplace(options.has_only_trades,
@@ -99,6 +100,7 @@ public:
         link_ = &link;
         quick_ = quick;
         if (quick != nullptr && quick->sends_ahead()) gate().allow_ahead();
+        if ((takes_spreads_ || quick != nullptr) && !mirror_) gate().allow_spreads();
         loop().run(*this, quick != nullptr ? Duration{} : file_.settings.centre_gather());
         set_state(State::down);
         save();
@@ -418,6 +420,7 @@ private:
     config::ClusterFile file_;
     NodeId self_;
     broker::Siblings siblings_;  // By the cluster file.
+    bool takes_spreads_;
     std::optional<std::uint32_t> retired_;
     std::set<NodeId> has_newer_names_;  // Gateways, until their next ping.
     broker::NameWait name_wait_;

@@ -7,12 +7,13 @@
 #include "fix/order_fields.h"
 #include "fix/request_labels.h"
 #include "protocol/exchange.h"
+#include "protocol/spread.h"
 
 namespace headroom::fix {
 namespace {
 
 constexpr std::size_t name_bytes_max = 64;
-constexpr std::size_t legs_max = 256;
+constexpr std::size_t replacements_max = 256;
 constexpr std::size_t events_per_turn = 24;
 constexpr std::size_t backlog_per_extra_event = 16;
 
@@ -138,7 +139,9 @@ bool Blotter::on_request(const Incoming& message, std::int64_t wall_us) {
     request_wall_us_ = wall_us;
     const std::string_view type = message.field(tag::msg_type);
     if (type == "j") return true;  // Rejecting a reject could go on for ever.
-    if (type != "D" && type != "F" && type != "G" && type != "H" && type != "q") return false;
+    if (type != "D" && type != "F" && type != "G" && type != "H" && type != "q" && type != "AB" &&
+        type != "AC")
+        return false;
     const std::string& name = message.field(tag::cl_ord_id);
     if (name.size() > name_bytes_max) {
         turn_away(message, Reason::invalid_order,
@@ -150,6 +153,8 @@ bool Blotter::on_request(const Incoming& message, std::int64_t wall_us) {
         return true;
     } else if (type == "D") {
         on_new_order(message);
+    } else if (type == "AB") {
+        on_new_spread(message);
     } else if (type == "H") {
         on_status_request(message);
     } else if (type == "q") {
@@ -162,7 +167,7 @@ bool Blotter::on_request(const Incoming& message, std::int64_t wall_us) {
 
 void Blotter::record_denial(const Incoming& message, Reason reason, const std::string& why) {
     const std::string& type = message.field(tag::msg_type);
-    if (type != "D" && type != "G") return;
+    if (type != "D" && type != "G" && type != "AB" && type != "AC") return;
     Instruction read;
     if (!read_instruction(message, read)) read = {};
     read.labels.cl_ord_id = message.field(tag::cl_ord_id);
@@ -186,7 +191,8 @@ bool Blotter::answer_if_doubted(const Incoming& message) {
     };
     const std::string_view type = message.field(tag::msg_type);
     const bool is_old = past_.may_hold(message);
-    const bool needs_own_name = type == "D" || type == "H" || (type == "G" && !is_old);
+    const bool needs_own_name =
+        type == "D" || type == "AB" || type == "H" || (type == "G" && !is_old);
     const auto place = needs_own_name ? doubt_of(tag::cl_ord_id) : std::nullopt;
     const auto original = doubt_of(tag::orig_cl_ord_id);
     const auto expect = [&](const Stretch::Place& doubted, int name_tag) {
@@ -283,15 +289,7 @@ void Blotter::on_new_order(const Incoming& message) {
     ticket.naming = std::move(naming);
     if (!instruction.order.handling.is_plain()) ticket.handlings = {instruction.order.handling};
     ticket.expires_us = instruction.expires_us;
-    if (past_.may_hold(message)) {
-        record_denial(message, Reason::gateway_down, "an earlier gateway may have had it");
-        return lifecycle_.deny(ticket, Reason::gateway_down,
-                               text_of(Reason::gateway_down) + never_left);
-    }
-    if (const auto fresh = check_age(message, request_wall_us_); !fresh) {
-        record_denial(message, Reason::invalid_order, fresh.error());
-        return lifecycle_.deny_as_stale(ticket, fresh.error());
-    }
+    if (deny_if_old(ticket, message)) return;
     check(ticket, instruction, ticket.expires_us == 0 ? place : std::nullopt);
     // Under a stricter answer setting an order waits for a save anyway, and a shadow sends none.
     const frontend::Backend& backend = switchboard_.backend();
@@ -299,6 +297,19 @@ void Blotter::on_new_order(const Incoming& message) {
         return;
     store_.ahead().look_ahead(name, {*connection_, sequence_});
     departures_.note_progress(store_.ahead().stretch());
+}
+
+bool Blotter::deny_if_old(Ticket& ticket, const Incoming& message) {
+    if (past_.may_hold(message)) {
+        record_denial(message, Reason::gateway_down, "an earlier gateway may have had it");
+        lifecycle_.deny(ticket, Reason::gateway_down, text_of(Reason::gateway_down) + never_left);
+        return true;
+    }
+    const auto fresh = check_age(message, request_wall_us_);
+    if (fresh) return false;
+    record_denial(message, Reason::invalid_order, fresh.error());
+    lifecycle_.deny_as_stale(ticket, fresh.error());
+    return true;
 }
 
 Result<> Blotter::read(const Incoming& message, Instruction& instruction) {
@@ -372,6 +383,19 @@ Result<> Blotter::check_change(const Ticket& ticket, const Incoming& message) {
         switchboard_.backend().find_account(message.field(tag::account)) != ticket.account_id) {
         return failure("Account(1) is not the order's");
     }
+    if (message.field(tag::msg_type) == "AC" && ticket.spread.empty())
+        return failure("the order is no spread");
+    const Ticket* numbered =
+        store_.find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0));
+    if (numbered != nullptr && numbered != &ticket)
+        return failure("OrderID(37) is another order's");
+    if (!ticket.spread.empty()) {
+        if (message.field(tag::msg_type) != "F")
+            return failure("a spread can't be replaced; cancel it, and send another");
+        if (differs(tag::side, ticket.spread.front().side))
+            return failure("Side(54) is not the order's");
+        return {};
+    }
     const bool has_other_symbol =
         differs(tag::symbol, ticket.symbol) && differs(tag::symbol, ticket.listed);
     if (has_other_symbol && !names_renamed(ticket, message)) {
@@ -382,10 +406,6 @@ Result<> Blotter::check_change(const Ticket& ticket, const Incoming& message) {
             : differs(tag::side, ticket.side)) {
         return failure("Side(54) is not the order's");
     }
-    const Ticket* numbered =
-        store_.find(parse_number<std::uint64_t>(message.field(tag::order_id)).value_or(0));
-    if (numbered != nullptr && numbered != &ticket)
-        return failure("OrderID(37) is another order's");
     return check_fields(message).and_then(
         [&] { return has_other_symbol ? Result<>{} : check_instrument(ticket, message); });
 }
@@ -454,7 +474,7 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
     if (message.field(tag::orig_cl_ord_id) != ticket.in_force().name) {
         return failure("OrigClOrdID(41) is not the one in force");
     }
-    if (ticket.legs.size() >= legs_max) return failure("too many replacements");
+    if (ticket.legs.size() >= replacements_max) return failure("too many replacements");
     Instruction instruction;
     if (auto sound = read(message, instruction); !sound) return sound;
     if (!may_amend(ticket.handlings.empty() ? Handling{} : ticket.handlings.front(),
@@ -541,7 +561,7 @@ Result<std::size_t> Blotter::cancel_all(const Incoming& message) {
                                        message.field(tag::side), pack(labels)});
     std::size_t count = 0;
     for (Ticket* found : open_.find({id, message.field(tag::side), instrument, *listed})) {
-        Ticket& ticket = *found;
+        Ticket& ticket = head_of(*found);
         if (ticket.ended() || !ticket.cancel_name.empty()) continue;
         // One that has no token yet is cancelled once it has, and an orphan at its turn at the
         // latest. Only one that has just ended is left out.
@@ -621,8 +641,7 @@ void Blotter::check(Ticket& ticket, Instruction& instruction,
     }
     departures_.add(order.id, goes_ahead);
     const Leg& last = ticket.legs.back();
-    if (last.id == order.id && last.token != Token{})
-        departures_.note(ticket, store_.last_exec_id());
+    if (last.id == order.id && last.token != Token{}) note_departure(ticket);
 }
 
 void Blotter::on_answer(const Order& order, const Answer& answer) {
@@ -649,7 +668,7 @@ void Blotter::on_answer(const Order& order, const Answer& answer) {
     if (answer.verdict == Verdict::approve) {
         live_[answer.token.serial] = {&ticket, ticket.number};
         ++live_count_;
-        departures_.note(ticket, store_.last_exec_id());
+        note_departure(ticket);
         switchboard_.set_note(answer.token, ticket.number);
         if (!ticket.replacing) pass_on(ticket, answer.token.serial, std::nullopt);
         // A cancel may have come meanwhile.
@@ -682,7 +701,9 @@ void Blotter::on_report(const Report& report) {
 }
 
 void Blotter::pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<Report>& report) {
-    ticket.awaited_serial = std::max(ticket.awaited_serial, serial);
+    const Handling leg = ticket.spread.empty() ? Handling{} : ticket.handlings.front();
+    ticket.awaited_serial =
+        std::max(ticket.awaited_serial, serial_of_leg(serial, leg, leg_count(leg) - 1));
     const Event event{serial,
                       &ticket,
                       ticket.number,
@@ -727,6 +748,7 @@ void Blotter::apply(const Event& event, const Report& report) {
     if (found == nullptr) return;  // A fill came just as its ended order was forgotten.
     Ticket& ticket = *found;
     lifecycle_.accept(ticket);
+    lifecycle_.accept(head_of(ticket));
     for (const Report& part : first_parts) lifecycle_.apply(ticket, part);
     lifecycle_.apply(ticket, report);
     if (report.kind == ReportKind::amend_rejected) retire(event.serial);

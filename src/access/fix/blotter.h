@@ -9,6 +9,7 @@
 #include <set>
 
 #include "fix/departures.h"
+#include "fix/multileg.h"
 #include "fix/open_tickets.h"
 #include "fix/orphans.h"
 #include "fix/past.h"
@@ -63,6 +64,17 @@ private:
     void reject_unsaved(Notebook::Note note);
     void spend_name(Ticket& ticket, const std::string& name);
     void on_new_order(const Incoming& message);
+    [[nodiscard]] bool deny_if_old(Ticket& ticket, const Incoming& message);
+
+    // These are in blotter_spreads.cpp.
+    struct ReadLeg;
+    void on_new_spread(const Incoming& message);
+    // With its reason, if that is not Reason::invalid_order.
+    Result<> read_legs(const Incoming& message, std::vector<ReadLeg>& legs, Reason& reason);
+    Result<> weigh_legs(std::vector<ReadLeg>& legs, bool is_reversed);
+    Ticket& head_of(Ticket& ticket);
+    void note_departure(const Ticket& ticket);
+
     void on_change(const Incoming& message, Change change);
     void on_status_request(const Incoming& message);
     void on_mass_cancel(const Incoming& message);

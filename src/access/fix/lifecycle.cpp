@@ -1,5 +1,7 @@
 #include "fix/lifecycle.h"
 
+#include "fix/multileg.h"
+
 namespace headroom::fix {
 namespace {
 
@@ -97,7 +99,12 @@ Letter Lifecycle::letter_of(const Outgoing& message) {
 // The reply to a ClOrdID that is in use has an end's type, and a client may ask for any number.
 Letter Lifecycle::report_of(Ticket& ticket, ExecType type, Particulars particulars) {
     if (particulars.exec_id == 0) particulars.exec_id = store_.next_exec_id();
-    write_report(ticket, type, particulars, body_);
+    if (ticket.spread.empty()) [[likely]] {
+        write_report(ticket, type, particulars, body_);
+    } else {
+        Ticket shown = particulars.trade ? as_leg_of_spread(ticket) : as_spread(ticket);
+        write_report(shown, type, particulars, body_);
+    }
     return {"8", body_.text(),
             is_trade_or_end(type) &&
                 particulars.reject_reason != ord_rej_reason(Reason::duplicate_order)};
@@ -142,10 +149,12 @@ void Lifecycle::warn_of_denial(char request_type, std::string_view name, std::st
 }
 
 void Lifecycle::announce(Ticket& ticket, ExecType type, const Particulars& particulars, News news) {
+    if (ticket.head() != ticket.number && !particulars.trade) return store_.save(ticket);
     const Letter report = report_of(ticket, type, particulars);
     if (type == ExecType::cancelled) ticket.end_cancel();
     type == ExecType::accepted ? store_.save_status(ticket) : store_.save(ticket);
     tell(ticket, report, news);
+    if (type == ExecType::trade && !ticket.spread.empty()) announce_spreads(ticket);
     if (ticket.ended()) refuse_cancel(ticket, Objection::too_late, "the order has ended");
 }
 
@@ -179,7 +188,8 @@ void Lifecycle::deny_as_stale(Ticket& ticket, const std::string& why) {
 void Lifecycle::reject(Ticket& ticket, int reject_reason, std::string text, News news) {
     ticket.status = Status::rejected;
     ticket.text = std::move(text);
-    warn_of_denial('D', ticket.in_force().name, ticket.text, news);
+    if (ticket.head() == ticket.number)
+        warn_of_denial('D', ticket.in_force().name, ticket.text, news);
     announce(ticket, ExecType::rejected, {.reject_reason = reject_reason}, news);
 }
 
@@ -284,7 +294,8 @@ void Lifecycle::reconcile(Ticket& ticket, std::span<const lookup::Reply> legs) {
         store_.save_whole(ticket);
     }
     accept_orphan(ticket);
-    if (apply_missed(ticket, legs) && !ticket.ended() && !has_resting(legs))
+    if (apply_missed(ticket, legs) && !ticket.ended() && !has_resting(legs) &&
+        !awaits_other_legs(ticket))
         cancel(ticket, std::ranges::min_element(legs, {}, &lookup::Reply::cause)->cause);
 }
 

@@ -72,6 +72,11 @@ private:
     void correct(Ticket& ticket, const Report& report);
     // Announces the last of its executions, under a new ExecID.
     void announce_trade(Ticket& ticket, ExecType type);
+    // Null for any that is lost. The head is last.
+    std::vector<Ticket*> legs_of(Ticket& head);
+    // Tells of the whole spreads that a leg's fill has completed.
+    void announce_spreads(const Ticket& leg);
+    [[nodiscard]] bool awaits_other_legs(Ticket& ticket);
     void cancel(Ticket& ticket, CancelCause cause = CancelCause::unrecorded);
     void replace(Ticket& ticket);
     void refuse_lost_replace(Ticket& ticket, std::span<const lookup::Reply> legs);

@@ -41,6 +41,24 @@ enum class Origin : std::uint8_t {
     doubt,  // Its ClOrdID is doubted, and it waits for Recovery.
 };
 
+// Each leg of a spread has a ticket. The last leg's is the *head*: it has the ClOrdID and the
+// OrderID, and speaks for the whole. The others have the numbers that follow the head's.
+struct SpreadPart {
+    std::uint64_t head = 0;
+    std::string name;    // The ClOrdID.
+    std::string ref_id;  // Its LegRefID.
+    Quantity ratio = 1;
+    Quantity weight = 0;  // In the net price, as the client has it.
+
+    // The rest is only the head's, and as the client gave it.
+    std::string symbol;
+    std::string side;
+    Price price = market_price;
+    // The whole spreads that it has been told of, and the sum of their net prices.
+    Quantity told = 0;
+    double told_value = 0;
+};
+
 // Earlier releases' files have its fields in this order.
 struct StoredTicket {
     std::uint64_t number = 0;  // The OrderID.
@@ -87,6 +105,7 @@ struct StoredTicket {
     // Those of a pending cancel, packed, if it has any but its ClOrdID. It may be sent again.
     std::string cancel_labels;
     Origin origin = Origin::request;
+    std::vector<SpreadPart> spread;  // One at most.
 
     void note_cancel(const Labels& labels) {
         cancel_name = labels.cl_ord_id;
@@ -112,6 +131,7 @@ struct StoredTicket {
         return status == Status::filled || status == Status::cancelled ||
                status == Status::rejected;
     }
+    [[nodiscard]] std::uint64_t head() const { return spread.empty() ? number : spread[0].head; }
     // Otherwise it only keeps a ClOrdID.
     [[nodiscard]] bool is_order() const { return !side.empty(); }
     // Nothing more will be said about it.

@@ -28,9 +28,9 @@ auto usual_of(auto& ticket) {
 }
 
 // These come next, unless they are all empty or zero. Last are `stands_for`,
-// `cancel_labels` and `origin`, as far as they are needed.
+// `cancel_labels`, `origin` and `spread`, as far as they are needed.
 auto others_of(auto& ticket) {
-    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 31);
+    static_assert(boost::pfr::tuple_size_v<StoredTicket> == 32);
     return std::tie(ticket.filled, ticket.value, ticket.executions, ticket.replacing,
                     ticket.cancel_name, ticket.text, ticket.listed, ticket.naming, ticket.handlings,
                     ticket.undone, ticket.undone_value, ticket.expires_us, ticket.undoing_count,
@@ -62,6 +62,7 @@ std::optional<StoredTicket> unpack_ticket(Bytes record, Unchanged& unchanged) {
     if (!take.rest.empty()) take(ticket.stands_for);
     if (!take.rest.empty()) take(ticket.cancel_labels);
     if (!take.rest.empty()) take(ticket.origin);
+    if (!take.rest.empty()) take(ticket.spread);
     if (!take.is_sound || ticket.legs.empty()) return std::nullopt;
     return ticket;
 }
@@ -88,7 +89,7 @@ void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>&
     packer(unchanged);
     visit_each(usual_of(ticket), packer);
     const auto are_blank = [](const auto&... each) { return (is_blank(each) && ...); };
-    const bool has_origin = ticket.origin != Origin::request;
+    const bool has_origin = ticket.origin != Origin::request || !ticket.spread.empty();
     const bool has_labels = has_origin || !ticket.cancel_labels.empty();
     const bool has_last = has_labels || ticket.stands_for != 0;
     if (has_last || !std::apply(are_blank, others_of(ticket)))
@@ -96,6 +97,7 @@ void put_after(std::vector<Item>& earlier, std::size_t count, std::vector<Item>&
     if (has_last) packer(ticket.stands_for);
     if (has_labels) packer(ticket.cancel_labels);
     if (has_origin) packer(ticket.origin);
+    if (!ticket.spread.empty()) packer(ticket.spread);
     return packer.bytes();
 }
 

@@ -66,6 +66,7 @@ constexpr auto definitions = [] {
                                        {386, 336},
                                        {453, 448},
                                        {454, 455},
+                                       {555, 600},
                                        {627, 628},
                                        {711, 311},
                                        {802, 523},
@@ -110,6 +111,9 @@ const Grammar* grammar_of(std::string_view type) {
         {'G', {{11, 41, 55, 54, 40}, {}}},
         {'H', {{11}, {}}},
         {'q', {{11, 530}, {}}}};
+    static const Grammar multileg{{11, 54, 40, 555}, {}};
+    static const Grammar multileg_replace{{11, 41}, {}};
+    if (type == "AB" || type == "AC") return type == "AB" ? &multileg : &multileg_replace;
     const auto found = type.size() == 1 ? grammars.find(type[0]) : grammars.end();
     return found == grammars.end() ? nullptr : &found->second;
 }

@@ -464,7 +464,8 @@ std::vector<Event> events_in_cancel_reject(const fix::Incoming& message) {
 
 // Only an order or an amend is undone by being refused.
 std::vector<Event> events_in_reject(const fix::Incoming& message, const Sent& refused) {
-    const char stated = letter_in(message, tag::ref_msg_type);
+    const char stated =
+        message.field(tag::ref_msg_type) == "AB" ? 'D' : letter_in(message, tag::ref_msg_type);
     const char type = stated != 0 ? stated : refused.type;
     // A name is surer than a number, which comes again after a reset.
     const std::string& named = message.field(tag::business_reject_ref_id);

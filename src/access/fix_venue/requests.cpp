@@ -18,6 +18,7 @@ using Fields = std::vector<fix::Field>;
 namespace tag {
 using namespace fix::tag;
 constexpr int transact_time = 60;
+constexpr int multi_leg_rpt_type_req = 563;
 constexpr int mass_status_req_id = 584;
 constexpr int mass_status_req_type = 585;
 }  // namespace tag
@@ -58,9 +59,38 @@ void add_security(auto& out, const adapter::Security& security) {
         .add(tag::maturity_date, date);
 }
 
-const char* side_of(const Request& request) {
+const char* side_of(const auto& request) {
     constexpr std::array sales{"2", "5", "6"};
     return request.side == Side::buy ? "1" : sales.at(request.short_sale);
+}
+
+// The group of a NewOrderMultileg, in FIX's order.
+Fields legs_of(const Request& request) {
+    constexpr std::array<std::pair<int, int>, 8> leg_tags{{{tag::symbol, 600},
+                                                           {tag::security_id, 602},
+                                                           {tag::security_id_source, 603},
+                                                           {tag::cfi_code, 608},
+                                                           {tag::security_type, 609},
+                                                           {tag::maturity_month_year, 610},
+                                                           {tag::maturity_date, 611},
+                                                           {tag::strike_price, 612}}};
+    constexpr int no_legs = 555, ratio = 623, side = 624, position_effect = 564, ref_id = 654;
+    FieldList group;
+    group.add(no_legs, request.legs.size());
+    for (int number = 0; const adapter::Leg& leg : request.legs) {
+        FieldList alone;
+        add_security(alone, leg.security);
+        for (const auto& [own, as_leg] : leg_tags) {
+            const auto found = std::ranges::find(alone.fields, own, &fix::Field::tag);
+            if (found != alone.fields.end()) group.add(as_leg, found->value);
+        }
+        group.add(ratio, leg.ratio)
+            .add(side, side_of(leg))
+            .add(position_effect, leg.closes ? "C" : leg.position_effect)
+            .add(ref_id, ++number);
+    }
+    std::erase_if(group.fields, [](const fix::Field& field) { return field.value.empty(); });
+    return std::move(group.fields);
 }
 
 Price limit_of(const Request& request, Price step) {
@@ -117,7 +147,12 @@ void add_request(auto& out, const Request& request, Price price_step, std::strin
     out.add(tag::cl_ord_id, request.id)
         .add(tag::account, request.account)
         .add(tag::side, side_of(request));
-    add_security(out, request.security);
+    if (const adapter::Security& security = request.security; request.legs.empty()) {
+        add_security(out, security);
+    } else {
+        out.add(tag::symbol, security.underlying.empty() ? security.symbol : security.underlying)
+            .add(tag::security_type, "MLEG");
+    }
     // With an OrderID, a venue might answer for an amend that it never got.
     if (request.ask == Ask::status) return;
     out.add(tag::orig_cl_ord_id, request.replaces)
@@ -130,14 +165,21 @@ void add_request(auto& out, const Request& request, Price price_step, std::strin
 fix::Outgoing message_at(const Request& request, Price price_step, std::string_view time) {
     FieldList list{senders_of(request)};
     add_request(list, request, price_step, time);
-    return {types.at(raw(request.ask)), std::move(list.fields)};
+    if (type_of(request).size() == 1) return {types.at(raw(request.ask)), std::move(list.fields)};
+    list.add(tag::multi_leg_rpt_type_req, '1');  // The whole, and each leg.
+    return {'A', std::move(list.fields), 'B', legs_of(request)};
 }
 
 }  // namespace
 
+std::string_view type_of(const Request& request) {
+    if (request.ask == Ask::order && !request.legs.empty()) return "AB";
+    return {&types.at(raw(request.ask)), 1};
+}
+
 char put_request(fix::Body& body, const Request& request, Price price_step, std::string_view time) {
     const Labels& labels = request.labels;
-    if (labels.fields.empty() && labels.trader_role.empty()) {
+    if (labels.fields.empty() && labels.trader_role.empty() && request.legs.empty()) {
         add_request(body.add(tag::sender_sub_id, labels.trader), request, price_step, time);
     } else {
         body.add_fields(message_at(request, price_step, time));  // That puts them in FIX's order.

@@ -6,6 +6,8 @@
 
 namespace headroom::fix_venue {
 
+// Its MsgType. For a NewOrderMultileg, put_request() gives that of a NewOrderSingle.
+std::string_view type_of(const adapter::Request& request);
 // Gives its MsgType. `time` is a UTCTimestamp.
 char put_request(fix::Body& body, const adapter::Request& request, Price price_step,
                  std::string_view time);

@@ -25,6 +25,8 @@ public:
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.
     virtual std::optional<std::uint32_t> home_of(AccountId account) = 0;
     virtual std::string_view kind_of(InstrumentId instrument) = 0;
+    virtual double multiplier_of(InstrumentId instrument) = 0;
+    virtual std::optional<std::uint32_t> exchange_of(InstrumentId instrument) = 0;
     virtual std::vector<ListedOption> find_options(InstrumentId underlying, Price strike) = 0;
     [[nodiscard]] virtual const Listings& listings() = 0;
     virtual std::optional<std::chrono::sys_days> business_date() = 0;

@@ -244,6 +244,10 @@ std::string_view Gateway::kind_of(InstrumentId instrument) {
     if (!reference.is_listed(instrument)) return {};
     return csv::word_for(reference.contract(instrument).kind);
 }
+double Gateway::multiplier_of(InstrumentId instrument) {
+    const Reference& reference = parts_->latest_reference();
+    return reference.is_listed(instrument) ? reference.contract(instrument).multiplier : 0;
+}
 std::vector<ListedOption> Gateway::find_options(InstrumentId underlying, Price strike) {
     return parts_->options_by_terms.find(parts_->core.reference(), underlying, strike);
 }

@@ -49,6 +49,12 @@ public:
         return gateway_.symbol_of(instrument);
     }
     std::string_view desk_of(AccountId account) override { return gateway_.desk_of(account); }
+    double multiplier_of(InstrumentId instrument) override {
+        return gateway_.multiplier_of(instrument);
+    }
+    std::optional<std::uint32_t> exchange_of(InstrumentId instrument) override {
+        return gateway_.exchange_of(instrument);
+    }
     std::string_view kind_of(InstrumentId instrument) override {
         return gateway_.kind_of(instrument);
     }

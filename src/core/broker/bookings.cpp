@@ -251,6 +251,15 @@ Result<> Bookings::book(Instant now, const Arrival& arrival) {
     return event.quantity == 0 ? Result<>{} : book_fill(now, arrival, order);
 }
 
+std::uint64_t Bookings::key_if_new(const Arrival& arrival, const Ticket& ticket) {
+    const std::uint64_t key = Trades::key_of(arrival.event.trade);
+    const std::uint64_t second_key = key_within(&ticket, arrival.event, arrival.event.trade);
+    for (const Trades::Number number : trades_.named(key, second_key)) {
+        if (compare(trades_[number], arrival, &ticket) == Likeness::same) return 0;
+    }
+    return second_key != 0 ? second_key : key;
+}
+
 void Bookings::name_fills_after(const Event& event, const Ticket* ticket) {
     const bool is_nameless = event.id.empty() && ticket != nullptr;
     const std::string& own = has_its_trades_name(event) ? event.undoes : event.trade;

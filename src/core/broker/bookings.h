@@ -46,6 +46,8 @@ public:
 
     // A repeat succeeds too.
     Result<> book(Instant now, const Arrival& arrival);
+    // Zero if it is booked already. Otherwise all its copies have the same.
+    std::uint64_t key_if_new(const Arrival& arrival, const Ticket& ticket);
     // For the state of an order from outside, if it has filled more than its trades add up to. The
     // result is to be held until they have come.
     std::optional<adapter::Event> lack_in(const adapter::Event& state);

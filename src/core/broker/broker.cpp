@@ -2,6 +2,7 @@
 
 #include "broker/adoption.h"
 #include "broker/known_names.h"
+#include "broker/leg_fills.h"
 #include "broker/scribe.h"
 #include "broker/ticket_words.h"
 #include "broker/v1.h"
@@ -222,7 +223,7 @@ private:
         if (!circumstances_.heard.is_current) {
             return "doesn't hear shard 0, and would miss a change of its instruments";
         }
-        if (has_waiting_fill(0)) return "has a trade that it is about to book";
+        if (!overtaking_fills_.empty()) return "has a trade that it is about to book";
         const std::string held = held_.doubt();
         return held.empty() ? orders_.doubt() : held;
     }
@@ -467,6 +468,11 @@ private:
     void on_report(Instant now, const adapter::Event& event, Price stop_price) override {
         if (event.news == adapter::News::rumour && event.cause == shown_as_new)
             return orders_.on_shown_as_new(event);
+        if (const auto legs = orders_.split_by_leg(now, event)) {
+            if (orders_.handover().lost().any()) orders_.count_lost_in(event);
+            for (const adapter::Event& each : *legs) on_named(now, each, no_stop);
+            return book_leg_fills(now);
+        }
         const std::optional<adapter::Event> own = orders_.with_own_name(now, event);
         on_named(now, own ? *own : event, stop_price);
     }
@@ -539,8 +545,9 @@ private:
             unclaimed_.add({arrival, UINT64_MAX});
         if (orders_.may_yet_claim(event, orders_.last_ticket())) {
             early_fills_.push_back({arrival, orders_.last_ticket()});
-        } else if (!waits_for_its_order(now, arrival) && !waits_for_a_cutoff(now, arrival) &&
-                   !waits_for_its_caller(now, arrival) && !waits_for_an_answer(now, arrival)) {
+        } else if (!waits_for_its_order(now, arrival) && !waits_for_other_legs(now, arrival) &&
+                   !waits_for_a_cutoff(now, arrival) && !waits_for_its_caller(now, arrival) &&
+                   !waits_for_an_answer(now, arrival)) {
             book(now, arrival);
         }
     }
@@ -599,6 +606,14 @@ private:
         return true;
     }
 
+    bool waits_for_other_legs(Instant now, const Arrival& arrival) {
+        if (arrival.event.part != adapter::Part::leg) return false;
+        const Ticket* leg = orders_.attribution().find(arrival.event).ticket;
+        if (leg == nullptr || leg->legs.empty()) return false;
+        overtaking_fills_.push_back({arrival, leg->number, now});
+        return true;
+    }
+
     bool waits_for_its_caller(Instant now, const Arrival& arrival) {
         if (overtaking_fills_.size() >= waiting_fills_max ||
             !orders_.may_be_own_beside_a_close(arrival.event)) {
@@ -618,6 +633,8 @@ private:
             return waited < (late_.expects_cutoff() ? reference_silence_max
                              : settings_.shadow     ? mirror_patience
                                                     : 0ms);
+        const Ticket* ticket = orders_.ticket(fill.ticket);
+        if (ticket != nullptr && !ticket->legs.empty()) return true;
         return has_waiting_fill(fill.ticket) || (waited < OvertakingFill::wait_max &&
                                                  orders_.overtakes_an_answer(fill.arrival.event));
     }
@@ -632,14 +649,36 @@ private:
         return true;
     }
 
+    void book_leg_fills(Instant now) {
+        const Duration least = late_.expects_cutoff() ? reference_silence_max : 0ms;
+        for (;;) {
+            auto fills = take_leg_fills(now, least, overtaking_fills_, orders_, bookings_);
+            if (fills.empty()) return;
+            const Ticket& leg = *orders_.ticket(fills.front().ticket);
+            const SpreadTickets spread = orders_.spread_of(leg);
+            auto& copy =
+                clearing_.drop_copy(settings_.topology.shard_of(leg.terms.request.account));
+            const std::uint64_t first = copy.end();
+            for (OvertakingFill& fill : fills) book_after_waiting(now, fill.arrival);
+            orders_.check_balance(now, spread);
+            stops_.tell_ledgers();
+            copy.bind_from(first);
+        }
+    }
+
+    void book_after_waiting(Instant now, Arrival& arrival) {
+        if (may_be_late(arrival.event)) arrival.edition = Arrival::before_the_night;
+        book(now, arrival);
+    }
+
     void book_overtaking_fills(Instant now) {
+        if (overtaking_fills_.empty()) return;
+        book_leg_fills(now);
         for (OvertakingFill& fill : std::exchange(overtaking_fills_, {})) {
             if (still_waits(now, fill)) {
                 overtaking_fills_.push_back(std::move(fill));
             } else {
-                if (may_be_late(fill.arrival.event))
-                    fill.arrival.edition = Arrival::before_the_night;
-                book(now, fill.arrival);
+                book_after_waiting(now, fill.arrival);
             }
         }
     }

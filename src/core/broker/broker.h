@@ -87,6 +87,7 @@ public:
     virtual void send(adapter::Request request, std::uint32_t expires) = 0;
     // Whether orders and cancels may leave before they are saved.
     [[nodiscard]] virtual bool sends_ahead() const { return false; }
+    [[nodiscard]] virtual bool takes_spreads() const { return false; }
     // No later order may leave before all that has changed so far is saved.
     virtual void hold_back() {}
     // The save that will have all that has changed so far. They are counted from 1.

@@ -27,6 +27,7 @@ public:
     void allow_ahead(bool is_allowed = true) { sends_ahead_ = is_allowed; }
     // Before the broker's changes are written. All departures that have been taken have numbers.
     void note_next_number(std::uint64_t number) { next_number_ = number; }
+    void allow_spreads() { takes_spreads_ = true; }
     // Ahead of the broker's.
     void on_message(NodeId from, Frame frame);
     // Something waits for the next batch.
@@ -51,6 +52,7 @@ public:
 
     void send(adapter::Request request, std::uint32_t expires) override;
     [[nodiscard]] bool sends_ahead() const override { return sends_ahead_; }
+    [[nodiscard]] bool takes_spreads() const override { return takes_spreads_; }
     void hold_back() override { orders_wait_for_ = ask_for_batch(); }
     [[nodiscard]] std::uint64_t coming_save() const override { return written_ + 1; }
     void hold_next_order(std::uint64_t save) override { next_order_waits_for_ = save; }
@@ -76,6 +78,7 @@ private:
     Host& host_;
     Duration stall_max_;
     bool sends_ahead_ = false;
+    bool takes_spreads_ = false;
     bool has_news_ = false;
     bool has_new_cancels_ = false;
     std::optional<std::uint32_t> lacks_;

@@ -1,5 +1,7 @@
 #include "broker/placed_orders.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+
 #include <boost/container/static_vector.hpp>
 
 #include "broker/control.h"
@@ -66,7 +68,7 @@ PlacedOrders::PlacedOrders(const Settings& settings, venue::Logins& logins,
 
 bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
                             const Handling& handling) const {
-    if (handling.is_leg()) return false;
+    if (handling.is_leg() && !outlet_.takes_spreads()) return false;
     // One that hears shard 0 has any new name within a moment, and refuses nothing for it.
     const bool misses_a_name =
         !circumstances_.heard.is_current && turns_in_use_ > reference_.extent().turns;
@@ -87,7 +89,7 @@ bool PlacedOrders::is_known(const OrderRequest& request) const {
 void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
                          const Handling& handling) {
     const Login& login = logins_[book_[slot].login];
-    const bool may_have_gone = may_have_started(login, request);
+    const bool may_have_gone = !handling.is_leg() && may_have_started(login, request);
     const bool is_adopted = adopted_number_ != 0;
     if (is_adopted) book_[slot].cause = raw(CancelCause::gateway_lost);
     const std::string& letters = handover_.give_letters(login);
@@ -113,6 +115,10 @@ void PlacedOrders::start(Instant now, Slot slot, const OrderRequest& request,
         return send(Ask::order, ticket, ticket.terms, 0);
     }
     record_names(ticket, ticket.terms, {});
+    if (handling.is_leg()) {
+        if (handling.legs_after == 0) start_spread(now, slot);
+        return;
+    }
     if (may_have_gone) {
         const std::string id = Tickets::id_of(ticket, 0);
         handover_.lost().expect(id);
@@ -208,6 +214,11 @@ std::string PlacedOrders::doubt() const {
 }
 
 void PlacedOrders::want_cancel(Instant now, Ticket& ticket) {
+    for (const std::uint64_t number : ticket.legs | boost::adaptors::reversed) {
+        Ticket* leg = tickets_.find(number);
+        if (leg != nullptr && leg->is_open() && !std::exchange(leg->wants_cancel, true))
+            send_cancel(now, *leg);
+    }
     if (!std::exchange(ticket.wants_cancel, true)) send_cancel(now, ticket);
 }
 
@@ -236,6 +247,7 @@ void PlacedOrders::cancel_by_each_name(Ticket& ticket) {
 
 void PlacedOrders::send(Ask ask, const Ticket& ticket, const Terms& terms, std::uint64_t version) {
     if (ticket.is_own) return send_own(ask, ticket, terms, version);
+    if (terms.handling.is_leg()) return send_for_spread(ask, ticket, version);
     outlet_.send(request_for(reference_, ask, ticket, terms, version), terms.request.expires);
 }
 
@@ -397,7 +409,9 @@ void PlacedOrders::set_venue_id(std::uint64_t number, const std::string& venue_i
 
 void PlacedOrders::note_venue_id(Tickets::Named order, const std::string& venue_id) {
     const auto [ticket, version] = order;
-    if (follows_v5_ || !tickets_.add_venue_id(*ticket, venue_id)) return;
+    if (follows_v5_ || ticket->terms.handling.legs_after != 0 ||
+        !tickets_.add_venue_id(*ticket, venue_id))
+        return;
     if (ticket->filled > 0) ++venue_ids_learned_;
     const bool is_amends = ticket->is_amending() && version == ticket->amend.version;
     record_names(*ticket, is_amends ? ticket->amend : ticket->terms, venue_id);
@@ -838,7 +852,7 @@ void PlacedOrders::count_fill(Instant now, Ticket& ticket, const Report& fill, F
     if (!ticket.is_open() && !follows_v5_)
         report(login, Reminder{fill.token, terms.account, terms.instrument}.as_report());
     report(login, fill);
-    if (counts_executions() && fill.continues == 0)
+    if (counts_executions() && fill.continues == 0 && ticket.terms.handling.legs_after == 0)
         count_execution(login, trader_key(trader_in(ticket.labels)));
     OpenOrder* order = ticket.is_open() ? &book_[slot_of(ticket)] : nullptr;
     const std::int32_t within = std::min(fill.quantity, order ? order->open_quantity() : 0);
@@ -1130,6 +1144,7 @@ bool PlacedOrders::take_back(Instant now, Kept kept, std::span<const std::uint64
         if (ticket.is_amending() && !ticket.amend_outlives_login) ++amends_[ticket.login];
         if (ticket.stage == Stage::stray) ++strays_;
         has_own_ = has_own_ || ticket.is_own;
+        has_legs_ = has_legs_ || !ticket.legs.empty();
         if (ticket.is_own && ticket.count_at_shown_end >= 0) shown_ends_.insert(ticket.number);
         for (const std::string& name : ticket.own_names)
             own_names_.add(ticket.terms.request, name, ticket.number);

@@ -9,6 +9,7 @@
 #include "broker/own_names.h"
 #include "broker/proofs.h"
 #include "broker/security_index.h"
+#include "broker/spread_tickets.h"
 #include "broker/tickets.h"
 #include "broker/trades.h"
 #include "venue/orders.h"
@@ -91,6 +92,13 @@ public:
     void on_tick(Instant now);
     // For any news but a trade.
     void on_event(Instant now, const adapter::Event& said, Price stop_price);
+
+    // These are in placed_orders_spreads.cpp. The first is empty unless it is about a spread.
+    std::optional<std::vector<adapter::Event>> split_by_leg(Instant now,
+                                                            const adapter::Event& event);
+    SpreadTickets spread_of(const Ticket& leg) { return {tickets_, leg}; }
+    // Stops the account while one leg has booked more than its share.
+    void check_balance(Instant now, const SpreadTickets& spread);
 
     Tickets& tickets() { return tickets_; }
     Handover& handover() { return handover_; }
@@ -204,6 +212,13 @@ private:
                             std::span<const Slot> slots) override;
     Pending pending_for(Slot slot) override;
 
+    void end_legs(Instant now, const ByLeg<Slot>& legs, venue::EventKind kind) override;
+    void start_spread(Instant now, Slot last);
+    void send_for_spread(adapter::Ask ask, const Ticket& leg, std::uint64_t version);
+    Ticket* leg_named_in(const adapter::Event& event);
+    std::optional<adapter::Event> trade_by_leg(Instant now, const SpreadTickets& spread,
+                                               adapter::Event trade, const Ticket& named);
+
     void on_word(Instant now, const venue::Login& teller, const Report& word);
     Ticket* own_ticket(const Token& token);
     void send_own(adapter::Ask ask, const Ticket& ticket, const Terms& terms,
@@ -309,6 +324,7 @@ private:
     OwnNames own_names_;
     std::set<std::uint64_t> shown_ends_;  // See Ticket::count_at_shown_end.
     bool has_own_ = false;                // Some ticket is, or has been.
+    bool has_legs_ = false;               // Likewise.
     bool takes_own_ = false;              // During on_request().
     std::uint64_t adopted_number_ = 0;    // During adopt().
     bool follows_v1_ = false;

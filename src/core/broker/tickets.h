@@ -93,6 +93,8 @@ struct Ticket {
     // has not, or it may be only that of the terms which the unanswered amend replaces.
     Quantity count_at_shown_end = -1;
     bool is_adopted = false;  // Only its venue remembered it, so its charge is not known.
+    // The numbers of its spread's tickets, once that is whole. The venue has it by the last's name.
+    std::vector<std::uint64_t> legs;
 
     [[nodiscard]] bool is_open() const { return stage <= Stage::accepted; }
     [[nodiscard]] bool is_amending() const { return amend.version != 0; }

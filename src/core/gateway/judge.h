@@ -126,6 +126,8 @@ private:
     // What price() has left of a leg.
     struct PricedLeg {
         Basis basis;
+        std::optional<model::OptionValues>
+            values;  // They are most of its cost, so it has them once.
         CreditCheck::Pricing pricing;
         Blocker position_limit;
         Rates::Rate symbol_rate;

@@ -36,10 +36,15 @@ Reason Judge::share_out_price() {
         if (board_.exchange_of(leg.instrument) != board_.exchange_of(first.instrument))
             return Reason::invalid_order;
         const InstrumentLine& line = board_.instruments[index_of(leg.instrument)];
+        PricedLeg& priced = legs_[terms.size()];
+        priced.basis = basis_of(line);
         const model::Specification specification = line.specification();
+        priced.values.reset();
+        if (specification.is_option()) priced.values.emplace(specification, priced.basis.mark);
         terms.push_back({leg.side, leg.quantity, line.multiplier(),
                          specification.kind == InstrumentKind::stock});
-        values.push_back(model::value_of(specification, board_.mark_of(line)));
+        values.push_back(priced.values ? priced.values->values[model::still]
+                                       : priced.basis.mark.underlying);
         boost::hash_combine(spread_print_, std::uint64_t{raw(leg.instrument)} * 2 + raw(leg.side));
         boost::hash_combine(spread_print_, leg.quantity);
     }
@@ -58,14 +63,23 @@ Reason Judge::share_out_price() {
 
 Reason Judge::price_leg(std::size_t index, std::uint8_t generation) {
     const Order order = leg_alone(index);
+    PricedLeg& leg = legs_[index];
+    priced_.values = leg.values;
+    priced_.is_ready = leg.values.has_value();
     const Reason reason = price(order, {}, generation, spread_->legs[index].answer);
+    priced_.is_ready = false;
     if (reason != Reason::none) return reason;
-    legs_[index] = {.basis = basis_,
-                    .pricing = credit_pricing(order, order.price),
-                    .position_limit = position_limit_,
-                    .symbol_rate = counting_ ? counting_->rates[1] : Rates::Rate{},
-                    .needs_right = order.closes || counts_lots_,
-                    .counts_cost = counts_cost_};
+    if (basis_.mark != leg.basis.mark) leg.values = priced_.values;
+    // If its contract has been revised since it was valued, it won't stand.
+    const std::uint32_t contracts = leg.basis.contracts_version;
+    leg.basis = basis_;
+    leg.basis.contracts_version = contracts;
+    leg.pricing = credit_pricing(order, order.price);
+    leg.position_limit = position_limit_;
+    leg.symbol_rate = counting_ ? counting_->rates[1] : Rates::Rate{};
+    leg.traded = 0;
+    leg.needs_right = order.closes || counts_lots_;
+    leg.counts_cost = counts_cost_;
     return reason;
 }
 
@@ -109,6 +123,7 @@ Reason Judge::begin_spread() {
     for (std::size_t index = 0; index < spread_->legs.size(); ++index) {
         const auto& [leg, answer] = spread_->legs[index];
         const Basis& basis = legs_[index].basis;
+        const auto& values = legs_[index].values;
         const InstrumentLine& line = board_.instruments[index_of(leg.instrument)];
         const model::Specification specification = line.specification();
         const bool is_discounted = bears_discount(specification, leg.side, leg.closes);
@@ -122,7 +137,8 @@ Reason Judge::begin_spread() {
              .span = span_of(board_, board_.accounts[raw(account)].shard, leg.instrument,
                              specification, basis.mark),
              .guess = basis.guess,
-             .discount = is_discounted ? board_.spans.discount(index_of(leg.instrument)) : 0});
+             .discount = is_discounted ? board_.spans.discount(index_of(leg.instrument)) : 0,
+             .values = values ? &*values : nullptr});
     }
     netting.finish();
     credit_max_ = HUGE_VAL;

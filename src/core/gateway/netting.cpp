@@ -29,7 +29,9 @@ void Netting::add(const Leg& leg) {
     const model::Specification specification = leg.line.specification();
     const double units = leg.lots * leg.line.multiplier();
     model::RiskArray risks;
-    const model::LotQuote plain = model::quote_of(specification, leg.mark, leg.side, risks);
+    const model::LotQuote plain = leg.values != nullptr
+                                      ? leg.values->quote(leg.side, risks)
+                                      : model::quote_of(specification, leg.mark, leg.side, risks);
     model::LotQuote feared = plain;
     if (leg.guess != 0) feared = with_guess(plain, specification, leg.mark, leg.guess, leg.side);
     if (leg.span.is_jump()) {

@@ -31,7 +31,8 @@ public:
         model::Mark mark;
         MarkSpan span;
         float guess = 0;
-        float discount = 0;  // If it bears one.
+        float discount = 0;                           // If it bears one.
+        const model::OptionValues* values = nullptr;  // At its mark, if they are at hand.
     };
 
     explicit Netting(Netted& netted) : netted_(netted = {}) {}

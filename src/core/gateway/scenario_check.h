@@ -10,6 +10,8 @@ namespace headroom::gateway {
 struct Priced {
     std::optional<model::OptionValues> values;
     model::RiskArray risks;
+    bool is_ready =
+        false;  // A spread has set `values` for the next quote, if that is at their mark.
 };
 
 class ScenarioCheck {

@@ -58,6 +58,7 @@ public:
     [[nodiscard]] static std::optional<SpreadShape> of(std::span<const Leg> legs);
 
     [[nodiscard]] Quantity spreads() const { return spreads_; }
+    [[nodiscard]] Quantity weight_of(std::size_t leg) const { return weights_[leg]; }
     // Positive if the spread costs money, and negative if it brings some.
     [[nodiscard]] Price net_of(std::span<const Price> prices) const;
     // These two are of one spread at the legs' `values`. In the second, no leg offsets another.

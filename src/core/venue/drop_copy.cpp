@@ -21,6 +21,11 @@ void add_awaited(DropBatch& batch, const StreamSender<DropEvent>::Items& kept,
 }
 }  // namespace
 
+void DropCopy::bind_from(std::uint64_t place) {
+    for (; place + 1 < end(); ++place)
+        stream_.unconfirmed()[place - stream_.first()].awaits_next = true;
+}
+
 bool DropCopy::Spell::lasts(Instant now, bool holds) {
     if (!holds) confirms = 0;
     if (holds && confirms++ == 0) since = now;

@@ -28,6 +28,8 @@ public:
 
     std::uint64_t take_fill_id() { return ++fills_; }
     void push(const DropEvent& event) { stream_.push(event); }
+    // A ledger is to book all from this place on in one step. They must not have been sent.
+    void bind_from(std::uint64_t place);
     // Gives names to the event that was pushed last.
     void name_last(const DropEvent& event, VenueIds ids);
     // Those that are not confirmed. They are no part of Saved, as only an adapter has any.

@@ -34,8 +34,8 @@ bool Market::can_take(const Login& /*login*/, const OrderRequest& request,
     return unpack(request.venue_data).fate != Fate::reject;
 }
 
-void Market::start(Instant now, Slot slot, const OrderRequest& request,
-                   const Handling& /*handling*/) {
+void Market::start(Instant now, Slot slot, const OrderRequest& request, const Handling& handling) {
+    if (handling.legs_after != 0) return;
     if (book_[slot].is_handled != 0 && handlings_.at(slot).waits != 0) return;
     start_script(now, slot, unpack(request.venue_data));
 }

@@ -92,7 +92,7 @@ void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
     if (handling.is_leg()) note_leg(slot);
     if (is_new && book_[slot].reduce_only != 0 && ends_unstarted(now, slot)) return;
     look_again_at(slot);
-    if (handling.legs_after == 0) start(now, slot, request, handling);
+    start(now, slot, request, handling);
 }
 
 void Orders::on_amend(Instant now, Login& login, const OrderRequest& request,

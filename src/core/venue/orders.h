@@ -197,6 +197,7 @@ protected:
     [[nodiscard]] bool is_leg(const OpenOrder& order) const;
     // All that are in the book of the spread whose leg it is, in their order. Or only itself.
     [[nodiscard]] ByLeg<Slot> legs_with(Slot slot) const;
+    virtual void end_legs(Instant now, const ByLeg<Slot>& legs, EventKind kind);
     [[nodiscard]] DropEvent drop_event(const OpenOrder& order, DropKind kind) const;
 
     Topology topology_;
@@ -245,7 +246,6 @@ private:
     // These are in orders_spreads.cpp.
     [[nodiscard]] ByLeg<Slot> legs_of(const Login& login, std::uint64_t serial,
                                       const Handling& leg) const;
-    void end_legs(Instant now, const ByLeg<Slot>& legs, EventKind kind);
     void note_leg(Slot slot);
     Listing take_listing(const Login& login, std::uint32_t shard);
     template <class Visit>

@@ -81,6 +81,7 @@ private:
         tell(now, self_, broker::StateChanged{});
         write(now);
         gate_.allow_ahead(sends_ahead_);
+        gate_.allow_spreads();
         logs_on_at_ = now + world_.random().spread(1ms, 400ms);
     }
 

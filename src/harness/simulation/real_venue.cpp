@@ -13,6 +13,7 @@ namespace {
 
 constexpr int venues_time = 60;
 constexpr int venues_list_id = 584;
+constexpr int venues_reporting_type = 442;
 constexpr Quantity venues_parts_max = 4;
 
 }  // namespace
@@ -74,7 +75,8 @@ void RealVenue::receive(const adapter::Request& request) {
         problem_ = fmt::format("sent_twice: venue {} has had {} before", index_, request.id);
     if (request.ask != Ask::order) return change(number, request);
     orders_.push_back({request.id, request, request.venue_data});
-    note(request.venue_data, venue::EventKind::accepted, request.quantity, request.venue_data);
+    for (const adapter::Leg& leg : request.legs) marks_.at(leg.venue_data).has_arrived = true;
+    note(orders_.back(), venue::EventKind::accepted, request.quantity);
     ++pending_;
     if (!random_.chance(habits_.slow_chance)) return acknowledge(number);
     world_.after(random_.spread(1ms, habits_.slow_max), [this, number] { acknowledge(number); });
@@ -130,7 +132,9 @@ void RealVenue::play_script(std::size_t number) {
     for (Quantity part = 1; part <= parts; ++part) {
         world_.after(script.life_us * 1us * part / parts, [=, this, &order] {
             if (order.script != own || !order.is_open()) return;
-            const Quantity due = std::min<Quantity>(script.fill_quantity, order.terms.quantity);
+            const Quantity ratio = order.terms.legs.empty() ? 1 : order.terms.legs.back().ratio;
+            const Quantity due =
+                std::min<Quantity>(script.fill_quantity / ratio, order.terms.quantity);
             if (due * part / parts > order.filled) fill(number, due * part / parts - order.filled);
             if (part == parts && order.is_open()) end(number, 'C', order.id);
         });
@@ -141,7 +145,7 @@ void RealVenue::fill(std::size_t number, Quantity lots) {
     Order& order = orders_[number];
     order.filled += lots;
     order.status = order.filled < order.terms.quantity ? '1' : '2';
-    note(order.terms.venue_data, venue::EventKind::fill, lots, order.first);
+    order.terms.legs.empty() ? note(order, venue::EventKind::fill, lots) : fill_legs(number, lots);
     say(number, 'F', order.id,
         {{fix::tag::exec_id, std::to_string(happenings_.size() - 1)},
          {fix::tag::last_qty, std::to_string(lots)},
@@ -149,16 +153,38 @@ void RealVenue::fill(std::size_t number, Quantity lots) {
     copies_.push_back(reports_.back());
 }
 
+// They trade at once, but are reported one by one.
+void RealVenue::fill_legs(std::size_t number, Quantity spreads) {
+    const Order& order = orders_[number];
+    const std::size_t first = random_.below(order.terms.legs.size());
+    for (std::size_t count = 0; count < order.terms.legs.size(); ++count) {
+        const adapter::Leg& leg = order.terms.legs[(first + count) % order.terms.legs.size()];
+        const adapter::Request alone{.account = order.terms.account,
+                                     .security = leg.security,
+                                     .side = leg.side,
+                                     .short_sale = leg.short_sale};
+        note(leg.venue_data, venue::EventKind::fill, spreads * leg.ratio, leg.venue_data);
+        say(number, 'F', order.id,
+            {{venues_reporting_type, "2"},
+             {fix::tag::exec_id, std::to_string(happenings_.size() - 1)},
+             {fix::tag::last_qty, std::to_string(spreads * leg.ratio)},
+             {fix::tag::last_px, client::decimal_of(marks_[leg.venue_data].request.price)}},
+            &alone);
+        reports_.back().arrives += static_cast<std::int64_t>(count) * habits_.line_delay;
+        world_.wake({Role::exchange, index_}, reports_.back().arrives - world_.now());
+        copies_.push_back(reports_.back());
+    }
+}
+
 void RealVenue::end(std::size_t number, char status, const std::string& id) {
     Order& order = orders_[number];
     order.status = status;
-    note(order.terms.venue_data, venue::EventKind::cancelled, order.terms.quantity - order.filled,
-         order.first);
+    note(order, venue::EventKind::cancelled, order.terms.quantity - order.filled);
     say(number, status, id, {{fix::tag::orig_cl_ord_id, id != order.id ? order.id : ""}});
 }
 
 void RealVenue::say(std::size_t number, char type, const std::string& id,
-                    std::vector<fix::Field> more) {
+                    std::vector<fix::Field> more, const adapter::Request* leg) {
     namespace tag = fix::tag;
     const Order& order = orders_[number];
     const bool is_live = order.is_open() || order.status == 'A';
@@ -173,8 +199,9 @@ void RealVenue::say(std::size_t number, char type, const std::string& id,
                              {tag::leaves_qty,
                               std::to_string(is_live ? order.terms.quantity - order.filled : 0)}});
     // Of two fields with one tag, the first is read.
-    std::ranges::copy(fix_venue::message_for(order.terms, Price{1}, 0).fields,
-                      std::back_inserter(more));
+    std::ranges::copy(
+        fix_venue::message_for(leg != nullptr ? *leg : order.terms, Price{1}, 0).fields,
+        std::back_inserter(more));
     std::erase_if(more, [](const fix::Field& field) { return field.tag == venues_time; });
     post(reports_, std::move(more));
 }
@@ -182,6 +209,12 @@ void RealVenue::say(std::size_t number, char type, const std::string& id,
 void RealVenue::post(std::deque<Message>& line, std::vector<fix::Field> fields) {
     line.push_back({world_.now() + habits_.line_delay, {std::move(fields)}});
     world_.wake({Role::exchange, index_}, habits_.line_delay);
+}
+
+void RealVenue::note(const Order& order, venue::EventKind kind, Quantity lots) {
+    if (order.terms.legs.empty()) note(order.terms.venue_data, kind, lots, order.first);
+    for (const adapter::Leg& leg : order.terms.legs)
+        note(leg.venue_data, kind, lots * leg.ratio, leg.venue_data);
 }
 
 void RealVenue::note(std::size_t mark, venue::EventKind kind, Quantity lots, std::size_t first) {

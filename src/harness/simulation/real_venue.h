@@ -85,7 +85,10 @@ private:
     void fill(std::size_t number, Quantity lots);
     void end(std::size_t number, char status, const std::string& id);
     void say(std::size_t number, char type, const std::string& id,
-             std::vector<fix::Field> more = {});
+             std::vector<fix::Field> more = {}, const adapter::Request* leg = nullptr);
+    void fill_legs(std::size_t number, Quantity spreads);
+    // For the order, or for each of its legs.
+    void note(const Order& order, venue::EventKind kind, Quantity lots);
     void post(std::deque<Message>& line, std::vector<fix::Field> fields);
     void note(std::size_t mark, venue::EventKind kind, Quantity lots, std::size_t first);
     void on_closed(Incarnation login, std::uint32_t shard, const Topology& topology);

@@ -329,7 +329,7 @@ Result<> play_storage(Cluster& cluster, Random& random, Outcome& outcome) {
         .and_then([&] { return drill.check(); });
 }
 
-Result<> play_adapters(Cluster& cluster, Random& random, Outcome& outcome) {
+Result<> play_adapters(Cluster& cluster, std::uint64_t seed, Random& random, Outcome& outcome) {
     constexpr Duration stormy_time = 5s;
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
     Traders traders(cluster, cluster.settings().topology.shards);
@@ -337,6 +337,7 @@ Result<> play_adapters(Cluster& cluster, Random& random, Outcome& outcome) {
     Faults faults(cluster);
     faults.add_adapter_kinds(traders);
     traders.trade(stormy_time, random.spread(3ms, 15ms));
+    if (has_spreads(seed)) traders.trade_spreads(stormy_time, Random(seed).spread(8ms, 50ms));
     faults.inject(stormy_time, 1 + random.below(8));
     cluster.world().run_for(stormy_time);
     outcome.faults = faults.injected();
@@ -414,9 +415,10 @@ Outcome simulate(std::uint64_t seed, std::FILE* log) {
         cluster.firm().accounts().size(), answer_when_names.at(raw(settings.answer_when)));
 
     Outcome outcome;
-    const Result<> played = seed >= first_storage_seed   ? play_storage(cluster, random, outcome)
-                            : seed >= first_adapter_seed ? play_adapters(cluster, random, outcome)
-                                                         : play(cluster, random, seed, outcome);
+    const Result<> played = seed >= first_storage_seed ? play_storage(cluster, random, outcome)
+                            : seed >= first_adapter_seed
+                                ? play_adapters(cluster, seed, random, outcome)
+                                : play(cluster, random, seed, outcome);
     if (!played) outcome.problem = played.error();
     count_events(cluster, outcome);
     return outcome;

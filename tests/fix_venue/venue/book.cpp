@@ -35,6 +35,7 @@ void Book::fromApp(const FIX::Message& message, const FIX::SessionID& /*session*
     if (!used_.insert(fields[tag::ClOrdID]).second) ++faults;
     if (type != "F") last_order = message.toString();
     if (type == "D") return on_order(fields);
+    if (type == "AB") return on_spread(fields, message);
     if (holds) return held.push_back(fields);
     on_change(fields);
 }
@@ -62,6 +63,38 @@ void Book::on_order(Fields fields) {
     }
     report(order, '0');
     start_script(order);
+}
+
+// It has two legs. The second trades at 2, or at 78.9 unless it is an option.
+void Book::on_spread(const Fields& fields, const FIX::Message& message) {
+    const std::size_t place = book_.size();
+    Fields whole = fields;
+    whole[tag::MultiLegReportingType] = "3";
+    on_order(whole);
+    double net = std::stod(at(fields, tag::Price));
+    for (const int number : {2, 1}) {
+        const FIX::FieldMap& group = message.getGroupRef(number, tag::NoLegs);
+        Order leg{book_[place].fields};
+        leg.end = '2';
+        leg.fields[tag::MultiLegReportingType] = "2";
+        for (const auto& twins : std::map<int, int>{{tag::LegSymbol, tag::Symbol},
+                                                    {tag::LegSecurityID, tag::SecurityID},
+                                                    {tag::LegSecurityType, tag::SecurityType},
+                                                    {tag::LegCFICode, tag::CFICode},
+                                                    {tag::LegStrikePrice, tag::StrikePrice},
+                                                    {tag::LegMaturityDate, tag::MaturityDate},
+                                                    {tag::LegSide, tag::Side}}) {
+            leg.fields[twins.second] =
+                group.isSetField(twins.first) ? group.getField(twins.first) : "";
+        }
+        const int sign = leg.fields[tag::Side] == "1" ? 1 : -1;
+        const double second = leg.fields[tag::SecurityType] == "OPT" ? 2 : 78.9;
+        const double price = number == 2 ? second : sign * net;
+        net -= sign * price;
+        leg.fields[tag::Price] = std::to_string(price);
+        book_[place].legs[book_.size()] = std::stol(group.getField(tag::LegRatioQty));
+        book_.push_back(leg);
+    }
 }
 
 // As the simulated exchange does, by the table in docs/internals/simulators.md.
@@ -132,7 +165,9 @@ void Book::fill(std::size_t place, long quantity) {
     if (order.filled >= order.quantity) order.end = '2';
     const Fields last{{tag::LastQty, std::to_string(quantity)},
                       {tag::LastPx, order.fields[tag::Price]}};
-    trades_.push_back({place, report(order, 'F', last), quantity});
+    for (const auto& leg : order.legs) fill(leg.first, quantity * leg.second);
+    const std::string id = report(order, 'F', last);
+    if (order.legs.empty()) trades_.push_back({place, id, quantity});
 }
 
 void Book::end(Order& order, char status, Fields more) {
@@ -150,9 +185,9 @@ std::string Book::report(const Order& order, char type, Fields more) {
          {tag::CumQty, std::to_string(order.filled)},
          {tag::LeavesQty, std::to_string(order.end != 0 ? 0 : order.quantity - order.filled)},
          {tag::AvgPx, "0"}});
-    for (const int field :
-         {tag::OrderID, tag::ClOrdID, tag::Account, tag::Symbol, tag::Side, tag::SecurityType,
-          tag::PutOrCall, tag::StrikePrice, tag::MaturityDate}) {
+    for (const int field : {tag::OrderID, tag::ClOrdID, tag::Account, tag::Symbol, tag::Side,
+                            tag::SecurityType, tag::PutOrCall, tag::StrikePrice, tag::MaturityDate,
+                            tag::CFICode, tag::MultiLegReportingType}) {
         more.emplace(field, at(order.fields, field));
     }
     if (!more[tag::ClOrdID].empty()) send(orders_session_, "8", more);

@@ -54,6 +54,7 @@ private:
         int steps_left = 0;
         Clock::duration step{};
         Clock::time_point due;
+        std::map<std::size_t, long> legs;  // The ratios of a spread's, by their places.
     };
     struct Trade {
         std::size_t order = 0;
@@ -62,6 +63,7 @@ private:
     };
 
     void on_order(Fields fields);
+    void on_spread(const Fields& fields, const FIX::Message& message);
     void on_change(Fields fields);
     void list_open();
     void list_trades(const std::string& request);
