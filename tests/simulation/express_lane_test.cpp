@@ -74,11 +74,17 @@ TEST_F(ExpressLane, LeavingItGoesAheadOfTheJournal) {
         });
         return true;
     };
-    // Another account's fills keep a sync on its way.
+    // Another account's fills come faster than the disks sync, so one is always on its way.
+    const auto cap_disks = [&](std::uint32_t operations_per_s) {
+        for (std::uint32_t index = 0; index < blueprint.settings.topology.keepers; ++index)
+            cluster().disk({Role::keeper, index}).set_operations_per_s(operations_per_s);
+    };
+    cap_disks(2000);
     for (int turn = 0; turn < 50'000 && !told_at; ++turn, world().run_for(300us)) {
         if (turn % 1000 == 0) ask(0, order(busy, 1, delta));
         ask(1, filling(turn % 2 == 0 ? order(roomy, 1) : sale(roomy, 1)));
     }
+    cap_disks(0);
     ASSERT_TRUE(told_at);
     ASSERT_TRUE(bound_at) << "left without a bound";
     EXPECT_LE(*bound_at, *told_at);

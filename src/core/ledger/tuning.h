@@ -119,15 +119,8 @@ inline constexpr std::size_t many_stakes = 8192;
 // There, gateways get no stock before the first order of an account that this stretch would stop.
 inline constexpr double fragile_stretch = 0.5;
 
-// The lender of an account whose use surges by so many mean orders also gets this part of what is
-// not worth leasing.
-inline constexpr double burst_orders = 12;
-inline constexpr double lender_extra_part = 0.5;
 // An allotment is changed once it is off by this part.
 inline constexpr double allotment_band = 0.1;
-// With fewer allowances than the first left, the lender gives back enough for up to the second.
-inline constexpr double allowances_left_min = 1.35;
-inline constexpr double allowances_left = 2;
 // A loan is at most its need and one part in so many of what the lender has beyond that.
 inline constexpr std::int64_t extra_one_in = 2;
 

@@ -96,7 +96,7 @@ private:
     Money grant(AccountId id, const Fit& fit, Allocation& allocation, Money pool, Money unclaimed,
                 Money kept);
     void tell_gaps(AccountId id, Allocation& allocation);
-    [[nodiscard]] static double claims_max(const Fit& fit, const Allocation& allocation);
+    [[nodiscard]] static double claims_max(const Fit& fit);
     void relend(AccountId id, const Fit& fit, Allocation& allocation, Money spared);
     void top_up(Seat seat, const Usage& usage, const Fit& fit, Allocation& allocation);
     void restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed);

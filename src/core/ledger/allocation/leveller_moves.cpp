@@ -27,8 +27,6 @@ constexpr double idle_keep_part = 0.5;
 constexpr double pressing_margin = 1.25;
 // Pads take at most this part of what is handed out.
 constexpr double pads_part_max = 0.5;
-// In place of `lender_extra_part`, when money is slow to come back.
-constexpr double late_extra_part = 0.7;
 
 bool is_low(const Share& share) { return share.free < share.low_mark(); }
 
@@ -286,19 +284,14 @@ Money Leveller::grant(AccountId id, const Fit& fit, Allocation& allocation, Mone
     return pool;
 }
 
-double Leveller::claims_max(const Fit& fit, const Allocation& allocation) {
-    if (!fit.may_grant()) return -HUGE_VAL;
-    const double unleased =
-        std::clamp(fit.capacity - fit.unleasable - fit.ceiling, 0.0, std::max(0.0, fit.ceiling));
-    const bool has_bursts = allocation.flow.surge > burst_orders * allocation.flow.mean;
-    const double extra_part = fit.swing > 0 ? late_extra_part : lender_extra_part;
-    return std::min(fit.ceiling + (has_bursts ? extra_part * unleased : 0), unpledged(fit));
+double Leveller::claims_max(const Fit& fit) {
+    return fit.may_grant() ? std::min(fit.ceiling, unpledged(fit)) : -HUGE_VAL;
 }
 
 // The claims come to no more than before the report, so this needs no review. What was recalled for
 // a refused order is left for that.
 void Leveller::relend(AccountId id, const Fit& fit, Allocation& allocation, Money spared) {
-    double most = claims_max(fit, allocation) - to_double(office_.books.account(id).claimed);
+    double most = claims_max(fit) - to_double(office_.books.account(id).claimed);
     for (const Want& want : allocation.wants.all()) {
         if (want.served && want.charge > to_double(allocation.allotted)) most -= want.charge;
     }
@@ -332,7 +325,7 @@ void Leveller::top_up(Seat seat, const Usage& usage, const Fit& fit, Allocation&
 void Leveller::restock(AccountId id, const Fit& fit, Allocation& allocation, double claimed) {
     if (!allotments_.has_lender()) return;
     const double allotted = to_double(allocation.allotted);
-    const double target = std::max(0.0, claims_max(fit, allocation) - claimed + allotted);
+    const double target = std::max(0.0, claims_max(fit) - claimed + allotted);
     if (allotted > (1 + allotment_band) * target) {
         allotments_.take_back(id, allocation, money_above(allotted - target));
     } else if (target > (1 + allotment_band) * allotted) {

@@ -11,6 +11,7 @@ constexpr double ceiling_band = 0.1;
 // One that is to hold all of the room gets this part on top.
 constexpr double ceiling_lead = 0.04;
 constexpr double slope_lead = 1.25;
+constexpr double idle_slope_part = 0.5;
 
 // At least `least`, and otherwise as much of `wanted` as its steps allow.
 Slack ceiling_between(const model::Losses& least, const model::Losses& wanted) {
@@ -250,8 +251,9 @@ void Escrow::set_ceiling(AccountId id, const model::Losses& room, const CeilingW
     const double most = model::most_of([&](std::size_t s) { return wanted[s]; });
     const double lacking = model::most_of([&](std::size_t s) { return wanted[s] - ceiling[s]; });
     const double excess = model::most_of([&](std::size_t s) { return ceiling[s] - wanted[s]; });
-    const double slope = entry.pool.slope() + wish.slope +
-                         model::most_of([&](std::size_t s) { return wanted[s] - held[s]; });
+    const double idle = std::min(model::most_of([&](std::size_t s) { return wanted[s] - held[s]; }),
+                                 wish.idle_slope_max + idle_slope_part * entry.pool.slope());
+    const double slope = entry.pool.slope() + wish.slope + idle;
     const bool is_whole = wish.part >= 1;
     const bool slope_stands = slope <= entry.slope_max && entry.slope_max <= 2 * slope;
     if (lacking > (is_whole ? 0 : ceiling_band * most) || excess > ceiling_band * most ||

@@ -23,6 +23,9 @@ struct CeilingWish {
     double level = 0;  // It has so much of the room above this:
     double part = 0;
     double slope = 0;  // For orders that are steeper than what they lose.
+    // Slope that is not in use counts against a late word too. There is no more of that than this,
+    // beside a part of what is in use.
+    double idle_slope_max = HUGE_VAL;
 };
 
 class Escrow {

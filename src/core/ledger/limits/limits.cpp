@@ -318,6 +318,7 @@ void Limits::set_ceiling(const Case& each) const {
         wish.part = 1;
         wish.slope += steep_orders * allocation.flow.large;
     }
+    if (safety.fit.pace == Pace::busy) wish.idle_slope_max = working_amount(allocation.flow);
     if (each.is_for_look || (wish.part == safety.ceiling_part && each.now < safety.ceiling_due &&
                              allocation.wanted_slope == 0))
         return;
@@ -381,6 +382,7 @@ void Limits::set_fit(Case& each) const {
                   .spare = std::max(0.0, each.spare() - fit.by_scenario),
                   .beside = beside_claims(each.id) + safety.listing.off,
                   .slide = safety.slide_max,
+                  .told = safety.terms,
                   .gateways = gateways,
                   .loans_are_quick = loans_are_quick_,
                   .pace = fit.pace};

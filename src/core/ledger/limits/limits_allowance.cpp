@@ -76,12 +76,10 @@ void Limits::fit_to_pledge(const Case& each) const {
 // New terms cost every gateway, so a loss first takes what the lender has too much. True if it has.
 bool Limits::spare_allowance(Case& each, Allocation& allocation) {
     const Fit& fit = each.safety.fit;
-    const double allowance = each.safety.terms.allowance.value();
     const double left = each.left() - std::max(fit.with_lender, fit.by_scenario);
-    if (!fit.is_open || left >= allowances_left_min * allowance) return false;
-    const double most = std::min(each.claimed - fit.leasable, allowances_left * allowance - left);
-    if (most <= allotment_band * to_double(allocation.allotted)) return false;
-    const Money taken = allotments_.take_back(each.id, allocation, money_below(most));
+    if (!fit.is_open || left >= room_to_keep(each.safety.terms, fit.pace)) return false;
+    const double excess = std::max(each.claimed - fit.leasable, 0.0);
+    const Money taken = allotments_.take_back(each.id, allocation, money_below(excess));
     each.claimed -= to_double(taken);
     return taken != Money{};
 }

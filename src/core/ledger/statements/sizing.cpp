@@ -34,10 +34,11 @@ constexpr double resting_part = 0.3;
 // stock, a burst, so many surges and this part of what is in use.
 constexpr double wanted_surges = 4;
 constexpr double wanted_use_part = 0.5;
+constexpr double busy_lead = 1.5;
 // That is kept between these parts of the spare, but so many mean orders must fit, and the
 // largest recent one.
 constexpr double lent_part_min = 0.3;
-constexpr double busy_part_max = 0.75;
+constexpr double busy_part_max = 0.85;
 constexpr double slow_part_max = 0.6;
 constexpr double lent_orders_min = 30;
 constexpr double largest_lead = 1.1;
@@ -48,11 +49,15 @@ constexpr double busy_orders_per_s = 50;
 // With a late word, the rest of the spare is to bear the usual swing. If that leaves less than this
 // part, some orders are better than none.
 constexpr double late_part_min = 0.2;
-// Beyond so many large orders for each gateway, it is to bear a crash.
+// Beyond so many large orders for each gateway, or a working amount with a quick lender, it is to
+// bear a crash.
 constexpr double needed_orders = 0.5;
+constexpr double working_orders = 2;
 constexpr double crash_swing = 1;
-// Bursts may have more than that: their surges, and this part of what is in use.
-constexpr double late_use_part = 0.7;
+
+// What is handed out gives way to the terms that gateways have, between these parts of its aim.
+constexpr double yielding_min = 0.7;
+constexpr double yielding_max = 1.3;
 
 // Amounts are stated with these factors to spare, so that they seldom change.
 struct Spares {
@@ -60,14 +65,17 @@ struct Spares {
     double allowance_min = 0;  // With less, it is cut.
     double unlisted = 0;
     double gross = 0;
-    double far_off = 0;  // It is eased once that gains this factor,
-    Duration rest{};     // and after this time.
+    double far_off = 0;     // It is eased once that gains this factor,
+    Duration rest{};        // and after this time.
+    double swings_min = 0;  // An account that can't bear so many usual ones gets tight terms.
 };
-constexpr Spares steady{2, 1.1, 1.5, 1.3, 2, 500ms};  // For a slow account.
-constexpr Spares loose{1.7, 1.3, 1.2, 1.1, 1.9, 250ms};
-// For an account whose loose terms would not bear so many usual swings.
-constexpr Spares tight{1.12, 1.02, 1.05, 1.1, 1.2, 30ms};
-constexpr double loose_swings_min = 6;
+constexpr Spares steady{1.6, 1.1, 1.2, 1.3, 2, 500ms};        // For a slow account,
+constexpr Spares firm{1.25, 1.1, 1.02, 1.1, 1.35, 100ms, 2};  // a busy one,
+constexpr Spares loose{1.7, 1.3, 1.2, 1.1, 1.9, 250ms, 6};    // and one of few.
+constexpr Spares tight{1.12, 1.02, 1.02, 1.1, 1.2, 30ms};
+constexpr double kept_lead = 1.02;
+// Among many accounts, terms allow for only this part of the fills of a lease's term.
+constexpr double many_fills_part = 0.3;
 
 // An allowance is not worth its messages below this stretch of all that is at stake, or this part
 // of a large order.
@@ -78,7 +86,7 @@ constexpr bool is_sound(Spares spares) {
     return spares.allowance > spares.allowance_min && spares.allowance_min >= 1 &&
            spares.unlisted >= 1 && spares.gross >= 1 && spares.far_off > 1;
 }
-static_assert(is_sound(steady) && is_sound(loose) && is_sound(tight));
+static_assert(is_sound(steady) && is_sound(firm) && is_sound(loose) && is_sound(tight));
 
 }  // namespace
 
@@ -110,44 +118,74 @@ static double for_stocks(const Use& use, const Flow& flow) {
     return std::min(spare - resting, std::max({ample, part, flow.burst(use.used, spare)}));
 }
 
+static double for_single_orders(const Flow& flow) {
+    return std::max(lent_orders_min * flow.mean, largest_lead * flow.remembered.largest);
+}
+
 static double for_lender(const Use& use, const Flow& flow) {
     const double wanted = ample_orders * flow.large + wanted_surges * flow.surge +
                           wanted_use_part * use.used + flow.burst(use.used, use.spare);
-    const double part_max = use.pace == Pace::slow ? slow_part_max : busy_part_max;
+    const bool is_slow = use.pace == Pace::slow;
+    const double part_max = is_slow ? slow_part_max : busy_part_max;
     const double part_min = flow.large > 0 ? lent_part_min : part_max;
-    return std::max({std::clamp(wanted, part_min * use.spare, part_max * use.spare),
-                     lent_orders_min * flow.mean, largest_lead * flow.remembered.largest});
+    return std::max(
+        std::clamp((is_slow ? 1 : busy_lead) * wanted, part_min * use.spare, part_max * use.spare),
+        for_single_orders(flow));
+}
+
+double working_amount(const Flow& flow) {
+    return working_orders * flow.large + wanted_surges * flow.surge;
+}
+
+static const Spares& spares_for(Pace pace) {
+    return pace == Pace::slow ? steady : pace == Pace::busy ? firm : loose;
+}
+
+double room_to_keep(Terms terms, Pace pace) {
+    return kept_lead * spares_for(pace).allowance_min * terms.allowance.value();
+}
+
+// New terms cost every gateway, and the lender's share changes with no message.
+static double yielding_to_terms(double aim, const Use& use, const Flow& flow) {
+    if (use.pace == Pace::one_of_few) return aim;
+    const double fits = std::min(use.spare - kept_lead * room_to_keep(use.told, use.pace),
+                                 use.told.unlisted.value() / kept_lead - use.used - use.beside);
+    const double least = std::max(yielding_min * aim, std::min(aim, for_single_orders(flow)));
+    return fits >= least && fits <= yielding_max * aim ? fits : aim;
 }
 
 Handout hand_out(const Use& use, const Flow& flow, const Lag& lag) {
     const double spare = use.spare;
     const double cushion = std::min(cushion_slides * use.slide, cushion_part_max * spare);
     const bool is_lent = use.loans_are_quick && use.pace != Pace::one_of_few;
-    const double prompt =
-        std::min(spare - cushion, is_lent ? for_lender(use, flow) : for_stocks(use, flow));
-    if (lag.lateness() == 0 || use.pace == Pace::slow) return {prompt, spare, cushion};
-
-    const auto bearing = [&](double swing) {
-        return std::max(late_part_min * spare, spare - swing * (use.used + use.beside)) /
-               (1 + swing);
-    };
-    const double needed = flow.large > 0 ? needed_orders * flow.large * use.gateways : spare;
-    const double late = std::max(needed, bearing(crash_swing * lag.lateness()));
-    const double for_bursts = late_use_part * use.used + wanted_surges * flow.surge;
-    const double most = std::min(bearing(lag.swing()), std::max(late, for_bursts));
-    return {std::min({prompt, most, late}), most, cushion};
+    double aim = std::min(spare - cushion, is_lent ? for_lender(use, flow) : for_stocks(use, flow));
+    double most = spare;
+    if (lag.lateness() > 0 && use.pace != Pace::slow) {
+        const auto bearing = [&](double swing) {
+            return std::max(late_part_min * spare, spare - swing * (use.used + use.beside)) /
+                   (1 + swing);
+        };
+        const double stocks = flow.large > 0 ? needed_orders * flow.large * use.gateways : spare;
+        const double working = working_amount(flow) + wanted_use_part * use.used;
+        const double needed = is_lent ? working : std::max(stocks, working);
+        most = bearing(lag.swing());
+        aim = std::min({aim, most, std::max(needed, bearing(crash_swing * lag.lateness()))});
+    }
+    return {std::min({yielding_to_terms(aim, use, flow), most, spare - cushion}), most, cushion};
 }
 
 Terms restated(Terms told, const Amounts& amounts, const Lag& lag) {
     const double left = std::max(amounts.left, 0.0);
-    const bool is_pressed = left < loose_swings_min * lag.swing() * amounts.unlisted;
-    const Spares& spares = amounts.pace == Pace::slow ? steady : is_pressed ? tight : loose;
+    const Spares& usual = spares_for(amounts.pace);
+    const bool is_pressed = left < usual.swings_min * lag.swing() * amounts.unlisted;
+    const Spares& spares = is_pressed ? tight : usual;
     const double allowance = left / spares.allowance;
     const double least = std::max(allowance_stretch_min * (amounts.gross + amounts.unlisted),
                                   allowance_orders_min * amounts.large_order);
     // Fills take from this while a gateway is cut off, as its sheet stays as it was.
-    const double for_fills =
-        (1 - lag.lateness()) * std::min(amounts.listed_lately, amounts.unlisted);
+    const double for_fills = (amounts.pace == Pace::one_of_few ? 1 : many_fills_part) *
+                             (1 - lag.lateness()) *
+                             std::min(amounts.listed_lately, amounts.unlisted);
     const Terms fresh{Coarse::below(allowance >= least * (1 - lag.lateness()) ? allowance : 0),
                       Coarse::above(amounts.gross * spares.gross),
                       Coarse::above(amounts.vega * loose.allowance),

@@ -39,10 +39,14 @@ struct Use {
     double spare = 0;
     double beside = 0;  // Slope that takes no money, and is not on the sheet.
     double slide = 0;   // The most that prices have lately cost it at once.
+    Terms told;
     std::uint32_t gateways = 0;
     bool loans_are_quick = false;
     Pace pace = Pace::one_of_few;
 };
+
+// What an account's orders may take before the leader can hand out more.
+[[nodiscard]] double working_amount(const Flow& flow);
 
 struct Handout {
     double amount = 0;   // Of the spare.
@@ -50,6 +54,9 @@ struct Handout {
     double cushion = 0;  // The part of the rest that lets a recall finish before a stop.
 };
 [[nodiscard]] Handout hand_out(const Use& use, const Flow& flow, const Lag& lag);
+
+// With less unleased, its allowance would have to be cut.
+[[nodiscard]] double room_to_keep(Terms terms, Pace pace);
 
 // What terms must allow for.
 struct Amounts {
