@@ -7,6 +7,8 @@
 #include "venue/control.h"
 #include "venue/script.h"
 
+#include <fstream>
+
 namespace headroom::cluster {
 namespace {
 
@@ -28,6 +30,17 @@ TEST_F(Local, PausesKillsAndRestartsANode) {
     start({"prices:1"});
     EXPECT_TRUE(answers(relay));
     must(cluster_->check_children());
+}
+
+TEST_F(Local, ANodesTableOfDescriptorsNeedNotGrowWhileItServes) {
+    start({"prices:1"});
+    ASSERT_TRUE(answers({Role::prices, 1}));
+    std::ifstream status(fmt::format("/proc/{}/status", cluster_->pid("prices:1")));
+    int size = 0;
+    for (std::string word; size == 0 && status >> word;) {
+        if (word == "FDSize:") status >> size;
+    }
+    EXPECT_GE(size, 1024);
 }
 
 TEST_F(Local, RollsBackAndWipesADisk) {

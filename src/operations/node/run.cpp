@@ -1,5 +1,6 @@
 #include "node/run.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -21,6 +22,10 @@ void allow_many_descriptors() {
     if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
+    // The kernel doubles its table of them as needed. Once there are threads, that stops the one
+    // that accepts a caller for tens of milliseconds or more.
+    const rlim_t expected = std::min<rlim_t>(limit.rlim_cur, 4 * gateways_max);
+    const Descriptor high(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, static_cast<int>(expected) - 1));
 }
 
 Result<> confine(const std::vector<int>& cpus) {

@@ -57,6 +57,7 @@ void Connection::on_ready(std::uint32_t events) {
         if (events & (EPOLLERR | EPOLLHUP)) return close();
         enter(State::greeting);
     }
+    if (state_ == State::greeting && (events & ~EPOLLOUT) && !owner_.may_greet()) return;
     if (state_ != State::closed && (events & ~EPOLLOUT)) read();
     if (state_ != State::closed && (events & EPOLLOUT)) {
         awaits_room_ = false;

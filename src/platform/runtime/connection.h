@@ -37,6 +37,8 @@ public:
         virtual void on_stir(Connection& connection) = 0;
         // How much the connection may read in this turn, at most.
         [[nodiscard]] virtual std::size_t ration(const Connection& connection) const = 0;
+        // False puts a step of a handshake off until the next turn.
+        virtual bool may_greet() { return true; }
         virtual void on_frame(Connection& connection, Instant received, const FrameHeader& header,
                               Frame frame) = 0;
     };

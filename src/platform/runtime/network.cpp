@@ -18,6 +18,7 @@ constexpr std::size_t strangers_max = 1024;  // Connections that have yet to pro
 // Both sides may dial at once, and a stalled route may recover after its replacement is made.
 constexpr std::size_t spares_max = 3;
 constexpr int accepts_per_turn_max = 32;
+constexpr Duration greeting_time_min = 1ms;
 constexpr std::size_t full_turn_bytes = 512 << 10;
 constexpr std::size_t ration_bytes = 16 << 10;
 constexpr std::size_t in_doubt_bytes_max = 1 << 20;
@@ -135,6 +136,17 @@ std::size_t Network::ration(const Connection& connection) const {
     return is_bulk && turn_bytes_ >= full_turn_bytes ? ration_bytes : SIZE_MAX;
 }
 
+// Sixty handshakes at once would hold up a leader's prices and words for longer than gateways wait.
+// They get as long as the node took meanwhile, so that one whose
+// turns are long still lets callers in.
+bool Network::may_greet() {
+    const Instant time = now();
+    if (!greeting_since_) greeting_since_ = time;
+    if (time - *greeting_since_ <= greeting_time_) return true;
+    put_off_at_ = time;
+    return false;
+}
+
 // Every subscriber waits for those prices.
 bool Network::is_urgent(NodeId from) const {
     return from.role == Role::feed && self_.node.role == Role::prices;
@@ -142,6 +154,10 @@ bool Network::is_urgent(NodeId from) const {
 
 void Network::poll(Duration timeout, Wakers wakers) {
     turn_bytes_ = 0;
+    greeting_since_.reset();
+    greeting_time_ = greeting_time_min;
+    if (const auto since = std::exchange(put_off_at_, std::nullopt))
+        greeting_time_ = std::max(greeting_time_min, now() - *since);
     const auto may_wake = [&](const Piped& each) {
         return wakers == Wakers::all || each.is_urgent;
     };

@@ -94,6 +94,7 @@ private:
     void on_state(Connection& connection) override;
     void on_stir(Connection& connection) override;
     [[nodiscard]] std::size_t ration(const Connection& connection) const override;
+    bool may_greet() override;
     void on_frame(Connection& connection, Instant received, const FrameHeader& header,
                   Frame frame) override;
 
@@ -132,7 +133,10 @@ private:
     ByteQueue arrivals_;
     std::vector<Peer*> with_output_;
     std::vector<NodeId> hangups_;
-    std::size_t turn_bytes_ = 0;  // Delivered since poll() began.
+    std::size_t turn_bytes_ = 0;             // Delivered since poll() began.
+    std::optional<Instant> greeting_since_;  // In this poll().
+    Duration greeting_time_{};
+    std::optional<Instant> put_off_at_;  // When it last made a handshake wait.
     std::uint64_t sequence_ = 0;
     Instant sweep_at_;
     Instant held_until_ = Instant::max();
