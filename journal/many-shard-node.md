@@ -65,3 +65,51 @@ The agents' last column includes their wait for a core.
 
 **Too few cores make threads worse than one thread.** With six shards on four crowded cores, one thread for each node kept its six leaders. Threads had 41 elections, and 18 processes had 51.
 With eight threads on three cores at full size, leaders still changed while the bench read the books, which it then reported as `leaked_budget`. So a node takes threads only if its machine has the cores.
+
+## On separate machines
+
+The questions: with a machine for each of 60 gateways, where a leader's thread also does its sockets and TLS, does a front's thread deny fewer orders? Do eight shards? And what else shortens the word's way?
+One machine has neither those links nor those idle cores.
+
+76 virtual machines, as [before](where-the-time-goes-on-separate-machines.md), on crowded hosts: an empty check was late for 14 to 21% of its orders. Single runs of 6 s, with four shards on twelve nodes unless said. None had a violation.
+A star marks a run in which a leader changed with no fault given.
+
+| Denied, thousands per million | One thread | With a front's thread | 8 shards, 4 nodes | 8 shards, 8 nodes |
+| --- | --- | --- | --- | --- |
+| `day`, 8311 | 561* | 572* | 877* | 747* |
+| `full`, 8313 | 249 | 211 | | |
+| `peak`, 8315 | 13 | 134* | | |
+| `shock`, 8317 | 143* | 38* | | |
+| `day`, 8321, a later build | 805* | 703*; 745* | | |
+
+- **No gain in denials is proved.** Changes of leader decide these runs.
+- A leader's median turn fell from 2 to 4 ms to about 1.2, and its p99 from 7 to 15 ms to 7 to 11 on `full`. It is still over 3 ms. The front took 0.4 cores.
+- More shards lost. A machine of four cores has none idle beside a leader, a front, a lender and its tunnel. Two leaders there sent 77 MB/s, and waited for a core for 0.4 of the time.
+
+The word's age, on `day`, 8321. Medians in ms:
+
+| | A leader's prices | Guarded, at a gateway | Settled, at a gateway | Denied |
+| --- | --- | --- | --- | --- |
+| One thread | 26 | 45 | 59 | 805 |
+| And leaders follow the feed itself, at a pace of at most 1.5 ms | 21 | 38 | 51 | 907 |
+| And links with a ledger are held for at most 2 ms, and words are not paced | 20 | 40 | 54 | 646 |
+| With fronts, in that order | 45, 55; 50; 24, 50 | 86, 112; 43; 50, 67 | 100, 126; 59; 66, 83 | 703, 745; 717; 481, 793 |
+
+The first change was kept, as it took about 7 ms from the word on one thread. The second showed nothing, and was not. Runs with fronts had one to nine changes of leader each, so their ages say little.
+
+## Two things that the meter showed
+
+**Every leader stood still once, for 100 to 300 ms,** in the first 1.2 s of each run, with threads or without. That is about `leader_timeout`. It was outside any message, and mostly not on a core.
+It came when the bench's sixty probes first called, and the leader went from 140 connections to 200. A wrong guess was that threads delayed prices: their p99 was 220 ms against 50, but only because a shard's thread goes on sampling while its front stands still.
+There are two likely causes, and both are removed. **Which it was has not been shown, nor that the stall is gone.**
+
+- A process with threads waits for the kernel whenever its table of descriptors doubles. That took 13 to 32 ms on one machine, at descriptors 256, 512 and 1,024. A node now grows the table before it has threads.
+- One turn did every handshake that was waiting. Now they get 1 ms, or as long as the node took in between.
+
+**A fifth to two thirds of the fills came by a detour,** with no fault given. [An exchange that starts late caused that.](bugs/detour-after-an-exchange-returns.md)
+
+## What is left
+
+- An agent's work for each shard's word, and a leader's reviews, are what grow with shards. Until they don't, found with three or four.
+- Two thirds of what a leader sends gateways is terms and bounds, at 16 bytes each, and most go twice. They would pack into about 7.
+- A front reads and writes on one thread. Its longest ordinary turns were 3 to 7 ms.

@@ -120,6 +120,8 @@ void DropCopies::read(Instant now, std::uint32_t exchange, const DropBatch& batc
         fresh.empty() && (stream.has_gap || batch.first > position) && batch.gone.position == 0;
     if (!batch.events.empty() && batch.first < stream.left) stream.repeated_at = now;
     if (!stream.has_gap && now - stream.repeated_at > silence_max / 2) {
+        // If no route worked, it was the exchange that was away.
+        if (stream.routes_failed >= office_.settings.topology.replicas()) stream.via = node_;
         stream.heard_at = now;
         stream.routes_failed = 0;
     }

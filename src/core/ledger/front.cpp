@@ -84,6 +84,7 @@ public:
 
     Instant on_tick(Instant now) override {
         prices_.rest_for(all_stand_by() && wakefulness_.may_rest(now) ? resting_tick : Duration{});
+        prices_.set_awaited(count(&Bearing::leads) > 0);
         const Instant next = prices_.on_tick(now);
         former_shards_.on_tick(now);
         return std::min(next, crew_->on_tick(now, [this, now](std::uint32_t shard, Frame frame) {

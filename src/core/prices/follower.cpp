@@ -13,6 +13,7 @@ constexpr Duration slow_relays_time = 750ms;
 constexpr Duration spell_gap_max = 500ms;
 // Distance alone delays Moves by no more than this.
 constexpr Duration distance_pace_max = 5ms;
+constexpr Duration awaited_pace_max = 1500us;  // A leader looks no more often.
 
 Instant Follower::Link::earliest(Instant their_time) const {
     const Duration since = their_time - theirs;
@@ -151,8 +152,9 @@ void Follower::on_moves(Instant now, Link& link, const Stretch& stretch,
 
 void Follower::on_relayed(Instant now, Instant complete_at) {
     const Duration age = now - complete_at;
-    relays_slow_.note(now, age > blind_max_ / 2);
-    asks_feed_ = asks_feed_ ? age > blind_max_ / 3 : relays_slow_.length() > slow_relays_time;
+    const Duration bearable = is_awaited_ ? blind_max_ / 2 : blind_max_;
+    relays_slow_.note(now, age > bearable / 2);
+    asks_feed_ = asks_feed_ ? age > bearable / 3 : relays_slow_.length() > slow_relays_time;
 }
 
 // The feed that leads, or else the first from our favourite on that keeps up. One that we leave
@@ -184,7 +186,7 @@ Duration Follower::pace_of(const Link& link) const {
     if (relays_ == 0) return {};
     const Duration distance = std::min(link.trip, link.least_trip);
     return std::min(std::min(distance / 2, distance_pace_max) + (link.trip - distance) / 2,
-                    snapshot_interval);
+                    is_awaited_ ? awaited_pace_max : snapshot_interval);
 }
 
 // Pings to different relays keep apart, so that a quiet market is proved fresh more often.

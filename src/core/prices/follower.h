@@ -40,6 +40,9 @@ public:
     void set_pace_min(Duration pace) {
         if (std::exchange(pace_min_, pace) > pace) links_[streaming_].pinged_at = Instant{};
     }
+    // Every gateway waits for what this one makes of its prices. There are few such, so on a slow
+    // network they leave the relays out sooner, and hardly slow down their Moves.
+    void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
     // Asks all for what it lacks, at the next tick.
     void hurry() {
         for (Link& link : links_) link.pinged_at = Instant{};
@@ -93,6 +96,7 @@ private:
     Host& host_;
     std::uint32_t relays_;
     bool asks_feed_;
+    bool is_awaited_ = false;
     Duration blind_max_;
     Duration pace_min_{};
     std::uint64_t id_;

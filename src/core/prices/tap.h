@@ -23,8 +23,8 @@ public:
     std::optional<Frame> take_news();
     // For whatever a Client sends to its Tap.
     void on_lesson(Frame frame);
-    // These two are as in Client.
     Instant on_tick(Instant now) { return follower_.on_tick(now); }
+    void set_awaited(bool is_awaited) { follower_.set_awaited(is_awaited); }
     void rest_for(Duration pace) { follower_.set_pace_min(pace); }
 
 private:
