@@ -75,6 +75,13 @@ TEST_F(QuietAccount, AFirstOrderIsNoNewsForOtherGateways) {
     EXPECT_EQ(told.budgets_to_others, 0);
 }
 
+TEST_F(QuietAccount, WhereTheyHaveStocksItCostsEachAtMostOneBudget) {
+    open(100'000);
+    ASSERT_TRUE(ask(0, order(account, 40)).approved());
+    world().run_for(1s);
+    EXPECT_LE(told.budgets_to_others, 11);
+}
+
 TEST_F(QuietAccount, NorIsMoreRoom) {
     open(100'000);
     command({.kind = CommandKind::transfer, .target = raw(account), .amount = money_above(10'000)});
