@@ -154,6 +154,13 @@ TEST_F(VenueSpreads, ATradeInNoneOfItsLegsIsHeld) {
     EXPECT_EQ(fills(), "");
 }
 
+TEST_F(VenueSpreads, ATradeThatIsNotMarkedAsALegIsHeld) {
+    place_spread();
+    sold(8, "442=|");
+    expect_held("442=2");
+    EXPECT_EQ(fills(), "");
+}
+
 TEST_F(VenueSpreads, ACancelOfAnyLegGoesOnceAndItsEndWaitsForTheFills) {
     place_spread();
     ask(cancel(2));
@@ -179,8 +186,6 @@ TEST_F(VenueSpreads, ABustOfOneLegStopsItsAccountUntilTheOthersIsKnown) {
     bought(4, "150=H|19=a|");
     EXPECT_TRUE(is_stopped());
     sold(8, "150=H|19=b|");
-    step(1100ms);
-    whole("150=I|39=0|14=0|151=6");
     EXPECT_EQ(position(0), 0);
     EXPECT_EQ(position(2), 0);
     EXPECT_FALSE(is_stopped());

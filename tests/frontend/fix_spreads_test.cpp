@@ -82,6 +82,25 @@ TEST_F(FixSpreads, LegsAreReportedAndThenTheWholeSpreadsThatTheyMake) {
     EXPECT_EQ(trades().back(), "8 F 2 3 XYZ 6 1.5 10");
 }
 
+TEST_F(FixSpreads, BustsAndCorrectionsOfLegsReachTheWhole) {
+    open_spread();
+    fill(2, 4, 3.92), fill(4, 4, 2);
+    replies();
+    const std::string whole = last[17];
+    backend->report({backend->token(2), price_near(3.92), 4, ReportKind::busted});
+    EXPECT_THAT(replies({150, 442, 14}), ElementsAre("8 H 2 0", "8 H 3 0"));
+    EXPECT_EQ(last[19], whole);
+    backend->report({backend->token(4), price_near(2), 4, ReportKind::busted});
+    fill(2, 3, 3.92), fill(4, 3, 2);
+    EXPECT_EQ(replies({150, 442, 32, 14, 151}).back(), "8 F 3 3 3 3");
+    Report replaced{backend->token(4), price_near(2), 3, ReportKind::busted};
+    replaced.continues = 1;
+    backend->report(replaced);
+    backend->report({backend->token(4), price_near(2.5), 3, ReportKind::corrected});
+    EXPECT_THAT(replies({150, 442, 31, 14}),
+                ElementsAre("8 G 2 2.5 3", "8 H 3 1.92 0", "8 F 3 1.42 3"));
+}
+
 TEST_F(FixSpreads, ACancelIsAnsweredOnceForTheWhole) {
     open_spread();
     send('F', "11=c|41=s0|55=XYZ|54=1|");

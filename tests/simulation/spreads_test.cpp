@@ -1,6 +1,7 @@
 // Spreads in a whole cluster: what fits, what is booked, and what ends them.
 #include "protocol/spread.h"
 #include "scenario.h"
+#include "support/known_issue.h"
 #include "venue/script.h"
 
 namespace headroom::sim {
@@ -256,6 +257,17 @@ TEST_F(Spreads, ADeadGatewaysSpreadIsNoDeficitAndFillsWhole) {
     EXPECT_EQ(position(small, call_105), -15);
     expect_no_deficit();
     cluster().apply(Fault::start, gateway_node(0));
+}
+
+TEST_F(Spreads, KnownIssueADeadGatewaysSpreadTakesNoMoreRoom) {
+    start();
+    ASSERT_EQ(verdict(pair(small, 4), debit), Reason::none);
+    world().run_for(100ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    world().run_for(5s);
+    const bool passes = reason(1, sale(small, 1, acme), 500ms) == Reason::none;
+    cluster().apply(Fault::start, gateway_node(0));
+    support::known_issue("adopted-spread-counts-by-legs", passes, {.right = true, .wrong = false});
 }
 
 TEST_F(Spreads, AWithdrawalCancelsTheSpreadThatNoLongerFits) {

@@ -154,7 +154,7 @@ void Lifecycle::announce(Ticket& ticket, ExecType type, const Particulars& parti
     if (type == ExecType::cancelled) ticket.end_cancel();
     type == ExecType::accepted ? store_.save_status(ticket) : store_.save(ticket);
     tell(ticket, report, news);
-    if (type == ExecType::trade && !ticket.spread.empty()) announce_spreads(ticket);
+    if (particulars.trade && !ticket.spread.empty()) announce_spreads(ticket, type);
     if (ticket.ended()) refuse_cancel(ticket, Objection::too_late, "the order has ended");
 }
 

@@ -74,8 +74,9 @@ private:
     void announce_trade(Ticket& ticket, ExecType type);
     // Null for any that is lost. The head is last.
     std::vector<Ticket*> legs_of(Ticket& head);
-    // Tells of the whole spreads that a leg's fill has completed.
-    void announce_spreads(const Ticket& leg);
+    // Tells of the whole spreads that a leg's trade has completed, undone or changed.
+    void announce_spreads(const Ticket& leg, ExecType type);
+    void announce_whole(Ticket& head, ExecType type, const Particulars& particulars);
     [[nodiscard]] bool awaits_other_legs(Ticket& ticket);
     void cancel(Ticket& ticket, CancelCause cause = CancelCause::unrecorded);
     void replace(Ticket& ticket);

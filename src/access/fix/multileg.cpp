@@ -127,6 +127,8 @@ SpreadPart head_part_of(const Incoming& message) {
 Ticket as_spread(const StoredTicket& head) {
     const SpreadPart& part = head.spread.front();
     const Leg& own = head.legs.front();
+    const Quantity undone =
+        std::clamp<Quantity>(head.undone / part.ratio, 0, own.quantity / part.ratio - part.told);
     Ticket shown{{.number = head.number,
                   .account = head.account,
                   .symbol = part.symbol,
@@ -135,13 +137,14 @@ Ticket as_spread(const StoredTicket& head) {
                   .legs = {{part.name, own.id, own.token, own.quantity / part.ratio, part.price}},
                   .cancel_name = head.cancel_name,
                   .text = head.text,
-                  .filled = part.told,
+                  .filled = part.told + undone,
                   .value = part.told_value,
                   .naming = {{tag::security_type, "MLEG"}, {reporting_type, "3"}},
                   .handlings = head.handlings,
                   .expires_us = head.expires_us}};
+    shown.undone = undone;
     // Its own leg may be ahead of the others.
-    if (head.status == Status::filled && part.told < shown.legs.front().quantity)
+    if (head.status == Status::filled && shown.filled < shown.legs.front().quantity)
         shown.status = Status::partly_filled;
     return shown;
 }

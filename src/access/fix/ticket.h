@@ -57,6 +57,7 @@ struct SpreadPart {
     // The whole spreads that it has been told of, and the sum of their net prices.
     Quantity told = 0;
     double told_value = 0;
+    std::vector<Execution> trades;  // Those that made them.
 };
 
 // Earlier releases' files have its fields in this order.

@@ -659,8 +659,9 @@ private:
             auto& copy =
                 clearing_.drop_copy(settings_.topology.shard_of(leg.terms.request.account));
             const std::uint64_t first = copy.end();
+            const Quantity most = spread.most_booked();
             for (OvertakingFill& fill : fills) book_after_waiting(now, fill.arrival);
-            orders_.check_balance(now, spread);
+            orders_.check_balance(now, spread, spread.most_booked() < most);
             stops_.tell_ledgers();
             copy.bind_from(first);
         }

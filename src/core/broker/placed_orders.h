@@ -98,7 +98,7 @@ public:
                                                             const adapter::Event& event);
     SpreadTickets spread_of(const Ticket& leg) { return {tickets_, leg}; }
     // Stops the account while one leg has booked more than its share.
-    void check_balance(Instant now, const SpreadTickets& spread);
+    void check_balance(Instant now, const SpreadTickets& spread, bool has_undone);
 
     Tickets& tickets() { return tickets_; }
     Handover& handover() { return handover_; }

@@ -112,19 +112,21 @@ std::optional<Event> PlacedOrders::trade_by_leg(Instant now, const SpreadTickets
     const bool is_leg = trade.part == adapter::Part::leg;
     const auto is_its = [&](const Ticket* leg) {
         const InstrumentId id = leg->terms.request.instrument;
-        return is_leg && securities_.find(trade.security, id) == id;
+        return trade.part != adapter::Part::summary && securities_.find(trade.security, id) == id;
     };
     const auto found = std::ranges::find_if(spread.legs(), is_its);
     const Quantity count = std::exchange(trade.filled, 0);
     trade.replaces.clear();
     trade.open = 0;
     trade.part = adapter::Part::whole;
-    if (found != spread.legs().end()) {
+    const bool names_a_leg = found != spread.legs().end();
+    if (is_leg && names_a_leg) {
         trade.id = Tickets::id_of(**found, 0);
         trade.part = adapter::Part::leg;
         return trade;
     }
-    if (!is_leg && !spread.legs().empty() && (trade.news == News::fill || trade.is_listed)) {
+    if (!is_leg && !names_a_leg && !spread.legs().empty() &&
+        (trade.news == News::fill || trade.is_listed)) {
         for (Ticket* leg : spread.legs()) {
             const Quantity lots = std::max(count, trade.quantity) * spread.ratio_of(*leg);
             if (!trade.is_listed) take_count(now, *leg, std::max(leg->reported, lots));
@@ -132,17 +134,23 @@ std::optional<Event> PlacedOrders::trade_by_leg(Instant now, const SpreadTickets
         return std::nullopt;
     }
     trade.cause =
-        fmt::format("it is of the spread {}, but of none of its legs", std::exchange(trade.id, {}));
+        fmt::format("it is of the spread {}, but of none of its legs, or not marked as one (442=2)",
+                    std::exchange(trade.id, {}));
     trade.news = News::unreadable;
     trade.venue_id.clear();
     trade.account = std::string(reference_.account_name(named.terms.request.account));
     return trade;
 }
 
-void PlacedOrders::check_balance(Instant now, const SpreadTickets& spread) {
+// The bust of one leg has raised what that one owes, until the others are busted too.
+void PlacedOrders::check_balance(Instant now, const SpreadTickets& spread, bool has_undone) {
     const Quantity most = spread.most_booked();
+    const bool is_level = std::ranges::all_of(spread.legs(), [&](const Ticket* leg) {
+        return leg->booked() == most * spread.ratio_of(*leg);
+    });
     for (Ticket* leg : spread.legs()) {
         const Quantity due = most * spread.ratio_of(*leg);
+        if (is_level && has_undone) take_count(now, *leg, std::min(leg->reported, due));
         if (leg->booked() >= due) continue;
         leg->is_overdue = true;
         take_count(now, *leg, std::max(leg->reported, due));
