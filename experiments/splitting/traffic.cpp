@@ -64,12 +64,13 @@ void add_orders(Dice& dice, const Habit& habit, AccountId account, double second
         const int lots = std::max(1, static_cast<int>(size * mean_lots));
         const auto life_us = 1 + static_cast<std::uint64_t>(lives_s * 1e6);
         arrivals.push_back(
-            {{.time_us = static_cast<std::int64_t>(time_s * 1e6),
-              .price = lot_price,
-              .venue_data = venue::fill_after(life_us, dice.chance(habit.fill_chance) ? lots : 0),
-              .account = account,
-              .quantity = lots,
-              .side = Side::buy},
+            {workload::ScheduledOrder{.time_us = static_cast<std::int64_t>(time_s * 1e6),
+                                      .price = lot_price,
+                                      .venue_data = venue::fill_after(
+                                          life_us, dice.chance(habit.fill_chance) ? lots : 0),
+                                      .account = account,
+                                      .quantity = lots,
+                                      .side = Side::buy},
              gateway});
     };
     workload::Weights spread = draw_spread(dice, habit.spread);

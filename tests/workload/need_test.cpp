@@ -18,11 +18,11 @@ protected:
     }
 
     void send(Need& need, int lots, std::uint32_t life_us, Quantity filled, double price = 100) {
-        need.add({.time_us = now_us_ += 10,
-                  .price = price_near(price),
-                  .venue_data = venue::fill_after(life_us, filled),
-                  .quantity = std::abs(lots),
-                  .side = lots > 0 ? Side::buy : Side::sell},
+        need.add(ScheduledOrder{.time_us = now_us_ += 10,
+                                .price = price_near(price),
+                                .venue_data = venue::fill_after(life_us, filled),
+                                .quantity = std::abs(lots),
+                                .side = lots > 0 ? Side::buy : Side::sell},
                  100);
     }
 

@@ -118,7 +118,8 @@ Result<Prepared> generate(const workload::Recipe& recipe, Schedules& schedules) 
     });
     return Prepared{.reference = generator.reference(),
                     .faults = draw_faults(recipe),
-                    .length_us = recipe.length_us()};
+                    .length_us = recipe.length_us(),
+                    .has_spreads = recipe.kind == workload::Kind::spreads};
 }
 
 Result<Prepared> load(const Source& source, Schedules& schedules) {
@@ -136,6 +137,7 @@ Result<Prepared> load(const Source& source, Schedules& schedules) {
     const std::uint32_t gateways = source.gateways != 0 ? source.gateways : gateways_max;
     const auto remark = workload::read_orders(
         source.name, prepared.reference, [&](std::uint32_t gateway, const ScheduledOrder& order) {
+            prepared.has_spreads = prepared.has_spreads || order.legs_after != 0;
             schedules.add(gateway % gateways, order);
         });
     tick_reader.join();

@@ -23,6 +23,7 @@ struct Prepared {
     std::vector<workload::Fault> faults;
     std::vector<std::uint64_t> orders_by_gateway;  // Retries count.
     std::int64_t length_us = 0;
+    bool has_spreads = false;
     std::string remark;  // For the user, if not empty.
 
     [[nodiscard]] std::uint64_t orders() const;

@@ -59,8 +59,11 @@ public:
             return tl::unexpected(ready.error());
         }
         lay_out(file_, options_, prepared_, scratch_);
-        if (options_.ways.has_venues) {
-            auto named = with_exchanges_named(prepared_.reference, file_.settings.topology);
+        if (prepared_.has_spreads && options_.ways.is_used())
+            return failure("a workload with spreads is played with no --via and no --venue");
+        if (options_.ways.has_venues || prepared_.has_spreads) {
+            auto named = with_exchanges_named(prepared_.reference, file_.settings.topology,
+                                              prepared_.has_spreads);
             if (!named) return tl::unexpected(named.error());
             prepared_.reference = std::move(*named);
         }

@@ -62,6 +62,7 @@ private:
 };
 
 // An adapter takes only the instruments that name it. They go where they would have gone anyway.
-Result<Reference> with_exchanges_named(const Reference& reference, const Topology& topology);
+Result<Reference> with_exchanges_named(const Reference& reference, const Topology& topology,
+                                       bool by_underlying);
 
 }  // namespace headroom::bench

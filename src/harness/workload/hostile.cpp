@@ -204,13 +204,14 @@ void Hostile::hoard(const Round& round, const Trader& trader, Orders& orders) co
         const std::int64_t time_us =
             round.at(hoarded_by * (static_cast<double>(turn) + phase) / count);
         const double each = lots * static_cast<double>(legs.size()) / count;
-        orders.push_back({.time_us = time_us,
-                          .price = in_cents(model::value_of(contract, contract.opening_price)),
-                          .venue_data = venue::fill_after(round.at(expired_by) - time_us, 0),
-                          .account = trader.account,
-                          .instrument = instrument,
-                          .quantity = static_cast<std::int32_t>(std::clamp(each, 1.0, 1e6)),
-                          .side = side});
+        orders.push_back(
+            ScheduledOrder{.time_us = time_us,
+                           .price = in_cents(model::value_of(contract, contract.opening_price)),
+                           .venue_data = venue::fill_after(round.at(expired_by) - time_us, 0),
+                           .account = trader.account,
+                           .instrument = instrument,
+                           .quantity = static_cast<std::int32_t>(std::clamp(each, 1.0, 1e6)),
+                           .side = side});
     }
 }
 
@@ -232,13 +233,14 @@ void Hostile::keep_full(const Round& round, const Trader& trader, std::uint32_t 
     for (std::uint32_t turn = 0; turn < count; ++turn) {
         if (gateway_at(turn) != gateway) continue;
         const std::int64_t time_us = round.at((turn + phase) / count);
-        orders.push_back({.time_us = time_us,
-                          .price = in_cents(price(round, name, time_us)),
-                          .venue_data = venue::fill_after(round.at(filler_life) - round.at(0), 0),
-                          .account = trader.account,
-                          .instrument = InstrumentId{name},
-                          .quantity = static_cast<std::int32_t>(std::max(lots, 1.0)),
-                          .side = round.falls(name) ? Side::buy : Side::sell});
+        orders.push_back(
+            ScheduledOrder{.time_us = time_us,
+                           .price = in_cents(price(round, name, time_us)),
+                           .venue_data = venue::fill_after(round.at(filler_life) - round.at(0), 0),
+                           .account = trader.account,
+                           .instrument = InstrumentId{name},
+                           .quantity = static_cast<std::int32_t>(std::max(lots, 1.0)),
+                           .side = round.falls(name) ? Side::buy : Side::sell});
     }
 }
 

@@ -19,6 +19,8 @@ public:
     [[nodiscard]] Contract contract(InstrumentId id) const { return reference_.contract(id); }
     // A stock, future or option, by its share of the market's orders.
     [[nodiscard]] InstrumentId draw_instrument(Dice& dice) const;
+    // So many places on among its name's few options, and round again.
+    [[nodiscard]] InstrumentId option_after(InstrumentId option, std::uint32_t places) const;
     // Of one unit.
     [[nodiscard]] double value(InstrumentId instrument, std::int64_t time_us) const;
     void ticks(const TickSink& sink) const;

@@ -29,7 +29,9 @@ enum : std::size_t {
     fill,
     retries,
     handle,
-    amend
+    amend,
+    legs_before,
+    legs_after
 };
 }
 
@@ -49,6 +51,8 @@ ScheduledOrder read_order(csv::Reader& rows, const Reference& reference, std::in
     order.retries = optional(column::retries, 100);
     order.handle = optional(column::handle, UINT16_MAX);
     order.amends = optional(column::amend, 1) != 0;
+    order.legs_before = optional(column::legs_before, legs_max - 1);
+    order.legs_after = optional(column::legs_after, legs_max - 1);
     if (order.amends && order.handle == 0) rows.fail(column::amend, "an amend needs a handle");
     return order;
 }
@@ -78,7 +82,9 @@ Result<std::string> read_orders(const std::filesystem::path& folder, const Refer
                              {"fill_quantity"},
                              {"retries", false},
                              {"handle", false},
-                             {"amend", false}});
+                             {"amend", false},
+                             {"legs_before", false},
+                             {"legs_after", false}});
     std::int64_t last_us = 0;
     std::uint64_t strangers = 0;
     std::uint64_t first_stranger_line = 0;

@@ -19,7 +19,7 @@ const std::map<std::string, Kind>& kinds_by_name() {
         {"shock", Kind::shock}, {"chaos", Kind::chaos},
         {"day", Kind::day},     {"tight", Kind::tight},
         {"full", Kind::full},   {"hostile", Kind::hostile},
-        {"large", Kind::large}};
+        {"large", Kind::large}, {"spreads", Kind::spreads}};
     return kinds;
 }
 

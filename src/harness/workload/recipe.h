@@ -18,7 +18,8 @@ enum class Kind : std::uint8_t {
     tight,
     full,
     hostile,
-    large
+    large,
+    spreads
 };
 
 enum class ShockShape : std::uint8_t {

@@ -18,7 +18,9 @@ struct ScheduledOrder {
     AccountId account{};
     InstrumentId instrument{};
     std::int32_t quantity = 0;
-    Side side = Side::buy;
+    Side side : 2 = Side::buy;
+    std::uint8_t legs_before : 3 = 0;  // As in Handling.
+    std::uint8_t legs_after : 3 = 0;
     std::uint8_t retries : 7 = 0;  // How often the client sends it again, under the same id.
     bool amends : 1 = false;       // It replaces the gateway's last approval with this handle.
     std::uint16_t handle = 0;      // Zero is none.

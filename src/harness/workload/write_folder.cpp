@@ -41,6 +41,8 @@ Result<> write_orders(const Generator& generator, const std::filesystem::path& f
                                           "quantity", "price",   "life_us", "fill_quantity"};
     const bool has_amends = generator.recipe().kind == Kind::full;
     if (has_amends) columns.insert(columns.end(), {"handle", "amend"});
+    const bool has_legs = generator.recipe().kind == Kind::spreads;
+    if (has_legs) columns.insert(columns.end(), {"legs_before", "legs_after"});
     csv::Writer rows(file, columns);
     merge_orders(generator, [&](std::uint32_t gateway, const ScheduledOrder& order) {
         const venue::Script script = venue::unpack(order.venue_data);
@@ -50,6 +52,7 @@ Result<> write_orders(const Generator& generator, const std::filesystem::path& f
         order.price == market_price ? rows.blank() : rows.micros(order.price.micros);
         rows.integer(script.life_us).integer(script.fill_quantity);
         if (has_amends) rows.integer(order.handle).integer(order.amends ? 1 : 0);
+        if (has_legs) rows.integer(order.legs_before).integer(order.legs_after);
         rows.end_row();
     });
     return rows.finish();
