@@ -23,6 +23,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Trading through a price shock](repricing-storms.md)
 - [Bounding the limit after a price move](shock-bounds-grid.md)
 - [Prices in money](prices-in-money.md)
+- [Interest in an option's value](interest-in-options.md)
 - [One bound for being blind](one-bound-for-blindness.md)
 - [A check of bounded work, and an uplift for open orders](bounded-check.md)
 - [A bound on unseen orders that netting can't shrink](unseen-orders.md)

@@ -36,7 +36,7 @@ Only the last was built. It replaced two walkers of the same kind, the adapter's
 Its weak spot is a flat struct, which is copied whole: `Revised`, `Family` and `HeldFill` each need a line, and the compiler can't say so, as
 Boost.PFR can't look into bit fields. So each is in bytes that release 0.5 wrote, in `tests/ledger/v5`, `tests/venue/v8` and `tests/upgrade`.
 
-A `DropEvent` now has 80 bytes, and a `Contract` 72. A contract's eight new bytes are spare. They could have waited for their first use, but then
+A `DropEvent` now has 80 bytes, and a `Contract` 72. A contract's eight new bytes were spare, and four now hold its [carry](interest-in-options.md). They could have waited for their first use, but then
 no test would show that every reader copes with a longer one. A firm's table of contracts still has 24 bytes for each option.
 
 `DropEvent::connection` still holds a closing mark, a role and a rebooking's parts. Old events already pass through one function, so that can change alone.

@@ -67,6 +67,36 @@ TEST_F(ReferenceFolder, WhatIsWrittenLoadsAsItWas) {
               wire::encode<std::vector<Account>>(before.accounts()));
 }
 
+TEST_F(ReferenceFolder, OnlyOptionsThatPayCashHaveInterest) {
+    const auto load = [&](const std::string& rows) {
+        put("instruments.csv",
+            "symbol,underlying,sector,kind,multiplier,price,scan_range,strike,expiry_days,"
+            "volatility,settlement,carry_rate,carry_yield\n"
+            "SPX,,index,stock,1,6000,0.1,,,,cash,,\nES,,index,future,50,6000,0.1,,,,cash,,\nACME,,"
+            "tech,stock,1,100,0.1,,,,,,\n" +
+                rows);
+        put("positions.csv", "account,symbol,quantity\n");
+        return load_new_reference(folder_);
+    };
+    const Reference first =
+        load("P,SPX,,put,100,,,9000,730,0.2,,4%,0.013\nC,ES,,call,50,,,6000,30,0.2,,0.04,\n")
+            .value();
+    ASSERT_TRUE(write_reference(first, folder_ / "copy"));
+    for (const Reference& each : {first, load_reference(folder_ / "copy").value()}) {
+        const Contract put = each.contract(each.find_instrument("P").value());
+        EXPECT_EQ(put.carry_rate, 4000);
+        EXPECT_EQ(put.carry_yield, 1300);
+        EXPECT_EQ(each.contract(each.find_instrument("C").value()).carry_yield, 4000);
+    }
+    for (const auto& [row, cause] :
+         {std::pair{"P,ACME,,put,100,,,90,30,0.2,,0.04,\n", "exercised early"},
+          {"P,SPX,,put,100,,,90,30,0.2,,4,\n", "write 4% as 0.04"},
+          {"P,SPX,,put,100,,,90,30,0.2,,0.04,-0.01\n", "column carry_yield"},
+          {"S,,tech,stock,1,100,0.1,,,,,0.04,\n", "only a call or a put"}}) {
+        EXPECT_THAT(load(row).error(), testing::HasSubstr(cause));
+    }
+}
+
 TEST_F(ReferenceFolder, IdsAndSectorsAreTheSameInAnyOrderOfRows) {
     const Reference first = load_new_reference(folder_).value();
     put_instruments(

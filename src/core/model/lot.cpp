@@ -169,9 +169,9 @@ Specification::Specification(const Contract& contract)
     : scan_range(float_above(contract.scan_range)),
       floor(float_above(price_floor(contract))),
       opening(static_cast<float>(std::abs(to_double(contract.opening_price)))),
-      strike(static_cast<float>(contract.strike)),
+      strike(static_cast<float>(priced_strike(contract))),
       root_years(static_cast<float>(std::sqrt(days_left(contract) / 365))),
-      part(static_cast<float>(contract.delivered_part())),
+      part(static_cast<float>(priced_part(contract))),
       kind(contract.kind) {}
 
 float rounding_of(const Specification& specification, Mark mark) {

@@ -32,7 +32,7 @@ struct Specification {
     float opening = 0;  // The size of the underlying's opening price.
     float strike = 0;
     float root_years = 0;
-    float part = 1;  // See Contract::delivered_part().
+    float part = 1;  // See priced_part().
     InstrumentKind kind = InstrumentKind::stock;
 
     [[nodiscard]] bool is_option() const { return kind >= InstrumentKind::call; }

@@ -60,8 +60,8 @@ Pricer::Pricer(const Contract& contract, Price underlying_price, Shock shock)
       price_(to_double(underlying_price)),
       floor_(price_floor(contract)),
       move_(contract.scan_range * shock.price_level / price_level_max),
-      strike_(contract.strike),
-      part_(contract.delivered_part()) {
+      strike_(priced_strike(contract)),
+      part_(priced_part(contract)) {
     if (!contract.is_option()) return;
     const double volatility = contract.volatility * (1 + volatility_shock * shock.volatility_level);
     deviation_ = volatility * std::sqrt(days_left(contract) / 365);

@@ -67,6 +67,19 @@ inline double days_left(const Contract& option) {
     return option.expiry_days > 0 || option.retired != 0 ? option.expiry_days : 0.5;
 }
 
+// With interest, an option is worth as much as one with none whose strike and delivery are
+// discounted. Neither grows, so a bound that takes the plain ones holds too.
+inline double discounted(double amount, std::uint16_t carry, const Contract& option) {
+    return carry == 0 ? amount
+                      : amount * std::exp(-Contract::carry_unit * carry * days_left(option) / 365);
+}
+inline double priced_strike(const Contract& option) {
+    return discounted(option.strike, option.carry_rate, option);
+}
+inline double priced_part(const Contract& option) {
+    return discounted(option.delivered_part(), option.carry_yield, option);
+}
+
 // How far the widest scenarios move the underlying from `price`.
 inline double scan_size(const Contract& contract, double price) {
     return contract.scan_range * std::max(std::abs(price), price_floor(contract));

@@ -15,6 +15,7 @@ enum class InstrumentKind : std::uint8_t { stock, future, call, put };
 // All that the model needs to know about an instrument. It is stored as it is, so a new field
 // goes at the end, and is zero in what earlier releases stored. See stored_layout.h.
 struct Contract {
+    static constexpr double carry_unit = 1e-5;
     static constexpr std::chrono::year_month first_named_month = std::chrono::year{2000} / 1;
 
     InstrumentId underlying{};  // Itself, for a stock or a future. Only underlyings have ticks.
@@ -42,7 +43,11 @@ struct Contract {
     double strike = 0;       // Any other has superseded_price() here.
     double expiry_days = 0;  // From the business date.
     double volatility = 0;
-    std::uint64_t spare = 0;
+    // An option's interest rate, and its underlying's yield: for a year, and compounded
+    // continuously. See model::discounted().
+    std::uint16_t carry_rate = 0;
+    std::uint16_t carry_yield = 0;
+    std::uint32_t spare = 0;
 
     [[nodiscard]] bool is_option() const { return kind >= InstrumentKind::call; }
     [[nodiscard]] double delivered_part() const {

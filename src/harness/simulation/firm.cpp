@@ -19,25 +19,27 @@ Contract linear(InstrumentKind kind, double price, double multiplier, double sca
             .opening_price = price_near(price)};
 }
 
-Contract option(InstrumentKind kind, double strike) {
+Contract option(InstrumentKind kind, double strike, bool has_carry) {
     return {.kind = kind,
             .multiplier = 10,
             .scan_range = 0.12,
             .strike = strike,
             .expiry_days = 30,
-            .volatility = 0.3};
+            .volatility = 0.3,
+            .carry_rate = static_cast<std::uint16_t>(has_carry ? 40'000 : 0),
+            .carry_yield = static_cast<std::uint16_t>(has_carry ? 10'000 : 0)};
 }
 
 }  // namespace
 
-Reference make_instruments() {
+Reference make_instruments(bool has_carry) {
     Reference firm;
     add_instrument(firm, "ALFA", "metals", linear(InstrumentKind::stock, 100, 1, 0.12));
     add_instrument(firm, "BRAVO", "metals", linear(InstrumentKind::stock, 40, 1, 0.15));
     add_instrument(firm, "CORN", "grain", linear(InstrumentKind::future, 20, 5, 0.08));
     add_instrument(firm, "DELTA", "grain", linear(InstrumentKind::stock, 75, 1, 0.10));
-    add_instrument(firm, "ALFA-C105", "metals", option(InstrumentKind::call, 105));
-    add_instrument(firm, "ALFA-P95", "metals", option(InstrumentKind::put, 95));
+    add_instrument(firm, "ALFA-C105", "metals", option(InstrumentKind::call, 105, has_carry));
+    add_instrument(firm, "ALFA-P95", "metals", option(InstrumentKind::put, 95, has_carry));
     return firm;
 }
 

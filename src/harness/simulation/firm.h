@@ -7,7 +7,7 @@
 namespace headroom::sim {
 
 // Stocks and a future in two sectors, and options on the first stock.
-Reference make_instruments();
+Reference make_instruments(bool has_carry = false);
 
 // Adds an account whose opening limit is `limit`.
 AccountId add_account(Reference& firm, double limit, std::vector<Position> positions = {},

@@ -54,6 +54,7 @@ bool has_terms(std::uint64_t seed) { return seed % 59 < 12; }
 bool corrects(std::uint64_t seed) { return seed % 37 < 8 && !imports_late(seed); }
 bool has_credit(std::uint64_t seed) { return seed % 41 < 12; }
 bool has_shard_threads(std::uint64_t seed) { return seed % 83 >= 58; }
+bool has_carry(std::uint64_t seed) { return seed % 103 >= 90; }
 bool has_spreads(std::uint64_t seed) { return seed % 101 >= 60 && seed % 101 < 88; }
 bool rushes_takeovers(std::uint64_t seed) { return seed % 79 < 30 && !has_terms(seed); }
 // The blinding faults move prices, which a night must not.
@@ -65,7 +66,7 @@ bool sells_short(std::uint64_t seed) {
     return seed % 67 < 14 && !has_night(seed) && !loses_exchanges(seed);
 }
 
-Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers,
+Blueprint draw_blueprint(Random& random, bool varied, bool with_carry, std::uint32_t archivers,
                          bool has_threads = false) {
     Blueprint blueprint;
     Settings& settings = blueprint.settings;
@@ -81,7 +82,7 @@ Blueprint draw_blueprint(Random& random, bool varied, std::uint32_t archivers,
     settings.tick = random.chance(0.25) ? Settings{}.tick : random.between(4ms, 10ms);
     settings.ring_records = random.chance(0.2) ? 64 : 1024;
 
-    Reference instruments = varied ? draw_varied_instruments(random) : make_instruments();
+    Reference instruments = varied ? draw_varied_instruments(random) : make_instruments(with_carry);
     blueprint.firm = make_firm(random, std::move(instruments), topology.shards);
     blueprint.network.delay_max = random.spread(100us, 5ms);
     if (random.chance(0.3)) blueprint.network.loss_chance = random.between(0.0, 0.005);
@@ -371,9 +372,10 @@ void count_events(Cluster& cluster, Outcome& outcome) {
 
 Blueprint blueprint_of(std::uint64_t seed, Random& random) {
     if (seed >= first_storage_seed)
-        return for_storage(draw_blueprint(random, /*varied=*/false, 2), random);
-    Blueprint blueprint =
-        draw_blueprint(random, is_varied(seed), archivers_of(seed), has_shard_threads(seed));
+        return for_storage(draw_blueprint(random, /*varied=*/false, /*with_carry=*/false, 2),
+                           random);
+    Blueprint blueprint = draw_blueprint(random, is_varied(seed), has_carry(seed),
+                                         archivers_of(seed), has_shard_threads(seed));
     if (seed >= first_adapter_seed) {
         blueprint.has_adapters = true;
         blueprint.adapters_send_ahead = seed % 8 != 0;

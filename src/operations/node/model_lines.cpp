@@ -27,6 +27,10 @@ Json json_of(const model::Holding& holding, const HoldingNames& names) {
                      {"expiry_days", model::days_left(contract)},
                      {"volatility", contract.volatility}});
     }
+    if (contract.carry_rate != 0 || contract.carry_yield != 0) {
+        json.update({{"carry_rate", Contract::carry_unit * contract.carry_rate},
+                     {"carry_yield", Contract::carry_unit * contract.carry_yield}});
+    }
     return json;
 }
 

@@ -117,6 +117,10 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
     if (after.settles_at_open && !before.settles_at_open) parts.emplace_back("settles at the open");
     if (after.settles_at_close && !before.settles_at_close)
         parts.emplace_back("settles at the close");
+    note("carry_rate", Contract::carry_unit * before.carry_rate,
+         Contract::carry_unit * after.carry_rate);
+    note("carry_yield", Contract::carry_unit * before.carry_yield,
+         Contract::carry_unit * after.carry_yield);
     note("expiry_days", before.expiry_days, after.expiry_days);
     // See displace_feeds_volatility().
     if (after.volatility > 0 && after.volatility == std::nextafter(before.volatility, 0.0)) {

@@ -469,6 +469,10 @@ private:
                 contract.part_over = before.part_over;
                 contract.part_under = before.part_under;
             }
+            if (!statement_.with_carry.contains(symbol)) {
+                contract.carry_rate = before.carry_rate;
+                contract.carry_yield = before.carry_yield;
+            }
             take_mark(id, contract);
             if (held_.contains(id)) displace_feeds_volatility(firm_.market, own, before, contract);
             contract.opening_price = before.opening_price;

@@ -79,6 +79,7 @@ struct InstrumentRow {
     Instrument instrument;
     std::string underlying;
     bool has_scan_range = false;
+    bool has_yield = false;
     std::int64_t rank = 0;
 };
 
@@ -94,7 +95,9 @@ enum : std::uint8_t {
     month_column,
     time_column,
     former_column,
-    dividend_column
+    dividend_column,
+    rate_column,
+    yield_column
 };
 
 std::optional<Date> date_in(std::string_view text, Reading reading) {
@@ -198,6 +201,28 @@ void read_ending(Reader& reader, Contract& contract) {
     contract.settles_at_close = !contract.settles_at_open;
 }
 
+void read_carry(Reader& reader, InstrumentRow& row, Reading reading) {
+    constexpr double carry_max = 0.5;
+    Contract& contract = row.instrument.contract;
+    const auto read = [&](std::size_t column) -> std::uint16_t {
+        if (is_blank(reader.text(column))) return 0;
+        if (reading.statement != nullptr)
+            reading.statement->with_carry.insert(row.instrument.symbol);
+        const double carry = reader.fraction(column);
+        if (!(carry >= 0 && carry <= carry_max)) {
+            reader.fail(column, "it must be from 0 to 0.5; write 4% as 0.04");
+        } else if (carry != 0 && !contract.is_option()) {
+            reader.fail(column, "only a call or a put has one; give it in their rows");
+        } else {
+            return std::lround(carry / Contract::carry_unit);
+        }
+        return 0;
+    };
+    contract.carry_rate = read(rate_column);
+    contract.carry_yield = read(yield_column);
+    row.has_yield = !is_blank(reader.text(yield_column));
+}
+
 // An import would add it beside the one that it was. At a founding there is no such one.
 void read_former_name(Reader& reader, std::size_t column, const std::string& name, Reading reading,
                       std::map<std::string, std::string> Statement::*names) {
@@ -252,6 +277,7 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
     if (reading.has_later_terms()) {
         read_delivery(reader, row, reading);
         read_ending(reader, contract);
+        read_carry(reader, row, reading);
     }
     if (contract.is_option()) {
         contract.strike = reader.number(strike);
@@ -296,6 +322,15 @@ Result<InstrumentId> add_instrument(Reference& reference, InstrumentRow row) {
         const auto id = reference.find_instrument(row.underlying);
         if (!id) return failure("the underlying '{}' is not a known symbol", row.underlying);
         contract.underlying = *id;
+        // A future is its own forward.
+        if (!row.has_yield && reference.contract(*id).kind == InstrumentKind::future)
+            contract.carry_yield = contract.carry_rate;
+        if ((contract.carry_rate != 0 || contract.carry_yield != 0) && !contract.pays_cash &&
+            !reference.contract(*id).pays_cash) {
+            return failure(
+                "a carry_rate or carry_yield needs `cash` as the settlement; an option that is "
+                "delivered may be exercised early, and be worth more");
+        }
         if (!row.has_scan_range) contract.scan_range = reference.contract(*id).scan_range;
         if (row.instrument.sector.empty()) row.instrument.sector = reference.instrument(*id).sector;
     }
@@ -324,7 +359,9 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"contract_month", false},
                    {"settlement_time", false},
                    {"former_symbol", false},
-                   {"ex_dividend", false, Holds::number}},
+                   {"ex_dividend", false, Holds::number},
+                   {"carry_rate", false, Holds::number},
+                   {"carry_yield", false, Holds::number}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -515,6 +552,12 @@ void write_ending(Writer& writer, const Contract& contract) {
     writer.text(contract.settles_at_open ? "open" : contract.settles_at_close ? "close" : "");
 }
 
+void write_carry(Writer& writer, const Contract& contract) {
+    for (const std::uint16_t carry : {contract.carry_rate, contract.carry_yield})
+        contract.is_option() ? writer.micros(std::lround(carry * Contract::carry_unit * 1e6))
+                             : writer.blank();
+}
+
 void write_mark(Writer& writer, const std::string& symbol, const Marks& marks) {
     const auto mark = marks.find(symbol);
     mark != marks.end() ? writer.micros(mark->second.micros) : writer.blank();
@@ -541,6 +584,10 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
         return terms.named_month() || terms.settles_at_open || terms.settles_at_close;
     });
     if (has_ending) names.insert(names.end(), {"contract_month", "settlement_time"});
+    const bool has_carry = std::ranges::any_of(reference.instruments(), [](const auto& each) {
+        return each.contract.carry_rate != 0 || each.contract.carry_yield != 0;
+    });
+    if (has_carry) names.insert(names.end(), {"carry_rate", "carry_yield"});
     Writer writer(file, names);
     std::int64_t rank = 0;
     for (const Instrument& instrument : reference.instruments()) {
@@ -575,6 +622,7 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
         }
         if (has_delivery) write_delivery(writer, instrument);
         if (has_ending) write_ending(writer, contract);
+        if (has_carry) write_carry(writer, contract);
         writer.end_row();
     }
     return writer.finish();

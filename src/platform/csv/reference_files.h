@@ -56,6 +56,7 @@ struct Statement {
     std::set<std::string> with_settlement;
     std::set<std::string> with_deliverable;
     std::set<std::string> with_root;
+    std::set<std::string> with_carry;
     std::set<std::string> with_bare_days;  // They have `expiry_days`, and no date to count from.
     std::set<std::string> with_cancel_on_deficit;  // Accounts.
     // What rows were called before, by their names. One that gives its own has had no other.
