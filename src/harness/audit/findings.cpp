@@ -66,6 +66,7 @@ void Findings::merge(const Findings& other) {
     hot += other.hot;
     cold += other.cold;
     busiest += other.busiest;
+    first_orders += other.first_orders;
     option_traders += other.option_traders;
     shock_second += other.shock_second;
     linear_charge += other.linear_charge;

@@ -131,6 +131,7 @@ struct Findings {
     Flow hot;  // The busiest 1% of accounts.
     Flow cold;
     Flow busiest;
+    Flow first_orders;    // Of each account.
     Flow option_traders;  // Accounts with options in a quarter of their orders.
     Flow shock_second;
     double linear_charge = 0;   // For approved stocks and futures, with the product that it is

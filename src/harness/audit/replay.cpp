@@ -259,6 +259,7 @@ private:
         }
         const std::int64_t intended_ns = time_ns - order.intended_before_ns;
         window_of(intended_ns, findings_) += flow;
+        if (result_.flow.orders == 0) findings_.first_orders += flow;
         result_.flow += flow;
         if (intended_ns >= moments_.shock_ns && intended_ns - moments_.shock_ns < shock_span_ns) {
             findings_.shock_second += flow;

@@ -251,6 +251,7 @@ void add_breakdowns(Json& report, const Topology& topology, const Findings& find
     report["by_activity"] = {{"busiest", describe(findings.busiest)},
                              {"hot", describe(findings.hot)},
                              {"cold", describe(findings.cold)},
+                             {"first_orders", describe(findings.first_orders)},
                              {"option_traders", describe(findings.option_traders)}};
     constexpr std::array<const char*, scarcity_classes> names{
         "under_1", "under_10", "under_100", "under_1000", "under_10000", "more"};
