@@ -111,3 +111,7 @@ After the fall the first went from 166,000 to 34,000, but the second from 16,000
 four in eleven open two accounts first and the rest up to 800 ms later.
 
 Of five planted faults, 160 seeds caught two. Two more need a scenario each. The fifth, a debt that is left out of a brief report, did no harm: a debt is also overdrawn on the board, and due.
+
+Seeds with lenders now also take a borrower away around a takeover, and then fill its account to the last lot. The first form of that caught nothing: it cancelled all of the account's orders, the borrower's too,
+and stopped short of the limit. Now 11 of 40 such seeds catch a holding that is left out of a barred gateway's note. A debt that is not booked while its account waits is caught only by seed 882 of the first 900,
+and neither a longer wait nor paused risk workers added any, so it keeps its scenario. So does a return that is left out of a brief report, which none of 60 such seeds caught.
