@@ -122,6 +122,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [What a leader's time goes on](leader-cost.md)
 - [A beat for the leader, and what goes first](leader-turns.md)
 - [One node with a thread for each shard](many-shard-node.md)
+- [Adding a shard, and moving accounts](moving-accounts.md)
 - [What a ledger does when its inputs are large](large-ledgers.md)
 - [A million accounts and two million instruments](large-firm.md)
 - [Where a keeper's time goes](keeper-latency.md)

@@ -3,8 +3,8 @@
 if(HEADROOM_SANITIZE)
     return()
 endif()
-foreach(model adapters ceiling keepers lanes leases lending names_ahead recovery scenarios
-        sessions statements takeover words)
+foreach(model adapters ceiling keepers lanes leases lending moves names_ahead recovery
+        scenarios sessions statements takeover words)
     set(source ${PROJECT_SOURCE_DIR}/spec/${model}.pml)
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${source})
     add_test(NAME spec_${model} COMMAND ${PROJECT_SOURCE_DIR}/spec/check ${source})
