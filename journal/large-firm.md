@@ -37,6 +37,24 @@ checked only loads, and reported a repeated `risk-terms` as done with most of it
 | A failover took 3.4 s, and fills were late | A standby drafted 32 accounts of a checkpoint a tick, and followed no journal meanwhile. | Later parts go 64 at a time. |
 | Standbys made marks three times in one takeover, at 130 ms each | Many records made them start again. | They keep one set ready. |
 
+## Trading at full size
+
+The question: what denies a large firm's orders? `headroom bench large --seconds 10 --seed 8403` on a quiet 32-core machine, once, before busy accounts had [a word of their own](two-words.md).
+It denied 618,000 per million, with no violation: 431,000 as `budget_elsewhere`, 172,000 as `prices_stale` and 15,000 as `price_move`. From the sixth second on, most 100 ms denied 7 to 15%.
+
+| | Cores | Largest jobs, in cores | Age of its prices, ms: p50; p99 | Memory, GiB |
+| --- | --- | --- | --- | --- |
+| Four leaders | 3.5 | Cards and sleep 0.61, reports 0.55, the looks' reviews 0.53, looks 0.47, levelling 0.31 | 25; 151 | 25 with the standbys |
+| Sixty agents | 6.9 | Settling 2.8, prices 2.4, use 0.8 | 15; 117 | 42 |
+
+The machine had 78 GiB in use, against an aim of 64. On one of 64 GiB a ledger was killed for want of memory.
+
+- **All four shards changed leader with no fault given,** each for not hearing most gateways. A successor writes every card again, which was the leaders' largest job, and the lender refuses an account that has none. Nothing waits for the cards before the firm counts as ready.
+- **Nearly every first order made a tally:** 71,000 a second. A refusal presses the purse, and a pressed purse is counted by scenario, though the ledger lends a casual account only money. Reports came to 320 bytes a use.
+- **Denials jumped back to nearly 90% at each whole second** of the first three. That is not traced.
+
+The report's `by_activity` now has `first_orders`, whose aim is 99%.
+
 ## Not tried
 
 - A run's slack is 1 KB of an idle account's 2 KB, and a ledger keeps two checkpoints in memory. Rounding it to 16 bits would change rooms by cents.
