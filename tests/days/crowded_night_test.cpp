@@ -91,6 +91,19 @@ TEST_F(Night, ALargeFallThatTheEquitiesShowIsNotAskedAbout) {
     EXPECT_EQ(lots("ACME"), 0);
 }
 
+TEST_F(Night, AStatedDividendThatNeitherTheCloseNorTheCashBearsOutIsAskedAbout) {
+    const std::string held = "A,C,-10\nB,ACME,1000\n";
+    const std::string accounts = "A,d,client,100000\nB,d,client,100000\n";
+    found({listed(100, 101), accounts, held});
+    const auto objections = [&](double price, const std::string& dividend) {
+        return plan_of(saying(dividend, {listed(price, 101), accounts, held})).objections;
+    };
+    EXPECT_THAT(objections(99.76, "0.24"), IsEmpty());
+    EXPECT_THAT(objections(99.76, "24"), testing::Contains(HasSubstr("its close 123.76, but")));
+    EXPECT_THAT(objections(99.97, "3"), testing::Contains(HasSubstr("its close 102.97, but")));
+    EXPECT_THAT(objections(100.2, "0.1"), IsEmpty()) << "no expiry depends on it";
+}
+
 TEST_F(Night, AStatedDividendCountsOnceHoweverOftenItIsLoaded) {
     found({});
     for (int times = 0; times < 2; ++times) {

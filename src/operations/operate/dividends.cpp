@@ -99,7 +99,7 @@ private:
             contract.strike = 0;
             plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
             plan_.differences.push_back(
-                fmt::format("{}: its dividend is taken back, so its options expire at {}",
+                fmt::format("{}: its dividend is taken back, so its options expire at {:.12g}",
                             symbol(id), stated(id)));
             return true;
         });
@@ -108,6 +108,7 @@ private:
     void take_said_dividends(std::vector<InstrumentId>& fallen, std::vector<double>& unexplained) {
         std::erase_if(fallen, [&](InstrumentId id) {
             if (!is_said_to_pay(loaded_, id)) return loaded_.dividends.contains(id);
+            check_said_dividend(id, unexplained);
             // Holders that an earlier load has paid have no new cash.
             const bool is_repeated = is_known(id) && !have_most_had(id, 1, unexplained);
             if (!is_repeated || !plan_.closes_with_dividends.contains(id))
@@ -116,11 +117,25 @@ private:
         });
     }
 
+    // One that neither a fall nor its holders' cash bears out may be in cents, or in the wrong row.
+    void check_said_dividend(InstrumentId id, const std::vector<double>& unexplained) {
+        const std::optional<double> said = said_close(id);
+        if (!said || !firm_.has_own_feed) return;
+        const double close = close_before_dividend(firm_, loaded_, id, believed(id));
+        const double dividend = *said - stated(id);
+        if (close - stated(id) >= dividend / 2 || have_most_had(id, 1, unexplained)) return;
+        if (*said <= close * (1 + unpaid_dividend_max) && !do_expiries_differ(id, close)) return;
+        plan_.objections.push_back(fmt::format(
+            "{}: an ex_dividend of {:.12g} would make its close {:.12g}, but that was {:.12g}, and "
+            "no holders have had so much cash",
+            symbol(id), dividend, *said, close));
+    }
+
     void ask_for_dividend(InstrumentId id, std::string_view why) {
-        plan_.objections.push_back(
-            fmt::format("{}: it closed at {} and the files have {}, which may be a dividend, as "
-                        "{}; give that, or 0, in an ex_dividend column",
-                        symbol(id), closed_at(id), stated(id), why));
+        plan_.objections.push_back(fmt::format(
+            "{}: it closed at {:.12g} and the files have {:.12g}, which may be a dividend, as "
+            "{}; give that, or 0, in an ex_dividend column",
+            symbol(id), closed_at(id), stated(id), why));
     }
 
     // Most holders have had cash for at least half of what the price has fallen by.
@@ -161,7 +176,7 @@ private:
         const Cancelling cancelling = cancelling_falls(rest, unexplained);
         take_all(cancelling.dividends);
         for (const InstrumentId id : cancelling.undecided) {
-            if (do_expiries_differ(id) || !falls_.left_out[id].empty())
+            if (do_expiries_differ(id, stated(id)) || !falls_.left_out[id].empty())
                 ask_for_dividend(id, "another's would cancel it in its holders' cash");
         }
         for (const InstrumentId id : rest) {
@@ -217,11 +232,12 @@ private:
         return left;
     }
 
-    [[nodiscard]] bool do_expiries_differ(InstrumentId id) const {
+    [[nodiscard]] bool do_expiries_differ(InstrumentId id, double other_close) const {
         const auto options = loaded_.expiring.find(id);
         return options != loaded_.expiring.end() &&
                std::ranges::any_of(options->second, [&](const Expiring& each) {
-                   return each.gain_at(price_near(closed_at(id))) != 0;
+                   return each.gain_at(price_near(closed_at(id))) !=
+                          each.gain_at(price_near(other_close));
                });
     }
 
@@ -305,9 +321,9 @@ private:
             explain_expiries(id, close, unexplained);
         if (!firm_.has_own_feed) return;  // The simulated feed has prices of its own.
         plan_.revision.contracts.push_back({.instrument = id, .contract = contract});
-        plan_.differences.push_back(
-            fmt::format("{}: its holders have a dividend, so {} counts in place of the feed's {}",
-                        symbol(id), stated(id), contract.strike));
+        plan_.differences.push_back(fmt::format(
+            "{}: its holders have a dividend, so {:.12g} counts in place of the feed's {:.12g}",
+            symbol(id), stated(id), contract.strike));
     }
 
     Plan& plan_;
