@@ -66,6 +66,9 @@ an engine with no dictionary rejects.
 The last column is the first build, which valued each leg for its share of the price, for its charge and for the netting. It ran on a busier machine, where
 one option took 311 and 1,002 at p50.
 
+`headroom bench spreads --seconds 5 --gateways 2 --rate 40000 --accounts 1200 --tick-rate 10000 --seed 7` played 215,477 orders with no violation. It denied 448 per
+million that had room, and `peak` denied 1,165. The four cores were too crowded to say anything of lateness, and it has not been timed at full size.
+
 ## What is left
 
 - The ledger counts an ended gateway's open legs [one by one](bugs/adopted-spread-counts-by-legs.md).
