@@ -95,7 +95,7 @@ The word's age, on `day`, 8321. Medians in ms:
 | And links with a ledger are held for at most 2 ms, and words are not paced | 20 | 40 | 54 | 646 |
 | With fronts, in that order | 45, 55; 50; 24, 50 | 86, 112; 43; 50, 67 | 100, 126; 59; 66, 83 | 703, 745; 717; 481, 793 |
 
-The first change was kept, as it took about 7 ms from the word on one thread. The second showed nothing, and was not. Runs with fronts had one to nine changes of leader each, so their ages say little.
+The first change was kept, as it took about 7 ms from the word on one thread. [The second](../experiments/ledger_links_unpaced.patch) showed nothing, and was not. Runs with fronts had one to nine changes of leader each, so their ages say little.
 
 ## Two things that the meter showed
 
