@@ -68,6 +68,7 @@ public:
     // An account that the client may not trade is not found. Ids are the same on every gateway.
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
+    [[nodiscard]] std::optional<VenueId> find_venue(std::string_view name);  // For Order::venue.
 
     // Queues a new order or, with `replaces.token` set, an amend, and returns the id that it gave
     // it. The gateway may wait up to `patience` for budget that is elsewhere, and at least half

@@ -84,6 +84,8 @@ public:
     // one. The first look-up waits up to 30 s for the ledgers, and nothing is found without them.
     [[nodiscard]] std::optional<AccountId> find_account(std::string_view name);
     [[nodiscard]] std::optional<InstrumentId> find_instrument(std::string_view symbol);
+    // For Order::venue. It is known once the gateway is ready. See docs/routing.md.
+    [[nodiscard]] std::optional<VenueId> find_venue(std::string_view name) const;
     // For a caller that keeps no id, and looks up each order's names afresh. No look-up then waits.
     // While no order can be approved yet, it may give the id of a name's former holder.
     void look_up_at_once();

@@ -159,6 +159,10 @@ void headroom_close_connection(headroom_gateway* gateway, const headroom_connect
 bool headroom_name_trader(headroom_gateway* gateway, const headroom_connection* connection,
                           uint64_t sequence, const char* trader);
 
+// Sends the next order that is checked or submitted to this venue. False if there is none of that
+// name, and that order is then blocked as invalid. See docs/routing.md.
+bool headroom_name_venue(headroom_gateway* gateway, const char* venue);
+
 void headroom_check(headroom_gateway* gateway, const headroom_order* order,
                     headroom_answer* answer);
 // False if the answer will come as an event.

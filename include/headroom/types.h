@@ -58,6 +58,11 @@ enum class InstrumentId : std::uint32_t {};
 inline constexpr AccountId any_account{UINT32_MAX};
 inline constexpr InstrumentId any_instrument{UINT32_MAX};
 
+// From find_venue(). See docs/routing.md.
+enum class VenueId : std::uint8_t {};
+// A new order then goes to its instrument's own exchange, and an amend to its order's venue.
+inline constexpr VenueId usual_venue{0};
+
 // An option, as it is after any split.
 struct ListedOption {
     std::string symbol;
@@ -173,6 +178,7 @@ struct Order {
     bool closes : 1 = false;
     // Only for Side::sell. An amend must repeat its order's mark.
     ShortSale short_sale : 7 = ShortSale::none;
+    VenueId venue = usual_venue;  // An amend can't change it.
     Handling handling{};
 };
 

@@ -94,6 +94,7 @@ class Order:
     cancel_on_disconnect: bool = False  # It is cancelled if this gateway stops or dies.
     last_day: date | None = None  # For GOOD_TILL_DATE.
     trader: str = ""  # The person or algorithm behind it.
+    venue: str = ""  # By its name. With none it goes to the instrument's own exchange.
 
 
 @dataclass(frozen=True, slots=True)

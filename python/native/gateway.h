@@ -37,6 +37,7 @@ public:
         const headroom_order order = numbered(given);
         const headroom_standing replaced = standings_.replaced_by(order);
         if (!name_trader(given, order)) return on_answer(order, queue_is_full);
+        name_venue(given);
         headroom_answer answer;
         headroom_check_amend(gateway_.get(), &order, &handling, &replaced, &answer);
         return on_answer(order, answer);
@@ -48,6 +49,7 @@ public:
         const headroom_order order = numbered(given);
         const headroom_standing replaced = standings_.replaced_by(order);
         if (!name_trader(given, order)) return on_answer(order, queue_is_full);
+        name_venue(given);
         headroom_answer answer;
         if (headroom_submit_amend(gateway_.get(), &order, &handling, &replaced, patience, &answer))
             return on_answer(order, answer);
@@ -65,9 +67,10 @@ public:
         for (std::uint32_t index = 0; index < read.size(); ++index) {
             const auto& [order, handling] = read[index];
             headroom_answer answer = queue_is_full;
-            if (!name_trader(legs[index], order) ||
-                headroom_submit_leg(gateway_.get(), &order, &handling, index, read.size(), patience,
-                                    &answer)) {
+            const bool has_trader = name_trader(legs[index], order);
+            if (has_trader) name_venue(legs[index]);
+            if (!has_trader || headroom_submit_leg(gateway_.get(), &order, &handling, index,
+                                                   read.size(), patience, &answer)) {
                 answers.append(values_.answered({legs[index], on_answer(order, answer)}));
             } else {
                 waiting_[order.sequence] = legs[index];
@@ -181,6 +184,13 @@ private:
             return headroom_name_trader(gateway_.get(), &connection_, order.sequence, name);
         if (py::len(trader) != 0) throw py::value_error("a trader's name can't hold a zero byte");
         return true;
+    }
+
+    // The check blocks an order whose venue is unknown.
+    void name_venue(py::handle given) {
+        const py::object venue = values_.venue_of(given);
+        const char* name = name_in(venue);
+        if (py::len(venue) != 0) headroom_name_venue(gateway_.get(), name);
     }
 
     py::object on_answer(const headroom_order& order, const headroom_answer& answer) {

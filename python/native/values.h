@@ -14,6 +14,7 @@ public:
                 decimals_.money_in(field(token, unit_charge_), "unit charge")};
     }
 
+    [[nodiscard]] py::object venue_of(py::handle order) const { return field(order, venue_); }
     [[nodiscard]] py::object trader_of(py::handle order) const { return field(order, trader_); }
     [[nodiscard]] py::object account_of(py::handle order) const { return field(order, account_); }
     [[nodiscard]] py::object symbol_of(py::handle order) const { return field(order, symbol_); }
@@ -115,6 +116,7 @@ private:
     std::array<py::object, UINT8_MAX + 1> reasons_;
 
     const py::object trader_ = interned("trader");
+    const py::object venue_ = interned("venue");
     const py::object account_ = interned("account");
     const py::object cancel_on_disconnect_ = interned("cancel_on_disconnect");
     const py::object closes_ = interned("closes");

@@ -109,6 +109,23 @@ class GatewayTest(WithGateway):
             command("order buy A008 ACME 1 --price 99 --trader TWAP")
         command("order buy A008 ACME 1 --price 99 --trader VWAP --time-in-force ioc")
 
+    def test_an_order_chooses_its_venue(self) -> None:
+        def reason(venue: str) -> str:
+            order = Order("A008", "ACME", Side.BUY, 1, Decimal(99), venue=venue)
+            answer = self.answer_to(order)
+            if answer.token:
+                self.gateway.cancel(answer.token)
+                self.next_event(Report)
+            return "approved" if answer.approved else answer.reason
+
+        self.assertEqual(reason("ARCX"), "invalid_order")
+        command("add-venue XNAS exchange:0 --why test")
+        command("add-venue ARCX exchange:1 --why test")
+        command("kill venue ARCX --why test")
+        reasons = [reason("ARCX"), reason("XNAS")]
+        command("revive venue ARCX --why test")
+        self.assertEqual(reasons, ["kill_switch", "approved"])
+
     def test_a_spread_rests_until_any_leg_is_cancelled(self) -> None:
         legs = [Order("A008", "ACME", Side.BUY, 2), Order("A008", "CHIP", Side.SELL, 2)]
         self.gateway.submit_spread(legs, Decimal("-160"))

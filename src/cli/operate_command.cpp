@@ -358,9 +358,10 @@ void add_locates(Builder& builder) {
 void add_actions(Builder& builder) {
     const std::pair<std::string, std::string> account{"account", "The account's name"};
     const std::pair<std::string, std::string> scope{
-        "scope", "trader, login, account, desk, gateway or firm"};
+        "scope", "trader, login, account, desk, gateway, venue or firm"};
     CLI::App& kill = builder.add_action(
-        "kill", "Stop a trader, a login, an account, a desk, a gateway or the firm", {scope});
+        "kill", "Stop a trader, a login, an account, a desk, a gateway, a venue or the firm",
+        {scope});
     CLI::App& revive = builder.add_action("revive", "Undo a kill of the same scope", {scope});
     for (CLI::App* command : {&kill, &revive})
         builder.add_field(*command, "target", "Its name or number; none for the firm");
@@ -383,6 +384,8 @@ void add_actions(Builder& builder) {
     CLI::App& confirm = builder.add_action("confirm-prices", "Say that a sudden move is real", {});
     builder.add_field(confirm, "symbol", "With its options, unless --at is given; none for all");
     builder.add_field(confirm, "--at", "The price that you saw; no other is confirmed");
+    builder.add_action("add-venue", "Let orders choose an exchange by this name",
+                       {{"name", "Such as ARCX"}, {"exchange", "Such as exchange:1"}});
     builder.add_action("retire-exchange", "Stop waiting for an exchange that is gone for good",
                        {{"exchange", "Such as exchange:1"}});
     add_terms_actions(builder);

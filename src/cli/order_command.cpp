@@ -32,6 +32,7 @@ struct OrderArguments {
     Quantity quantity = 0;
     std::string price;
     std::string trader;
+    std::string venue;
     bool shadow = false;
     bool closes = false;
     bool short_sale = false;
@@ -198,6 +199,14 @@ Result<> read_handling(const OrderArguments& arguments, Order& order) {
         "or in an auction");
 }
 
+Result<> read_venue(const Errand& errand, Order& order) {
+    const std::string& name = errand.arguments.venue;
+    const auto venue = name.empty() ? usual_venue : errand.client.find_venue(name);
+    if (!venue) return failure("no venue is named {:?}", name);
+    order.venue = *venue;
+    return {};
+}
+
 Result<int> send_order(const Errand& errand, Side side) {
     const OrderArguments& arguments = errand.arguments;
     Order order{.side = side, .quantity = arguments.quantity, .closes = arguments.closes};
@@ -208,6 +217,7 @@ Result<int> send_order(const Errand& errand, Side side) {
         return read_handling(arguments, order);
     });
     if (!read) return tl::unexpected(read.error());
+    if (auto chosen = read_venue(errand, order); !chosen) return tl::unexpected(chosen.error());
     const auto account = errand.account();
     const auto instrument = errand.instrument();
     order.account = account.value_or(any_account);
@@ -275,6 +285,7 @@ Result<int> send_spread(const Errand& errand) {
         return read_handling(arguments, each);
     });
     if (!read) return tl::unexpected(read.error());
+    if (auto chosen = read_venue(errand, each); !chosen) return tl::unexpected(chosen.error());
     std::vector<Order> legs;
     for (const std::string& text : arguments.legs) {
         const auto leg = read_leg(errand, text, each);
@@ -380,6 +391,7 @@ Result<int> run(const OrderArguments& arguments, const Task& task) {
 void add_sending_options(CLI::App& send, OrderArguments& arguments, bool is_spread) {
     Handling& handling = arguments.handling;
     send.add_flag("--closes", arguments.closes, "Reduce-only: it never opens a position");
+    send.add_option("--venue", arguments.venue, "In place of the instrument's own exchange");
     send.add_option("--trader", arguments.trader, "The person or algorithm behind it");
     send.add_option("--patience-ms", arguments.patience_ms, "How long to wait for budget");
     send.add_option("--gateway", arguments.gateway, "The gateway to try first");

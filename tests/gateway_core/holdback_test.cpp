@@ -93,6 +93,7 @@ TEST(Holdback, OneThatIsLetAheadWaitsForNoOtherUnderlying) {
         holdback.add({{.serial = sequence, .client_sequence = sequence, .connection = 1},
                       {},
                       {},
+                      {},
                       underlying});
     };
     hold(1, 1);

@@ -2,6 +2,11 @@ headroom_test(simulation hr_simulation hr_stream)
 headroom_parts(simulation 16)
 add_test(NAME simulation_seeds COMMAND headroom simulate --seeds 600 --jobs 8)
 set_tests_properties(simulation_seeds PROPERTIES PROCESSORS 8 COST 100)
+add_test(NAME simulation_venue_seeds COMMAND headroom simulate --seed 4000000001 --seeds 120 --jobs 8)
+add_test(NAME simulation_adapter_venue_seeds
+         COMMAND headroom simulate --seed 6000000001 --seeds 60 --jobs 8)
+set_tests_properties(simulation_venue_seeds simulation_adapter_venue_seeds
+                     PROPERTIES PROCESSORS 8 COST 40)
 add_test(NAME simulation_adapter_seeds
          COMMAND headroom simulate --seed 5000000001 --seeds 200 --jobs 8)
 set_tests_properties(simulation_adapter_seeds PROPERTIES PROCESSORS 8 COST 60)

@@ -23,3 +23,7 @@ endforeach()
 add_test(NAME upgrade_of_revisions COMMAND Python3::Interpreter -B
          ${CMAKE_CURRENT_SOURCE_DIR}/revisions_test.py $<TARGET_FILE:headroom>)
 headroom_live(upgrade_of_revisions)
+add_test(NAME added_venue COMMAND Python3::Interpreter -B
+         ${CMAKE_CURRENT_SOURCE_DIR}/added_venue_test.py $<TARGET_FILE:headroom>
+         $<TARGET_FILE:quickfix_venue>)
+headroom_live(added_venue)

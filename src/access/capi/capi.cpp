@@ -1,5 +1,6 @@
 #include <cstdio>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/units.h"
@@ -165,6 +166,12 @@ struct headroom_gateway {
     Gateway gateway;
     EventQueue events;
     std::string limit_named;
+    VenueId next_venue = usual_venue;
+
+    Order routed(Order order) {
+        order.venue = std::exchange(next_venue, usual_venue);
+        return order;
+    }
 };
 
 uint32_t headroom_abi_version() { return HEADROOM_ABI_VERSION; }
@@ -233,9 +240,15 @@ bool headroom_name_trader(headroom_gateway* gateway, const headroom_connection* 
                                   {.trader = trader != nullptr ? trader : ""});
 }
 
+bool headroom_name_venue(headroom_gateway* gateway, const char* venue) {
+    const auto found = gateway->gateway.find_venue(venue != nullptr ? venue : "");
+    gateway->next_venue = found.value_or(VenueId{UINT8_MAX});
+    return found.has_value();
+}
+
 void headroom_check(headroom_gateway* gateway, const headroom_order* order,
                     headroom_answer* answer) {
-    *answer = to_c(gateway->gateway.check(from_c(*order)));
+    *answer = to_c(gateway->gateway.check(gateway->routed(from_c(*order))));
 }
 
 bool headroom_submit(headroom_gateway* gateway, const headroom_order* order, int64_t patience_ns,
@@ -246,7 +259,7 @@ bool headroom_submit(headroom_gateway* gateway, const headroom_order* order, int
 
 void headroom_check_with(headroom_gateway* gateway, const headroom_order* order,
                          const headroom_handling* handling, headroom_answer* answer) {
-    *answer = to_c(gateway->gateway.check(from_c(*order, *handling)));
+    *answer = to_c(gateway->gateway.check(gateway->routed(from_c(*order, *handling))));
 }
 
 bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order,
@@ -259,14 +272,15 @@ bool headroom_submit_with(headroom_gateway* gateway, const headroom_order* order
 void headroom_check_amend(headroom_gateway* gateway, const headroom_order* amend,
                           const headroom_handling* handling, const headroom_standing* replaced,
                           headroom_answer* answer) {
-    *answer = to_c(gateway->gateway.check(from_c(*amend, *handling), from_c(*replaced)));
+    *answer =
+        to_c(gateway->gateway.check(gateway->routed(from_c(*amend, *handling)), from_c(*replaced)));
 }
 
 bool headroom_submit_amend(headroom_gateway* gateway, const headroom_order* amend,
                            const headroom_handling* handling, const headroom_standing* replaced,
                            int64_t patience_ns, headroom_answer* answer) {
-    const auto given = gateway->gateway.submit(from_c(*amend, *handling), Duration{patience_ns},
-                                               from_c(*replaced));
+    const auto given = gateway->gateway.submit(gateway->routed(from_c(*amend, *handling)),
+                                               Duration{patience_ns}, from_c(*replaced));
     if (given) *answer = to_c(*given);
     return given.has_value();
 }
@@ -274,7 +288,7 @@ bool headroom_submit_amend(headroom_gateway* gateway, const headroom_order* amen
 bool headroom_submit_leg(headroom_gateway* gateway, const headroom_order* leg,
                          const headroom_handling* handling, uint32_t index, uint32_t count,
                          int64_t patience_ns, headroom_answer* answer) {
-    Order order = from_c(*leg, *handling);
+    Order order = gateway->routed(from_c(*leg, *handling));
     if (count >= 2 && count <= legs_max && index < count) {
         order.handling = as_leg(order.handling, index, count);
     } else {

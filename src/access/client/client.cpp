@@ -86,6 +86,7 @@ public:
         // One byte more lets the gateway cut it at a character's end.
         if (!trader.empty())
             link->send(Trader{std::string(trader.substr(0, Labels::bytes_max + 1))});
+        if (order.venue != usual_venue) link->send(Routed{order.venue});
         if (!order.handling.is_plain()) {
             link->send(to_wire(Amend{to_wire(order, patience), replaces}, order.handling));
         } else if (replaces == Token{}) {
@@ -347,6 +348,11 @@ std::optional<AccountId> Client::find_account(std::string_view name) {
 std::optional<InstrumentId> Client::find_instrument(std::string_view symbol) {
     const auto id = parts_->find(NameKind::instrument, symbol);
     return id ? std::optional(InstrumentId{*id}) : std::nullopt;
+}
+
+std::optional<VenueId> Client::find_venue(std::string_view name) {
+    const auto id = parts_->find(NameKind::venue, name);
+    return id ? std::optional(static_cast<VenueId>(*id)) : std::nullopt;
 }
 
 std::optional<OrderId> Client::submit(const Order& order, Duration patience) {

@@ -65,7 +65,7 @@ struct Heartbeat {
     std::uint8_t padding[3]{};
 };
 
-enum class NameKind : std::uint32_t { account, instrument };
+enum class NameKind : std::uint32_t { account, instrument, venue };
 inline constexpr std::uint32_t not_found = UINT32_MAX;
 struct Find {
     static constexpr std::uint16_t type = 6;
@@ -155,6 +155,13 @@ struct Follow {
 struct Trader {
     static constexpr std::uint16_t type = 17;
     std::string name;
+};
+
+// Likewise for its venue.
+struct Routed {
+    static constexpr std::uint16_t type = 19;
+    VenueId venue = usual_venue;
+    std::uint8_t padding[3]{};
 };
 
 struct Answered {

@@ -42,7 +42,8 @@ Result<> Blotter::weigh_legs(std::vector<ReadLeg>& legs, bool is_reversed) {
     frontend::Backend& backend = switchboard_.backend();
     std::vector<SpreadShape::Leg> terms;
     for (const ReadLeg& leg : legs) {
-        if (backend.exchange_of(leg.instrument) != backend.exchange_of(legs.front().instrument))
+        if (!backend.find_venue(leg.order.field(tag::ex_destination)) &&
+            backend.exchange_of(leg.instrument) != backend.exchange_of(legs.front().instrument))
             return failure("{} and {} trade at different exchanges", legs.front().listed,
                            leg.listed);
         const Order& order = leg.instruction.order;

@@ -210,6 +210,7 @@ Result<> check_listing(InstrumentId instrument, const std::string& symbol, const
     for (const auto& [field, name] : {std::pair{tag::ex_destination, "ExDestination"},
                                       {tag::security_exchange, "SecurityExchange"}}) {
         const std::string& given = naming.field(field);
+        if (field == tag::ex_destination && backend.find_venue(given)) continue;
         if (given.empty() || places.empty() ||
             boost::icontains(" " + places + " ", " " + given + " "))
             continue;

@@ -20,6 +20,9 @@ public:
     virtual std::uint64_t names_version() = 0;
     virtual std::optional<AccountId> find_account(std::string_view name) = 0;
     virtual std::optional<InstrumentId> find_instrument(std::string_view symbol) = 0;
+    [[nodiscard]] virtual std::optional<VenueId> find_venue(std::string_view /*name*/) const {
+        return {};
+    }
     virtual std::string_view name_of(AccountId place) = 0;
     virtual std::string_view symbol_of(InstrumentId instrument) = 0;
     virtual std::string_view desk_of(AccountId account) = 0;  // Empty if there is no such account.

@@ -127,10 +127,10 @@ public:
                 admit(*std::exchange(login_, std::nullopt));
                 continue;
             }
-            const Parsed parsed = conversation_
-                                      ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry, Find,
-                                                   Handled, CancelAll, Follow, Trader>(in, handler)
-                                      : take_frame<Login>(in, handler);
+            const Parsed parsed =
+                conversation_ ? take_frame<Submit, Amend, Cancel, Heartbeat, Inquiry, Find, Handled,
+                                           CancelAll, Follow, Trader, Routed>(in, handler)
+                              : take_frame<Login>(in, handler);
             if (parsed == Parsed::malformed) end("malformed, oversized or unexpected frame");
             if (parsed != Parsed::handled) return false;
             heard_at_ = now;
@@ -186,6 +186,7 @@ private:
 
     void on(const Heartbeat& /*heartbeat*/) {}
     void on(const Trader& message) { trader_ = message.name; }
+    void on(const Routed& message) { venue_ = message.venue; }
     void on(const Submit& message) { on(Amend{.order = message}); }
 
     void on(const Handled& message) { on(message.request, from_wire(message)); }
@@ -193,6 +194,7 @@ private:
     void on(const Amend& message, const Handling& handling = {}) {
         Order order = from_wire(message.order, conversation_->connection());
         order.replaces.token = message.replaces;
+        order.venue = std::exchange(venue_, usual_venue);
         order.handling = handling;
         conversation_->set_wants_room(message.order.wants_room);
         const Duration patience = std::min<Duration>(message.order.patience_us * 1us, patience_max);
@@ -236,6 +238,10 @@ private:
 
     void on(const Find& find) {
         Found found{.request = find.request};
+        if (find.kind == NameKind::venue) {
+            const auto venue = service_.switchboard.backend().find_venue(find.name);
+            return put_frame(output, Found{find.request, venue ? raw(*venue) : not_found});
+        }
         sought_[find.kind == NameKind::account ? 0 : 1] = find.name;
         if (find.kind == NameKind::account) {
             if (const auto id = permit_->find_account(find.name)) found.id = raw(*id);
@@ -249,7 +255,8 @@ private:
     Nonce nonce_{};
     Permit* permit_ = nullptr;
     std::uint32_t issue_ = 0;
-    std::string trader_;          // Of the next order.
+    std::string trader_;  // These two are of the next order.
+    VenueId venue_ = usual_venue;
     std::optional<Login> login_;  // Proved, but not yet welcomed.
     std::shared_ptr<Conversation> conversation_;
     // The last account and symbol. The record of an order for one that wasn't found names them.

@@ -86,6 +86,9 @@ void Switchboard::submit(Permit& permit, Order order, Duration patience, const L
     Origin origin{.sender = &permit, .issue = permit.issue()};
     if (labels != nullptr && !labels->trader.empty())
         origin.trader = trader_key(trader_name(labels->trader));
+    // Any other destination is for the instrument's own exchange to make sense of.
+    if (labels != nullptr && !labels->destination.empty())
+        order.venue = backend_.find_venue(labels->destination).value_or(usual_venue);
     if (permit.credentials().cancel_on_disconnect && !order.handling.outlives_the_day() &&
         order.replaces.token == Token{}) {
         order.handling.cancel_on_disconnect = origin.is_marked_by_login = true;

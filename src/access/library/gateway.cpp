@@ -274,6 +274,10 @@ bool Gateway::knows_kills() const { return parts_->core.board().traders.is_told(
 void Gateway::review_waiting(std::function<Reason(const Order&)> review) {
     parts_->core.checker().review_waiting(std::move(review));
 }
+std::optional<VenueId> Gateway::find_venue(std::string_view name) const {
+    return parts_->core.board().venue_names.find(name);
+}
+
 std::optional<std::uint32_t> Gateway::exchange_of(InstrumentId instrument) const {
     return exchange_in(parts_->core.board(), instrument);
 }

@@ -53,7 +53,10 @@ void Aftermath::on_event(std::uint32_t exchange, const DropEvent& event) {
         exchanges_by_instrument_[event.instrument] = exchange;
     }
     if (event.kind == DropKind::login_closed) {
-        closed_.insert(exchange);
+        // Its lease had ended by the first, so it has no order at a venue that was added later.
+        if (closed_ == 0) venues_ = event.venues();
+        if (closed_ == 0 && event.exchanges() != 0) exchanges_ = event.exchanges();
+        closed_ |= 1U << exchange;
     } else if (event.kind == DropKind::unsaved) {
         const OrderId id{{incarnation_, event.connection}, event.id};
         unsaved_[id] = event;

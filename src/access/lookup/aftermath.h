@@ -28,18 +28,21 @@ public:
     [[nodiscard]] bool has_every_trade() const { return whole_; }
     // Nothing is missing after the seal, which is where the exchanges' lists are.
     [[nodiscard]] bool sealed() const { return sealed_; }
-    // As reclaimed(), for the orders in one instrument. They need only their own exchange, once one
-    // of them has shown which that is.
+    // As reclaimed(), for the orders in one instrument. They need only the exchanges that it may
+    // use, once one of them has shown which those are.
     [[nodiscard]] bool reclaimed(InstrumentId instrument) const {
         const auto exchange = exchanges_by_instrument_.find(instrument);
-        return reclaimed() || (sealed() && exchange != exchanges_by_instrument_.end() &&
-                               closed_.contains(exchange->second));
+        return reclaimed() ||
+               (exchange != exchanges_by_instrument_.end() && has_closed(exchange->second));
     }
+    // With any other venues, if it is one.
     [[nodiscard]] bool has_closed(std::uint32_t exchange) const {
-        return sealed_ && closed_.contains(exchange);
+        return sealed_ && (exchanges_for(exchange, venues_) & ~closed_) == 0;
     }
     // Its journal is sealed and every exchange has closed its login and listed its orders.
-    [[nodiscard]] bool reclaimed() const { return sealed_ && closed_.size() >= exchanges_; }
+    [[nodiscard]] bool reclaimed() const {
+        return sealed_ && std::cmp_greater_equal(std::countr_one(closed_), exchanges_);
+    }
     // Later incarnations of the same gateway, oldest first. They may have salvaged its ring.
     [[nodiscard]] const std::vector<Incarnation>& successors() const { return successors_; }
     // An order that reached an exchange although its approval was not saved.
@@ -90,7 +93,8 @@ private:
     bool joined_ = false;
     bool whole_ = true;
     bool sealed_ = false;
-    std::set<std::uint32_t> closed_;
+    std::uint32_t closed_ = 0;  // These two have one bit for each exchange.
+    std::uint32_t venues_ = 0;
     std::map<InstrumentId, std::uint32_t> exchanges_by_instrument_;
     std::vector<Incarnation> successors_;
     std::vector<std::uint64_t> changed_;

@@ -219,7 +219,7 @@ Reply Inquest::follow_without_list(const Question& question, Shard& shard) {
 
 Inquest::Pass Inquest::open_pass(std::uint32_t shard, journal::Sieve sieve) const {
     journal::condense(sieve, serial_ranges_max);
-    return {Aftermath(incarnation_, settings_.topology.exchanges), sieve,
+    return {Aftermath(incarnation_, settings_.topology.founding_exchanges()), sieve,
             open_(journal::journal_of_shard(shard), 1, sieve)};
 }
 

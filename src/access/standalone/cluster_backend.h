@@ -41,6 +41,9 @@ public:
     std::optional<AccountId> find_account(std::string_view name) override {
         return gateway_.find_account(name);
     }
+    [[nodiscard]] std::optional<VenueId> find_venue(std::string_view name) const override {
+        return gateway_.find_venue(name);
+    }
     std::optional<InstrumentId> find_instrument(std::string_view symbol) override {
         return gateway_.find_instrument(symbol);
     }

@@ -52,7 +52,8 @@ Tickets::Named Attribution::find(const adapter::Event& event) {
 }
 
 std::optional<std::uint32_t> Attribution::sibling_of(const adapter::Event& event) {
-    if (circumstances_.siblings.adapters == 0) return std::nullopt;
+    const Siblings& siblings = circumstances_.siblings;
+    if (siblings.adapters == 0 || siblings.drop_copy == adapter::DropCopy::own) return std::nullopt;
     const auto id = securities_.find(event.security);
     return id ? sibling_of(*id) : std::nullopt;
 }

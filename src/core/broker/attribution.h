@@ -24,6 +24,12 @@ public:
     // The other adapter that has the event's instrument, if one does. The first adapter has those
     // of simulated exchanges.
     std::optional<std::uint32_t> sibling_of(const adapter::Event& event);
+    // Another adapter might book the trades of an order here in this instrument too.
+    [[nodiscard]] bool is_shared(InstrumentId id) const {
+        const Siblings& siblings = circumstances_.siblings;
+        return siblings.adapters != 0 && siblings.drop_copy != adapter::DropCopy::own &&
+               sibling_of(id);
+    }
     [[nodiscard]] std::optional<std::uint32_t> sibling_of(InstrumentId id) const;
     [[nodiscard]] bool is_sibling(std::uint32_t exchange) const {
         return (circumstances_.siblings.adapters >> exchange & 1) != 0;

@@ -379,7 +379,6 @@ Result<bool> Bookings::is_for_sibling(const Event& event) {
     const auto sibling = attribution_.sibling_of(event);
     if (!sibling) return false;
     const adapter::DropCopy sharing = circumstances_.siblings.drop_copy;
-    if (sharing == adapter::DropCopy::own) return false;
     if (sharing == adapter::DropCopy::shared || RequestName::is_signed(event.id) ||
         RequestName::is_signed(event.replaces)) {
         return true;

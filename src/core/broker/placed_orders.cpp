@@ -72,6 +72,14 @@ bool PlacedOrders::can_take(const Login& login, const OrderRequest& request,
     // One that hears shard 0 has any new name within a moment, and refuses nothing for it.
     const bool misses_a_name =
         !circumstances_.heard.is_current && turns_in_use_ > reference_.extent().turns;
+    if (attribution_.is_shared(request.instrument)) {
+        if (!std::exchange(has_told_of_sharing_, true)) {
+            host_.log(Severity::alert,
+                      "orders in other exchanges' instruments are rejected, as their trades might "
+                      "be booked twice; if they can't be, set shares_drop_copy = false");
+        }
+        return false;
+    }
     return state_ == State::up && !circumstances_.heard.may_miss_a_split() && !misses_a_name &&
            !closing_.contains(login.place) && !stops_.refuses(request.account) && is_known(request);
 }

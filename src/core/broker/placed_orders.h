@@ -308,6 +308,7 @@ private:
     std::map<std::uint32_t, std::uint64_t> amends_;  // How many are unanswered, by login.
     std::set<std::uint32_t> closing_;                // Logins that wait for that to be none.
     bool has_new_close_ = false;
+    mutable bool has_told_of_sharing_ = false;
     std::uint32_t turns_in_use_ = 0;
     std::uint64_t strays_ = 0;
     std::uint64_t venue_ids_learned_ = 0;

@@ -92,7 +92,7 @@ void Absences::list_orders(std::span<AbsenceReport> reports) const {
     std::map<const OpenOrder*, std::size_t> amending;  // Their places in the report.
     orders_.for_each_leg([&](const OpenOrder& order, const OpenOrders::Leg& leg) {
         const auto exchange =
-            static_cast<std::uint8_t>(around_.board.exchange_of(order.instrument));
+            static_cast<std::uint8_t>(around_.board.exchange_of(order.instrument, order.venue));
         AbsenceReport* report = by_shard[around_.settings.topology.shard_of(order.account)];
         if ((left_ >> exchange & 1) == 0 || leg.open <= 0 || report == nullptr) return;
         const auto stop = stops.find(leg.serial);
@@ -136,7 +136,7 @@ void Absences::answer_for_retired(Instant now) {
     for (const bool amends : {true, false}) {
         orders_.for_each_leg([&](const OpenOrder& order, const OpenOrders::Leg& leg) {
             if (leg.is_amend != amends ||
-                (retired >> around_.board.exchange_of(order.instrument) & 1) == 0) {
+                (retired >> around_.board.exchange_of(order.instrument, order.venue) & 1) == 0) {
                 return;
             }
             flow_.add({{incarnation_, leg.serial, leg.unit_charge},

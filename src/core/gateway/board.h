@@ -23,6 +23,7 @@
 #include "gateway/terms_board.h"
 #include "gateway/trader_table.h"
 #include "gateway/tuning.h"
+#include "gateway/venue_names.h"
 #include "model/model.h"
 #include "protocol/budget.h"
 
@@ -99,6 +100,8 @@ struct alignas(64) ShardLine {
     std::atomic<bool> killed{false};
     std::atomic<std::uint32_t> fills_behind{0};    // One bit for each exchange.
     std::atomic<std::uint32_t> exchanges_left{0};  // Likewise. See absences.h.
+    std::atomic<std::uint32_t> venues{0};          // Likewise. See protocol/venues.h.
+    std::atomic<std::uint32_t> exchanges_killed{0};
     std::atomic<std::uint64_t> terms_version{0};
 };
 
@@ -177,6 +180,10 @@ struct Board {
     [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const {
         return instruments[index_of(id)].exchange.load(std::memory_order_relaxed);
     }
+    [[nodiscard]] std::uint32_t exchange_of(InstrumentId id, VenueId venue) const {
+        return venue == usual_venue ? exchange_of(id) : exchange_at(venue);
+    }
+    VenueNames venue_names;
 
     [[nodiscard]] model::Mark mark_of(const InstrumentLine& line) const {
         return {read_shared(moves.copy(0)[line.slot.load(std::memory_order_relaxed)]),

@@ -69,7 +69,9 @@ void Core::on_message(Instant now, NodeId from, Frame frame) {
 
 void Core::bequeath_cancels() {
     const std::vector<Router::Parcel> cancels = life_->flow().waiting_cancels();
-    for (const auto& [cancel, handling, labels, underlying] : cancels) {
+    for (const Router::Parcel& parcel : cancels) {
+        const OrderRequest& cancel = parcel.request;
+        const std::string& labels = parcel.labels;
         const Token token{Incarnation{cancel.replaces}, cancel.serial, cancel.unit_charge};
         // No label takes the room of a cancel.
         if (!labels.empty() && around_.ring.head() - around_.ring.tail() + cancels.size() <

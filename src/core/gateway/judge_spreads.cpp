@@ -3,6 +3,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "gateway/judge.h"
+#include "gateway/route_check.h"
 #include "gateway/tuning.h"
 
 namespace headroom::gateway {
@@ -33,7 +34,12 @@ Reason Judge::share_out_price() {
             !board_.instruments[index_of(leg.instrument)].is_for(leg.instrument)) {
             return if_leased(Reason::unknown_instrument);
         }
-        if (board_.exchange_of(leg.instrument) != board_.exchange_of(first.instrument))
+        if (board_.exchange_of(leg.instrument, leg.venue) !=
+                board_.exchange_of(first.instrument, first.venue) ||
+            (leg.venue != usual_venue &&
+             check_route(board_,
+                         board_.shards[board_.topology.shard_of(without_generation(leg.account))],
+                         leg) == Reason::invalid_order))
             return Reason::invalid_order;
         const InstrumentLine& line = board_.instruments[index_of(leg.instrument)];
         PricedLeg& priced = legs_[terms.size()];

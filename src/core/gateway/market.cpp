@@ -86,6 +86,11 @@ void Market::apply(std::uint32_t shard, const Rules& rules) {
     line.has_more_rules =
         rules.controls.duplicates_max != 0 || rules.controls.orders_per_s_max != 0;
     line.killed = rules.gateway_killed != 0;
+    // If its cluster file lacks an exchange, it could neither reach nor cancel the orders there.
+    const bool lacks_exchange = rules.venues.names.size() > board_.topology.exchanges;
+    line.exchanges_killed = lacks_exchange ? UINT32_MAX : rules.venues.killed;
+    if (!lacks_exchange) line.venues = rules.venues.named;
+    board_.venue_names.learn(rules.venues);
     restrict(shard, {rules.additions.end(), rules.restricted, rules.closable});
 }
 

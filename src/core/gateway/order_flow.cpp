@@ -70,7 +70,10 @@ void OrderFlow::on_message(Instant now, NodeId from, Frame frame) {
         return;
     }
     const std::span<const Report> fresh = routing_.on_message(now, from, frame);
-    reports_.insert(reports_.end(), fresh.begin(), fresh.end());
+    for (auto next = reports_.insert(reports_.end(), fresh.begin(), fresh.end());
+         next != reports_.end(); ++next) {
+        if (next->kind == Reminder::kind) next->asker = raw(venue_at(from.index));
+    }
     if (early_words_.empty() || around_.own_connection_seen_as == 0) return;
     for (const Report& each : std::exchange(early_words_, {})) on_callers_report(each);
 }
@@ -205,18 +208,32 @@ void OrderFlow::on_approval(std::uint64_t serial, const RingRecord& record) {
     }
     const RingRecord& claim =
         record.closes && record.has_handling ? stops_.as_marked(serial, record) : record;
+    VenueId venue = record.venue;
     if (record.related == 0) {
         const Handling handling = around_.ring.handling_at(serial - 1);
         orders_.add(serial, claim, handling.is_leg() ? &handling : nullptr);
     } else if (stops_.worsens_live_stop(serial, record) || amends_for_stopped_trader(record) ||
-               chases_with_an_excess(record) || !orders_.amend(serial, claim)) {
+               chases_with_an_excess(record) || !follows_its_order(record, venue) ||
+               !orders_.amend(serial, claim)) {
         if (!around_.own_exchange_connection || around_.following.is_on())
             return reject_amend(serial, record);
         orders_.add_unfitting_amend(serial, claim);
     }
     if (record.has_handling) stops_.note(serial, record);
     if (traders_.knows_any() || !recorder_.venue_labels().empty()) note_trader(serial, record);
-    routing_.on_approval(serial, record, recorder_.venue_labels());
+    routing_.on_approval(serial, record, venue, recorder_.venue_labels());
+}
+
+// The check doesn't know where an amend's order is.
+bool OrderFlow::follows_its_order(const RingRecord& amend, VenueId& venue) const {
+    const OpenOrder* order = orders_.find(amend.related);
+    if (order == nullptr) return false;
+    venue = order->venue;
+    const Board& board = around_.board;
+    const std::uint32_t exchange = board.exchange_of(order->instrument, venue);
+    const ShardLine& shard = board.shards[board.topology.shard_of(order->account)];
+    return (amend.venue == usual_venue || exchange_at(amend.venue) == exchange) &&
+           (shard.exchanges_killed.load() >> exchange & 1) == 0;
 }
 
 // The check knows only the name on the amend, and not whose its order is.
@@ -387,7 +404,7 @@ void OrderFlow::on_cancel(std::uint64_t serial) {
             return end_unsent(unsent->request, CancelCause::request);
         }
         if (token == 0) continue;
-        routing_.router().route_cancel(token, order->account, order->instrument,
+        routing_.router().route_cancel(token, order->account, order->instrument, order->venue,
                                        recorder_.venue_labels_of_cancel(serial));
     }
 }

@@ -47,6 +47,8 @@ private:
     void on_approval(std::uint64_t serial, const RingRecord& record);
     [[nodiscard]] bool amends_for_stopped_trader(const RingRecord& amend) const;
     [[nodiscard]] bool chases_with_an_excess(const RingRecord& amend) const;
+    // It gives the order's venue.
+    [[nodiscard]] bool follows_its_order(const RingRecord& amend, VenueId& venue) const;
     void note_trader(std::uint64_t serial, const RingRecord& approval);
     void reject_amend(std::uint64_t serial, const RingRecord& record);
     void on_shortage(std::uint64_t serial, const RingRecord& record);

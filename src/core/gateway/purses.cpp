@@ -186,9 +186,10 @@ void Purses::on_shortage(AccountId account, InstrumentId instrument, const Nette
         model::rounded(model::Rounding::up, [&](std::size_t s) { return spread.losses[s]; });
 }
 
-void Purses::on_fill(AccountId account, InstrumentId instrument, Money charge, Money held) {
+void Purses::on_fill(AccountId account, InstrumentId instrument, VenueId venue, Money charge,
+                     Money held) {
     Purse& purse = touch(account);
-    const std::uint32_t exchange = board_.exchange_of(instrument);
+    const std::uint32_t exchange = board_.exchange_of(instrument, venue);
     Fills& fills = fills_of(account, exchange);
     fills.filled += charge;
     fills.risen += std::max(held - charge, Money{});

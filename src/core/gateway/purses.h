@@ -44,7 +44,8 @@ public:
     void on_shortage(AccountId account, InstrumentId instrument, const Netted& spread,
                      bool waiting);
     // The ledger nets the fill, so its charge leaves the budget. `held` includes any rise since.
-    void on_fill(AccountId account, InstrumentId instrument, Money charge, Money held);
+    void on_fill(AccountId account, InstrumentId instrument, VenueId venue, Money charge,
+                 Money held);
 
     // Call it before on_budget() for the same update.
     void on_repayment(const Repayment& repayment);

@@ -57,7 +57,10 @@ struct RingRecord {
     std::uint16_t check_ns = 0;  // Zero unless this check was timed.
     Entry entry = Entry::answer;
     Reason reason = Reason::none;
-    ReportKind report = ReportKind::fill;
+    union {
+        VenueId venue = usual_venue;  // In an answer.
+        ReportKind report;
+    };
     Side side = Side::buy;
     bool is_market : 1 = false;
     std::uint8_t generation : 7 = 0;  // Of the account, in an answer.

@@ -318,7 +318,7 @@ void Budgets::nudge(Instant now, AccountId id) {
 
 void Budgets::before_login_closes(Instant now, Seat seat, std::uint32_t exchange) {
     const auto closed = office_.books.holders()[seat].logins_closed | 1U << exchange;
-    if (std::cmp_equal(std::popcount(closed), office_.settings.topology.exchanges) &&
+    if (std::cmp_equal(std::popcount(closed), office_.books.exchanges()) &&
         allotments_.may_have_relent(seat)) {
         allotments_.hold_budgets(now, seat);
     }

@@ -52,7 +52,9 @@ public:
         doubt_watch_.confirm(id, given_wall_ns, price);
     }
     void on_run(Instant now, records::RunCompleted run);
-    void on_orders(const OrdersAnswer& answer) { limits_.inquests().on_answer(answer); }
+    void on_orders(const OrdersAnswer& answer) {
+        limits_.inquests().on_answer(answer), closings_.on_orders(answer);
+    }
     // The books have just taken in this event of a drop copy.
     void on_booked(Instant now, const DropEvent& event);
 

@@ -151,6 +151,30 @@ std::vector<AccountId> books_changed_by(const Books& books, const Command& comma
     return all;
 }
 
+Result<> check_new_venue(const Office& office, const Command& command) {
+    const Books& books = office.books;
+    const Venues& venues = books.standing().venues;
+    const std::string& name = command.desk;
+    const auto is_plain = [](unsigned char each) {
+        return each > ' ' && each < 127 && each != ':';
+    };
+    if (name.empty() || name.size() > venue_name_bytes_max ||
+        !std::ranges::all_of(name, is_plain)) {
+        return failure("a venue's name has 1 to {} ASCII characters, and no space or colon",
+                       venue_name_bytes_max);
+    }
+    if (command.target >= std::max(books.exchanges(), office.settings.topology.exchanges))
+        return failure("there is no exchange:{}", command.target);
+    if (command.target > books.exchanges())
+        return failure("add exchange:{} first", books.exchanges());
+    if (books.is_retired(command.target)) return failure("exchange:{} is retired", command.target);
+    if (const auto holder = venues.find(name); holder && holder != command.target)
+        return failure("{} is exchange:{} already", name, *holder);
+    if ((venues.named >> command.target & 1) != 0 && venues.names[command.target] != name)
+        return failure("exchange:{} is {} already", command.target, venues.names[command.target]);
+    return {};
+}
+
 Result<> check_retirement(const Office& office, std::uint32_t exchange) {
     if (exchange >= office.routes.size()) return failure("there is no exchange:{}", exchange);
     const std::uint32_t after = office.books.standing().retired_exchanges | 1U << exchange;
@@ -175,13 +199,15 @@ Result<> check_credit(const Command& command) {
 Result<> check_head(const Books& books, std::uint32_t shard, const Command& command) {
     const bool may_name_instrument = command.kind == CommandKind::set_own_controls ||
                                      command.kind == CommandKind::confirm_prices;
+    const bool halts_venue = is_halt(command) && command.scope == Scope::venue;
     const bool is_copy = shard != 0 && !is_stopgap(command);
     if ((command.scope == Scope::trader || command.scope == Scope::login) &&
         (is_halt(command) || command.kind == CommandKind::limit_executions)) {
         if (auto valid = check_trader(books, command, is_copy); !valid) return valid;
     } else if (command.kind == CommandKind::limit_executions ||
-               command.kind > CommandKind::set_account_terms ||
-               command.scope > (may_name_instrument ? Scope::instrument : Scope::firm)) {
+               command.kind > CommandKind::add_venue ||
+               (command.scope > (may_name_instrument ? Scope::instrument : Scope::firm) &&
+                !halts_venue)) {
         return failure("the command is unknown");
     }
     if (command.who.empty() || command.why.empty()) {
@@ -211,6 +237,8 @@ Result<> check_head(const Books& books, std::uint32_t shard, const Command& comm
     if (is_halt(command) && command.scope == Scope::gateway && command.target >= gateways_max) {
         return failure("there is no gateway {}", command.target);
     }
+    if (is_halt(command) && command.scope == Scope::venue && command.target >= books.exchanges())
+        return failure("there is no exchange:{}", command.target);
     return {};
 }
 
@@ -242,7 +270,7 @@ Result<> Commands::check_additions(const Command& command, Reference& trial) con
                        command.target);
     }
     for (const Instrument& instrument : command.instruments) {
-        if (auto fits = check_exchange(instrument, office_.settings.topology); !fits) return fits;
+        if (auto fits = check_exchange(instrument, office_.books.exchanges()); !fits) return fits;
     }
     auto valid =
         accounts ? try_adding(trial, command.accounts) : try_adding(trial, command.instruments);
@@ -346,6 +374,8 @@ Result<> Commands::check_one(Instant now, const Command& command) const {
             return check_locates(books, command, /*is_copy=*/office_.shard != 0);
         case CommandKind::retire_exchange:
             return check_retirement(office_, command.target);
+        case CommandKind::add_venue:
+            return check_new_venue(office_, command);
         default:
             return {};
     }
@@ -533,9 +563,9 @@ static bool may_change_rooms(const Command& command) {
     using enum CommandKind;
     if (sets_terms(command)) return false;
     if (command.scope == Scope::trader || command.scope == Scope::login) return false;
-    if (is_halt(command)) return command.scope != Scope::gateway;
-    const auto harmless = {restrict,        set_controls, locate,         add_accounts,
-                           add_instruments, note,         confirm_prices, set_credit};
+    if (is_halt(command)) return command.scope != Scope::gateway && command.scope != Scope::venue;
+    const auto harmless = {restrict, set_controls,   locate,     add_accounts, add_instruments,
+                           note,     confirm_prices, set_credit, add_venue};
     return !command.revision.empty() || std::ranges::count(harmless, command.kind) == 0;
 }
 
@@ -614,6 +644,7 @@ void Commands::cancel_some(Instant now) {
         std::max({1, closed_through_ - Date{}, books.reference().date() - Date{} - 1}));
     MassCancel cancel;
     TraderCancel of_traders;
+    std::uint32_t venues = 0;
     for (std::size_t left = tuning::cancels_per_call; left > 0 && uncancelled_ > 1; --left) {
         const AccountId id = books.account_at(--uncancelled_ - 1);
         if (books.halt_of(id) == Halt::stop_and_cancel) {
@@ -623,17 +654,21 @@ void Commands::cancel_some(Instant now) {
     }
     if (uncancelled_ == 1) {
         uncancelled_ = 0;
+        venues = books.standing().venues.cancelling;
         of_traders.traders = books.standing().traders.cancelling();
         for (const auto& [gateway, halt] : books.standing().gateways) {
             if (halt == Halt::stop_and_cancel) cancel.gateways.push_back(gateway);
         }
     }
     const bool has_any = !cancel.accounts.empty() || !cancel.gateways.empty();
-    if (!has_any && of_traders.traders.empty()) return;
+    if (!has_any && of_traders.traders.empty() && venues == 0) return;
     const Duration interval = now < hurry_until_ ? cancel_interval_at_first : cancel_interval;
     cancel_due_ = std::min(cancel_due_, now + interval);
     if (has_any) office_.send_to_exchanges(cancel);
     if (!of_traders.traders.empty()) office_.send_to_exchanges(of_traders);
+    for (; venues != 0; venues &= venues - 1)
+        office_.send_to_exchange(std::countr_zero(venues),
+                                 MassCancel{{}, {MassCancel::any_gateway}});
 }
 
 }  // namespace headroom::ledger

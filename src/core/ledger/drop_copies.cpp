@@ -44,8 +44,7 @@ DropCopies::DropCopies(Office& office, Budgets& budgets, TermsWatch& terms,
       terms_(terms),
       node_(node),
       slice_(std::min(tuning::drop_events_per_call, policies.slice_max)),
-      streams_(office.settings.topology.exchanges,
-               {.heard_at = now, .booked_until = now, .via = node}) {
+      streams_(office.books.exchanges(), {.heard_at = now, .booked_until = now, .via = node}) {
     for (std::uint32_t exchange = 0; exchange < streams_.size(); ++exchange) {
         office.host.send({Role::exchange, exchange},
                          DropConfirm{.shard = office.shard,
@@ -182,6 +181,7 @@ void DropCopies::take(Instant now, std::uint32_t exchange, std::span<const DropE
         if (event.kind == DropKind::fill && lacks_edition) event.leave_to_operator();
         if (event.kind == DropKind::fill) prepare(event);
         if (!closes_login(event.kind)) continue;
+        event.note_exchanges(books.exchanges(), books.standing().venues.named);
         if (const auto seat = books.seat_of(event.token.incarnation)) {
             closing.emplace_back(event.token.incarnation, *seat);
             budgets_.before_login_closes(now, *seat, exchange);
@@ -332,6 +332,8 @@ bool DropCopies::is_stranded(Instant now) const {
 }
 
 void DropCopies::confirm(Instant now) {
+    streams_.resize(office_.books.exchanges(),
+                    {.heard_at = now, .booked_until = now, .via = node_});
     office_.exchanges_heard = 0;
     for (std::uint32_t exchange = 0; exchange < streams_.size(); ++exchange) {
         Stream& stream = streams_[exchange];

@@ -145,9 +145,9 @@ void Leader::answer(Instant now, NodeId to, const ShardQuery& query, ShardView s
     view.opened = runs_.opened();
     if (query.with_additions != 0) view.cutoffs = office_.books.standing().cutoffs;
     view.retired_exchanges = office_.books.standing().retired_exchanges;
+    view.venues = office_.books.standing().venues;
     view.reports = intake_.reports_of_use();
-    revisions_.add_to(now, view,
-                      drop_copies_.exchanges_heard(now) == office_.settings.topology.exchanges);
+    revisions_.add_to(now, view, drop_copies_.exchanges_heard(now) == office_.books.exchanges());
     view.prices_fresh = now < prices_.fresh_until();
     view.risk_workers = static_cast<std::uint32_t>(runs_.workers());
     view.runs_failing = static_cast<std::uint32_t>(runs_.failing());

@@ -18,7 +18,7 @@ public:
           shard(shard),
           epoch(epoch),
           books(books),
-          routes(settings.topology.exchanges),
+          routes(books.exchanges()),
           books_(books),
           replica_(replica) {}
 
@@ -28,6 +28,7 @@ public:
         require_entry();
         records::put_record(entry_, record);
         books_.apply(record);
+        if constexpr (std::is_same_v<Record, Command>) routes.resize(books.exchanges());
     }
     // Makes the next entry exist even with no record in it. A deposed leader can't save it, so it
     // can't send what comes after.

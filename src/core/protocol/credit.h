@@ -46,7 +46,7 @@ struct CreditGrant {
 struct CreditUpdate {
     std::uint32_t edition = 0;
     std::vector<CreditGrant> grants;
-    std::vector<Total> booked;  // As in a CreditSeat, by shard and exchange. Empty if no news.
+    std::vector<Total> booked;  // As in a CreditSeat, by exchange and shard. Empty if no news.
 };
 
 struct CreditPoll {

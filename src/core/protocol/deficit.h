@@ -19,6 +19,12 @@ struct OrdersQuery {
     AccountId account{};
 };
 
+// The same for only the reduce-only orders.
+struct ClosingOrdersQuery {
+    static constexpr MessageType type = 436;
+    OrdersQuery query;
+};
+
 struct RestingOrder {
     Token token;
     Price price;

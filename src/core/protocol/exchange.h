@@ -289,6 +289,15 @@ struct DropEvent {
         return kind == DropKind::fill && for_operator;
     }
 
+    // The shard's leader notes on a `login_closed` how many exchanges it waits for, and which of
+    // them are venues. Earlier releases left both zero.
+    void note_exchanges(std::uint32_t count, std::uint32_t venues) {
+        quantity = static_cast<std::int32_t>(count);
+        connection = venues;
+    }
+    [[nodiscard]] std::uint32_t exchanges() const { return quantity; }
+    [[nodiscard]] std::uint32_t venues() const { return connection; }
+
     // A sum has no serial and no id. They hold the range of its orders' prices instead.
     [[nodiscard]] Price lowest_price() const { return {static_cast<std::int64_t>(token.serial)}; }
     [[nodiscard]] Price highest_price() const { return {static_cast<std::int64_t>(id)}; }
@@ -381,6 +390,8 @@ struct MassCancel {
     static constexpr MessageType type = 405;
     std::vector<AccountCancel> accounts;
     std::vector<std::uint32_t> gateways;  // All open orders that came through these.
+
+    static constexpr std::uint32_t any_gateway = UINT32_MAX;
 };
 
 // Only the stored inputs of earlier releases have this. It cancels as MassCancel does, but spares

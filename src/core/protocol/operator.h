@@ -44,6 +44,7 @@ enum class CommandKind : std::uint8_t {
     set_credit,  // body: all the CreditRows. desk: what it does, in words.
     set_terms,   // body: a TermsChange. desk: what it does, in words.
     set_account_terms,  // One. The same. target: account.
+    add_venue,          // scope: firm. target: an exchange. desk: its name. See protocol/venues.h.
 };
 
 enum class Restriction : std::uint8_t { none, all, opening };
@@ -321,6 +322,7 @@ struct ShardView {
     std::vector<UnderlyingPrice> before_closes;
     Cutoffs cutoffs;                      // Only with_additions.
     std::uint32_t retired_exchanges = 0;  // One bit for each.
+    Venues venues;
     std::uint8_t has_next_page = 0;
     Recent recent;                       // Only with_recent.
     std::vector<InstrumentId> in_doubt;  // Only with_marks: they have jumped, and are not believed.

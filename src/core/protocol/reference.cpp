@@ -21,11 +21,10 @@ Result<> check_name(std::string_view what, std::string_view name) {
 
 }  // namespace
 
-Result<> check_exchange(const Instrument& instrument, const Topology& topology) {
-    if (instrument.contract.exchange_number <= topology.exchanges) return {};
+Result<> check_exchange(const Instrument& instrument, std::uint32_t exchanges) {
+    if (instrument.contract.exchange_number <= exchanges) return {};
     return failure("'{}' names exchange:{}, but the cluster's last is exchange:{}",
-                   instrument.symbol, instrument.contract.exchange_number - 1,
-                   topology.exchanges - 1);
+                   instrument.symbol, instrument.contract.exchange_number - 1, exchanges - 1);
 }
 
 std::uint32_t Reference::number_sector(const std::string& name) {

@@ -50,7 +50,7 @@ struct Instrument {
     Contract contract;   // As first listed. Reference::contract() has the present one.
 };
 
-Result<> check_exchange(const Instrument& instrument, const Topology& topology);
+Result<> check_exchange(const Instrument& instrument, std::uint32_t exchanges);
 
 enum class AccountKind : std::uint32_t { client, house };
 

@@ -12,13 +12,14 @@ struct Reminder {
     Token token;
     AccountId account{};
     InstrumentId instrument{};
+    VenueId venue = usual_venue;  // The gateway notes in `asker` where it came from.
 
     [[nodiscard]] Report as_report() const {
         return {token, Price{raw(instrument)}, static_cast<std::int32_t>(raw(account)), kind};
     }
     static Reminder in(const Report& report) {
         return {report.token, static_cast<AccountId>(report.quantity),
-                static_cast<InstrumentId>(report.price.micros)};
+                static_cast<InstrumentId>(report.price.micros), static_cast<VenueId>(report.asker)};
     }
 };
 

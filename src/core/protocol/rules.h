@@ -8,10 +8,11 @@
 #include "protocol/reference.h"
 #include "protocol/settings.h"
 #include "protocol/traders.h"
+#include "protocol/venues.h"
 
 namespace headroom {
 
-enum class Scope : std::uint8_t { account, desk, gateway, firm, instrument, trader, login };
+enum class Scope : std::uint8_t { account, desk, gateway, firm, instrument, trader, login, venue };
 
 // An underlying's price, or an option's volatility.
 struct Figure {
@@ -33,6 +34,7 @@ struct Rules {
     Corrections corrections;
     std::vector<CreditTree> credit;       // One, if the session has not carried this edition.
     std::uint32_t retired_exchanges = 0;  // One bit for each.
+    Venues venues;
 };
 
 }  // namespace headroom

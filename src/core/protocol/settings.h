@@ -21,9 +21,14 @@ struct Topology {
     std::uint32_t shards = 3;
     std::uint32_t ledger_keepers = 3;  // The first so many keepers store the ledger's journals.
     std::uint32_t copies = 3;          // Of each journal: three or five.
+    // The last so many exchanges came later. A shard counts each from its `add_venue` command on.
+    std::uint32_t added_exchanges = 0;
 
     [[nodiscard]] std::uint32_t shard_of(AccountId account) const { return raw(account) % shards; }
-    [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const { return raw(id) % exchanges; }
+    [[nodiscard]] std::uint32_t founding_exchanges() const { return exchanges - added_exchanges; }
+    [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const {
+        return raw(id) % founding_exchanges();
+    }
     // The ledger nodes of a shard. Rank 0 leads when all are well. With two nodes for each shard,
     // rank 1 leads nothing, and so has a whole core to take over with.
     [[nodiscard]] std::uint32_t replicas() const { return std::min(ledgers, 3U); }

@@ -35,7 +35,7 @@ Merger::Merger(Host& host, const Settings& settings, Cursor cursor, Start start)
     cursor_.shards.resize(settings.topology.shards);
     for (std::uint32_t shard = 0; shard < cursor_.shards.size(); ++shard) {
         ShardPlace& place = cursor_.shards[shard];
-        place.fills.resize(settings.topology.exchanges);
+        place.fills.resize(std::max<std::size_t>(place.fills.size(), settings.topology.exchanges));
         if (place.witness != 0) unproven_.insert(shard);
         if (has_place())
             open(journal::journal_of_shard(shard), place.witness != 0 ? place.witness : place.next);
@@ -241,8 +241,11 @@ Result<> Merger::read_fills(Sink& sink, std::uint32_t shard, const journal::Entr
     if (!wanted.fills || shard % wanted.parts != wanted.part) return {};
     return fills_in(shard, entry).map([&](const std::vector<Fill>& fills) {
         for (const Fill& fill : fills) {
-            if (cursor_.shards[shard].fills.at(fill.exchange).add(fill.event.id))
-                sink.on_fill(fill);
+            auto& seen = cursor_.shards[shard].fills;
+            // An exchange may have been added since this reader's file was written.
+            if (fill.exchange >= seen.size() && fill.exchange < exchanges_max)
+                seen.resize(fill.exchange + 1);
+            if (seen.at(fill.exchange).add(fill.event.id)) sink.on_fill(fill);
         }
     });
 }

@@ -50,6 +50,10 @@ void Counter::on_message(Instant now, NodeId from, Frame frame) {
     host_.dispatch<OrdersQuery>(frame, [&](const OrdersQuery& query) {
         host_.send(from, OrdersAnswer{query, orders().resting_of(now, query.account)});
     });
+    host_.dispatch<ClosingOrdersQuery>(frame, [&](const ClosingOrdersQuery& asked) {
+        host_.send(from, OrdersAnswer{asked.query, orders().resting_of(now, asked.query.account,
+                                                                       /*only_reduce_only=*/true)});
+    });
     host_.dispatch<CountedTraders>(frame, [&](const CountedTraders& counted) {
         if (!std::ranges::is_sorted(counted.traders)) return host_.reject_frame();
         clearing_.count_executions_of(counted.traders);
@@ -312,7 +316,8 @@ void Counter::on_rest_query(Instant now, NodeId from, const RestQuery& query) {
 void Counter::cancel_gateway(Instant now, Instant decided, std::optional<std::uint32_t> gateway) {
     for (std::uint32_t place = 0; place < logins_.size(); ++place) {
         const Login& login = logins_[place];
-        if (gateway && gateway != gateway_of(login.id)) continue;
+        if (gateway && gateway != MassCancel::any_gateway && gateway != gateway_of(login.id))
+            continue;
         orders().cancel_login(now, decided, login,
                               gateway ? CancelCause::kill_switch : CancelCause::exchange_control);
     }

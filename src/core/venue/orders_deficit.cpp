@@ -36,12 +36,13 @@ private:
 
 }  // namespace
 
-std::vector<RestingOrder> Orders::resting_of(Instant now, AccountId account) const {
+std::vector<RestingOrder> Orders::resting_of(Instant now, AccountId account,
+                                             bool only_reduce_only) const {
     if (raw(account) >= book_.accounts()) return {};
     Listed listed;
     for (Slot slot = book_.newest(account); slot != no_slot; slot = book_.older(slot)) {
         const OpenOrder& order = book_[slot];
-        if (order.open_quantity() <= 0) continue;
+        if (order.open_quantity() <= 0 || (only_reduce_only && order.reduce_only == 0)) continue;
         const Handling handling = handling_of(slot);
         listed.add({.token = {logins_[order.login].id, order.serial, order.unit_charge},
                     .price = order.price,

@@ -21,6 +21,8 @@ void add_mark(Client& client, const Mark& mark) {
         client.incarnations.push_back(mark);
     } else if (mark.kind == MarkKind::amend) {
         client.amends.push_back(mark);
+    } else if (mark.kind == MarkKind::routed) {
+        client.names_venues = true;
     } else if (acknowledgements.empty() || mark.first > acknowledgements.back().first) {
         acknowledgements.push_back(mark);
     }

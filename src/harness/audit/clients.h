@@ -11,6 +11,7 @@ struct Client {
     std::vector<history::Mark> incarnations;
     std::vector<history::Mark> amends;
     std::vector<history::Mark> acknowledgements;  // Serials ascend.
+    bool names_venues = false;
 
     [[nodiscard]] std::uint32_t gateway() const { return orders.header->node.index; }
 

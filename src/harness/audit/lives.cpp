@@ -86,6 +86,12 @@ std::int64_t Lease::reclaimed_ns_at(std::uint32_t exchange) const {
     return first_ns;
 }
 
+std::int64_t Lease::first_reclaimed_ns() const {
+    return partial_reclaims.empty()
+               ? reclaimed_ns
+               : std::min(reclaimed_ns, std::ranges::min(partial_reclaims).first);
+}
+
 Lives::Lives(const Topology& topology, const std::vector<Source<TraceRecord>>& traces,
              std::span<const Client> clients, std::span<const Outage> outages)
     : shards_(topology.shards), leaders_(topology.shards) {

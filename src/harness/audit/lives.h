@@ -20,6 +20,7 @@ struct Lease {
     std::vector<std::pair<std::int64_t, std::uint32_t>> partial_reclaims;
 
     [[nodiscard]] std::int64_t reclaimed_ns_at(std::uint32_t exchange) const;
+    [[nodiscard]] std::int64_t first_reclaimed_ns() const;  // At any exchange.
     // Of the first renewal from then on, or never.
     [[nodiscard]] std::int64_t granted_ns(std::int64_t from_ns) const;
     // The request behind the newest lease granted by then, or -never.

@@ -76,6 +76,7 @@ private:
                  is_described ? order.instrument : InstrumentId{}, order.side(), is_described});
         if (is_new) {
             check.approval = index;
+            orders_.approvals[index].may_be_routed = client.names_venues;
             note_id(life, order.connection, order.sequence);
             if (check.replaces != no_approval) compare_amend(orders_.approvals[index]);
         } else if (!order.has(OrderRecord::repeated)) {
@@ -227,6 +228,8 @@ private:
     }
     [[nodiscard]] std::int64_t reclaimed_ns(const Approval& approval) const {
         if (!approval.is_described) return lease_of(approval).reclaimed_ns;
+        // The history doesn't say where an order was going that never got there.
+        if (approval.may_be_routed) return lease_of(approval).first_reclaimed_ns();
         const InstrumentId id = approval.instrument;
         return lease_of(approval).reclaimed_ns_at(
             exchange_of(evidence_.settings.topology, id, evidence_.reference.contract(id)));

@@ -40,6 +40,7 @@ struct Approval {
     // An amend to no more lots at no bolder price, whose token names what its order was charged.
     bool keeps_charge = false;
     Leg leg = Leg::none;
+    bool may_be_routed = false;  // Its client has named venues.
 };
 
 // Steps at the same instant are taken in this order.

@@ -17,7 +17,9 @@ Result<> retire_exchange(Cluster& cluster, Traders& traders, Random& random) {
     World& world = cluster.world();
     const Topology& topology = cluster.settings().topology;
     for (std::uint32_t gateway = 0; gateway < topology.gateways; ++gateway) {
-        cluster.gateway(gateway).send(traders.plain_order({}, InstrumentId{1}, Side::buy, 1));
+        Order order = traders.plain_order({}, InstrumentId{1}, Side::buy, 1);
+        order.venue = venue_at(1);
+        cluster.gateway(gateway).send(order);
     }
     world.run_for(random.spread(1ms, 50ms));
     cluster.apply(Fault::pause, {Role::exchange, 1});

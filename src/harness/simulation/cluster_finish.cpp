@@ -20,7 +20,10 @@ Result<> Cluster::settled() {
     for (std::uint32_t index = 0; index < topology.exchanges; ++index) {
         const auto view = tool_->exchange(index, venue::ExchangeAction::cancel_all);
         if (!view) return failure("exchange:{} does not answer", index);
-        if (view->drop_backlog + view->report_backlog + view->open_orders != 0) {
+        // Nobody closes the login of a gateway that had ended before the exchange was added.
+        const bool awaits_gateway =
+            index < topology.founding_exchanges() && view->report_backlog != 0;
+        if (view->drop_backlog + view->open_orders != 0 || awaits_gateway) {
             return failure("exchange:{} has {} drop copy events and {} reports unconfirmed", index,
                            view->drop_backlog, view->report_backlog);
         }

@@ -19,6 +19,7 @@
 #include "simulation/stream_watch.h"
 #include "simulation/terms_drill.h"
 #include "simulation/traders.h"
+#include "simulation/venue_drill.h"
 
 namespace headroom::sim {
 namespace {
@@ -57,6 +58,10 @@ bool has_shard_threads(std::uint64_t seed) { return seed % 83 >= 58; }
 bool has_carry(std::uint64_t seed) { return seed % 103 >= 90; }
 bool has_spreads(std::uint64_t seed) { return seed % 101 >= 60 && seed % 101 < 88; }
 bool rushes_takeovers(std::uint64_t seed) { return seed % 79 < 30 && !has_terms(seed); }
+bool chooses_venues(std::uint64_t seed) {
+    return (seed >= first_venue_seed && seed < first_adapter_seed) ||
+           (seed >= first_adapter_venue_seed && seed < first_storage_seed);
+}
 // The blinding faults move prices, which a night must not.
 bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
 bool has_algorithms(std::uint64_t seed) {
@@ -238,6 +243,7 @@ Result<> judge(const audit::Findings& findings) {
 
 Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& outcome) {
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
+    if (auto open = chooses_venues(seed) ? open_venues(cluster) : Result<>{}; !open) return open;
     Traders traders(cluster, cluster.settings().topology.shards);
     Faults faults(cluster);
     if (has_slow_links(seed)) faults.add_slow_links();
@@ -299,6 +305,11 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         .and_then(judge)
         .and_then([&] { return stream ? stream->check().map([](const auto&) {}) : Result<>{}; })
         .and_then([&] {
+            if (!chooses_venues(seed)) return Result<>{};
+            return is_varied(seed) ? play_killed_venue(cluster, traders, later_faults(), random)
+                                   : play_closing_orders(cluster, traders, later_faults(), random);
+        })
+        .and_then([&] {
             return has_algorithms(seed) ? play_algorithms(cluster, traders, later_faults(), random)
                                         : Result<>{};
         })
@@ -333,6 +344,7 @@ Result<> play_storage(Cluster& cluster, Random& random, Outcome& outcome) {
 Result<> play_adapters(Cluster& cluster, std::uint64_t seed, Random& random, Outcome& outcome) {
     constexpr Duration stormy_time = 5s;
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
+    if (auto open = chooses_venues(seed) ? open_venues(cluster) : Result<>{}; !open) return open;
     Traders traders(cluster, cluster.settings().topology.shards);
     if (auto open = require_approvals(cluster, traders); !open) return open;
     Faults faults(cluster);
@@ -376,6 +388,10 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
                            random);
     Blueprint blueprint = draw_blueprint(random, is_varied(seed), has_carry(seed),
                                          archivers_of(seed), has_shard_threads(seed));
+    if (chooses_venues(seed)) {
+        blueprint.settings.topology.exchanges = 2 + random.below(2);
+        blueprint.settings.topology.added_exchanges = random.below(2);
+    }
     if (seed >= first_adapter_seed) {
         blueprint.has_adapters = true;
         blueprint.adapters_send_ahead = seed % 8 != 0;

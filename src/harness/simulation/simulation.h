@@ -22,8 +22,12 @@ struct Outcome {
 
 // From here on, most seeds also leave nodes without prices, and test every deficit.
 inline constexpr std::uint64_t first_blinding_seed = 1'000'000;
+// From here to the adapters' seeds, orders choose their venue.
+inline constexpr std::uint64_t first_venue_seed = 4'000'000'000;
 // From here on, the exchanges are adapters, and their venues may be slow. See real_venue.h.
 inline constexpr std::uint64_t first_adapter_seed = 5'000'000'000;
+// From here on, orders also choose between the adapters.
+inline constexpr std::uint64_t first_adapter_venue_seed = 6'000'000'000;
 // From here on, seeds are only about stored records. See storage.h.
 inline constexpr std::uint64_t first_storage_seed = 10'000'000'000;
 

@@ -177,6 +177,8 @@ void Terminal::poll() {
 }
 
 const Ticket& Terminal::send(Order order, Duration patience, const std::string& trader) {
+    if (order.venue == usual_venue && order.replaces.token == Token{} && !order.handling.is_leg())
+        order.venue = draw_venue();
     order.id = checking() ? process_->next_id() : OrderId{};
     const gateway::RingRecord about{.incarnation = order.id.connection.incarnation,
                                     .sequence = order.id.sequence,
@@ -196,11 +198,17 @@ const Ticket& Terminal::send(Order order, Duration patience, const std::string& 
 std::vector<const Ticket*> Terminal::send_spread(std::vector<Order> legs, Price net,
                                                  Duration patience) {
     make_spread(legs, net);
+    const VenueId drawn = draw_venue();
+    for (Order& leg : legs) leg.venue = leg.venue == usual_venue ? drawn : leg.venue;
     std::vector<const Ticket*> sent;
     sent.reserve(legs.size());
     for (const Order& leg : legs) sent.push_back(&send(leg, patience));
     poll();
     return sent;
+}
+
+VenueId Terminal::draw_venue() {
+    return venues_ == 0 ? usual_venue : static_cast<VenueId>(world_.random().below(venues_ + 1));
 }
 
 const Ticket& Terminal::retry(const Ticket& first) {

@@ -40,6 +40,9 @@ public:
     // For so long, orders are refused on the client's side.
     void keep_clients_away(Duration time) { clients_away_until_ = world_.now() + time; }
 
+    // From now on most new orders that name no venue get one of the first `count`, at random.
+    void scatter_orders(std::uint32_t count) { venues_ = count; }
+
     [[nodiscard]] bool ready() const;
     [[nodiscard]] bool has_waiting_orders() const;
     // Whether the lease would let an order pass, were one sent now.
@@ -66,6 +69,7 @@ private:
     class Process;
 
     [[nodiscard]] bool checking() const;
+    VenueId draw_venue();
     void poll();
     Ticket& submit(const Order& order, Duration patience, const Standing& replaced = {});
     void record(history::ClientLog& log, Ticket& ticket, Answer answer);
@@ -84,6 +88,7 @@ private:
     std::unique_ptr<Memory> other_memory_;
     Process* process_ = nullptr;
     Duration clients_away_until_{};
+    std::uint32_t venues_ = 0;
     bool agent_only_pause_ = false;
 };
 

@@ -72,17 +72,25 @@ RollCall settled_roll_call(runtime::Client& client, const config::ClusterFile& f
 }
 
 // They need not be up.
-void set_retired_aside(Status& status, runtime::Client& client, const config::ClusterFile& file,
+void set_retired_aside(Status& status, std::uint32_t retired, const config::ClusterFile& file,
                        std::map<NodeId, runtime::Address>& addresses) {
-    const auto reply = ask_shard(client, file, {.brief = 1}, patience / 2);
     const bool was_healthy = status.healthy;
     for (const NodeId node : file.nodes(Role::exchange)) {
-        if (!reply || (reply->message.retired_exchanges >> node.index & 1) == 0) continue;
+        if ((retired >> node.index & 1) == 0) continue;
         add_row(status, node_name(node), file.address(node), "retired");
         addresses.erase(node);
         addresses.erase({Role::standby, node.index});
     }
     status.healthy = was_healthy;
+}
+
+void add_venues(Status& status, const Venues& venues) {
+    if (venues.named != 0) status.text += "\n";
+    for (std::uint32_t index = 0; index < venues.names.size(); ++index) {
+        if (venues.names[index].empty()) continue;
+        status.text += fmt::format("venue {} is exchange:{}{}\n", venues.names[index], index,
+                                   (venues.killed >> index & 1) != 0 ? ", and killed" : "");
+    }
 }
 
 void add_weak_points(Status& status, const config::ClusterFile& file,
@@ -206,10 +214,12 @@ Result<Status> status(const config::ClusterFile& file) {
     }
     auto client = runtime::Client::open(*options);
     if (!client) return tl::unexpected(client.error());
-    set_retired_aside(status, *client, file, options->addresses);
+    const auto home = ask_shard(*client, file, {.brief = 1}, patience / 2);
+    if (home) set_retired_aside(status, home->message.retired_exchanges, file, options->addresses);
     std::vector<NodeId> answering;
     const auto running = add_nodes(status, *client, file, options->addresses, answering);
     add_shards(status, *client, file);
+    if (home) add_venues(status, home->message.venues);
     const Setups setups = ask_setups(*client, answering);
     add_pending_changes(status, setups, file, *options);
     add_exposed_secrets(status, setups, file);

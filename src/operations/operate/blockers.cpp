@@ -43,6 +43,8 @@ std::string owner_text(const Record& denial, const Reference& reference) {
             return "the desk of " + account;
         case Scope::gateway:
             return fmt::format("gateway {}", gateway_of(denial.token.incarnation));
+        case Scope::venue:
+            return "its venue";
         case Scope::instrument:
             return symbol_of(reference, denial.instrument);
         case Scope::trader:

@@ -50,6 +50,13 @@ bool covers(const Command& command, const Record& answer, const Reference& refer
         return command.target == gateway_of(answer.token.incarnation);
     if (command.scope == Scope::trader) return command.desk == trader_in(answer.labels);
     if (command.scope == Scope::login) return false;
+    if (command.scope == Scope::venue) {
+        // If neither says, its exchange follows from the cluster's size.
+        const std::uint32_t number = answer.venue != 0 || !reference.is_listed(answer.instrument)
+                                         ? answer.venue
+                                         : reference.contract(answer.instrument).exchange_number;
+        return number == 0 || number == command.target + 1;
+    }
     return command.scope == Scope::firm ||
            (reference.is_current(answer.account) &&
             command.desk == reference.desk_of(without_generation(answer.account)));

@@ -97,6 +97,11 @@ Left orders_under(Session& session, const Command& halt) {
         return std::max(view ? Left::none : Left::unknown,
                         orders_at_exchanges<TraderView>(session, KilledQuery{halt.target}));
     }
+    if (halt.scope == Scope::venue) {
+        const auto view = session.client().ask<venue::ExchangeView>(
+            {{Role::exchange, halt.target}}, venue::ExchangeControl{}, cancel_patience);
+        return !view ? Left::unknown : view->message.open_orders != 0 ? Left::some : Left::none;
+    }
     if (halt.scope == Scope::trader)
         return orders_at_exchanges<TraderView>(session, TraderQuery{trader_key(halt.desk)});
     return orders_at_exchanges<venue::ExchangeView>(session, venue::ExchangeControl{});
@@ -108,7 +113,8 @@ std::string who_has_not_confirmed(Session& session, const Command& halt, Duratio
     const Instant deadline = runtime::now() + timeout;
     for (Instant heard_by = runtime::now() + time_to_hear;;) {
         const Left left = orders_under(session, halt);
-        if (left == Left::none && halt.scope == Scope::account) return {};
+        if (left == Left::none && (halt.scope == Scope::account || halt.scope == Scope::venue))
+            return {};
         const auto waiting = ask_until<venue::ExchangeView>(
             session, venue::ExchangeControl{}, cancel_patience,
             [](const auto& view) { return view.cancels_waiting == 0; });

@@ -78,7 +78,8 @@ Result<> search_further(Session& session, const OrderId& id, Story& story) {
     std::optional<Record> at_exchange;
     bool reclaimed = true;
     for (std::uint32_t shard = 0; shard < session.shards(); ++shard) {
-        lookup::Aftermath aftermath(incarnation, session.file().settings.topology.exchanges);
+        lookup::Aftermath aftermath(incarnation,
+                                    session.file().settings.topology.founding_exchanges());
         Generations generations;
         const auto visit = [&](Bytes entry) {
             auto read = generations.follow(entry).and_then([&] { return aftermath.apply(entry); });
@@ -205,7 +206,7 @@ std::string describe_standing(const lookup::Aftermath& aftermath, const Outcome&
 Result<std::string> describe_books(Session& session, const Record& answer,
                                    std::vector<Record>& reports) {
     const Topology& topology = session.file().settings.topology;
-    lookup::Aftermath aftermath(answer.token.incarnation, topology.exchanges);
+    lookup::Aftermath aftermath(answer.token.incarnation, topology.founding_exchanges());
     const auto shard =
         journal::journal_of_shard(topology.shard_of(without_generation(answer.account)));
     auto run = describe_run(session, shard, answer);

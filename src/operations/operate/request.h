@@ -8,8 +8,8 @@
 namespace headroom::operate {
 
 // `action` is one of kill, revive, deposit, withdraw, cap, restrict, unrestrict, confirm-prices,
-// retire-exchange, controls, set-terms, close-only, locate, load-locates, close-day and open-day,
-// or one in changes.h; docs/http-api.md lists the fields of each.
+// add-venue, retire-exchange, controls, set-terms, close-only, locate, load-locates, close-day and
+// open-day, or one in changes.h; docs/http-api.md lists the fields of each.
 struct Request {
     std::string action;
     std::map<std::string, std::string> fields;

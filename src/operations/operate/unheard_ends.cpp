@@ -74,7 +74,10 @@ void UnheardEnds::on_record(const Record& record) {
 
 void UnheardEnds::on_event(std::uint32_t exchange, const DropEvent& event) {
     const std::uint64_t serial = event.token.serial;
-    if (event.kind == DropKind::login_closed) listed_.insert(exchange);
+    if (event.kind == DropKind::login_closed) {
+        if (listed_.empty()) lists_due_ = event.exchanges();
+        listed_.insert(exchange);
+    }
     if (event.kind == DropKind::unsaved && serial > last_serial_) {
         add(lookup::approval_of(event));
         while (find(serial) != nullptr && early_fills_.contains(serial))
@@ -94,7 +97,7 @@ void UnheardEnds::on_event(std::uint32_t exchange, const DropEvent& event) {
 
 std::vector<Record> UnheardEnds::ends(std::int64_t wall_us) const {
     std::vector<Record> reports;
-    if (listed_.size() < topology_.exchanges) return reports;
+    if (listed_.size() < std::max(lists_due_, topology_.founding_exchanges())) return reports;
     for (const auto& [first, order] : orders_) {
         const Version& last = versions_.at(order.in_force);
         const Quantity open = last.quantity - std::max(order.heard, order.booked);

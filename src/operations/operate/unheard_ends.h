@@ -59,6 +59,7 @@ private:
         early_fills_;                // Of orders whose approvals weren't saved.
     std::uint64_t last_serial_ = 0;  // Of the journal's approvals.
     std::set<std::uint32_t> listed_;
+    std::uint32_t lists_due_ = 0;  // Zero for as many as the cluster was founded with.
 };
 
 }  // namespace headroom::operate

@@ -175,6 +175,7 @@ std::string describe(const DenialRow& denial) {
 
 std::string target_of(const HaltRow& halt, const Reference& reference) {
     if (halt.scope == Scope::account) return account_name(reference, AccountId{halt.target});
+    if (halt.scope == Scope::venue) return fmt::format("exchange:{}", halt.target);
     return halt.scope == Scope::gateway ? std::to_string(halt.target) : halt.desk;
 }
 
@@ -235,6 +236,8 @@ std::string describe(const Command& command, const Reference& reference) {
             return "confirm the price of " + symbol_of(reference, InstrumentId{command.target}) +
                    (confirmed_price(command) ? fmt::format(" at {}", to_double(command.amount))
                                              : "");
+        case CommandKind::add_venue:
+            return fmt::format("add exchange:{} as the venue {}", command.target, command.desk);
         case CommandKind::retire_exchange:
             return fmt::format("retire exchange:{}", command.target);
         case CommandKind::revise:

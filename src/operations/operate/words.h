@@ -8,8 +8,8 @@
 namespace headroom::operate {
 
 // In the order of Scope.
-inline constexpr std::array<std::string_view, 7> scope_names{"account", "desk",   "gateway", "firm",
-                                                             "symbol",  "trader", "login"};
+inline constexpr std::array<std::string_view, 8> scope_names{
+    "account", "desk", "gateway", "firm", "symbol", "trader", "login", "venue"};
 
 std::string money_text(Money money);          // 1,234.50
 std::string time_text(std::int64_t wall_ns);  // 2027-01-05T12:00:00.000000Z

@@ -55,6 +55,28 @@ Result<> pin_reference(ClusterFile& file, toml::table& pins) {
     return {};
 }
 
+Result<> pin_exchanges(const ClusterFile& file, toml::table& pins) {
+    const Topology& topology = file.settings.topology;
+    const std::uint32_t founding = pins["exchanges"].value_or(topology.founding_exchanges());
+    const std::uint32_t least = founding + pins["added_exchanges"].value_or(0U);
+    if (topology.exchanges < least) {
+        return failure(
+            "{}: topology.exchanges is {}, but {} was founded with {} and has {}; it can only grow",
+            file.path.string(), topology.exchanges, file.data_folder.string(), founding, least);
+    }
+    if (founding != topology.founding_exchanges()) {
+        return failure(
+            "{}: topology.exchanges is {}, but {} was founded with {}; set "
+            "topology.added_exchanges = {}",
+            file.path.string(), topology.exchanges, file.data_folder.string(), founding,
+            topology.exchanges - founding);
+    }
+    pins.insert("exchanges", founding);
+    if (topology.added_exchanges != 0)
+        pins.insert_or_assign("added_exchanges", topology.added_exchanges);
+    return {};
+}
+
 // Checks the pins that `pins` has, and adds those that it lacks.
 Result<> pin(ClusterFile& file, toml::table& pins) {
     const Topology& topology = file.settings.topology;
@@ -71,14 +93,14 @@ Result<> pin(ClusterFile& file, toml::table& pins) {
     pins.insert("version", pins_version);
     for (const auto& [key, value] : {std::pair{"shards", topology.shards},
                                      {"ledger_keepers", topology.ledger_keepers},
-                                     {"copies", topology.copies},
-                                     {"exchanges", topology.exchanges}}) {
+                                     {"copies", topology.copies}}) {
         if (const std::uint32_t pinned = pins[key].value_or(value); pinned != value) {
             return failure("{}: topology.{} is {}, but {} was founded with {} and can't change",
                            file.path.string(), key, value, data, pinned);
         }
         pins.insert(key, value);
     }
+    if (auto counted = pin_exchanges(file, pins); !counted) return counted;
     if (const std::uint32_t most = pins["keepers"].value_or(0U); topology.keepers < most) {
         return failure("{}: topology.keepers is {}, but journals are kept on {}; it can only grow",
                        file.path.string(), topology.keepers, most);

@@ -30,6 +30,7 @@ void visit_keys(File& file, Visitor&& visit) {
     visit("topology", "risk_workers", topology.risk_workers);
     visit("topology", "price_relays", topology.price_relays);
     visit("topology", "exchanges", topology.exchanges);
+    visit("topology", "added_exchanges", topology.added_exchanges);
     visit("topology", "shards", topology.shards);
     visit("topology", "ledger_keepers", topology.ledger_keepers);
     visit("topology", "copies", topology.copies);

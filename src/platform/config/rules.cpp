@@ -43,6 +43,8 @@ void check_topology(Rules& rules, const ClusterFile& file) {
     count("consoles", Role::console, 0);
     count("archivers", Role::archiver, 0);
     const Topology& topology = file.settings.topology;
+    rules.within("topology.added_exchanges", topology.added_exchanges, 0,
+                 std::max(topology.exchanges, 1U) - 1);
     rules.within("topology.shards", topology.shards, 1, shards_max);
     rules.within("topology.ledger_keepers", topology.ledger_keepers, 3, topology.keepers);
     rules.require(topology.copies == 3 || topology.copies == 5, {"topology.copies"},

@@ -90,7 +90,7 @@ runtime::Terms tool_terms(const ClusterFile& file) {
     terms.insert({{"shards", std::to_string(topology.shards)},
                   {"ledger_keepers", std::to_string(topology.ledger_keepers)},
                   {"copies", std::to_string(topology.copies)},
-                  {"exchanges", std::to_string(topology.exchanges)}});
+                  {"exchanges", std::to_string(topology.founding_exchanges())}});
     return terms;
 }
 

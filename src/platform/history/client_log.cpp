@@ -42,6 +42,8 @@ void ClientLog::answered(const Order& order, const Answer& answer, Timing timing
         marks_.append(
             {MarkKind::amend, orders_.size(), order.replaces.token.serial, answer.charge.micros});
     }
+    if (order.venue != usual_venue && !std::exchange(has_routed_, true))
+        marks_.append({MarkKind::routed, orders_.size()});
     // A repeat carries the first answer's clock reading, and an early denial may carry none.
     const bool is_stamped = answer.decided_ns != 0 && !answer.repeated;
     const std::int64_t decided_ns = is_stamped ? answer.decided_ns : timing.answered_ns;

@@ -38,6 +38,7 @@ private:
     std::uint64_t writer_;
     Log<OrderRecord> orders_;
     Log<Mark> marks_;
+    bool has_routed_ = false;
     Incarnation incarnation_{};
 };
 

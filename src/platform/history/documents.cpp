@@ -88,7 +88,7 @@ struct Books {
 }  // namespace stored
 
 // The audit reads these, so a change of their layout needs a migration here.
-static_assert(sizeof(Topology) == 36 && sizeof(Position) == 16);
+static_assert(sizeof(Topology) == 40 && sizeof(Position) == 16);
 
 template <class SetupType, class Visitor>
 void visit_named(SetupType& setup, Visitor&& visit) {
@@ -134,7 +134,9 @@ Result<Setup> decode_as(Bytes bytes, Release release) {
             value = found->second != Buffer{0};
         } else if constexpr (std::is_same_v<Value, Topology>) {
             Buffer whole = found->second;
-            if (whole.size() < sizeof value) wire::put(whole, value.copies);  // It came later.
+            // These came later.
+            if (whole.size() == offsetof(Topology, copies)) wire::put(whole, value.copies);
+            if (whole.size() < sizeof value) wire::put(whole, value.added_exchanges);
             value = wire::decode<Value>(whole).value_or(value);
         } else {
             value = wire::decode<Value>(found->second).value_or(value);

@@ -58,6 +58,7 @@ enum class MarkKind : std::uint64_t {
     incarnation,   // first: the incarnation of the tokens from order number `order` on.
     amend,         // first: the serial that order number `order` replaces. second: its charge.
     acknowledged,  // first: the highest serial acknowledged. second: the time.
+    routed,        // Order number `order` is the first that names its venue.
 };
 struct Mark {
     static constexpr RecordType type = RecordType::mark;

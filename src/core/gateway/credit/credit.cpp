@@ -181,11 +181,11 @@ void Credit::update(Place place, const OpenOrder& order, bool has_ended) {
     if (has_ended) hold.path = {};
 }
 
-void Credit::on_fill(AccountId account, InstrumentId instrument, const Report& fill, Money charge,
-                     bool closes, Place place) {
+void Credit::on_fill(AccountId account, InstrumentId instrument, VenueId venue, const Report& fill,
+                     Money charge, bool closes, Place place) {
     const Topology& topology = board_.topology;
-    Stream& stream =
-        streams_[topology.shard_of(account) * topology.exchanges + board_.exchange_of(instrument)];
+    Stream& stream = streams_[board_.exchange_of(instrument, venue) * topology.shards +
+                              topology.shard_of(account)];
     stream.heard += charge;
     if (!is_on()) return;
     const Money lot = lot_value(fill.price, board_.instruments[index_of(instrument)].multiplier());
@@ -214,7 +214,7 @@ void Credit::on_update(const CreditUpdate& update) {
 // Nothing more will be booked from there.
 void Credit::on_retired(std::uint32_t exchanges) {
     for (std::size_t each = 0; each < streams_.size(); ++each) {
-        if ((exchanges >> each % board_.topology.exchanges & 1) != 0)
+        if ((exchanges >> each / board_.topology.shards & 1) != 0)
             end_fills(streams_[each], streams_[each].heard);
     }
 }

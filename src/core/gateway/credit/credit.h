@@ -53,8 +53,8 @@ public:
     // Its open quantity has changed, or it has ended.
     void update(Place place, const OpenOrder& order, bool has_ended = false);
     // For every fill, with or without a tree. It counts at least what its open order held for it.
-    void on_fill(AccountId account, InstrumentId instrument, const Report& fill, Money charge,
-                 bool closes, Place place = SerialMap::none);
+    void on_fill(AccountId account, InstrumentId instrument, VenueId venue, const Report& fill,
+                 Money charge, bool closes, Place place = SerialMap::none);
 
     void on_update(const CreditUpdate& update);
     void on_retired(std::uint32_t exchanges);

@@ -81,7 +81,8 @@ private:
 struct EndedOrder {
     std::uint64_t serial = 0;
     Money unit_charge;
-    AccountId account{};
+    AccountId account : account_place_bits{};
+    VenueId venue : 8 = usual_venue;
     InstrumentId instrument{};
 };
 static_assert(sizeof(EndedOrder) == 24);
@@ -91,8 +92,9 @@ public:
     using Entry = EndedOrder;
     using EndedRing::EndedRing;
 
-    void add(std::uint64_t serial, Money unit_charge, AccountId account, InstrumentId instrument) {
-        EndedRing::add({serial, unit_charge, account, instrument});
+    void add(std::uint64_t serial, Money unit_charge, AccountId account, InstrumentId instrument,
+             VenueId venue = usual_venue) {
+        EndedRing::add(EndedOrder{serial, unit_charge, account, venue, instrument});
     }
 };
 

@@ -108,7 +108,7 @@ public:
     void withdraw(const Router::IsStopped& is_stopped) {
         for (auto& [connection, line] : lines_) {
             for (auto& [serial, parcel] : line.parcels) {
-                if (is_stopped(parcel.request.account, parcel.labels))
+                if (is_stopped(parcel.request, parcel.venue, parcel.labels))
                     parcel.request.expires = withdrawn;
             }
         }

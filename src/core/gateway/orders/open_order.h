@@ -26,7 +26,8 @@ struct alignas(64) OpenOrder {
     Price price;
     Money held;  // For one lot.
     std::int32_t lots = 0;
-    std::uint32_t row = 0;        // Among its account's.
+    std::uint32_t row : 26 = 0;  // Among its account's.
+    VenueId venue : 6 = usual_venue;
     std::uint32_t slot : 31 = 0;  // As in its row, which it saves waiting for.
     bool is_leg : 1 = false;      // Its spread is counted by scenario in its place.
     float figure = 0;    // At its mark: an option's volatility, or else its model::range_of().

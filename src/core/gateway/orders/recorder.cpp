@@ -135,6 +135,7 @@ void Recorder::add_answer(std::uint64_t serial, const RingRecord& record) {
     answer_.kind = record.approves() ? records::Kind::approval : records::Kind::denial;
     answer_.reason = record.reason;
     answer_.blocker = std::exchange(blocker_, {});
+    answer_.venue = raw(record.venue);
     answer_.side = record.side;
     answer_.is_market = record.is_market;
     answer_.short_sale = record.short_sale;

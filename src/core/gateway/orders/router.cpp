@@ -49,7 +49,7 @@ OrderRequest Router::request_for(std::uint64_t serial, const RingRecord& approva
 void Router::route(Parcel parcel) {
     const OrderRequest& request = parcel.request;
     const Handling& handling = parcel.handling;
-    Login& login = logins_[board_.exchange_of(request.instrument)];
+    Login& login = logins_[board_.exchange_of(request.instrument, parcel.venue)];
     if (!handling.is_plain()) login.handlings.push_back({login.requests.end(), handling});
     if (!parcel.labels.empty())
         login.labels.push_back({login.requests.end(), std::move(parcel.labels)});
@@ -58,8 +58,8 @@ void Router::route(Parcel parcel) {
 
 // A caller may repeat a cancel for as long as an exchange is away.
 void Router::route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument,
-                          std::string labels) {
-    Login& login = logins_[board_.exchange_of(instrument)];
+                          VenueId venue, std::string labels) {
+    Login& login = logins_[board_.exchange_of(instrument, venue)];
     if (login.overdue() && !login.cancels.insert(serial).second) return;
     if (!labels.empty()) login.labels.push_back({login.requests.end(), std::move(labels)});
     login.requests.push({.serial = serial,
@@ -117,7 +117,8 @@ void Router::withdraw(const IsStopped& is_stopped) {
         for (OrderRequest& request : login.requests.unconfirmed()) {
             std::string_view own;
             if (labels != login.labels.end() && labels->place == place) own = (labels++)->packed;
-            if (request.kind <= RequestKind::amend && is_stopped(request.account, own))
+            if (request.kind <= RequestKind::amend &&
+                is_stopped(request, venue_at(&login - logins_.data()), own))
                 request.expires = withdrawn;
             ++place;
         }
@@ -212,7 +213,14 @@ void Router::set_edition(Instant now, std::uint32_t edition) {
 }
 
 void Router::on_rules(Instant now, const Rules& rules) {
-    retired_ |= rules.retired_exchanges;
+    retired_ |= rules.retired_exchanges & static_cast<std::uint32_t>((1ULL << logins_.size()) - 1);
+    if (rules.venues.names.size() > logins_.size() && !std::exchange(has_told_of_file_, true)) {
+        host_.log(
+            Severity::alert,
+            fmt::format(
+                "every order is blocked until this gateway restarts with topology.exchanges = {}",
+                rules.venues.names.size()));
+    }
     if (rules.corrections.count <= corrections_) return;
     if (now >= tells_corrected_until_ || corrected_.size() > Corrections::latest_max)
         corrected_.clear();

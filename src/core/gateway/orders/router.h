@@ -33,6 +33,7 @@ public:
         OrderRequest request;
         Handling handling;
         std::string labels;
+        VenueId venue = usual_venue;
         std::uint32_t underlying = 0;  // Its slot. It is set only for the holdback.
     };
 
@@ -41,8 +42,9 @@ public:
     void route(Parcel parcel);
     // For a plain order. Faster than route(request_for()), whose copy waits for every earlier
     // store.
-    void route(std::uint64_t serial, const RingRecord& approval, std::uint32_t expires) {
-        OrderRequest* request = &logins_[board_.exchange_of(approval.instrument)].requests.push();
+    void route(std::uint64_t serial, const RingRecord& approval, std::uint32_t exchange,
+               std::uint32_t expires) {
+        OrderRequest* request = &logins_[exchange].requests.push();
         new (request) OrderRequest(request_for(serial, approval, expires));
         prefetch_to_write(request + 4);
     }
@@ -62,7 +64,7 @@ public:
         }
     }
     void route_cancel(std::uint64_t serial, AccountId account, InstrumentId instrument,
-                      std::string labels);
+                      VenueId venue, std::string labels);
     // The cancels of single orders that no exchange has confirmed, as another login must send them.
     [[nodiscard]] std::vector<Parcel> waiting_cancels();
     [[nodiscard]] bool is_idle() const;
@@ -73,7 +75,7 @@ public:
     [[nodiscard]] std::vector<std::uint64_t> ends() const;
     [[nodiscard]] bool is_confirmed_to(std::span<const std::uint64_t> ends) const;
     // Withdraws such unconfirmed orders and amends. The labels are packed.
-    using IsStopped = std::function<bool(AccountId, std::string_view labels)>;
+    using IsStopped = std::function<bool(const OrderRequest&, VenueId, std::string_view labels)>;
     void withdraw(const IsStopped& is_stopped);
     // Returns the reports that are new.
     std::span<const Report> on_reports(Instant now, NodeId from, const ReportBatch& batch);
@@ -138,6 +140,7 @@ private:
     std::vector<AccountId> corrected_;
     Instant tells_corrected_until_;
     std::uint32_t retired_ = 0;
+    bool has_told_of_file_ = false;
     bool closed_ = false;
 };
 

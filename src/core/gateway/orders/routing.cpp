@@ -41,7 +41,8 @@ void Routing::on_update(Instant now, const BudgetUpdate& update) {
     known_to_a_shard_ = true;
     for (const Rules& rules : update.rules) {
         watch_.on_extent(rules.additions.end());
-        if (std::ranges::any_of(rules.traders, &TraderRule::killed)) withdraw_killed(now);
+        if (rules.venues.killed != 0 || std::ranges::any_of(rules.traders, &TraderRule::killed))
+            withdraw_killed(now);
     }
     if (update.lease_renewed == Instant{}) return;
     around_.lease_asked_at = std::max(around_.lease_asked_at, update.lease_renewed);
@@ -49,11 +50,13 @@ void Routing::on_update(Instant now, const BudgetUpdate& update) {
     publish_routes(now);
 }
 
-void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
+void Routing::on_approval(std::uint64_t serial, const RingRecord& record, VenueId venue,
                           const std::string& labels) {
+    const std::uint32_t exchange = around_.board.exchange_of(record.instrument, venue);
     const auto parcel = [&] {
-        return Router::Parcel{Router::request_for(serial, record, expiry_of(record, labels)),
-                              around_.ring.handling_at(serial - 1), labels};
+        return Router::Parcel{
+            Router::request_for(serial, record, expiry_of(record, exchange, labels)),
+            around_.ring.handling_at(serial - 1), labels, venue};
     };
     if (record.entry == Entry::held_approval && around_.following.is_on()) {
         router_.route(parcel());
@@ -66,7 +69,7 @@ void Routing::on_approval(std::uint64_t serial, const RingRecord& record,
                                                        underlying_of(record.instrument)))) {
         route(parcel());
     } else {
-        router_.route(serial, record, expiry_of(record, {}));
+        router_.route(serial, record, exchange, expiry_of(record, exchange, {}));
     }
 }
 
@@ -113,32 +116,37 @@ void Routing::publish_passed(Instant now, std::uint64_t serial) {
 }
 
 void Routing::withdraw_killed(Instant now) {
-    const Router::IsStopped is_stopped = std::bind_front(&Routing::is_killed, this);
+    const Router::IsStopped is_stopped = [this](const OrderRequest& request, VenueId venue,
+                                                std::string_view labels) {
+        return is_killed(request.account, around_.board.exchange_of(request.instrument, venue),
+                         labels);
+    };
     router_.withdraw(is_stopped);
     holdback_.withdraw(is_stopped);
     for (auto& [serial, held] : held_) {
-        if (is_killed(held.request.account, held.labels)) held.request.expires = withdrawn;
+        if (is_stopped(held.request, held.venue, held.labels)) held.request.expires = withdrawn;
     }
     look_for_kills_until_ = now + order_age_max(around_.settings);
 }
 
-bool Routing::is_killed(AccountId account, std::string_view labels) const {
+bool Routing::is_killed(AccountId account, std::uint32_t exchange, std::string_view labels) const {
     const AccountLine& line = around_.board.accounts[raw(account)];
     const TraderKey trader = trader_key(trader_in(labels));
     return line.terms.load().stop == Reason::kill_switch ||
            around_.board.shards[line.shard].killed.load() ||
+           (around_.board.shards[line.shard].exchanges_killed.load() >> exchange & 1) != 0 ||
            (trader != TraderKey{} && around_.board.traders.word_on(trader, line.shard).is_killed);
 }
 
-std::uint32_t Routing::expiry_of(const RingRecord& approval, std::string_view labels) const {
+std::uint32_t Routing::expiry_of(const RingRecord& approval, std::uint32_t exchange,
+                                 std::string_view labels) const {
     // Only an approval from about the time of a kill can have missed it. For the others, a look
     // would take the account's line from the check thread for nothing.
-    if (approval.decided < look_for_kills_until_ && is_killed(approval.account, labels))
+    if (approval.decided < look_for_kills_until_ && is_killed(approval.account, exchange, labels))
         return withdrawn;
     const Settings& settings = around_.settings;
     const bool held = approval.entry == Entry::held_approval;
     const std::uint32_t shard = settings.topology.shard_of(approval.account);
-    const std::uint32_t exchange = around_.board.exchange_of(approval.instrument);
     // Its check began before the exchange was left, and the shard's list may lack it.
     if ((around_.board.shards[shard].exchanges_left.load() >> exchange & 1) != 0) return withdrawn;
     return watch_.expiry(shard, exchange, approval.decided,

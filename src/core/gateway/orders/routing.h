@@ -20,7 +20,8 @@ public:
     void on_update(Instant now, const BudgetUpdate& update);
     void withdraw_killed(Instant now);
 
-    void on_approval(std::uint64_t serial, const RingRecord& record, const std::string& labels);
+    void on_approval(std::uint64_t serial, const RingRecord& record, VenueId venue,
+                     const std::string& labels);
     // False unless a stricter answer setting was holding that approval.
     bool settle_held(std::uint64_t serial, bool may_leave);
     void send_through(const RingRecord& release);
@@ -49,8 +50,9 @@ private:
         std::vector<std::uint64_t> ends;  // The router's.
     };
 
-    [[nodiscard]] bool is_killed(AccountId account, std::string_view labels) const;
-    [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval,
+    [[nodiscard]] bool is_killed(AccountId account, std::uint32_t exchange,
+                                 std::string_view labels) const;
+    [[nodiscard]] std::uint32_t expiry_of(const RingRecord& approval, std::uint32_t exchange,
                                           std::string_view labels) const;
     [[nodiscard]] Holdback::Underlying underlying_of(InstrumentId id) const {
         return around_.board.instruments[index_of(id)].slot.load(std::memory_order_relaxed);

@@ -9,10 +9,6 @@ namespace {
 // That takes a few milliseconds. Orders that are left unanswered ask again.
 constexpr std::size_t instruments_valued_per_turn = 4 * tuning::holdings_valued_per_call;
 
-Quantity closable_of(const AccountBook& book, const ClosingKey& key) {
-    return std::max<Quantity>(0, -signed_quantity(key.side, book.position_in(key.instrument)));
-}
-
 ClosingStake stake_of(const Books& books, const ClosingKey& key, Incarnation incarnation) {
     return books.account(key.account).stake_of(key, incarnation);
 }
@@ -43,7 +39,7 @@ ClientTerms::Bound Closings::left_of(const ClosingKey& key, const Use& use) cons
         if (lots < left.lots) left = {lots, reason};
     };
     if (terms.holds_to_marks(key.side) && office_.books.reference().is_listed(key.instrument)) {
-        lower_to(left_to_sell(office_.books, key, exchange_of(key), use),
+        lower_to(left_to_sell(office_.books, key, use),
                  key.right == Right::sell_short ? Reason::no_locate : Reason::not_long);
     }
     if (key.right == Right::close) lower_to(left_within(0, key, use), Reason::would_open);
@@ -77,19 +73,15 @@ Quantity Closings::left_within(Quantity bound, const ClosingKey& key, const Use&
     return left;
 }
 
-std::uint32_t Closings::exchange_of(const ClosingKey& key) const {
-    return headroom::exchange_of(office_.settings.topology, key.instrument,
-                                 office_.books.reference().contract(key.instrument));
-}
-
 // A gateway gives a quantity back when it fills, and the position must show that fill first.
 bool Closings::awaits_fills(const ClosingKey& key) const {
     const AccountBook& book = office_.books.account(key.account);
     if (book.in_transit == 0) return false;
     if (!office_.books.reference().is_listed(key.instrument)) return true;
+    const std::uint32_t exchanges = office_.books.exchanges_for(key.instrument);
     return std::ranges::any_of(book.fills, [&](const FillTotals& each) {
         const Money ahead = each.reported - each.booked;
-        return each.exchange == exchange_of(key) &&
+        return (exchanges >> each.exchange & 1) != 0 &&
                (ahead > Money{} || (ahead != Money{} && each.risen_in_transit > Money{}));
     });
 }
@@ -100,7 +92,8 @@ bool Closings::is_counted(AccountId id, std::uint32_t exchanges) const {
     if (version <= counted_by_all_) return true;
     for (Seat seat = 0; seat < sessions_.all().size(); ++seat) {
         const Holder& holder = office_.books.holders()[seat];
-        if (holder.stage != Stage::vacant && (holder.logins_closed & exchanges) == 0 &&
+        const bool is_listed = exchanges != 0 && (exchanges & ~holder.logins_closed) == 0;
+        if (holder.stage != Stage::vacant && !is_listed &&
             sessions_.all()[seat].terms_counted < version) {
             return false;
         }
@@ -350,13 +343,14 @@ void Closings::serve(Instant now, Session& session, const ClosingUsage& usage, P
         if (usage.wanted > 0 && key.right == Right::close) answer(session, usage);
         return;
     }
-    if (!office_.books.reference().is_listed(key.instrument) ||
-        !is_counted(key.account, 1U << exchange_of(key)))
-        return;
+    if (!office_.books.reference().is_listed(key.instrument)) return;
+    const std::uint32_t exchanges = office_.books.exchanges_for(key.instrument);
+    if (!is_counted(key.account, exchanges)) return;
     // A later fill can make up the sum of charges for one that is missing, and so hide it.
-    if (terms.holds_to_marks(key.side) &&
-        !office_.books.cursor(exchange_of(key)).fills_ahead.empty())
-        return;
+    for (std::uint32_t left = terms.holds_to_marks(key.side) ? exchanges : 0; left != 0;
+         left &= left - 1) {
+        if (!office_.books.cursor(std::countr_zero(left)).fills_ahead.empty()) return;
+    }
     if ((usage.spends & asks_for_excess) != 0) tell_excess(session, key);
     // A reduce-only order may take the lots that another was to close, which then opens.
     if (terms.has_buying_power()) {
@@ -383,7 +377,7 @@ void Closings::on_position_changed(AccountId id) {
 }
 
 // The holders are told too, so that they spend no more of what they have.
-bool Closings::add_excesses(AccountId id, TrimReduceOnly& trim) {
+bool Closings::add_excesses(Instant now, AccountId id, TrimReduceOnly& trim) {
     const AccountBook& book = office_.books.account(id);
     std::map<ClosingKey, Quantity> held;
     for (const ClosingStake& stake : book.closings) {
@@ -391,7 +385,13 @@ bool Closings::add_excesses(AccountId id, TrimReduceOnly& trim) {
     }
     std::erase_if(held,
                   [&](const auto& each) { return each.second <= closable_of(book, each.first); });
-    for (const auto& [key, quantity] : held) trim.limits.push_back({key, closable_of(book, key)});
+    std::vector<Closable> shared;
+    for (const auto& [key, quantity] : held) {
+        const bool has_venues = office_.books.reference().is_listed(key.instrument) &&
+                                !std::has_single_bit(office_.books.exchanges_for(key.instrument));
+        (has_venues ? shared : trim.limits).push_back({key, closable_of(book, key)});
+    }
+    shared_trims_.set(now, id, std::move(shared));
     for (const ClosingStake& stake : book.closings) {
         const std::optional<Seat> seat = office_.books.seat_of(stake.incarnation);
         if (!seat || stake.held() == 0 || !held.contains(stake.key)) continue;
@@ -442,7 +442,8 @@ void Closings::trim(Instant now) {
         const bool is_due = now >= due;
         if (is_due) due = now + tuning::trim_again_after;
         const bool has_stocks = is_due && stop_beyond_limit(id);
-        next = !is_due || add_excesses(id, trim) || has_stocks ? std::next(next) : due_.erase(next);
+        next = !is_due || add_excesses(now, id, trim) || has_stocks ? std::next(next)
+                                                                    : due_.erase(next);
     }
     if (!trim.limits.empty()) office_.send_to_exchanges(trim);
 }

@@ -17,6 +17,7 @@
 #include <set>
 
 #include "ledger/allocation/position_teller.h"
+#include "ledger/allocation/shared_trims.h"
 #include "ledger/leases/sessions.h"
 #include "ledger/terms/buying_power.h"
 #include "protocol/excess.h"
@@ -30,6 +31,7 @@ public:
 
     void on_report(Instant now, Seat seat, std::span<const ClosingUsage> report);
     void on_position_changed(AccountId id);
+    void on_orders(const OrdersAnswer& answer) { shared_trims_.on_answer(answer); }
     void trim(Instant now);
     // See BuyingPower::excess(). Empty while any order or fill of the account is unknown.
     [[nodiscard]] std::optional<double> excess_of(AccountId id) const;
@@ -64,7 +66,6 @@ private:
     [[nodiscard]] Quantity resting_of(const ClosingStake& stake) const;
     // The most that one more order can be for, if the books and the gateways' reports can tell.
     [[nodiscard]] ClientTerms::Bound order_max(const ClosingKey& key) const;
-    [[nodiscard]] std::uint32_t exchange_of(const ClosingKey& key) const;
     [[nodiscard]] bool awaits_fills(const ClosingKey& key) const;
     [[nodiscard]] bool is_counted(AccountId id, std::uint32_t exchanges) const;
     void book(Session& session, const ClosingUsage& usage);
@@ -77,13 +78,14 @@ private:
     // Empty while rights are out that no open order is known to hold.
     [[nodiscard]] std::optional<Excess> excess_in(const ClosingKey& key) const;
     void tell_excess(Session& session, const ClosingKey& key);
-    bool add_excesses(AccountId id, TrimReduceOnly& trim);
+    bool add_excesses(Instant now, AccountId id, TrimReduceOnly& trim);
     bool stop_beyond_limit(AccountId id);
 
     Office& office_;
     Sessions& sessions_;
     const Marks& marks_;
     PositionTeller teller_{office_};
+    SharedTrims shared_trims_{office_};
     std::size_t instruments_valued_ = 0;        // For buying power, in this turn.
     std::uint64_t counted_by_all_ = 0;          // A version of the terms.
     std::map<AccountId, Instant> short_until_;  // Stocks would take what some order is waiting for.

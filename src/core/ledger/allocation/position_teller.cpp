@@ -27,9 +27,8 @@ void PositionTeller::tell(Instant now) {
             const Quantity position = book.position_in(instrument);
             const auto [told, is_new] = told_[id].try_emplace(instrument, position);
             if (std::exchange(told->second, position) == position && !is_new) continue;
-            const std::uint32_t exchange = exchange_of(office_.settings.topology, instrument,
-                                                       books.reference().contract(instrument));
-            by_exchange[exchange].push_back({id, instrument, position});
+            for (std::uint32_t left = books.exchanges_for(instrument); left != 0; left &= left - 1)
+                by_exchange[std::countr_zero(left)].push_back({id, instrument, position});
         }
     }
     for (auto& [exchange, positions] : by_exchange) {

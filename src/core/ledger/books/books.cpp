@@ -13,9 +13,10 @@ constexpr WideMicros wide_micros_max = WideMicros{1} << 126;
 Books::Books(const Settings& settings, std::uint32_t shard, Reference founding)
     : shard_(shard),
       shards_(settings.topology.shards),
+      founding_exchanges_(settings.topology.founding_exchanges()),
       reference_(std::move(founding)),
       founding_(reference_.extent()) {
-    state_.cursors.resize(settings.topology.exchanges);
+    state_.cursors.resize(founding_exchanges_);
     standing_.controls = settings.controls;
     make_room_for_accounts();
 }

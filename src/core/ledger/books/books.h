@@ -10,6 +10,7 @@
 #include <set>
 
 #include "ledger/books/account_book.h"
+#include "ledger/books/away_lots.h"
 #include "ledger/books/barred.h"
 #include "ledger/books/ceilings.h"
 #include "ledger/books/command_log.h"
@@ -104,6 +105,8 @@ struct Standing {
     Cutoffs cutoffs;
     Corrections corrections;
     std::uint32_t retired_exchanges = 0;  // One bit for each.
+    Venues venues;
+    AwayLots away_lots;
     Recent recent;
     // The old symbols of Revision::renamed_unasked, until something is listed under them.
     std::vector<std::pair<std::string, InstrumentId>> doubtful_renames;
@@ -239,6 +242,11 @@ public:
         return static_cast<std::uint32_t>((1ULL << state_.cursors.size()) - 1) &
                ~holder.logins_closed;
     }
+    [[nodiscard]] std::uint32_t exchanges() const { return state_.cursors.size(); }
+    // A bit for each exchange at which a listed instrument may have orders.
+    [[nodiscard]] std::uint32_t exchanges_for(InstrumentId id) const {
+        return headroom::exchanges_for(exchange_of(id), standing_.venues.named);
+    }
     [[nodiscard]] const std::vector<Absentee>& absentees() const { return absentees_; }
     [[nodiscard]] const Watches& watches() const { return watches_; }
     [[nodiscard]] const Rejections& rejections() const { return rejections_; }
@@ -348,20 +356,24 @@ private:
     void book_trade(std::uint32_t exchange, const DropEvent& event);
     void count_correction(const Revision& trade);
     void count_for_the_day(AccountId id, InstrumentId instrument, DayUse use);
-    void end_transit(const DropEvent& fill);
+    void end_transit(std::uint32_t from, const DropEvent& fill);
     void drop_held(AccountId id, const std::function<bool(const DropEvent&)>& is_dropped);
     void add_fills(AccountId id, Seat seat, std::uint64_t exchange, Money reported, Money booked,
                    Money risen = {});
     [[nodiscard]] std::uint32_t exchange_of(InstrumentId id) const;
     void adopt(Seat seat, Incarnation incarnation, std::uint32_t awaited);
     void vacate(Seat seat);
+    void note_resting(std::uint32_t exchange, const ClosingKey& key, Quantity lots);
+    void add_venue(std::uint32_t exchange, const std::string& name);
     void retire(std::uint32_t exchange);
+    void end_lots_at(std::uint32_t exchange, AccountId id);
     void close_login(std::uint32_t exchange, Incarnation incarnation);
     void trace_limit(AccountId id, Duration cpu);
     void make_room_for_accounts();
 
     std::uint32_t shard_;
     std::uint32_t shards_;
+    std::uint32_t founding_exchanges_;
     State state_;
     std::map<AccountId, WideMicros> cash_beyond_;  // What some accounts have or owe past cash_max.
     Reference reference_;

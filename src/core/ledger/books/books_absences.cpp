@@ -24,7 +24,7 @@ void list_if_short(AccountBook& book, const LeftOrder& order, Quantity lots) {
 }  // namespace
 
 std::uint32_t Books::exchange_of(InstrumentId id) const {
-    const Topology venues{.exchanges = static_cast<std::uint32_t>(state_.cursors.size())};
+    const Topology venues{.exchanges = founding_exchanges_};
     return headroom::exchange_of(venues, id, reference_.contract(id));
 }
 
@@ -46,7 +46,7 @@ void Books::adopt(Seat seat, Incarnation incarnation, std::uint32_t awaited) {
             });
             std::ranges::copy_if(book.closings, std::back_inserter(rights), [&](const auto& each) {
                 return each.incarnation == incarnation && each.key.right == Right::close &&
-                       is_awaited(exchange_of(each.key.instrument));
+                       (awaited & exchanges_for(each.key.instrument)) != 0;
             });
         }
         book.adopt(seat, incarnation);
@@ -79,6 +79,7 @@ void Books::apply(const records::ListAdopted& record) {
     for (const LeftOrder& each : record.orders) {
         edit(each.account).add_resting(lot_of(each));
         list_if_short(edit(each.account), each, each.quantity);
+        note_resting(each.exchange, {each.account, each.instrument, each.side}, each.quantity);
     }
 }
 
@@ -94,11 +95,45 @@ void Books::close_login(std::uint32_t exchange, Incarnation incarnation) {
         if (each.exchange != exchange) return false;
         edit(each.account).end_resting(lot_of(each), /*was_reduce_only=*/false, /*is_fill=*/false);
         list_if_short(edit(each.account), each, -each.quantity);
+        note_resting(exchange, {each.account, each.instrument, each.side}, -each.quantity);
         return true;
     });
     absentee->exchanges &= ~(1U << exchange);
     adopt(absentee->seat, incarnation, absentee->exchanges);
     if (absentee->exchanges == 0) absentees_.erase(absentee);
+}
+
+void Books::add_venue(std::uint32_t exchange, const std::string& name) {
+    standing_.venues.add(exchange, name);
+    if (exchange < exchanges()) return;
+    state_.cursors.resize(exchange + 1);
+    for (const auto& [incarnation, seat] : seats_) credit_.seat(seat, incarnation, exchanges());
+}
+
+void Books::note_resting(std::uint32_t exchange, const ClosingKey& key, Quantity lots) {
+    if (standing_.venues.named != 0 && exchange != exchange_of(key.instrument))
+        standing_.away_lots.add(key, exchange, lots);
+}
+
+// Where other venues have lots too, those with the lowest bids go, as nothing says whose they are.
+void Books::end_lots_at(std::uint32_t exchange, AccountId id) {
+    AccountBook& book = state_.accounts[place_of(id)];
+    std::map<ClosingKey, Quantity> ending;
+    for (const Lot& lot : book.resting) ending[{id, lot.instrument, lot.side}] += lot.quantity;
+    for (auto& [key, lots] : ending) {
+        AwayLots& away = standing_.away_lots;
+        lots = exchange_of(key.instrument) == exchange ? lots - away.sum_of(key)
+                                                       : away.take(key, exchange);
+    }
+    for (Lot lot : std::vector(book.resting.rbegin(), book.resting.rend())) {
+        Quantity& left = ending[{id, lot.instrument, lot.side}];
+        left -= lot.quantity = std::clamp<Quantity>(left, 0, lot.quantity);
+        lot.bid_max = lot.bid_min;
+        lot.bids = lot.bid_min * static_cast<double>(lot.quantity);
+        lot.charged = {};
+        lot.ordinary = 0;
+        if (lot.quantity > 0) book.end_resting(lot, lot.is_protective != 0, /*is_fill=*/false);
+    }
 }
 
 // Nothing rests there any more, and nothing more will come from there.
@@ -110,12 +145,14 @@ void Books::retire(std::uint32_t exchange) {
     }
     for (std::size_t place = 0; place < size(); ++place) {
         AccountBook& book = state_.accounts[place];
-        std::erase_if(book.resting,
-                      [&](const Lot& lot) { return exchange_of(lot.instrument) == exchange; });
+        const auto is_only_there = [&](InstrumentId id) {
+            return exchanges_for(id) == 1U << exchange;
+        };
+        std::erase_if(book.resting, [&](const Lot& lot) { return is_only_there(lot.instrument); });
         std::erase_if(book.closings, [&](const ClosingStake& each) {
-            return each.incarnation == Incarnation{} &&
-                   exchange_of(each.key.instrument) == exchange;
+            return each.incarnation == Incarnation{} && is_only_there(each.key.instrument);
         });
+        if (!book.resting.empty()) end_lots_at(exchange, account_at(place));
         for (const FillTotals each : book.fills) {
             if (each.exchange != exchange) continue;
             book.add_fills(each.seat, exchange, /*is_in_order=*/true, {},

@@ -216,6 +216,9 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::retire_exchange:
             retire(command.target);
             break;
+        case CommandKind::add_venue:
+            add_venue(command.target, command.desk);
+            break;
         case CommandKind::revise:
         case CommandKind::transfer:
         case CommandKind::cap_limit:
@@ -277,6 +280,8 @@ void Books::apply(const records::LossLifted& record) {
 void Books::set_halt(Scope scope, std::uint32_t target, const std::string& desk, Halt halt) {
     if (scope == Scope::desk) standing_.desks[desk] = halt;
     if (scope == Scope::gateway) standing_.gateways[target] = halt;
+    if (scope == Scope::venue)
+        standing_.venues.set_halt(target, halt != Halt::none, halt == Halt::stop_and_cancel);
     if (scope == Scope::firm) standing_.firm = halt;
     if (scope == Scope::login && halt == Halt::none) standing_.killed_logins.erase(desk);
     if (scope == Scope::login && halt != Halt::none) standing_.killed_logins.insert(desk);
@@ -309,6 +314,12 @@ Halt Books::halt_named_by(const Command& command) const {
     if (command.scope == Scope::account) return account(account_in(command)).halt;
     if (command.scope == Scope::desk) return among(standing_.desks, command.desk);
     if (command.scope == Scope::gateway) return among(standing_.gateways, command.target);
+    if (command.scope == Scope::venue) {
+        const auto has = [&](std::uint32_t bits) {
+            return bits >> command.target % exchanges_max & 1;
+        };
+        return static_cast<Halt>(has(standing_.venues.killed) + has(standing_.venues.cancelling));
+    }
     if (command.scope == Scope::trader) {
         const TraderRow row = standing_.traders.row_of(command.desk);
         return static_cast<Halt>(row.killed + row.cancels);

@@ -130,7 +130,8 @@ void Books::apply(const records::Dropped& record) {
             continue;
         }
         // Its gateway has reported it, and it must not count as on its way for ever.
-        if (event.is_left_to_operator() || is_for_former_holder(event)) end_transit(event);
+        if (event.is_left_to_operator() || is_for_former_holder(event))
+            end_transit(record.exchange, event);
         if (record.holds_fills == 0 && event.kind == DropKind::fill) may_lack_old_fills_ = true;
         if (record.holds_fills != 0 && can_hold(event)) {
             HeldFill& held = state_.held_fills.emplace_back(HeldFill{record.exchange, event});
@@ -216,6 +217,10 @@ void Books::book(std::uint32_t exchange, const DropEvent& event) {
         book.list_short({event.account, event.instrument, Side::sell, Right::sell_short},
                         rests ? event.quantity : -event.quantity);
     }
+    if (rests || is_listed) {
+        note_resting(exchange, {event.account, event.instrument, event.side},
+                     rests ? event.quantity : -event.quantity);
+    }
     if (rests) return book.add_resting(lot);
     if (is_listed && !seat && event.closing_mark() != 0) {
         // An adopted reduce-only order takes its right to close with it.
@@ -260,21 +265,22 @@ void Books::book_trade(std::uint32_t exchange, const DropEvent& event) {
     add_cash(event.account, -cost);
     book.proceeds_since_snapshot -= to_double(cost);
     book.proceeds_since_run -= to_double(cost);
-    end_transit(event);
+    end_transit(exchange, event);
     ++state_.fills;
     const Money own_charge = event.token.incarnation == Incarnation{} ? charge_of(event) : Money{};
     traces_.push_back(make_trace(TraceKind::fill_saved, event.account, exchange, event.id,
                                  book.run_started, own_charge.micros));
 }
 
-void Books::end_transit(const DropEvent& fill) {
+void Books::end_transit(std::uint32_t from, const DropEvent& fill) {
     const std::optional<Seat> seat = seat_of(fill.token.incarnation);
     if (!seat || !owns(fill.account) || fill.quantity <= 0 ||
         index_of(fill.instrument) >= reference_.instruments().size()) {
         return;
     }
-    // A gateway knows the exchange only by the instrument, whichever drop copy has the fill.
-    const std::uint32_t exchange = exchange_of(fill.instrument);
+    // A gateway counts it where the order went, whichever drop copy has the fill.
+    const bool may_be_there = (exchanges_for(fill.instrument) >> from & 1) != 0;
+    const std::uint32_t exchange = may_be_there ? from : exchange_of(fill.instrument);
     add_fills(fill.account, *seat, exchange, {}, charge_of(fill));
     credit_.seats[*seat].booked[exchange] += charge_of(fill);
 }

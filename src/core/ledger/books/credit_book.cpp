@@ -47,8 +47,8 @@ void CreditBook::add_trade(std::size_t place, Money value) {
 
 void CreditBook::seat(std::size_t seat, Incarnation incarnation, std::size_t exchanges) {
     if (seat >= seats.size()) seats.resize(seat + 1);
-    if (seats[seat].incarnation != incarnation)
-        seats[seat] = {incarnation, tree.edition, std::vector<Total>(exchanges)};
+    if (seats[seat].incarnation != incarnation) seats[seat] = {incarnation, tree.edition};
+    seats[seat].booked.resize(exchanges);
 }
 
 // Its claims stay for as long as it is listed, but no new limit waits for its report.

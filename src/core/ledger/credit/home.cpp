@@ -113,15 +113,16 @@ void CreditHome::on_statement(Instant now, NodeId from, const CreditStatement& s
     leaders_[poll.shard].search_due = std::max(now, poll_due_) + search_interval;
     if (statement.has_prices != 0) shard.priced_at = now;
 
-    const std::uint32_t exchanges = office_.settings.topology.exchanges;
+    const std::uint32_t exchanges = office_.books.exchanges();
     for (const CreditSeat& seat : statement.seats) {
         const std::uint32_t holder = book().holder_of(seat.incarnation);
-        if (holder >= borrowers_.size() || seat.booked.size() != exchanges) continue;
+        if (holder >= borrowers_.size()) continue;
         Borrower& borrower = borrowers_[holder];
         borrower.booked.resize(shards_.size() * exchanges);
-        for (std::uint32_t exchange = 0; exchange < exchanges; ++exchange) {
+        for (std::uint32_t exchange = 0; exchange < exchanges && exchange < seat.booked.size();
+             ++exchange) {
             const Total booked = seat.booked[exchange];
-            Total& told = borrower.booked[poll.shard * exchanges + exchange];
+            Total& told = borrower.booked[exchange * shards_.size() + poll.shard];
             if ((statement.gaps >> exchange & 1) == 0 && std::exchange(told, booked) != booked)
                 borrower.has_new_bookings = true;
         }

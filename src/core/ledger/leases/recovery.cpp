@@ -96,7 +96,7 @@ void Recovery::advance(Instant now, const Holder& holder) {
     }
     if (now - open.asked_at < ask_again_after) return;
     open.asked_at = now;
-    for (std::uint32_t exchange = 0; exchange < office_.settings.topology.exchanges; ++exchange) {
+    for (std::uint32_t exchange = 0; exchange < office_.books.exchanges(); ++exchange) {
         if ((holder.logins_closed >> exchange & 1) != 0) continue;
         const CloseLogin close{.shard = office_.shard,
                                .login = holder.incarnation,

@@ -28,7 +28,7 @@ void RollCall::on_tick(Instant now, std::size_t exchanges_heard) {
     if (paused || roll.renewing > 0 || exchanges_heard > 0) connected_at_ = now;
     if (now - connected_at_ > settings.leader_timeout) {
         asks_from_ = now + reconnection_time;
-    } else if (paused || roll.renewing == 0 || exchanges_heard < settings.topology.exchanges) {
+    } else if (paused || roll.renewing == 0 || exchanges_heard < office_.books.exchanges()) {
         asks_from_ = std::max(asks_from_, now + settings.lease_term / 2);
     }
     if (2 * roll.renewing < roll.known && now > asks_from_) {

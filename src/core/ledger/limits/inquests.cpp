@@ -31,7 +31,7 @@ void Inquests::drop(AccountId id) {
 void Inquests::ask(Instant now, AccountId id) {
     drop(id);
     Inquest& inquest = open_[id] = {.id = office_.host.random(), .evidence = {.asked_at = now}};
-    for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index) {
+    for (std::uint32_t index = 0; index < office_.books.exchanges(); ++index) {
         if (office_.books.is_retired(index)) inquest.answered.insert(index);
         office_.tell_exchange(index, OrdersQuery{office_.shard, index, inquest.id, id});
     }
@@ -50,7 +50,7 @@ void Inquests::on_answer(const OrdersAnswer& answer) {
     Evidence& evidence = found->second.evidence;
     delays_[query.exchange] = worked_at_ - evidence.asked_at;
     evidence.orders.insert(evidence.orders.end(), answer.orders.begin(), answer.orders.end());
-    evidence.is_whole = found->second.answered.size() == office_.settings.topology.exchanges;
+    evidence.is_whole = found->second.answered.size() == office_.books.exchanges();
 }
 
 void Inquests::on_fill(const DropEvent& fill) {

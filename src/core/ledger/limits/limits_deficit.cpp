@@ -175,7 +175,7 @@ void Limits::on_evidence(Instant now, AccountId id, AccountState& state,
     if (ruling.cancels.empty()) return evidence.is_whole ? note_wait(office_, id, {}) : void();
     if (is_doubtful) return note_wait(office_, id, now - safety.deficit_since);
     const CancelForDeficit cancel{std::move(ruling.cancels)};
-    for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index) {
+    for (std::uint32_t index = 0; index < office_.books.exchanges(); ++index) {
         office_.tell_exchange(index, cancel);
     }
 }

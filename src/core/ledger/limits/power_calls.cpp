@@ -94,7 +94,7 @@ void PowerCalls::on_evidence(Instant now, AccountId id, const Inquests::Evidence
     }
     const CancelForDeficit cancel{beyond_power(id, PowerBound::most, evidence.orders, *ticks)};
     if (cancel.tokens.empty()) return;
-    for (std::uint32_t index = 0; index < office_.settings.topology.exchanges; ++index)
+    for (std::uint32_t index = 0; index < office_.books.exchanges(); ++index)
         office_.tell_exchange(index, cancel);
 }
 

@@ -16,7 +16,7 @@ Quantity listed_sales(const AccountBook& book, InstrumentId instrument) {
 
 }  // namespace
 
-Quantity left_to_sell(const Books& books, const ClosingKey& key, std::uint32_t exchange,
+Quantity left_to_sell(const Books& books, const ClosingKey& key,
                       const std::function<Quantity(const ClosingStake&)>& use) {
     const AccountBook& book = books.account(key.account);
     const LocateBook& locates = books.standing().locates;
@@ -37,7 +37,8 @@ Quantity left_to_sell(const Books& books, const ClosingKey& key, std::uint32_t e
         const bool counts =
             is_short ? right == Right::sell_short : right == Right::trade || right == Right::close;
         const std::optional<Seat> seat = books.seat_of(stake.incarnation);
-        if (counts && seat && (books.holders()[*seat].logins_closed >> exchange & 1) == 0)
+        if (counts && seat &&
+            (books.exchanges_for(key.instrument) & ~books.holders()[*seat].logins_closed) != 0)
             left -= use(stake);
     }
     return left;

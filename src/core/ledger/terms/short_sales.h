@@ -1,7 +1,7 @@
 // Holds sales of stock to their marks. Those that are not marked short share the holding, and short
 // sales share the day's locate. Gateways get both as rights, like any other lots.
 //
-// Once an exchange has listed a gateway's orders, the list counts in place of its rights.
+// Once its exchanges have listed a gateway's orders, the list counts in place of its rights.
 #pragma once
 
 #include "ledger/books/books.h"
@@ -9,7 +9,7 @@
 namespace headroom::ledger {
 
 // What is left for sales that need this right, less `use` of each stake that counts.
-Quantity left_to_sell(const Books& books, const ClosingKey& key, std::uint32_t exchange,
+Quantity left_to_sell(const Books& books, const ClosingKey& key,
                       const std::function<Quantity(const ClosingStake&)>& use);
 
 // `is_copy` if shard 0 has taken it already.
