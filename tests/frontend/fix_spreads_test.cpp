@@ -101,6 +101,14 @@ TEST_F(FixSpreads, BustsAndCorrectionsOfLegsReachTheWhole) {
                 ElementsAre("8 G 2 2.5 3", "8 H 3 1.92 0", "8 F 3 1.42 3"));
 }
 
+TEST_F(FixSpreads, BustedSpreadsAreNotOpenAgain) {
+    open_spread();
+    fill(2, 10, 3.92), fill(4, 10, 2);
+    replies();
+    backend->report({backend->token(2), price_near(3.92), 10, ReportKind::busted});
+    EXPECT_THAT(replies({150, 442, 39, 14, 151}), ElementsAre("8 H 2 4 0 0", "8 H 3 4 0 0"));
+}
+
 TEST_F(FixSpreads, ACancelIsAnsweredOnceForTheWhole) {
     open_spread();
     send('F', "11=c|41=s0|55=XYZ|54=1|");

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace headroom::model {
 namespace {
 
@@ -54,6 +56,24 @@ TEST_F(FirstTicks, AreNoneForANameThatMovesLessAndStopsWithAllTheOthers) {
     for (float& price : prices_) price *= &price == prices_.data() ? 0.8F : 0.7F;
     pass_a_second();
     EXPECT_EQ(guesses_, std::vector<float>(11, 0));
+}
+
+TEST(KnownIssueOfQuietNames, OneThatHaltsJustBeforeAFallIsEstimatedThoughAllThenStandStill) {
+    QuietNames names(2s);
+    std::vector<float> prices(11, 100);
+    for (QuietNames::Slot slot = 0; slot < prices.size(); ++slot)
+        names.add(slot, {.scan_range = 0.1, .opening_price = price_near(100)});
+    bool is_estimated = false;
+    for (int turn = 0; turn < 100; ++turn) {  // Sweeps come at every seventh.
+        if (turn <= 22) {
+            for (float& price : prices) price += 0.01F;
+        } else if (turn == 26) {
+            for (float& price : std::span(prices).subspan(1)) price *= 0.9F;
+        }
+        for (const auto [slot, move] : names.on_tick(Instant{} + turn * 100ms, prices))
+            is_estimated = is_estimated || (slot == 0 && move < -0.09);
+    }
+    support::known_issue("halt_just_before_a_fall", is_estimated, {.right = true, .wrong = false});
 }
 
 using DriftedNames = FirstTicks;

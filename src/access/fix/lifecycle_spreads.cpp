@@ -64,7 +64,11 @@ void Lifecycle::announce_spreads(const Ticket& leg, ExecType type) {
 }
 
 void Lifecycle::announce_whole(Ticket& head, ExecType type, const Particulars& particulars) {
-    Ticket shown = as_spread(head);
+    // What has traded in every leg is open no more, whichever leg is busted first.
+    Quantity traded = order_quantity_max;
+    for (const Ticket* each : legs_of(head))
+        traded = std::min(traded, each->filled / each->spread.front().ratio);
+    Ticket shown = as_spread(head, traded);
     const Letter report = report_of(shown, type, particulars);
     store_.save(head);
     tell(head, report, News::change);

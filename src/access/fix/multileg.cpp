@@ -124,11 +124,12 @@ SpreadPart head_part_of(const Incoming& message) {
             .price = terms.price};
 }
 
-Ticket as_spread(const StoredTicket& head) {
+Ticket as_spread(const StoredTicket& head, std::optional<Quantity> traded) {
     const SpreadPart& part = head.spread.front();
     const Leg& own = head.legs.front();
     const Quantity undone =
-        std::clamp<Quantity>(head.undone / part.ratio, 0, own.quantity / part.ratio - part.told);
+        std::clamp<Quantity>(traded ? *traded - part.told : head.undone / part.ratio, 0,
+                             own.quantity / part.ratio - part.told);
     Ticket shown{{.number = head.number,
                   .account = head.account,
                   .symbol = part.symbol,

@@ -20,7 +20,7 @@ Result<Multileg> read_multileg(const Incoming& message);
 SpreadPart head_part_of(const Incoming& message);
 
 // For the reports of a whole spread, and for those of one leg's trades.
-Ticket as_spread(const StoredTicket& head);
+Ticket as_spread(const StoredTicket& head, std::optional<Quantity> traded = {});
 Ticket as_leg_of_spread(const StoredTicket& leg);
 
 }  // namespace headroom::fix
