@@ -173,25 +173,31 @@ void Moments::follow_holdings(Instant now, Shard& shard, std::uint32_t edition) 
                           Stretch(model::volatility_stretch(change))};
 }
 
-// While words are prompt, only the last few rungs have a tick that they don't cover.
+MoveTable::Rung Moments::rung_of(const prices::Swings& aged, Covered word,
+                                 std::uint32_t edition) const {
+    const prices::Swing held = aged.since(word.guarded, edition);
+    const double change = std::min<double>(held.volatility, model::volatility_change_max);
+    return {order_stretch(aged.since(word.settled, edition)),
+            Stretch(std::max(held.fall, held.rise) + held.fall * held.rise),
+            Stretch(model::volatility_stretch(change))};
+}
+
+// While a word is prompt, only the last few rungs have a tick that it doesn't cover.
 void Moments::follow_ladders(Instant now, std::uint32_t edition) {
-    Instant oldest = Instant::max();
-    for (const Shard& shard : shards_)
-        oldest = std::min({oldest, left_at(shard.word.guarded), left_at(shard.word.settled)});
-    for (int rung = 0; rung < MoveTable::rungs; ++rung) {
-        const Instant old_until = now + (rung + 1) * MoveTable::rung_time - blind_max_;
-        const bool is_last = rung + 1 == MoveTable::rungs;
-        if (!is_last && old_until <= oldest) {
-            for (Shard& shard : shards_) shard.ladder[rung] = {};
-            continue;
-        }
-        const prices::Swings& aged = is_last ? digest_.swings : swings_until(old_until);
-        for (Shard& shard : shards_) {
-            const prices::Swing held = aged.since(shard.word.guarded, edition);
-            const double change = std::min<double>(held.volatility, model::volatility_change_max);
-            shard.ladder[rung] = {order_stretch(aged.since(shard.word.settled, edition)),
-                                  Stretch(std::max(held.fall, held.rise) + held.fall * held.rise),
-                                  Stretch(model::volatility_stretch(change))};
+    const auto old_until = [&](int rung) {
+        return now + (rung + 1) * MoveTable::rung_time - blind_max_;
+    };
+    std::array<const prices::Swings*, MoveTable::rungs> aged{};
+    aged.back() = &digest_.swings;
+    for (Shard& shard : shards_) {
+        const Instant oldest = std::min(left_at(shard.word.guarded), left_at(shard.word.settled));
+        for (int rung = 0; rung < MoveTable::rungs; ++rung) {
+            if (rung + 1 < MoveTable::rungs && old_until(rung) <= oldest) {
+                shard.ladder[rung] = {};
+                continue;
+            }
+            if (aged[rung] == nullptr) aged[rung] = &swings_until(old_until(rung));
+            shard.ladder[rung] = rung_of(*aged[rung], shard.word, edition);
         }
     }
 }
@@ -251,9 +257,10 @@ void Moments::publish(Instant now) {
     for (std::size_t index = 0; index < shards_.size(); ++index) {
         const Shard& shard = shards_[index];
         MoveTable::Shard& shown = table_.shards[index];
+        MoveTable::Ladder& ladder = table_.ladders[index];
         for (int rung = 0; rung < MoveTable::rungs; ++rung)
-            shown.ladder[rung].store(shard.ladder[rung], release);
-        shown.ladder_from.store(now, release);
+            ladder.steps[rung].store(shard.ladder[rung], release);
+        ladder.from.store(now, release);
         shown.volatilities.store(shard.volatilities, release);
         shown.discounts.store(shard.discounts, release);
         shown.look.store(shard.look, release);

@@ -76,6 +76,8 @@ private:
     [[nodiscard]] Instant left_at(FeedPlace place) const;
     [[nodiscard]] const prices::Swings& swings_until(Instant time) const;
     [[nodiscard]] Stretch order_stretch(prices::Swing swing) const;
+    [[nodiscard]] MoveTable::Rung rung_of(const prices::Swings& aged, Covered word,
+                                          std::uint32_t edition) const;
     Instant prices_due(Instant now);
     void follow_orders(Instant now, Shard& shard, std::uint32_t edition) const;
     void follow_ladders(Instant now, std::uint32_t edition);

@@ -80,7 +80,8 @@ struct MoveTable {
     };
     static constexpr Duration rung_time = 5ms;
     static constexpr int rungs = 10;  // The last has all ticks.
-    struct Shard {
+    // Every check reads this one cache line, and every turn of the agent writes it.
+    struct alignas(64) Shard {
         // As `overdue_at`: it has not looked at any prices that the gateway has had.
         static constexpr Instant unvouched = Instant::min();
 
@@ -91,13 +92,16 @@ struct MoveTable {
         std::atomic<Swing> swing{};
         std::atomic<Instant> overdue_at{Instant::max()};  // From then on the swing counts,
         std::atomic<Instant> aged_until{};                // and from then on all of it.
-        std::atomic<Instant> ladder_from{};
-        std::array<std::atomic<Rung>, rungs> ladder{};
+    };
+    static_assert(sizeof(Shard) == 64);
+    struct Ladder {
+        std::atomic<Instant> from{};
+        std::array<std::atomic<Rung>, rungs> steps{};
 
         // The agent writes the time last, and each rung of a later ladder is for a later time.
         [[nodiscard]] Rung rung_at(Instant now) const {
-            const auto rung = (now - ladder_from.load(std::memory_order_acquire)) / rung_time;
-            return ladder[std::clamp<std::int64_t>(rung, 0, rungs - 1)].load(
+            const auto rung = (now - from.load(std::memory_order_acquire)) / rung_time;
+            return steps[std::clamp<std::int64_t>(rung, 0, rungs - 1)].load(
                 std::memory_order_acquire);
         }
     };
@@ -141,7 +145,8 @@ struct MoveTable {
     std::atomic<std::uint32_t> copies_begun{0};           // It grows before a copy is written over,
     std::atomic<std::uint32_t> turn{0};                   // and this once a turn's losses are kept.
     std::atomic<float> gap{0};                            // What the opening may yet bring.
-    std::array<Shard, shards_max * lane_count> shards{};  // By word_of().
+    std::array<Shard, shards_max * lane_count> shards{};  // By word_of(),
+    std::array<Ladder, shards_max * lane_count> ladders{};  // and likewise.
 
     alignas(64) PriceCauseCounts refusals{};  // The check writes these.
 };

@@ -30,7 +30,7 @@ public:
     }
     void on_order(const Order& order) {
         expect(order);
-        fetch_guards();
+        fetch_guards(board_.topology.shard_of(order.account), 1);
         recent_[orders_++ % recent_.size()] = {order.account, order.instrument};
     }
 
@@ -44,7 +44,7 @@ public:
             cold_slots_ = moves.slots.load(std::memory_order_relaxed);
         }
         if (cold_slots_ == 0) return;
-        fetch_guards();
+        fetch_guards(0, board_.topology.shards);
         const float* end = moves.copy(0) + cold_slots_;
         cold_slots_ -= std::min(cold_slots_, slots_per_step);
         prefetch_between(moves.copy(0) + cold_slots_, end);
@@ -59,11 +59,12 @@ private:
         InstrumentId instrument{};
     };
 
-    void fetch_guards() const {
+    void fetch_guards(std::uint32_t first_shard, std::uint32_t shards) const {
         const MoveTable& moves = board_.moves;
         prefetch_to_read(&board_.prices_until);
-        prefetch_between(&moves.watched_until,
-                         moves.shards.data() + board_.topology.shards * lane_count);
+        prefetch_to_read(&moves.watched_until);
+        const MoveTable::Shard* first = &moves.shards[MoveTable::word_of(first_shard, Lane{})];
+        prefetch_between(first, first + shards * lane_count);
     }
     void fetch(Lines lines) const {
         if (raw(lines.account) < board_.accounts.size()) {
