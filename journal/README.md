@@ -28,6 +28,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [A check of bounded work, and an uplift for open orders](bounded-check.md)
 - [A bound on unseen orders that netting can't shrink](unseen-orders.md)
 - [Trading while the ledgers are far](swing.md)
+- [Bearing a move while the word or the agent is late](bearing-the-move.md)
 - [Few messages for accounts that send few orders](quiet-accounts.md)
 - [Two words on prices](two-words.md)
 - [Telling a quiet feed from a dead one](price-freshness.md)

@@ -1,5 +1,6 @@
 // Most accounts of a large firm send few orders. What prices do to them must cost few messages.
 #include "scenario.h"
+#include "venue/script.h"
 
 namespace headroom::sim {
 namespace {
@@ -10,6 +11,7 @@ protected:
     struct Told {
         int usages = 0;
         int terms = 0;
+        double unlisted = 0;        // By the last of them.
         int budgets_to_others = 0;  // Than gateway 0.
     };
 
@@ -54,9 +56,22 @@ private:
         world().host(to).dispatch<BudgetUpdate>(frame, [&](const BudgetUpdate& update) {
             (to == gateway_node(0) ? told.terms : told.budgets_to_others) +=
                 to == gateway_node(0) ? own(update.terms) : own(update.budgets);
+            for (const AccountTerms& each : update.terms)
+                if (each.account == account) told.unlisted = each.terms.unlisted.value();
         });
     }
 };
+
+// It has room for 10,000, and slack for 2.4 million.
+TEST_F(QuietAccount, OnceItIsBusyItsIdleSlopeFollowsItsOrdersAndItCanStillSellAll) {
+    open(10'000, {{alfa, 0, 100'000}});
+    Order brief = order(account, 1, delta);
+    brief.venue_data = venue::fill_after(50'000, 0);
+    for (int turn = 0; turn < 600; ++turn, world().run_for(5ms)) ask(0, brief);
+    EXPECT_GT(told.unlisted, 0);
+    EXPECT_LT(told.unlisted, 20'000);
+    EXPECT_TRUE(insist(1, sale(account, 100'000), 100ms));
+}
 
 TEST_F(QuietAccount, ItsTermsStandThroughAShockThatTakesAThirdOfItsRoom) {
     open(13'000, {{alfa, 0, 1000}});

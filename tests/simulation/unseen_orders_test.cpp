@@ -272,7 +272,7 @@ TEST_F(OldTerms, HoldUpAWithdrawalOfTheirAllowance) {
 
 TEST_F(UnseenOrders, ANewLeaderPledgesTheRoomOfAFillThatItFirstCountsTwice) {
     writer = add_account(blueprint.firm, 100'000);
-    // Among so many, each gateway has about 31,000, and an allowance of 16,000.
+    // Among so many, each gateway has about 36,500, and an allowance of 16,000.
     for (int others = 0; others < 10'000; ++others) add_account(blueprint.firm, 100'000);
     start();
     world().run_for(1s);
@@ -287,9 +287,9 @@ TEST_F(UnseenOrders, ANewLeaderPledgesTheRoomOfAFillThatItFirstCountsTwice) {
     world().run_for(130ms);
     cluster().apply(Fault::heal, gateway_node(0));
     world().run_for(200ms);
-    // It would leave 7,000 beside the fill and gateway 1's budget.
+    // It would leave 14,000 beside the fill and gateway 1's budget.
     const std::uint64_t id = cluster().tool().command(
-        {.kind = CommandKind::transfer, .target = raw(writer), .amount = money_below(-30'000)});
+        {.kind = CommandKind::transfer, .target = raw(writer), .amount = money_below(-18'000)});
     const auto is_in_force = [&] { return cluster().tool().finished(id); };
     EXPECT_FALSE(world().run_until(is_in_force, 300ms)) << "an allowance was withdrawn";
     EXPECT_GT(lots_approved(1, [&] { return sale(writer, 100); }), 0);
