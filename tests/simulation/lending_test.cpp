@@ -78,7 +78,7 @@ TEST_F(Lending, BasketsThatTakeMostOfTheRoomPassAtEachGatewayInTurn) {
         EXPECT_EQ(denied_of_basket(turn % 3, fund), 0) << turn;
 }
 
-// Its last legs need the leader's next tick, so they depend on where in a tick the basket begins.
+// Each basket begins at another point in the leader's tick.
 TEST_F(Lending, AnAccountsFirstBasketPassesThoughItsLenderSleeps) {
     std::array<AccountId, 20> funds{};
     for (AccountId& fund : funds) fund = add_account(blueprint.firm, 600'000);
@@ -92,8 +92,7 @@ TEST_F(Lending, AnAccountsFirstBasketPassesThoughItsLenderSleeps) {
         world().run_for(blueprint.settings.tick * std::ssize(denied) / std::ssize(funds));
         denied.push_back(denied_of_basket(1, fund));
     }
-    EXPECT_EQ(std::ranges::min(denied), 0) << testing::PrintToString(denied);
-    EXPECT_LT(std::ranges::max(denied), 75) << testing::PrintToString(denied);
+    EXPECT_EQ(std::ranges::max(denied), 0) << testing::PrintToString(denied);
 }
 
 // So many small orders follow that their sizes alone would leave room for only 70 legs. Whether the
