@@ -37,13 +37,15 @@ The rest of the gap to the real machines is lateness at the centre:
 
 | Change | Its gain alone |
 | --- | --- |
-| **A gateway's chance goes by its visits,** which are its agent's turns with orders. One basket of 300 orders had counted as 300 proofs of where the next would come. Twenty visits are remembered. | In the replay, 6 to 8%, and as much again for the shorter memory on `day` |
-| **Each stock is less by 0.7 of a visit,** so unlikely gateways get none, and likely ones a whole burst | In the replay, 30 to 40% on `day` and 15 to 20% on `full`. With the real nodes, 7% on `day`. It halves the stocks by scenario that are sent. |
+| **A gateway's chance goes by its visits,** which are its agent's turns with orders. One basket of 300 orders had counted as 300 proofs of where the next would come. Twenty visits are remembered, or more where orders come singly. | In the replay, 6 to 8%, and as much again for the shorter memory on `day` |
+| **Each stock is less by 0.7 of a visit,** so unlikely gateways get none, and likely ones a whole burst | In the replay, 30 to 40% on `day` and 15 to 20% on `full`. With the real nodes, 7% on `day`. Fewer stocks by scenario are sent. |
 | **The leader refills a late gateway from the till as it reads the report,** with no review | 3 to 4% on `day`, and nothing on `peak` |
 | **A late lender is asked once in eight round trips, and pinged once in sixteen.** Pings had gone on at 1,000 a second from each gateway. | It costs 2% |
 | With quick loans, a gateway with no recent order may keep eight mean orders, and not one | On `peak`, a tenth fewer orders wait for a loan, and no more are denied |
 
-Together they take `day` from 71,600 to 63,000, and leave `full` at 62,000 and `peak` at 4,400. The replay promised more, because the real nodes already had some of it by netting.
+Together they take `day` from 71,600 to about 62,000 and `full` from 62,000 to about 60,000. `peak` goes from 4,100 to 4,400. The replay promised more, because the real nodes already had some of it by netting.
+
+Counting visits exposed a flaw with a lender that is near but sleeps. In the midst of a basket, its use made the other gateways' stocks seem less than ample, and they were handed the pool. The pool now keeps four surges there too.
 
 ## What failed
 

@@ -76,3 +76,7 @@ The rest of a main thread's time is idle. Time on disk was not measured. A gatew
 
 The aims of 10,000 packets for a ledger node, 1,500 for a gateway, and a loaded round trip within three times the idle one are all missed: a ping to a leader took 7 to 14 ms at the median, against 10 to 19 before.
 Not run: power cuts, and 120 gateways.
+
+## A second look
+
+The question: what do the two words, stocks for whole bursts, paced asks and a ledger's front thread gain together on the same 76 machines, and what gives way next?

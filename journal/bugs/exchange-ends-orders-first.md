@@ -7,4 +7,6 @@ Gateways give an exchange 500 ms. The report of the plain run was not kept, so i
 
 **Fix:** a turn plays at most 16,384 steps of scripts. Under overload, orders then end late, and hold their budget for longer.
 
+In single runs of 5 s at full size, `bell` then denied 4,200 per million and `requote` 3,900, where they had denied 168,000 and 142,000 on another seed. No turn took over 74 ms. Other changes lie between those runs too. In `requote`, 141,000 answers per million are still late.
+
 **Test:** `Orders.WhenVeryManyEndTogetherANewOneIsAnsweredMeanwhile`.
