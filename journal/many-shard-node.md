@@ -101,12 +101,12 @@ The first change was kept, as it took about 7 ms from the word on one thread. [T
 
 **Every leader stood still once, for 100 to 300 ms,** in the first 1.2 s of each run, with threads or without. That is about `leader_timeout`. It was outside any message, and mostly not on a core.
 It came when the bench's sixty probes first called, and the leader went from 140 connections to 200. A wrong guess was that threads delayed prices: their p99 was 220 ms against 50, but only because a shard's thread goes on sampling while its front stands still.
-There are two likely causes, and both are removed. **Which it was has not been shown, nor that the stall is gone.**
+There are two likely causes, and both are removed. Which it was has not been shown. In eight later runs on such machines, a leading front's longest turn was 11 to 59 ms, and no leader changed while orders were played.
 
 - A process with threads waits for the kernel whenever its table of descriptors doubles. That took 13 to 32 ms on one machine, at descriptors 256, 512 and 1,024. A node now grows the table before it has threads.
 - One turn did every handshake that was waiting. Now they get 1 ms, or as long as the node took in between.
 
-**A fifth to two thirds of the fills came by a detour,** with no fault given. [An exchange that starts late caused that.](bugs/detour-after-an-exchange-returns.md)
+**A fifth to two thirds of the fills came by a detour,** with no fault given. [An exchange that starts late causes that,](bugs/detour-after-an-exchange-returns.md) and it is only partly fixed.
 
 ## What is left
 

@@ -8,4 +8,6 @@
 
 **Fix.** If every route has failed, the fault was the exchange's, and the leader goes back to its own link once it hears anything. After a silence of 0.4 to 1.2 s it still can't tell, and keeps the detour.
 
+**Still open.** In eight later runs on separate machines, 180 to 6,500 batches a second still came by a detour. That shorter silence is the likely cause, and was not traced. A leader could ask its own link again while it keeps the detour.
+
 **Tests.** `ShortestWay.AnExchangeThatWasLongAwayIsNotLeftOnADetour`.
