@@ -53,7 +53,21 @@ The machine had 78 GiB in use, against an aim of 64. On one of 64 GiB a ledger w
 - **Nearly every first order made a tally:** 71,000 a second. A refusal presses the purse, and a pressed purse is counted by scenario, though the ledger lends a casual account only money. Reports came to 320 bytes a use.
 - **Denials jumped back to nearly 90% at each whole second** of the first three. That is not traced.
 
-The report's `by_activity` now has `first_orders`, whose aim is 99%.
+The report's `by_activity` now has `first_orders`, of which 99% should pass. Two more runs had two words, and waited 8 s before their orders so that the cards could be written.
+The second is a crude trial. It has no limit on unreviewed loans, and makes no tally for a purse that may keep little free. The host disturbed both: their cores waited 41 and 50 s for it.
+
+| Denied | All | First orders | The busiest 1% of accounts | Agents' settling, in cores with their waits |
+| --- | --- | --- | --- | --- |
+| As it is | 44% | 47% | 30% | 4.9 |
+| The trial | 35% | 36% | 25% | 0.5 |
+
+Neither had a violation, and the trial approved one order over the true limit at its instant. It is not in use, as one disturbed run that is still so far off shows too little.
+
+- **Cards are not why the opening fails.** Its first half second denied 85 to 92% in all three runs, nearly all as `budget_elsewhere`, with the wait and without the limit too.
+- **A calm market still denies 7 to 9%,** and the median answer takes 45 to 50 us. So our guess is that loans miss `loan_wait`: nearly every order asks, one core serves all the lenders, and five check threads share each of theirs. Late replies were not counted.
+- **In the jump the common word is 0.4 to 0.5 s old** at its p99, and the leaders spend 1.4 to 1.7 cores on looks and their reviews.
+- `LargeSheets::keep_losses` took 1.5 to 1.8 of the agents' cores in both, and fresh pages 1.3 of theirs and 1.1 of the ledgers' in the first.
+- Both runs still logged hand-overs that no fault had caused, three and four.
 
 ## Not tried
 

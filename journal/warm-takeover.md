@@ -97,6 +97,10 @@ Kills still took 181 and 402 ms, and a pause and a cut 471 and 495. We logged ea
 
 The changes were timed only together, once, and on another host. In the second kill the agents were up to 280 ms late for their invitations, so its last grant came after 351 ms.
 
+Two runs of all of `chaos`'s faults followed. Seed 8402 took 145 ms after its kill, and 304 and 484 after the other two. Seed 8404, on a disturbed host, took 142, and 348, 678 and 600.
+So kills meet their 150 ms, and pauses and cuts miss their 300. The slowest come after the fall, with 230 to 330 ms from the election to the first updates. Prices are in doubt then, which makes each valuation dearer, but those rounds were not taken apart.
+Both runs had `lease_expired`, 262,000 and 79,000 orders, and the report does not say whose. The run with only the leader's faults had none.
+
 **Opening the others cost as much as the outage.** Each round opened 64 accounts for the plan and 64 for refused orders, levelled 96, and sent it all. So the word was late for the busy accounts, which were open already.
 Accounts are now opened between beats, like levelling. In the second after the calm kill, `price_move` went from 28,000 orders to under 1,000, with `recalled` at 7,000 for 8,000.
 After the fall the first went from 166,000 to 34,000, but the second from 16,000 to 48,000.
