@@ -144,6 +144,7 @@ int run(int count, char** words) {
     app.add_option("--relay-stall-ms", relay_stall_ms)->check(CLI::Range(0, 90));
     app.add_option("--agent-turn-ms", trial.agent_turn_ms, "The least and the most between turns");
     app.add_option("--leader-turn-ms", trial.leader_turn_ms, "The same for ledger nodes");
+    app.add_option("--long-waits", trial.long_waits, "Their part of the gaps, and their mean ms");
     app.add_option("--late-ms-a-second", trial.late_ms_a_second)->check(CLI::Range(0, 1000));
     app.add_option("--blind-ms", blind_ms)->check(CLI::PositiveNumber);
     app.add_option("--grace-ms", grace_ms)->check(CLI::PositiveNumber);

@@ -185,8 +185,12 @@ void plan_turns(sim::Cluster& cluster, const Trial& trial) {
     const auto plan = [&](NodeId node, std::array<int, 2> turn_ms) {
         if (turn_ms[1] == 0) return;
         for (Duration at{};;) {
-            const Duration wait =
+            Duration wait =
                 random.between(Duration{turn_ms[0] * 1ms}, Duration{turn_ms[1] * 1ms}) - awake;
+            const auto [part, mean_ms] = trial.long_waits;
+            if (node.role == Role::gateway && part > 0 && random.between(0.0, 1.0) < part)
+                wait -= std::chrono::round<Duration>(1ms * mean_ms *
+                                                     std::log(random.between(0.01, 1.0)));
             if (at + wait >= trial.recipe.length_us() * 1us) return;
             if ((at + 500ms) % 1s < trial.late_ms_a_second * 1ms) {
                 world.after(at, [&world, node] { world.pause(node); });

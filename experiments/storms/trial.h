@@ -32,6 +32,7 @@ struct Trial {
     // Each agent, or each ledger node, gets its core only at gaps between these two.
     std::array<int, 2> agent_turn_ms{};
     std::array<int, 2> leader_turn_ms{};
+    std::array<double, 2> long_waits{};  // This part of the gaps has so many ms more, on average.
     int late_ms_a_second = 1000;  // With less, all are late together in one spell each second.
     Duration blind_max = Settings{}.blind_max;
     Duration price_grace = Settings{}.price_grace;
