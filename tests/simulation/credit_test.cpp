@@ -167,6 +167,11 @@ TEST_F(Credit, AGatewayThatIsNotHeardSpendsNoFillsValueAgain) {
     ASSERT_TRUE(ask(0, filling(order(fund_2, 1000, acme)), patience).approved());
     cluster().record(Fault::cut, gateway_node(0));
     world().cut(gateway_node(0), cluster().leader(0));
+    // The home's word that the fill is booked comes only a few milliseconds before its block.
+    for (int tries = 0; tries < 500; ++tries, world().run_for(100us)) {
+        ASSERT_FALSE(ask(0, order(fund_2, 10, acme)).approved())
+            << "a filled value was spent again";
+    }
     EXPECT_FALSE(insist(0, order(fund_2, 10, acme), 300ms)) << "a filled value was spent again";
     cluster().apply(Fault::heal, gateway_node(0));
 }
