@@ -79,4 +79,40 @@ Not run: power cuts, and 120 gateways.
 
 ## A second look
 
-The question: what do the two words, stocks for whole bursts, paced asks and a ledger's front thread gain together on the same 76 machines, and what gives way next?
+The question: what do the two words, stocks for whole bursts, paced asks and a ledger's front thread gain together on such machines, and what gives way next?
+
+The layout and settings were as above, with an idle round trip of 1.1 to 1.7 ms. *Before* is 3fc5d14 itself, and *after* is d8341d1a. They ran in turn. **No run had a violation, or an approval over the true limit,** and no failover was timed.
+
+**These hosts were far more crowded, so the figures can't be set beside those above.** They stole 21 to 29 cores in all, against 10 to 17. In each run of *after*, two to six central machines lost 1 to 2.3 of their four. 3fc5d14 does not report that, but its exchanges and relays were stalled alike.
+It denied 163,000 per million at `peak` here, and 12,000 there.
+
+| Valid orders denied per million | Seeds | Before | After | Of those after: `price_move`; `prices_stale`; `budget_elsewhere`, medians |
+| --- | --- | --- | --- | --- |
+| `peak` | 8552 | 163,045 | 171,263 | 8,928; 29,455; 2,562 |
+| `shock` | 8544 to 8546 | 271,907; 270,890; 275,466 | 207,159; **292,349**; 137,451 | 65,044; 64,218; 8,178 |
+| `day` | 8541, 8543, 8547 | 606,056; 563,622; 848,500 | 543,669; 542,416; 562,404 | 265,128; 121,437; 83,170 |
+| `full` | 8551 | 564,846 | 383,130 | 108,458; 34,055; 132,741 |
+
+The rest is mostly orders for an exchange whose host had stalled it: 130,000 at `peak`. Every target is missed by far. `budget_elsewhere` on `day` was 76,000 to 99,000 before as well, and other refusals hide some of it, so these runs prove no gain there.
+[Any split](placing-budget-far-away.md#what-any-split-must-lose) loses tens of thousands of it. Late answers fell in every pair, from 121,000 to 178,000 per million to 67,000 to 98,000.
+
+| `day` 8541, each role's median machine: before; after | Computing | In system calls | Waiting for a core | Packets/s out | MB/s out | TCP's round trip, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Gateway's agent | 0.14; 0.16 | 0.06; 0.07 | 0.19; 0.27 | 4,063; 3,037 | 4.2; 4.1 | 14.5; 11.4 |
+| Leader's busiest thread | 0.84; 0.79 | 0.12; 0.04 | 0.03; 0.13 | 19,401; 18,448 | 53; 65 | 11.8; 7.8 |
+| Exchange | 0.45; 0.41 | 0.22; 0.17 | 0.19; 0.24 | 20,097; 16,083 | 10; 13 | 15.4; 24.3 |
+| Keeper | 0.23; 0.27 | 0.20; 0.21 | 0.29; 0.26 | 10,783; 14,102 | 13; 13 | 10.9; 6.3 |
+| Relay | 0.25; 0.28 | 0.18; 0.20 | 0.16; 0.19 | 14,015; 9,475 | 61; 53 | 13.8; 26.2 |
+
+A leader's datagrams fell from 7,000 to 17,000 a second to 2,200 to 2,800, and a gateway sends about 150. But its TCP sends more in their place, so a ledger node still sends 15,000 to 22,000 packets a second.
+A ping to a leader took 8 to 11 ms at the median, against 15 to 18 in the runs of *before* that were looked at. No leading front had a turn of over 59 ms.
+
+On that run an answer took 1.0 us at the median and 4.9 ms at p99. Half of the gateways refused up to 569,000 per million, 90% up to 688,000 and the last 841,000. That follows each machine's stolen time, with a correlation of 0.77.
+
+What stands in the way:
+
+1. **Prices reach a gateway 19 to 27 ms old at the median, and 38 to 67 at p99.** `prices_stale` on `day` was three to four times that of *before* on two seeds, and a quarter of it on the third. Both relays share crowded hosts and send 37 to 78 MB/s each, with round trips of 12 to 26 ms. A gateway turns to the feed only after 750 ms of that.
+2. **The word is still older than `blind_max`:** 55 ms at the median on `day`, and at least 19 of those are the age of the gateway's own prices. Unseen orders are 70% of `price_move`.
+3. **Leaders are full,** though their sockets have moved to another thread.
+
+Not run: `chaos`, power cuts, and 120 gateways.
