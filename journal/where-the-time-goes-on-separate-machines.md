@@ -111,8 +111,8 @@ On that run an answer took 1.0 us at the median and 4.9 ms at p99. Half of the g
 
 What stands in the way:
 
-1. **Prices reach a gateway 19 to 27 ms old at the median, and 38 to 67 at p99.** `prices_stale` on `day` was three to four times that of *before* on two seeds, and a quarter of it on the third. Both relays share crowded hosts and send 37 to 78 MB/s each, with round trips of 12 to 26 ms. A gateway turns to the feed only after 750 ms of that.
-2. **The word is still older than `blind_max`:** 55 ms at the median on `day`, and at least 19 of those are the age of the gateway's own prices. Unseen orders are 70% of `price_move`.
+1. **Prices reach a gateway 19 to 27 ms old at the median, and 38 to 67 at p99.** `prices_stale` on `day` was 2.6 and 4.5 times that of *before* on two seeds, and a quarter of it on the third. Both relays share crowded hosts and send 37 to 78 MB/s each, with round trips of 12 to 26 ms. A gateway turns to the feed only after 750 ms of that.
+2. **The word is still older than `blind_max`:** 55 ms at the median on `day`. Unseen orders are 70% of `price_move`.
 3. **Leaders are full,** though their sockets have moved to another thread.
 
 Not run: `chaos`, power cuts, and 120 gateways.
