@@ -77,10 +77,12 @@ These runs had `--workload hostile --gateways 60 --rate 100000 --accounts 600 --
 
 | | Over the true limit at their instant | After 5 ms, other than by passed bids |
 | --- | --- | --- |
-| Up to the present | 27; 52; 14; 56 | 0; 0; 0; 0 |
-| Up to the settled place | 37; 283; 4; 77 | 3; 140; 0; 1 |
+| The patch, but up to the present | 27; 52; 14; 56 | 0; 0; 0; 0 |
+| The patch | 37; 283; 4; 77 | 3; 140; 0; 1 |
+| As shipped | 24; 138; 14; 59 | 0; 0; 0; 0 |
+| As shipped, but every account express | 27; 95; 3; 57 | 1; 0; 0; 0 |
 
-Both rows had the rest of the patch. Its model also shows that a spot must last until its gateway has reported up to the settled place. The shipped one ends up to `price_grace` sooner.
+These are single runs, and the rise rests mostly on one seed. The first column varies too much to say whether two lanes raise it. The patch's model also shows that a spot must last until its gateway has reported up to the settled place. The shipped one ends up to `price_grace` sooner.
 On paper that adds as much to `blind_max`, if the gateway then stops again just as another is cut off. No test shows it, and the patch has the two lines that mend it.
 
 Over twelve late gateways used to count as holding all of every account, which stopped accounts just when a leader was overloaded. They now count one by one. That happened 1 to 2% of the time, and was not measured apart.
