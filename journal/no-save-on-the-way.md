@@ -63,16 +63,17 @@ slices gained nothing on six busy cores, and `experiments/report_slices.patch` w
 
 ## Figures
 
-**No run on quiet cores has been made, so the aim of 60 us to the venue is not shown.** These are from four cores that held the whole cluster, on a machine with a load of 70 to 127.
-`bench peak --via fix --venue fix --gateways 1 --exchanges 1 --shards 1 --accounts 200 --tick-rate 1000 --rate 3000 --seconds 4`, in turn, on seeds 7601 to 7603. None had a violation.
+**The aims are not met: 60 and 350 us to the venue by FIX, and 50 and 250 us by the binary protocol.** These are three runs of each commit, in turn, on 32 idle cores. None had a violation.
+`bench peak --via fix --venue fix --gateways 1 --exchanges 1 --shards 1 --accounts 200 --tick-rate 1000 --rate 33000 --seconds 4`, and the same with `--via binary`.
 
-| Median time to the venue, in ms | 3fc5d14 | Now |
-| --- | --- | --- |
-| By default: names ahead alone | 11.0; 32.6; 22.0 | 7.0; 23.3; 13.4 |
-| With `send_before_saving` | 12.5; 14.3; 13.1 | 14.9; 5.5; 4.4 |
-| A bare relay, before each run | | 0.08 to 0.10 |
+| In us | 3f5f083c, median | 545b60c2, median | 3f5f083c, p99 | 545b60c2, p99 |
+| --- | --- | --- | --- | --- |
+| FIX client to the venue | 4,424 to 4,555 | 76 to 103 | 8,520 to 13,500 | 618 to 8,028 |
+| Binary client to the venue | 1,982 to 2,245 | 58 to 81 | 4,686 to 6,324 | 440 to 1,147 |
+| A bare relay | 16 to 23 | 20 to 24 | 32 to 54 | 40 to 55 |
+| The FIX client's answer | 45 to 56 | 42 to 50 | 340 to 6,816 | 309 to 7,897 |
 
-The 99th percentiles were 38 to 156 ms in both, and by default a little worse now. Nearly all of this is waiting for a core. A trial that only dropped both waits took 72 us on pinned cores, where 3fc5d14 took 14,221.
+In one run of each commit the FIX gateway's answers had a p99 of 7 to 8 ms. That is not traced.
 
 ## How it is checked
 
