@@ -53,4 +53,14 @@ Only the last was built. The tests stay out of the pool, and the three builds' t
 
 A batch hides a missing include, and an unused using-declaration. So the linter also parses each source alone, with only those checks.
 
-On a machine that other work kept at a load of 40 to 130, the pool took 20 and 25 minutes, and the Release tests 8. The target of 25 minutes for the whole has not been shown on a quiet one.
+On a machine that other work kept at a load of 40 to 130, the pool took 20 and 25 minutes, and the Release tests 8. With nothing cached, the whole took 53 minutes on a quiet one, against a target of 25.
+
+## What would not shorten it
+
+| Idea | Measured, on single files |
+| --- | --- |
+| A precompiled header of the libraries, for the parse of each source alone | 10.9 s became 7.9, and it would hide missing includes. |
+| `clang-check` for that parse | 10.9 s became 8.7, or about a minute in all. |
+| Dropping dear checks | None takes a tenth of a batch's time. |
+
+Over half of the time is the three rounds of tests. They are bound by the cores that each real cluster reserves, and three suites take five minutes each. Reserving fewer was not tried, as starved clusters fail.
