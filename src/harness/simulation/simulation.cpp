@@ -241,23 +241,8 @@ Result<> judge(const audit::Findings& findings) {
     return failure("{}\n  {}", fmt::join(counts, ", "), fmt::join(findings.examples, "\n  "));
 }
 
-Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& outcome) {
-    if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
-    if (auto open = chooses_venues(seed) ? open_venues(cluster) : Result<>{}; !open) return open;
-    Traders traders(cluster, cluster.settings().topology.shards);
-    Faults faults(cluster);
-    if (has_slow_links(seed)) faults.add_slow_links();
-    const DeficitWatch deficits(cluster);
-    std::optional<StreamWatch> stream;
-    if (is_streamed(seed)) stream.emplace(cluster, Random(seed).spread(50ms, 3s));
-    if (loses_exchanges(seed)) faults.add_exchange_kinds();
-    if (outlives_keepers(seed)) faults.add_keeper_kinds();
-    if (blinds(seed)) {
-        faults.add_blinding_kinds(traders);
-        leave_the_opening(cluster, random);
-    }
-    // A few runs are long enough for the slowest timeouts, such as that of a risk run.
-    const Duration stormy_time = random.chance(0.04) ? 24s : 4s;
+void schedule_storm(Cluster& cluster, Traders& traders, Random& random, std::uint64_t seed,
+                    Duration stormy_time) {
     harass_archivers(cluster, random, stormy_time);
     traders.trade(stormy_time, random.spread(3ms, 15ms));
     for (std::uint32_t left = random.below(4); left > 0; --left) {
@@ -275,6 +260,26 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
         traders.follow_strategies(stormy_time, random.spread(20ms, 100ms));
     }
     if (has_spreads(seed)) traders.trade_spreads(stormy_time, Random(seed).spread(8ms, 50ms));
+}
+
+Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& outcome) {
+    if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
+    if (auto open = chooses_venues(seed) ? open_venues(cluster) : Result<>{}; !open) return open;
+    Traders traders(cluster, cluster.settings().topology.shards);
+    Faults faults(cluster);
+    if (has_slow_links(seed)) faults.add_slow_links();
+    const DeficitWatch deficits(cluster);
+    std::optional<StreamWatch> stream;
+    if (is_streamed(seed)) stream.emplace(cluster, Random(seed).spread(50ms, 3s));
+    if (loses_exchanges(seed)) faults.add_exchange_kinds();
+    if (outlives_keepers(seed)) faults.add_keeper_kinds();
+    if (blinds(seed)) {
+        faults.add_blinding_kinds(traders);
+        leave_the_opening(cluster, random);
+    }
+    // A few runs are long enough for the slowest timeouts, such as that of a risk run.
+    const Duration stormy_time = random.chance(0.04) ? 24s : 4s;
+    schedule_storm(cluster, traders, random, seed, stormy_time);
     faults.inject(stormy_time, 1 + random.below(12));
     cluster.world().run_for(stormy_time);
     outcome.faults = faults.injected();
