@@ -295,31 +295,6 @@ TEST_F(OwnGuard, AnAgentThatIsHeldUpIsTakenToBeMissingAMove) {
     EXPECT_EQ(reason_now(100), Reason::price_move);
 }
 
-TEST_F(OwnGuard, ThatMoveIsOfTheWholeMarketButNoBookIsTakenToBeWhollyHedged) {
-    const auto reason_with = [&](double allowance, float lean) {
-        desk.hold(1000, allowance);
-        desk.guard.set_sheet({Desk::account, 1, {{0, 1100, -900}}, {}, lean});
-        desk.wait(1ms);
-        desk.now += 40ms;
-        return reason_now(100);
-    };
-    desk.board.prices_until = desk.board.shards[0].lease_until = desk.now + 10s;
-    EXPECT_EQ(reason_with(1024, 1), Reason::price_move);
-    EXPECT_EQ(reason_with(1024, 0.5), Reason::none);
-    EXPECT_EQ(reason_with(128, 0), Reason::price_move);
-}
-
-TEST_F(OwnGuard, AtTheOpeningAGapIsAssumedBeforeItCouldBeFiveMillisecondsOld) {
-    desk.hold(1000, 1024);
-    desk.move_to(100.01);
-    desk.guard.digest.mood = {.awaits_opening = 1, .gap = 0.5};
-    vouch(desk.place);
-    desk.now += 3ms;
-    EXPECT_EQ(reason_now(100), Reason::none);
-    desk.now += 1500us;
-    EXPECT_EQ(reason_now(100), Reason::price_move);
-}
-
 TEST_F(OwnGuard, WhileTheMarketSlidesThatBeginsOnceItHasMissedATurn) {
     desk.board.prices_until = desk.board.shards[0].lease_until = desk.now + 10s;
     desk.hold(1000, 0);

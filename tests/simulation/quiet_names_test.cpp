@@ -321,8 +321,7 @@ TEST_F(QuietNames, NorDoesAGuessProveThatAnOrderWouldDeepenADeficit) {
     EXPECT_EQ(reason(0, back, 100ms), Reason::none);
 }
 
-// The holder has room for a fall of 3%, and the investor for any. The gap is taken to be as large
-// as the move of the one name that has opened.
+// The holder has room for a fall of 3%, and the investor for any.
 TEST_F(QuietNames, AHeldUpAgentIsTakenToBeMissingAGapWhileMostHaveYetToOpen) {
     const AccountId holder = add_account(blueprint.firm, 13'000, {{quiet_bank, 0, 1000}});
     start();
@@ -337,8 +336,6 @@ TEST_F(QuietNames, AHeldUpAgentIsTakenToBeMissingAGapWhileMostHaveYetToOpen) {
         return found;
     };
     slide({delta}, 1.01);
-    EXPECT_EQ(reason_when_held_up(holder), Reason::none);
-    slide({delta}, 1.04);
     EXPECT_EQ(reason_when_held_up(holder), Reason::price_move);
     EXPECT_EQ(reason_when_held_up(investor), Reason::none);
     slide(cluster().market().underlyings(), 1.01);

@@ -24,14 +24,11 @@ inline constexpr Duration turn_spare = 500us;
 inline constexpr Duration calm_turn_max = 10ms;
 inline constexpr Duration opening_memory = 100ms;  // Names open one by one.
 // While the agent is held up, prices are taken to stretch this fast: 5% of a usual stock in 100 ms.
+// At the opening they are taken to jump first, by about a scan range.
 inline constexpr double unseen_stretch_per_s = 4;
-// At the opening they are taken to have gapped, once that could soon be `prompt_max` ago.
-inline constexpr Duration gap_wait = 2500us;
-// Such moves are of the whole market, but cost a hedged book at least this part of its gross.
-inline constexpr double lean_min = 0.25;
+inline constexpr double unseen_gap = 1;
 
 static_assert(word_wait + 2 * Settings{}.tick + turn_spare < prompt_max);
-static_assert(gap_wait + 2 * Settings{}.tick + turn_spare < prompt_max);
 static_assert(copy_interval < prompt_max);
 static_assert(calm_turn_max < Settings{}.blind_max);
 static_assert(Settings{}.blind_max + prompt_max <= promised_max);

@@ -271,7 +271,7 @@ void Moments::publish(Instant now) {
     }
     const bool may_gap = now < opening_until_;
     const bool is_calm = !may_gap && digest_.mood.is_sliding == 0;
-    table_.gap.store(may_gap ? digest_.mood.gap : 0, release);
+    table_.may_gap.store(may_gap, release);
     // In a calm market, the turn to another relay or feed is waited out too.
     const Instant seen = std::min(now, prices_due(now) + (is_calm ? prices::relay_lag_max : 0ms));
     table_.watched_until.store(

@@ -141,11 +141,11 @@ struct MoveTable {
     Table<Price> exact;    // The present prices as the feed gave them, for the agent's records.
     Table<std::uint32_t> swung_at;  // By index: the number of an option's last large step.
 
-    alignas(64) std::atomic<Instant> watched_until{};     // Past this, prices may move unseen.
-    std::atomic<std::uint32_t> copies_begun{0};           // It grows before a copy is written over,
-    std::atomic<std::uint32_t> turn{0};                   // and this once a turn's losses are kept.
-    std::atomic<float> gap{0};                            // What the opening may yet bring.
-    std::array<Shard, shards_max * lane_count> shards{};  // By word_of(),
+    alignas(64) std::atomic<Instant> watched_until{};  // Past this, prices may move unseen.
+    std::atomic<std::uint32_t> copies_begun{0};        // It grows before a copy is written over,
+    std::atomic<std::uint32_t> turn{0};                // and this once a turn's losses are kept.
+    std::atomic<bool> may_gap{false};
+    std::array<Shard, shards_max * lane_count> shards{};    // By word_of(),
     std::array<Ladder, shards_max * lane_count> ladders{};  // and likewise.
 
     alignas(64) PriceCauseCounts refusals{};  // The check writes these.

@@ -86,12 +86,12 @@ void SheetTable::prefetch(std::span<const Sheet> sheets) const {
     sheets = sheets.first(std::min(sheets.size(), tuning::batch_max));
     for (const Sheet& sheet : sheets) {
         prefetch_item(lines_, raw(sheet.account));
-        prefetch_item(tails_, raw(sheet.account));
+        prefetch_item(ends_, raw(sheet.account));
     }
     for (const Sheet& sheet : sheets) {
         if (raw(sheet.account) >= lines_.size()) continue;
         const Line& line = lines_[raw(sheet.account)];
-        prefetch_start(std::span(line.rows.load(), tails_[raw(sheet.account)].end)
+        prefetch_start(std::span(line.rows.load(), ends_[raw(sheet.account)])
                            .subspan(sheet.is_change() ? line.of_run.load() : 0));
     }
 }
@@ -106,10 +106,9 @@ void SheetTable::set(const Sheet& sheet) {
 void SheetTable::merge(const Sheet& change) {
     const Line& line = lines_[raw(change.account)];
     if (line.count == none) return;
-    const std::span all(line.rows.load(), tails_[raw(change.account)].end);
+    const std::span all(line.rows.load(), ends_[raw(change.account)]);
     merged_.account = change.account;
     merged_.of_run = line.of_run;
-    merged_.lean = change.lean;
     merged_.rows.clear();
     std::ranges::set_union(change.rows, all.first(line.count).subspan(line.of_run),
                            std::back_inserter(merged_.rows), {}, &Sensitivity::slot,
@@ -144,17 +143,13 @@ void SheetTable::write(std::uint32_t kept, const Sheet& rest) {
     }
     std::ranges::for_each(rest.rows, append);
     std::ranges::for_each(rest.options, append, row_of);
-    tails_[raw(rest.account)].end.store(end, release);
-    tails_[raw(rest.account)].lean.store(rest.lean, release);
+    ends_[raw(rest.account)].store(end, release);
     line.of_run.store(std::min(rest.of_run, count), release);
     line.count.store(count, release);
     line.version.store(version + 2, release);
 }
 
-void SheetTable::forget(AccountId account) {
-    lines_[raw(account)].count.store(none, release);
-    tails_[raw(account)].lean.store(1, release);
-}
+void SheetTable::forget(AccountId account) { lines_[raw(account)].count.store(none, release); }
 
 void SheetTable::keep(AccountId account, const MoveTable& moves, double loss, bool unshared) {
     lines_[raw(account)].kept.store({float_above(loss), moves.turn.load() + 1, unshared}, release);
@@ -202,7 +197,7 @@ bool SheetTable::may_hold_swung(AccountId account, const MoveTable& moves,
     const Line& line = lines_[raw(account)];
     const std::uint32_t version = line.version.load(acquire);
     const std::uint32_t count = line.count.load(acquire);
-    const std::uint32_t end = tails_[raw(account)].end.load(acquire);
+    const std::uint32_t end = ends_[raw(account)].load(acquire);
     if (count >= end || end - count > Sheet::options_max) return true;
     for (const Sensitivity& row : std::span(line.rows.load(acquire), end).subspan(count)) {
         const std::uint32_t option = option_in(row);

@@ -15,7 +15,7 @@ class SheetTable {
 public:
     SheetTable(AccountSlots& accounts, std::size_t slots_max)
         : lines_(accounts),
-          tails_(accounts),
+          ends_(accounts),
           slots_max_(slots_max),
           storage_(accounts.expected() * tuning::deltas_expected * sizeof(Sensitivity)) {}
 
@@ -35,10 +35,6 @@ public:
     // being replaced, or it is large and the agent has not kept that loss.
     [[nodiscard]] std::optional<double> loss(AccountId account, const MoveTable& moves,
                                              MoveTable::Look look, bool unshared) const;
-    // As in a Sheet, and one if there is none.
-    [[nodiscard]] double lean(AccountId account) const {
-        return tails_[raw(account)].lean.load(std::memory_order_relaxed);
-    }
     // False if it is known that none of its options has had a large step after so many.
     [[nodiscard]] bool may_hold_swung(AccountId account, const MoveTable& moves,
                                       std::uint32_t swings) const;
@@ -63,18 +59,13 @@ private:
         std::uint32_t capacity = 0;
     };
 
-    struct Tail {
-        std::atomic<std::uint32_t> end{0};  // Its options follow its rows, up to here.
-        std::atomic<float> lean{1};
-    };
-
     void merge(const Sheet& change);
     // It keeps so many of the first rows, and has those of `rest` after them.
     void write(std::uint32_t kept, const Sheet& rest);
 
     Sheet merged_;
     SharedByAccount<Line> lines_;
-    SharedByAccount<Tail> tails_;
+    SharedByAccount<std::atomic<std::uint32_t>> ends_;  // Its options follow its rows, up to here.
     std::size_t slots_max_;
     // The check may still be reading rows that were left.
     Arena storage_;

@@ -9,8 +9,6 @@ constexpr int sweeps_per_age = 3;
 constexpr std::size_t market_names_min = 5;
 // In scan ranges.
 constexpr float move_ignored = 0.02;
-constexpr float gap_min = 0.25;  // Names have news of their own.
-constexpr float gap_max = 1;
 constexpr float fall_max = 0.99;
 constexpr Duration lead_memory = 60s;
 
@@ -82,9 +80,7 @@ void QuietNames::add(Slot slot, const Contract& contract) {
     if (slot >= names_.size()) {
         names_.resize(slot + 1);
         states_.resize(slot + 1);
-        is_unopened_.resize(slot + 1);
     }
-    unopened_ += 1 - std::exchange(is_unopened_[slot], 1);
     states_[slot] = State::still;
     const auto opening = static_cast<float>(to_double(contract.opening_price));
     names_[slot] = {.sector = static_cast<std::uint32_t>(sector),
@@ -106,7 +102,6 @@ void QuietNames::revise(Slot slot, const Contract& contract) {
 
 void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
     std::size_t movers = 0;
-    float lead = 0;
     for (std::size_t slot = 0; slot < names_.size(); ++slot) {
         Name& name = names_[slot];
         if (states_[slot] == State::ticked || prices[slot] != name.price) {
@@ -119,12 +114,10 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
         sectors_[name.sector].note(name, name.in_sector, name.changed_at == now, is_fresh);
         market_.note(name, name.in_market, name.changed_at == now, is_fresh);
         movers += std::abs(name.in_market.level) > move_ignored ? 1 : 0;
-        lead = std::max(lead, std::abs(name.in_market.level));
     }
     awaits_opening_ =
         market_.opened + std::max(market_names_min, names_.size() * 4 / 5) <= names_.size() &&
         4 * movers > market_.opened;
-    if (awaits_opening_) lead_ = std::clamp(lead, gap_min, gap_max);
     market_.count_votes(now);
     market_.end_sweep();
     for (Group& sector : sectors_) {
@@ -136,14 +129,6 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
         }
         sector.end_sweep();
     }
-}
-
-// In steps, as each change is news for every subscriber.
-float QuietNames::gap_ahead() const {
-    constexpr float steps = 32;
-    const float part =
-        2 * static_cast<float>(unopened_) / static_cast<float>(std::max(names_.size(), 1UL));
-    return std::ceil(steps * lead_ * std::min(part, 1.0F)) / steps;
 }
 
 std::vector<QuietNames::Anchor> QuietNames::anchors() const {

@@ -43,7 +43,6 @@ public:
 
     // True if the name had a guess, which is then void.
     bool on_price(Slot slot) {
-        unopened_ -= std::exchange(is_unopened_[slot], 0);
         return std::exchange(states_[slot], State::ticked) == State::guessed;
     }
 
@@ -55,9 +54,6 @@ public:
     std::span<const Guess> on_tick(Instant now, std::span<const float> prices);
     // A few names, such as futures, have moved, and the rest have yet to tick. They may gap.
     [[nodiscard]] bool awaits_opening() const { return awaits_opening_; }
-    // In scan ranges, for a book that is spread over the market: as far as those few have gone,
-    // and less once most names have opened.
-    [[nodiscard]] float gap_ahead() const;
 
 private:
     enum class State : std::uint8_t { still, ticked, guessed };  // Since the last sweep.
@@ -114,9 +110,6 @@ private:
     Instant swept_at_;
     Instant due_;
     bool awaits_opening_ = false;
-    float lead_ = 0;  // The largest move of a name, when the others were last awaited.
-    std::vector<std::uint8_t> is_unopened_;
-    std::size_t unopened_ = 0;
     std::vector<Guess> changed_;
     std::vector<Guess> inherited_;
     std::vector<std::pair<Slot, float>> anchored_;

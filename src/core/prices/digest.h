@@ -80,8 +80,6 @@ struct Mood {
     // A few names, such as futures, have moved, and the rest have yet to tick. They may gap.
     std::uint32_t awaits_opening = 0;
     std::uint32_t is_sliding = 0;  // The market as a whole has lately moved fast.
-    float gap = 0;                 // As QuietNames::gap_ahead().
-    std::uint32_t padding = 0;
 
     friend constexpr bool operator==(Mood, Mood) = default;
 };

@@ -163,7 +163,7 @@ Instant Survey::on_tick(Instant now) {
         if (std::abs(std::exchange(slid_, 0)) > most) sliding_until_ = now + sliding_memory;
     }
     const auto guesses = quiet_.on_tick(now, prices_);
-    const Mood mood{quiet_.awaits_opening(), now < sliding_until_, quiet_.gap_ahead()};
+    const Mood mood{quiet_.awaits_opening(), now < sliding_until_};
     const bool has_news = std::exchange(digest_.mood, mood) != mood || !guesses.empty();
     // Subscribers may have been told of this place, and then take nothing more for it.
     if (has_news && digest_.swings.until == tape_.place()) tape_.skip();

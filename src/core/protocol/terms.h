@@ -94,7 +94,6 @@ struct Sheet {
     std::uint32_t of_run = 0;       // So many rows, the first, are for the holdings of its run.
     std::vector<Sensitivity> rows;  // The others ascend by slot.
     std::vector<std::uint32_t> options;  // Their indexes, ascending, or `any_option` for too many.
-    float lean = 1;  // What all names moving together cost it, as a part of its gross.
 
     [[nodiscard]] bool is_change() const { return of_run == change; }
 

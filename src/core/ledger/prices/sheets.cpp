@@ -13,7 +13,7 @@ constexpr std::size_t rows_per_sheet = 24;
 static Sheet change_between(const Sheet& before, const Sheet& after) {
     const auto old_rows = std::span(before.rows).subspan(before.of_run);
     const auto new_rows = std::span(after.rows).subspan(after.of_run);
-    Sheet change{.account = after.account, .of_run = Sheet::change, .lean = after.lean};
+    Sheet change{.account = after.account, .of_run = Sheet::change};
     std::ranges::set_difference(old_rows, new_rows, std::back_inserter(change.rows), {},
                                 &Sensitivity::slot, &Sensitivity::slot);
     for (Sensitivity& gone : change.rows) gone = {gone.slot};
@@ -22,20 +22,6 @@ static Sheet change_between(const Sheet& before, const Sheet& after) {
     std::ranges::set_symmetric_difference(before.options, after.options,
                                           std::back_inserter(change.options));
     return change;
-}
-
-static float lean_of(std::span<const Sensitivity> rows, const model::Underlyings& underlyings) {
-    double by_fall = 0;
-    double by_rise = 0;
-    double gross = 0;
-    for (const Sensitivity& row : rows) {
-        const double stride = underlyings.stride(row.slot);
-        by_fall += row.fall * stride;
-        by_rise += row.rise * stride;
-        gross += std::max({row.fall, row.rise, 0.0F}) * stride;
-    }
-    const double net = std::max(by_fall, by_rise);
-    return net < gross ? static_cast<float>(std::max(net, 0.0) / gross) : 1;
 }
 
 void Listing::on_fill(const Reference& reference, const DropEvent& fill, const Marks& marks) {
@@ -116,7 +102,6 @@ double Sheets::follow(Instant now, AccountId id, double audience, const Room& ro
     if (listing.is_sent && !is_due(age)) return 0;
 
     std::ranges::sort(std::span(next_.rows).subspan(next_.of_run), {}, &Sensitivity::slot);
-    next_.lean = lean_of(rows, marks_.underlyings());
     const bool is_change =
         listing.is_sent &&
         std::ranges::equal(rows.first(next_.of_run), listed.first(listing.sheet.of_run));
