@@ -45,7 +45,7 @@ The runs were at full size on a quiet 32-core machine, and already had a first f
 | The lender's extra for bursts is gone, and the ceiling is the only cap. A busy account's is half as high again, up to 85% of the spare. | The extra was in no terms, so it wore the allowance down. |
 | A word fills one cache line, apart from its ladder, and an order fetches only its own shard's. | Each order had fetched 14 lines of words. Not timed apart. |
 
-None of these is a rule that a promise rests on. The guess is a best effort during stalls, and the rest is policy within the pledges.
+The first three [were taken out again](#the-smaller-guess-lost). None of these is a rule that a promise rests on. The guess is a best effort during stalls, and the rest is policy within the pledges.
 
 ## What it gains
 
@@ -70,7 +70,20 @@ At full size, in turn, for 8 s. **The host was crowded:** the cores waited 49 to
 | `shock` 8227 | 113,000; 95,000 | 104,000; 107,000 | 223,000; 211,000 | 0; 0 |
 
 None had a violation. Roomy accounts were still denied nearly as often as the average. The stops on 8225 were not traced.
-On a quiet host most approvals over the true limit come at the opening gap, so the smaller guess must still be judged on one.
+
+## The smaller guess lost
+
+On a quiet host, `day` 8615 then approved 108 orders over the true limit after 5 ms. So one build played that day for 10 s with each guess in turn, four times. None had a violation.
+
+| | A whole scan range on the gross | The smaller guess |
+| --- | --- | --- |
+| Denied, thousands per million | 160; 152; 182; 175 | 172; 175; 181; 193 |
+| Over the true limit at their instant | 86; 141; 132; 132 | 217; 198; 194; 238 |
+| After 5 ms | 0; 0; 12; 0 | 0; 16; 1; 0 |
+| The slowest, in ms after its tick | 3.0; 4.0; 6.9; 3.6 | 4.9; 5.7; 5.0; 4.7 |
+
+It saved no orders, and used up the whole margin of the 5 ms at the opening gap. So the larger guess is back, and the smaller is [a patch](../experiments/smaller_guess.patch).
+The 6.9 ms came a second after the opening, so it has another cause, which is not traced. Simulated time had shown a large gain and no cost.
 
 ## Tried, and not kept
 

@@ -94,7 +94,7 @@ These runs kept no figures for each gateway, so the tail is given by time and by
 | `chaos` | 0; 0; 1 | 0; 0; 1 | 0; 0; 1 | 0; 0; 1 |
 
 **Both counts rose:** from 158 to 337, and from 1 to 112. The aim was no rise. The audit found no violation in them, as only the 50 ms bound holds in a stall.
-Most come from one run, the quiet `day`, so a crowded host is no excuse. They were not traced. Earlier bursts [came at the opening gap](two-words.md#approvals-over-the-true-limit), where a late agent now [assumes a smaller move](bearing-the-move.md#what-was-built), so that is the first thing to look at.
+Most come from one run, the quiet `day`, so a crowded host is no excuse. That build's late agents assumed a smaller move at the opening gap, [which made it worse, and is undone](bearing-the-move.md#the-smaller-guess-lost).
 
 ## The targets, and what stands in the way
 
