@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
-
 namespace headroom::model {
 namespace {
 
@@ -58,23 +56,59 @@ TEST_F(FirstTicks, AreNoneForANameThatMovesLessAndStopsWithAllTheOthers) {
     EXPECT_EQ(guesses_, std::vector<float>(11, 0));
 }
 
-TEST(KnownIssueOfQuietNames, OneThatHaltsJustBeforeAFallIsEstimatedThoughAllThenStandStill) {
-    QuietNames names(2s);
-    std::vector<float> prices(11, 100);
-    for (QuietNames::Slot slot = 0; slot < prices.size(); ++slot)
-        names.add(slot, {.scan_range = 0.1, .opening_price = price_near(100)});
-    bool is_estimated = false;
-    for (int turn = 0; turn < 100; ++turn) {  // Sweeps come at every seventh.
-        if (turn <= 22) {
-            for (float& price : prices) price += 0.01F;
-        } else if (turn == 26) {
-            for (float& price : std::span(prices).subspan(1)) price *= 0.9F;
+// Eleven names flicker, and the others fall by a tenth around the first one's last tick. The
+// parameter shifts all that against the sweeps, which are 667 ms apart.
+class HaltedName : public testing::TestWithParam<int> {
+protected:
+    struct Story {
+        int last_tick_ms = 0;  // These two count from the start of the fall.
+        int still_from_ms = 0;
+        int fall_ms = 1;
+        float own_part = 0;  // Of the fall, which it makes until it halts.
+    };
+
+    static float last_guess(Story story) {
+        QuietNames names(2s);
+        std::vector<float> prices(11, 100);
+        for (QuietNames::Slot slot = 0; slot < prices.size(); ++slot)
+            names.add(slot, {.scan_range = 0.1, .opening_price = price_near(100)});
+        float guess = 0;
+        for (int ms = -2000 - GetParam(); ms < 6000; ++ms) {
+            const float fall = 10 * std::clamp(float(ms + 1) / float(story.fall_ms), 0.0F, 1.0F);
+            const float noise = (ms + 10'000) / 23 % 2 == 0 ? 0.01F : 0.02F;
+            if (ms <= story.still_from_ms)
+                std::fill(prices.begin() + 1, prices.end(), 100 - fall + noise);
+            if (ms <= story.last_tick_ms)
+                prices[0] = 100 - story.own_part * fall + (ms == story.last_tick_ms ? 0 : noise);
+            for (const auto [slot, move] : names.on_tick(Instant{} + (ms + 10'000) * 1ms, prices)) {
+                EXPECT_EQ(slot, 0);
+                guess = move;
+            }
         }
-        for (const auto [slot, move] : names.on_tick(Instant{} + turn * 100ms, prices))
-            is_estimated = is_estimated || (slot == 0 && move < -0.09);
+        return guess;
     }
-    support::known_issue("halt_just_before_a_fall", is_estimated, {.right = true, .wrong = false});
+};
+
+TEST_P(HaltedName, IsEstimatedThoughAllStandStillAfterTheFall) {
+    for (const int last_tick_ms : {-400, -50, -1})
+        EXPECT_NEAR(last_guess({.last_tick_ms = last_tick_ms}), -0.1, 0.002) << last_tick_ms;
 }
+
+TEST_P(HaltedName, IsEstimatedThoughTheOthersOnlyFlicker) {
+    EXPECT_NEAR(last_guess({.last_tick_ms = -20, .still_from_ms = 6000}), -0.1, 0.002);
+}
+
+TEST_P(HaltedName, IsEstimatedForTheRestOfASlideAfterWhichAllStandStill) {
+    EXPECT_NEAR(
+        last_guess({.last_tick_ms = 200, .still_from_ms = 300, .fall_ms = 300, .own_part = 1}),
+        -0.035, 0.002);
+}
+
+TEST_P(HaltedName, IsNoneIfItTicksAfterTheFallAndStopsWithTheOthers) {
+    EXPECT_EQ(last_guess({.last_tick_ms = 100, .still_from_ms = 150}), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(AtEachPhase, HaltedName, testing::Range(0, 667, 83));
 
 using DriftedNames = FirstTicks;
 

@@ -11,6 +11,17 @@ constexpr std::size_t market_names_min = 5;
 constexpr float move_ignored = 0.02;
 constexpr float fall_max = 0.99;
 constexpr Duration lead_memory = 60s;
+constexpr Duration glance_interval = 10ms;
+// The ticks of one moment may be seen so far apart, in neighbouring glances.
+constexpr float moment_ms = 30;
+// Fewer, with no change between two sweeps, may be a stray print and its correction.
+constexpr int flicker_changes_min = 3;
+constexpr float whole_price = 65'536;
+
+std::uint16_t part_ignored(const Contract& contract) {
+    return static_cast<std::uint16_t>(move_ignored * std::min(contract.scan_range, 1.0) *
+                                      whole_price);
+}
 
 float median_of(std::vector<float>& all) {
     const auto middle = all.begin() + std::ssize(all) / 2;
@@ -33,19 +44,29 @@ void QuietNames::Name::move_to(float to) {
     }
 }
 
-void QuietNames::Group::note(Name& name, Vote& vote, bool has_changed, bool is_fresh) {
+void QuietNames::Group::note(const Name& name, const Trace& trace, Vote& vote, bool has_changed,
+                             bool is_fresh) {
     if (has_changed) {
         vote.level += name.step;
         vote.is_new = true;
         steps.push_back(name.step);
+        moved_times_ms.push_back(trace.moved_ms);
     }
     if (vote.is_new) votes.push_back(&vote);
     ++opened;
     fresh += is_fresh ? 1 : 0;
 }
 
+// A tick at the very moment of the move may have come before it, unless the name has moved too.
+bool QuietNames::Group::was_seen_by(const Name& name, const Trace& trace) const {
+    const float later_ms = static_cast<float>(trace.ticked_ms) - moved_ms;
+    return later_ms > moment_ms ||
+           (later_ms >= -moment_ms && 2 * std::abs(name.step) >= std::abs(moved));
+}
+
 void QuietNames::Group::count_votes(Instant now) {
     step = moved = 0;
+    moved_ms = moved_times_ms.empty() ? 0 : median_of(moved_times_ms);
     if (opened < market_names_min || votes.size() < std::min(market_names_min, opened / 2 + 1))
         return;
     std::vector<float> figures(votes.size());
@@ -68,6 +89,7 @@ void QuietNames::Group::count_votes(Instant now) {
 void QuietNames::Group::end_sweep() {
     votes.clear();
     steps.clear();
+    moved_times_ms.clear();
     opened = fresh = 0;
 }
 
@@ -80,9 +102,11 @@ void QuietNames::add(Slot slot, const Contract& contract) {
     if (slot >= names_.size()) {
         names_.resize(slot + 1);
         states_.resize(slot + 1);
+        traces_.resize(slot + 1);
     }
     states_[slot] = State::still;
     const auto opening = static_cast<float>(to_double(contract.opening_price));
+    traces_[slot] = {.price = opening, .moved_to = opening, .ignored = part_ignored(contract)};
     names_[slot] = {.sector = static_cast<std::uint32_t>(sector),
                     .stated = opening,
                     .scan_range = static_cast<float>(contract.scan_range),
@@ -95,24 +119,44 @@ void QuietNames::add(Slot slot, const Contract& contract) {
 void QuietNames::revise(Slot slot, const Contract& contract) {
     Name& name = names_[slot];
     name.scan_range = static_cast<float>(contract.scan_range);
+    traces_[slot].ignored = part_ignored(contract);
     const auto stated = static_cast<float>(to_double(contract.opening_price));
     if (std::exchange(name.stated, stated) != stated)
         name.is_superseded = name.awaits_stated = stated != name.price;
+}
+
+void QuietNames::glance(Instant now, std::span<const float> prices) {
+    glance_due_ = now + glance_interval;
+    const auto ms = static_cast<std::uint16_t>(
+        std::clamp<std::int64_t>((now - swept_at_) / 1ms, 1, UINT16_MAX));
+    for (std::size_t slot = 0; slot < traces_.size(); ++slot) {
+        Trace& trace = traces_[slot];
+        const float price = prices[slot];
+        const bool has_ticked = std::exchange(trace.price, price) != price;
+        const bool has_moved = std::abs(price - trace.moved_to) * whole_price >
+                               std::abs(price) * static_cast<float>(trace.ignored);
+        trace.changes += has_ticked ? 1 : 0;
+        trace.ticked_ms = has_ticked ? ms : trace.ticked_ms;
+        trace.moved_ms = has_moved ? ms : trace.moved_ms;
+        trace.moved_to = has_moved ? price : trace.moved_to;
+    }
 }
 
 void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
     std::size_t movers = 0;
     for (std::size_t slot = 0; slot < names_.size(); ++slot) {
         Name& name = names_[slot];
-        if (states_[slot] == State::ticked || prices[slot] != name.price) {
+        const Trace& trace = traces_[slot];
+        const bool flickers = name.guess == 0 && trace.changes >= flicker_changes_min;
+        if (states_[slot] == State::ticked || prices[slot] != name.price || flickers) {
             name.changed_at = now;
             name.has_ticked_again = std::exchange(name.has_ticked, true);
             name.move_to(prices[slot]);
         }
         if (!name.has_ticked || name.stated == 0) continue;
         const bool is_fresh = now - name.changed_at < age_max_;
-        sectors_[name.sector].note(name, name.in_sector, name.changed_at == now, is_fresh);
-        market_.note(name, name.in_market, name.changed_at == now, is_fresh);
+        sectors_[name.sector].note(name, trace, name.in_sector, name.changed_at == now, is_fresh);
+        market_.note(name, trace, name.in_market, name.changed_at == now, is_fresh);
         movers += std::abs(name.in_market.level) > move_ignored ? 1 : 0;
     }
     awaits_opening_ =
@@ -126,6 +170,7 @@ void QuietNames::follow_markets(Instant now, std::span<const float> prices) {
         } else {
             sector.level += market_.step;
             sector.moved = market_.moved;
+            sector.moved_ms = market_.moved_ms;
         }
         sector.end_sweep();
     }
@@ -135,6 +180,7 @@ std::vector<QuietNames::Anchor> QuietNames::anchors() const {
     QuietNames next(age_max_);
     next.sectors_.resize(sectors_.size());
     next.states_.resize(names_.size());
+    next.traces_.resize(names_.size());
     next.names_.reserve(names_.size());
     std::vector<float> prices(names_.size());
     std::ranges::transform(names_, prices.begin(), [](const Name& name) {
@@ -167,25 +213,33 @@ void QuietNames::take_inherited(Instant now) {
     }
 }
 
-std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<const float> prices) {
-    changed_.clear();
-    if (now < due_) return changed_;
-    const Instant swept_before = std::exchange(swept_at_, now);
-    due_ = now + age_max_ / sweeps_per_age;
-    follow_markets(now, prices);
+void QuietNames::credit_ticks(Instant now, Instant swept_before) {
     const bool is_all_still = std::ranges::find(names_, now, &Name::changed_at) == names_.end();
-    for (Name& name : names_) {
+    for (std::size_t slot = 0; slot < names_.size(); ++slot) {
+        Name& name = names_[slot];
+        Trace& trace = traces_[slot];
         const Group& sector = sectors_[name.sector];
-        // It stopped only when all others did, so its market has gone nowhere without it.
-        if (is_all_still && name.has_ticked_again && name.changed_at == swept_before)
+        // It stopped with all others, so its market has gone nowhere without it.
+        if (is_all_still && name.has_seen_move && name.changed_at == swept_before)
             name.followed = sector.level;
         if (name.changed_at == now) {
             // It may have stopped anywhere since the last sweep, so it is given what it has moved.
             name.followed =
                 sector.level - sector.moved +
                 std::clamp(name.step, std::min(sector.moved, 0.0F), std::max(sector.moved, 0.0F));
+            name.has_seen_move = name.has_ticked_again && sector.was_seen_by(name, trace);
         }
+        trace.ticked_ms = trace.moved_ms = trace.changes = 0;
     }
+}
+
+std::span<const QuietNames::Guess> QuietNames::on_tick(Instant now, std::span<const float> prices) {
+    changed_.clear();
+    if (now >= std::min(due_, glance_due_)) glance(now, prices);
+    if (now < due_) return changed_;
+    due_ = now + age_max_ / sweeps_per_age;
+    follow_markets(now, prices);
+    credit_ticks(now, std::exchange(swept_at_, now));
     take_inherited(now);
     for (std::size_t slot = 0; slot < names_.size(); ++slot) {
         Name& name = names_[slot];

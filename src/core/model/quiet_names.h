@@ -64,6 +64,16 @@ private:
         float ahead = 0;  // Of its market, when that last moved with it.
         bool is_new = false;
     };
+    // What a name has done since the last sweep, whose samples alone can't tell whether it stopped
+    // before its market moved. Times are in milliseconds after that sweep, and zero is never.
+    struct Trace {
+        float price = 0;
+        float moved_to = 0;  // By its last move that is not ignored.
+        std::uint16_t ticked_ms = 0;
+        std::uint16_t moved_ms = 0;
+        std::uint16_t changes = 0;
+        std::uint16_t ignored = 0;  // As a part of the price, in 65,536ths.
+    };
     struct Name {
         std::uint32_t sector = 0;
         float stated = 0;
@@ -77,6 +87,7 @@ private:
         Instant changed_at;
         bool has_ticked = false;
         bool has_ticked_again = false;  // The first may be an old price, which a new node is sent.
+        bool has_seen_move = false;     // Its market's, in the sweep in which it last changed.
         bool awaits_stated = false;
         bool is_superseded = false;  // Its price is from before the stated one.
 
@@ -85,30 +96,38 @@ private:
 
     struct Group {
         float level = 0;
-        std::vector<Vote*> votes;  // The new ones. These four are filled by a sweep.
-        std::vector<float> steps;  // Of the names that have changed since the sweep before.
+        std::vector<Vote*> votes;  // The new ones. These five are filled by a sweep.
+        std::vector<float> steps;  // Of the names that have changed since the sweep before,
+        std::vector<float> moved_times_ms;  // as in their Traces.
         std::size_t opened = 0;
         std::size_t fresh = 0;
-        float step = 0;   // Of the level, since the sweep before.
-        float moved = 0;  // As much of that as most of those names have made.
+        float step = 0;      // Of the level, since the sweep before.
+        float moved = 0;     // As much of that as most of those names have made.
+        float moved_ms = 0;  // When half of them had made it.
         Instant counted_at;
 
-        void note(Name& name, Vote& vote, bool has_changed, bool is_fresh);
+        void note(const Name& name, const Trace& trace, Vote& vote, bool has_changed,
+                  bool is_fresh);
+        [[nodiscard]] bool was_seen_by(const Name& name, const Trace& trace) const;
         void count_votes(Instant now);
         void end_sweep();
     };
 
+    void glance(Instant now, std::span<const float> prices);
+    void credit_ticks(Instant now, Instant swept_before);
     void take_inherited(Instant now);
     void follow_markets(Instant now, std::span<const float> prices);
 
     const Duration age_max_;
     std::vector<State> states_;
     std::vector<Name> names_;
+    std::vector<Trace> traces_;
     std::vector<std::uint32_t> sector_ids_;
     std::vector<Group> sectors_;
     Group market_;
     Instant swept_at_;
     Instant due_;
+    Instant glance_due_;
     bool awaits_opening_ = false;
     std::vector<Guess> changed_;
     std::vector<Guess> inherited_;
