@@ -3,6 +3,7 @@
 #include "archive/pack.h"
 #include "journal/keeper_view.h"
 #include "journal/messages.h"
+#include "journal/record.h"
 #include "journal/users.h"
 #include "lookup/inquests.h"
 #include "records/shard_records.h"
@@ -200,19 +201,42 @@ private:
     std::uint32_t tools_ = 100;
 };
 
+// A keeper has each shard's entries since the older of its standbys' saved checkpoints, and whole
+// segments around them. Those are saved about once in a life, so its size at any moment mostly
+// shows their phase. See journal/bugs/keepers-bound-was-a-phase.md.
 TEST_F(Archiving, KeepersStayBoundedThroughManyLivesOfAGateway) {
-    start();
-    // The size falls at each checkpoint, so one look in each life would mostly show its phase.
-    std::array<std::uint64_t, 3> peaks{};  // Of four lives each.
-    for (std::size_t life = 0; life < 12; ++life) {
-        for (int look = 0; look <= 30; ++look) {
-            look < 30 ? trade(100ms) : replace_gateway();
-            peaks[life / 4] = std::max(peaks[life / 4], bytes_on(keeper));
+    const auto older_checkpoint = [&] {
+        std::vector<journal::Index> saved;
+        for (std::uint32_t index = 0; index < 3; ++index) {
+            const auto files = cluster().disk({Role::ledger, index}).snapshot();
+            const auto file = files.find("shard-0.checkpoint");
+            if (file == files.end()) continue;
+            saved.push_back(journal::parse_record(file->second.written, 0).value().header.index);
         }
+        saved.resize(3);
+        std::ranges::sort(saved);
+        return saved[1];
+    };
+    const auto last_segment = [&](const std::string& log) {
+        const auto files = cluster().disk(keeper).snapshot();
+        return std::stoi(std::prev(files.lower_bound(log + "."))->first.substr(log.size() + 1));
+    };
+    start();
+    std::map<std::string, int> lives_seen;
+    std::array<int, 2> segments{};  // That have been begun, after six lives and after twelve.
+    for (std::size_t life = 0; life < 12; ++life) {
+        trade(3s);
+        replace_gateway();
+        const journal::Index needless = older_checkpoint();
+        world().run_for(1s);
+        ASSERT_GE(info(journal::journal_of_shard(0)).dropped, needless) << life;
+        for (const auto& [name, file] : cluster().disk(keeper).snapshot()) {
+            ASSERT_LE(++lives_seen[name], 2) << name;
+            ASSERT_LE(file.size, 2 * blueprint.keeper_sizes.segment_bytes) << name;
+        }
+        segments[life / 6] = last_segment("bulk") + last_segment("ledger");
     }
-    const auto ledger = info(journal::journal_of_shard(0));
-    EXPECT_GT(ledger.dropped, ledger.last * 9 / 10);
-    EXPECT_LE(std::max(peaks[1], peaks[2]), peaks[0] + (64 << 10));
+    EXPECT_LE(segments[1] - segments[0], segments[0] * 11 / 10);
 }
 
 TEST_F(Archiving, NothingIsDroppedThatIsNotOnTheArchiversDisk) {
