@@ -9,6 +9,8 @@ namespace {
 
 constexpr AccountId borrower{3};
 
+ShardPlaces odd_places() { return {Placement({.shards = 2}), 1}; }
+
 LoanAsk ask_for(std::uint64_t number, std::int64_t need, std::int64_t want) {
     return {.shard = 1,
             .account = borrower,
@@ -24,7 +26,7 @@ std::int64_t lent(Till& till, const LoanAsk& ask) {
 }
 
 TEST(Till, LendsAllOfANeedOrNothingAndAtMostHalfOfTheRest) {
-    Till till(2, 8);
+    Till till(odd_places(), 8);
     till.open(5);
     till.put(borrower, {1000});
     EXPECT_EQ(lent(till, ask_for(1, 1001, 2000)), 0);
@@ -35,7 +37,7 @@ TEST(Till, LendsAllOfANeedOrNothingAndAtMostHalfOfTheRest) {
 }
 
 TEST(Till, ARefillGetsAtMostHalfOfWhatIsLeftAndAPingNothing) {
-    Till till(2, 8);
+    Till till(odd_places(), 8);
     till.open(5);
     till.put(borrower, {1000});
     EXPECT_EQ(lent(till, ask_for(1, 0, 0)), 0);
@@ -45,7 +47,7 @@ TEST(Till, ARefillGetsAtMostHalfOfWhatIsLeftAndAPingNothing) {
 }
 
 TEST(Till, IgnoresRepeatsOtherTermsAndOtherShardsAccounts) {
-    Till till(2, 8);
+    Till till(odd_places(), 8);
     till.open(5);
     till.put(borrower, {1000});
     ASSERT_EQ(lent(till, ask_for(2, 1, 1)), 1);
@@ -75,7 +77,7 @@ protected:
         return till.lend(ask_for(++number, need, need), &lack).value();
     }
 
-    Till till{2, 8};
+    Till till{odd_places(), 8};
     std::uint64_t number = 0;
 };
 
@@ -104,7 +106,7 @@ TEST_F(Drawers, MoneyMakesUpWhatTheyLack) {
 }
 
 TEST(Till, EveryUnitIsLentOrTakenBackOnce) {
-    Till till(2, 8);
+    Till till(odd_places(), 8);
     till.open(5);
     std::atomic<std::int64_t> replied = 0;
     std::jthread lender([&](const std::stop_token& stop) {

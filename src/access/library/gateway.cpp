@@ -204,7 +204,7 @@ std::optional<AccountId> Gateway::find_account(std::string_view name) {
     parts_->await_names();
     const Reference& reference = parts_->latest_reference();
     const auto place = reference.find_account(name);
-    if (!place || parts_->unheard[parts_->cluster_file.settings.topology.shard_of(*place)] ||
+    if (!place || parts_->unheard[parts_->core.board().shard_of(*place)] ||
         parts_->core.board().has_left(reference.full_id_at(*place)))
         return std::nullopt;
     return reference.full_id_at(*place);
@@ -283,8 +283,7 @@ std::optional<std::uint32_t> Gateway::exchange_of(InstrumentId instrument) const
 }
 
 Reason Gateway::stop_of(std::uint64_t trader, AccountId account) const {
-    const std::uint32_t shard =
-        parts_->cluster_file.settings.topology.shard_of(without_generation(account));
+    const std::uint32_t shard = parts_->core.board().shard_of(without_generation(account));
     const auto word = parts_->core.board().traders.word_on(TraderKey{trader}, shard);
     if (word.is_killed) return Reason::kill_switch;
     return word.is_latched ? Reason::execution_limit : Reason::none;

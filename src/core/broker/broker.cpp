@@ -656,8 +656,7 @@ private:
             if (fills.empty()) return;
             const Ticket& leg = *orders_.ticket(fills.front().ticket);
             const SpreadTickets spread = orders_.spread_of(leg);
-            auto& copy =
-                clearing_.drop_copy(settings_.topology.shard_of(leg.terms.request.account));
+            auto& copy = clearing_.drop_copy(clearing_.shard_of(leg.terms.request.account));
             const std::uint64_t first = copy.end();
             const Quantity most = spread.most_booked();
             for (OvertakingFill& fill : fills) book_after_waiting(now, fill.arrival);

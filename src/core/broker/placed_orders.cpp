@@ -279,7 +279,7 @@ void PlacedOrders::record_names(const Ticket& ticket, const Terms& terms,
 }
 
 void PlacedOrders::tell_ledger(const DropEvent& event) {
-    if (!follows_v5_) clearing_.drop_copy(topology_.shard_of(event.account)).push(event);
+    if (!follows_v5_) clearing_.drop_copy(clearing_.shard_of(event.account)).push(event);
 }
 
 // The list of a login's orders must hold their last terms, or the ledger would free too much.

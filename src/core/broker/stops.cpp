@@ -11,7 +11,7 @@ void Stops::tell_ledgers() {
     for (const AccountId account : std::exchange(changed_, {})) {
         const bool stops = causes_.contains(account);
         if (stops ? !told_.insert(account).second : told_.erase(account) == 0) continue;
-        const std::uint32_t shard = topology_.shard_of(account);
+        const std::uint32_t shard = clearing_.shard_of(account);
         venue::DropCopy& copy = clearing_.drop_copy(shard);
         copy.push({.account = account, .kind = stops ? DropKind::doubted : DropKind::cleared});
         if (stops) unconfirmed_[shard] = copy.end();

@@ -74,7 +74,7 @@ void Absences::work(Instant now, const std::deque<ShardLink>& links) {
 bool Absences::are_fills_reported(std::uint32_t shard) {
     bool are_all = true;
     around_.board.slots.for_each([&](AccountId account) {
-        if (around_.settings.topology.shard_of(account) != shard ||
+        if (around_.board.shard_of(account) != shard ||
             (purses_[account].exchanges_due & left_) == 0) {
             return;
         }
@@ -93,7 +93,7 @@ void Absences::list_orders(std::span<AbsenceReport> reports) const {
     orders_.for_each_leg([&](const OpenOrder& order, const OpenOrders::Leg& leg) {
         const auto exchange =
             static_cast<std::uint8_t>(around_.board.exchange_of(order.instrument, order.venue));
-        AbsenceReport* report = by_shard[around_.settings.topology.shard_of(order.account)];
+        AbsenceReport* report = by_shard[around_.board.shard_of(order.account)];
         if ((left_ >> exchange & 1) == 0 || leg.open <= 0 || report == nullptr) return;
         const auto stop = stops.find(leg.serial);
         const Price price = stop != stops.end() ? stop->second : leg.price;

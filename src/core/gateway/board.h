@@ -26,6 +26,7 @@
 #include "gateway/venue_names.h"
 #include "model/model.h"
 #include "protocol/budget.h"
+#include "protocol/placement.h"
 
 namespace headroom::gateway {
 
@@ -120,12 +121,12 @@ struct Board {
           moves(instruments_max - options_min, options_min),
           sheets(slots, instruments_max - options_min),
           tallies_expected(std::min(accounts_expected / 2, slots.expected())) {
-        accounts.on_new(
-            [this](AccountLine& line, AccountId id) { line.shard = this->topology.shard_of(id); });
+        accounts.on_new([this](AccountLine& line, AccountId id) { line.shard = shard_of(id); });
     }
 
     const model::Model& model;
     const Topology topology;
+    const Placement placement{topology};
     AccountSlots slots;
     SharedByAccount<AccountLine> accounts{slots};
     SharedByAccount<ScenarioLine> scenario_lines{slots};
@@ -159,6 +160,8 @@ struct Board {
     SpentLoans spent_loans;
 
     alignas(64) std::atomic<std::uint64_t> copied_serial{0};
+
+    [[nodiscard]] std::uint32_t shard_of(AccountId id) const { return placement.shard_of(id); }
 
     // Whether it has heard that another account has the place of the one with this full id.
     [[nodiscard]] bool has_left(AccountId full) const {

@@ -105,7 +105,7 @@ void Checker::allow_for_own_order(const Order& amend) {
     const OwnOrders::Known old = own_orders_->replaced_by(amend);
     judge_.credit().set_replaces_a_close(old.closes);
     if (old.trader == TraderKey{}) return;
-    const auto word = board_.traders.word_on(old.trader, board_.topology.shard_of(amend.account));
+    const auto word = board_.traders.word_on(old.trader, board_.shard_of(amend.account));
     if (trader_ == TraderKey{} || word.is_killed || word.is_latched) judge_.set_trader(old.trader);
 }
 

@@ -25,8 +25,8 @@ Closings::~Closings() {
 }
 
 Closings::Counted Closings::look_up(const ClosingKey& key) const {
-    const ClientTerms terms = board_.client_terms.terms_of(board_.topology.shard_of(key.account),
-                                                           key.account, key.instrument);
+    const ClientTerms terms =
+        board_.client_terms.terms_of(board_.shard_of(key.account), key.account, key.instrument);
     if (terms.counts_cost(key.side)) return Counted::cost;
     return terms.counts_lots(key.side) ? Counted::lots : Counted::no;
 }
@@ -153,7 +153,7 @@ void Closings::give_up(std::span<const AccountId> accounts) {
 
 void Closings::give_up_locates(std::uint32_t shard) {
     const auto is_its_short_sale = [&](const ClosingKey& key) {
-        return key.right == Right::sell_short && board_.topology.shard_of(key.account) == shard;
+        return key.right == Right::sell_short && board_.shard_of(key.account) == shard;
     };
     give_up_if(is_its_short_sale);
     for (const auto& [key, totals] : totals_) {

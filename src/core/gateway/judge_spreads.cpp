@@ -37,8 +37,7 @@ Reason Judge::share_out_price() {
         if (board_.exchange_of(leg.instrument, leg.venue) !=
                 board_.exchange_of(first.instrument, first.venue) ||
             (leg.venue != usual_venue &&
-             check_route(board_,
-                         board_.shards[board_.topology.shard_of(without_generation(leg.account))],
+             check_route(board_, board_.shards[board_.shard_of(without_generation(leg.account))],
                          leg) == Reason::invalid_order))
             return Reason::invalid_order;
         const InstrumentLine& line = board_.instruments[index_of(leg.instrument)];

@@ -41,7 +41,7 @@ public:
 
 private:
     [[nodiscard]] bool is_lacking(const Corrected& each) const {
-        return each.number > counts_[board_.topology.shard_of(each.account)];
+        return each.number > counts_[board_.shard_of(each.account)];
     }
 
     Board& board_;

@@ -122,7 +122,7 @@ void Life::forget_last_session(const BudgetUpdate& first) {
         if (raw(each.account) < board.accounts.size()) held.add(each.account);
     }
     board.slots.for_each([&](AccountId account) {
-        if (board.topology.shard_of(account) != first.shard) return;
+        if (board.shard_of(account) != first.shard) return;
         board.accounts[raw(account)].early_stop.clear();
         if (held.has(account)) return board.sheets.forget(account);
         if (!purses_.holds_any(account)) return forget(account, /*is_dismissal=*/false);

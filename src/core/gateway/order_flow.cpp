@@ -231,7 +231,7 @@ bool OrderFlow::follows_its_order(const RingRecord& amend, VenueId& venue) const
     venue = order->venue;
     const Board& board = around_.board;
     const std::uint32_t exchange = board.exchange_of(order->instrument, venue);
-    const ShardLine& shard = board.shards[board.topology.shard_of(order->account)];
+    const ShardLine& shard = board.shards[board.shard_of(order->account)];
     return (amend.venue == usual_venue || exchange_at(amend.venue) == exchange) &&
            (shard.exchanges_killed.load() >> exchange & 1) == 0;
 }
@@ -239,8 +239,7 @@ bool OrderFlow::follows_its_order(const RingRecord& amend, VenueId& venue) const
 // The check knows only the name on the amend, and not whose its order is.
 bool OrderFlow::amends_for_stopped_trader(const RingRecord& amend) const {
     return traders_.knows_any() &&
-           traders_.is_stopped(orders_.find(amend.related),
-                               around_.settings.topology.shard_of(amend.account));
+           traders_.is_stopped(orders_.find(amend.related), around_.board.shard_of(amend.account));
 }
 
 // The check lets an amend to fewer lots pass if it is not told the old price.

@@ -62,8 +62,7 @@ public:
     [[nodiscard]] MarkSpan span_of(AccountId account, InstrumentId id,
                                    const model::Specification& specification, model::Mark mark,
                                    float ranges = model::jump_ranges) const {
-        return gateway::span_of(board_, board_.topology.shard_of(account), id, specification, mark,
-                                ranges);
+        return gateway::span_of(board_, board_.shard_of(account), id, specification, mark, ranges);
     }
     [[nodiscard]] float guess(model::Underlyings::Slot slot) const {
         return read_shared(board_.moves.guesses[slot]);

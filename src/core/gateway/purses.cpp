@@ -80,7 +80,7 @@ void Purses::set_counting(AccountId account, bool counting) {
 
 void Purses::make_due(AccountId account) {
     if (std::exchange(purses_[raw(account)].due, true)) return;
-    due_[raw(account) % due_.size()].push_back(account);
+    due_[board_.shard_of(account)].push_back(account);
 }
 
 // Each change may cost the check thread a cache line, so it is rounded up by a little of what is
@@ -105,7 +105,7 @@ void Purses::take_loan(const RingRecord& approval, Purse& purse) {
     }
     const OrderId id{{approval.incarnation, approval.connection}, approval.sequence};
     if (loan == nullptr || loan->order != id) return;
-    if (loan->term == board_.lenders[board_.topology.shard_of(approval.account)].term.load()) {
+    if (loan->term == board_.lenders[board_.shard_of(approval.account)].term.load()) {
         tally_of(approval.account).add_loan(loan->amounts);
         on_repayment({.account = approval.account, .amount = loan->unpaid});
         purse.is_pressed = true;
@@ -360,8 +360,8 @@ Money Purses::advance_of(AccountId account, Purse& purse) {
     if (!purse.has_advance || purse.free_max <= 0) return {};
     const Spare& spare = spares_[raw(account)];
     const Money advance = spare.borrowed - board_.scenario_lines[raw(account)].repaid.load();
-    purse.has_advance = advance > Money{} &&
-                        spare.term == board_.lenders[board_.topology.shard_of(account)].term.load();
+    purse.has_advance =
+        advance > Money{} && spare.term == board_.lenders[board_.shard_of(account)].term.load();
     return purse.has_advance ? advance : Money{};
 }
 
@@ -483,7 +483,7 @@ bool Purses::take_turn(AccountId account) {
     if (purse.counts()) relax(account, purse);
     const bool has_aged_news = purse.tally != nullptr && purse.tally->age_news();
     const bool has_moved =
-        purse.free() != purse.free_reported && !hushed_[board_.topology.shard_of(account)];
+        purse.free() != purse.free_reported && !hushed_[board_.shard_of(account)];
     if (has_moved || purse.unreported_fills > 0 || purse.blocked || has_aged_news)
         make_due(account);
     return purse.has_turns = purse.due || purse.charges != 0 || purse.counts() ||
@@ -515,7 +515,7 @@ void Purses::report(AccountId account) {
 void Purses::report_all(std::uint32_t shard, bool is_brief) {
     hushed_[shard] = is_brief;
     board_.slots.for_each([&](AccountId account) {
-        if (board_.topology.shard_of(account) != shard) return;
+        if (board_.shard_of(account) != shard) return;
         Purse& purse = purses_[raw(account)];
         // A check may have just spent a loan. See usage_of().
         if (board_.accounts[raw(account)].free_micros.load() < 0) purse.is_overdrawn = true;

@@ -50,7 +50,7 @@ void TermsInbox::recount(std::uint32_t shard, OpenOrders& orders) {
     if (recounts_all_ || !recounted_.empty()) {
         std::vector<AccountId> accounts;
         board_.slots.for_each([&](AccountId id) {
-            if (recounts_all_ ? board_.topology.shard_of(id) == shard
+            if (recounts_all_ ? board_.shard_of(id) == shard
                               : std::ranges::binary_search(recounted_, id))
                 accounts.push_back(id);
         });

@@ -30,7 +30,7 @@ public:
     }
     void on_order(const Order& order) {
         expect(order);
-        fetch_guards(board_.topology.shard_of(order.account), 1);
+        fetch_guards(board_.shard_of(order.account), 1);
         recent_[orders_++ % recent_.size()] = {order.account, order.instrument};
     }
 

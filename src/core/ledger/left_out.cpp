@@ -51,7 +51,7 @@ void LeftOutSearch::read(const records::Dropped& record) {
         const bool was_booked = raw(event.account) < accounts_ &&
                                 raw(event.instrument) < instruments_ &&
                                 event.token.unit_charge >= Money{};
-        const bool is_ours = raw(event.account) % office_.settings.topology.shards == office_.shard;
+        const bool is_ours = office_.books.places().has(event.account);
         if (!was_booked && is_ours && event.quantity > 0) note(event);
     }
 }

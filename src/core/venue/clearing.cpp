@@ -31,7 +31,7 @@ void Clearing::on_fill(Instant now, const DropEvent& fill) {
 }
 
 void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
-    DropCopy& copy = drop_copies_[topology_.shard_of(fill.account)];
+    DropCopy& copy = drop_copies_[shard_of(fill.account)];
     fill.id = copy.take_fill_id();
     if (reference_ != nullptr) fill.set_generation(reference_->generation_at(fill.account));
     net_fill(fill.account, fill.instrument) += signed_quantity(fill.side, fill.quantity);
@@ -49,7 +49,7 @@ void Clearing::book(Instant now, DropEvent fill, EventKind kind, bool late) {
 }
 
 void Clearing::name_order(const DropEvent& order, VenueIds ids) {
-    DropCopy& copy = drop_copies_[topology_.shard_of(order.account)];
+    DropCopy& copy = drop_copies_[shard_of(order.account)];
     copy.push({.account = any_account, .kind = DropKind::named});
     copy.name_last(with_full_id(order), std::move(ids));
 }

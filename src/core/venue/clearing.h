@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/split_map.h"
+#include "protocol/placement.h"
 #include "protocol/reference.h"
 #include "protocol/settings.h"
 #include "protocol/traders.h"
@@ -40,6 +41,7 @@ public:
     [[nodiscard]] const std::vector<TraderKey>& counted_traders() const { return counted_; }
     // `login` is none if it is closed.
     void on_execution(TraderKey trader, Incarnation login);
+    [[nodiscard]] std::uint32_t shard_of(AccountId id) const { return placement_.shard_of(id); }
     DropCopy& drop_copy(std::uint32_t shard) { return drop_copies_[shard]; }
     [[nodiscard]] const DropCopy& drop_copy(std::uint32_t shard) const {
         return drop_copies_[shard];
@@ -68,6 +70,7 @@ private:
 
     Host& host_;
     Topology topology_;
+    Placement placement_{topology_};
     ExchangeObserver& observer_;
     const Reference* reference_ = nullptr;
     const Reference* editions_ = nullptr;

@@ -172,7 +172,7 @@ private:
             amend.kind = DropKind::amended;
             amend.connection = DropEvent::ordinary;
             amend.id = amend.replaces = 0;
-            clearing_.drop_copy(settings_.topology.shard_of(amend.account)).push(amend);
+            clearing_.drop_copy(clearing_.shard_of(amend.account)).push(amend);
         });
     }
 

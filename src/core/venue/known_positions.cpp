@@ -89,25 +89,24 @@ std::vector<KnownPositions::Saved> KnownPositions::believed(Instant now) const {
     return all;
 }
 
-void KnownPositions::restore(Instant now, std::span<const Saved> saved, const Topology* topology) {
+void KnownPositions::restore(Instant now, std::span<const Saved> saved, bool outlast_silence) {
     for (const Saved& each : saved) {
         if (each.read_at > now) continue;  // It is from before this machine's last boot.
         const Key key{each.account, each.instrument};
         known_[key] = {
             each.less_net_fills, each.read_at, {}, static_cast<std::uint32_t>(each.edition)};
         due_.insert(key);
-        if (topology == nullptr) continue;
-        Instant& heard_at = heard_at_[known_[key].shard = topology->shard_of(each.account)];
+        if (!outlast_silence) continue;
+        Instant& heard_at = heard_at_[known_[key].shard = clearing_.shard_of(each.account)];
         heard_at = std::max(heard_at, each.read_at);
     }
 }
 
-void KnownPositions::inherit(Instant now, std::span<const Saved> saved, const Topology& topology,
-                             Duration rest) {
+void KnownPositions::inherit(Instant now, std::span<const Saved> saved, Duration rest) {
     const Instant oldest = now - positions_believed_for;
     for (const Saved& each : saved) {
         const Key key{each.account, each.instrument};
-        const std::uint32_t shard = topology.shard_of(each.account);
+        const std::uint32_t shard = clearing_.shard_of(each.account);
         known_[key] = {each.less_net_fills,
                        oldest,
                        now + rest,

@@ -51,12 +51,11 @@ public:
 
     // A running exchange goes on from each of its checkpoints, and can't wait to be told again.
     [[nodiscard]] std::vector<Saved> save(Instant now) const;
-    // With a topology, each shard counts as silent since its last word.
-    void restore(Instant now, std::span<const Saved> saved, const Topology* topology);
+    // If they `outlast_silence`, each shard counts as silent since its last word.
+    void restore(Instant now, std::span<const Saved> saved, bool outlast_silence);
     // For positions whose times are of another clock. Each stands only until its shard is heard,
     // and judges no order for the length of `rest`. save() has only those that had none.
-    void inherit(Instant now, std::span<const Saved> saved, const Topology& topology,
-                 Duration rest);
+    void inherit(Instant now, std::span<const Saved> saved, Duration rest);
     [[nodiscard]] std::vector<Saved> believed(Instant now) const;
 
 private:

@@ -238,7 +238,7 @@ void Orders::release(Instant now, const OpenOrder& order, EventKind kind) {
                    rejects ? ReportKind::rejected : ReportKind::cancelled, 0, raw(cause), asker});
     if (!login.session) {
         // A shard that has yet to close the login will just not find the order resting.
-        const std::uint32_t shard = topology_.shard_of(order.account);
+        const std::uint32_t shard = clearing_.shard_of(order.account);
         if (login.answered(shard)) clearing_.drop_copy(shard).push(event);
     }
 }
@@ -390,7 +390,7 @@ Orders::Listing Orders::take_listing(const Login& login, std::uint32_t shard) {
     if (std::ranges::none_of(unasked_, is_wanted)) {
         std::vector<Listing> sorted(topology_.shards, {.login = login.place});
         for_each_order(login, [&](Slot slot) {
-            sorted[topology_.shard_of(book_[slot].account)].slots.push_back(slot);
+            sorted[clearing_.shard_of(book_[slot].account)].slots.push_back(slot);
         });
         std::erase_if(unasked_, [&](const Listing& each) { return each.login == login.place; });
         for (std::uint32_t each = 0; each < topology_.shards; ++each) {
@@ -407,7 +407,7 @@ Orders::Listing Orders::take_listing(const Login& login, std::uint32_t shard) {
 void Orders::list_orders(const Login& login, const CloseLogin& request, bool with_sums) {
     DropCopy& copy = clearing_.drop_copy(request.shard);
     const auto push = [&](const DropEvent& event) {
-        if (topology_.shard_of(event.account) == request.shard) copy.push(event);
+        if (clearing_.shard_of(event.account) == request.shard) copy.push(event);
     };
     // The ledger frees whatever this answer doesn't account for, so no fill may still be behind it.
     copy.release_held(Instant::max());

@@ -113,11 +113,11 @@ public:
     }
     void restore_positions(Instant now, std::span<const KnownPositions::Saved> saved,
                            bool outlast_silence) {
-        positions_.restore(now, saved, outlast_silence ? &topology_ : nullptr);
+        positions_.restore(now, saved, outlast_silence);
     }
     void inherit_positions(Instant now, std::span<const KnownPositions::Saved> saved,
                            Duration rest) {
-        positions_.inherit(now, saved, topology_, rest);
+        positions_.inherit(now, saved, rest);
     }
     [[nodiscard]] std::vector<KnownPositions::Saved> believed_positions(Instant now) const {
         return positions_.believed(now);

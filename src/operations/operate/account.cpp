@@ -77,7 +77,7 @@ Result<AccountDetail> account_named(Session& session, const std::string& name, D
     if (auto fresh = session.refresh(timeout); !fresh) return tl::unexpected(fresh.error());
     const auto id = session.reference()->find_account(trimmed(name));
     if (!id) return failure("there is no account '{}'", name);
-    return session.details(session.file().settings.topology.shard_of(*id), {*id}, timeout)
+    return session.details(session.shard_of(*id), {*id}, timeout)
         .map([](const std::vector<AccountDetail>& details) { return details.front(); });
 }
 
@@ -114,7 +114,7 @@ Activity activity_of(Session& session, AccountId id, const std::vector<NodeId>& 
 Result<AccountReport> value_account(Session& session, const std::string& name, Duration timeout) {
     auto detail = account_named(session, name, timeout);
     if (!detail) return tl::unexpected(detail.error());
-    const std::uint32_t shard = session.file().settings.topology.shard_of(detail->row.account);
+    const std::uint32_t shard = session.shard_of(detail->row.account);
     const auto reply = session.look({.shard = shard, .brief = 1, .with_marks = 1}, timeout);
     if (!reply) return tl::unexpected(reply.error());
     const Reference& reference = *session.reference();

@@ -53,8 +53,7 @@ Left unknown_unless_resting(Session& session, AccountId id) {
 }
 
 Left orders_of(Session& session, AccountId id) {
-    const auto details =
-        session.details(session.file().settings.topology.shard_of(id), {id}, cancel_patience);
+    const auto details = session.details(session.shard_of(id), {id}, cancel_patience);
     if (!details) return unknown_unless_resting(session, id);
     if (!details->front().adopted.empty()) return Left::some;
     std::set<NodeId> gateways;

@@ -18,6 +18,7 @@
 #include "cluster/probes.h"
 #include "journal/sieve.h"
 #include "operate/history.h"
+#include "protocol/placement.h"
 
 namespace headroom::operate {
 
@@ -101,6 +102,8 @@ public:
 
     [[nodiscard]] const config::ClusterFile& file() const { return file_; }
     [[nodiscard]] std::uint32_t shards() const { return file_.settings.topology.shards; }
+    [[nodiscard]] const Placement& placement() const { return placement_; }
+    [[nodiscard]] std::uint32_t shard_of(AccountId id) const { return placement_.shard_of(id); }
     [[nodiscard]] Extent founding() const { return founding_; }
     // The latest look got no answer.
     [[nodiscard]] bool is_cut_off() const { return cut_off_; }
@@ -150,6 +153,7 @@ private:
     Receipt decide(const CommandRequest& request, Duration timeout);
 
     config::ClusterFile file_;
+    Placement placement_{file_.settings.topology};
     runtime::Client client_;
     std::shared_ptr<const Reference> reference_;
     Extent founding_;

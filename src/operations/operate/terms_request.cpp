@@ -162,7 +162,7 @@ Result<bool> may_loosen_timed_cap(Session& session, const Command& cap, Duration
 }
 
 std::string closing_terms_of(Session& session, AccountId id) {
-    const auto details = session.details(session.file().settings.topology.shard_of(id), {id}, 1s);
+    const auto details = session.details(session.shard_of(id), {id}, 1s);
     const auto terms =
         details ? wire::decode<AccountTermsView>(details->front().terms) : std::nullopt;
     if (!terms || terms->general[Term::trading] > term::close_only) return {};

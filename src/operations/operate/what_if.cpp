@@ -60,7 +60,7 @@ Result<Question> read_question(Fields& fields, const Reference& reference) {
 Result<Held> ask_what_is_held(Session& session, const AccountDetail& detail,
                               const Question& question, Duration timeout) {
     const AccountId id = detail.row.account;
-    ledger::RoomQuery query{.shard = session.file().settings.topology.shard_of(id), .account = id};
+    ledger::RoomQuery query{.shard = session.shard_of(id), .account = id};
     std::set<InstrumentId> instruments;
     if (const auto& order = question.order) {
         instruments.insert(order->instrument);

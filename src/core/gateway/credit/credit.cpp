@@ -9,8 +9,8 @@ namespace {
 
 bool is_in_doubt(const Board& board, const OpenOrder& order) {
     const InstrumentLine& line = board.instruments[index_of(order.instrument)];
-    return span_of(board, board.topology.shard_of(order.account), order.instrument,
-                   line.specification(), board.mark_of(line), model::sudden_ranges)
+    return span_of(board, board.shard_of(order.account), order.instrument, line.specification(),
+                   board.mark_of(line), model::sudden_ranges)
         .is_jump();
 }
 
@@ -185,7 +185,7 @@ void Credit::on_fill(AccountId account, InstrumentId instrument, VenueId venue, 
                      Money charge, bool closes, Place place) {
     const Topology& topology = board_.topology;
     Stream& stream = streams_[board_.exchange_of(instrument, venue) * topology.shards +
-                              topology.shard_of(account)];
+                              board_.shard_of(account)];
     stream.heard += charge;
     if (!is_on()) return;
     const Money lot = lot_value(fill.price, board_.instruments[index_of(instrument)].multiplier());

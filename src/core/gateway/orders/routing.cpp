@@ -146,7 +146,7 @@ std::uint32_t Routing::expiry_of(const RingRecord& approval, std::uint32_t excha
         return withdrawn;
     const Settings& settings = around_.settings;
     const bool held = approval.entry == Entry::held_approval;
-    const std::uint32_t shard = settings.topology.shard_of(approval.account);
+    const std::uint32_t shard = around_.board.shard_of(approval.account);
     // Its check began before the exchange was left, and the shard's list may lack it.
     if ((around_.board.shards[shard].exchanges_left.load() >> exchange & 1) != 0) return withdrawn;
     return watch_.expiry(shard, exchange, approval.decided,

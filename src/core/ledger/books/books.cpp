@@ -12,7 +12,7 @@ constexpr WideMicros wide_micros_max = WideMicros{1} << 126;
 
 Books::Books(const Settings& settings, std::uint32_t shard, Reference founding)
     : shard_(shard),
-      shards_(settings.topology.shards),
+      placement_(settings.topology),
       founding_exchanges_(settings.topology.founding_exchanges()),
       reference_(std::move(founding)),
       founding_(reference_.extent()) {
@@ -22,7 +22,7 @@ Books::Books(const Settings& settings, std::uint32_t shard, Reference founding)
 }
 
 void Books::make_room_for_accounts() {
-    state_.accounts.resize((reference_.accounts().size() + shards_ - 1 - shard_) / shards_);
+    state_.accounts.resize(places_.count_among(reference_.accounts().size()));
 }
 
 AccountBook& Books::edit(AccountId id) {

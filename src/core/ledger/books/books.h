@@ -22,6 +22,7 @@
 #include "ledger/books/trader_book.h"
 #include "ledger/books/trades_by_hand.h"
 #include "ledger/books/watches.h"
+#include "protocol/placement.h"
 
 namespace headroom::ledger {
 
@@ -191,14 +192,13 @@ public:
     std::vector<AccountId> take_rebacked() { return std::exchange(rebacked_, {}); }
 
     // The shard's accounts are numbered by their place in it.
+    [[nodiscard]] const ShardPlaces& places() const { return places_; }
     [[nodiscard]] std::size_t size() const { return state_.accounts.size(); }
-    [[nodiscard]] std::size_t place_of(AccountId id) const { return raw(id) / shards_; }
+    [[nodiscard]] std::size_t place_of(AccountId id) const { return places_.place_of(id); }
     [[nodiscard]] AccountId account_at(std::size_t place) const {
-        return static_cast<AccountId>(place * shards_ + shard_);
+        return places_.account_at(place);
     }
-    [[nodiscard]] bool owns(AccountId id) const {
-        return raw(id) % shards_ == shard_ && place_of(id) < size();
-    }
+    [[nodiscard]] bool owns(AccountId id) const { return places_.has(id) && place_of(id) < size(); }
     [[nodiscard]] const AccountBook& account(AccountId id) const {
         return state_.accounts[place_of(id)];
     }
@@ -372,7 +372,8 @@ private:
     void make_room_for_accounts();
 
     std::uint32_t shard_;
-    std::uint32_t shards_;
+    Placement placement_;
+    ShardPlaces places_{placement_, shard_};
     std::uint32_t founding_exchanges_;
     State state_;
     std::map<AccountId, WideMicros> cash_beyond_;  // What some accounts have or owe past cash_max.

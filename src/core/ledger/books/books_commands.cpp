@@ -169,8 +169,7 @@ void Books::apply_standing(const Command& command) {
         case CommandKind::set_own_controls:
         case CommandKind::set_terms:
         case CommandKind::set_account_terms:
-            change_terms(
-                [&] { terms_.take(terms_in(command).value_or(TermsChange{}), shard_, shards_); });
+            change_terms([&] { terms_.take(terms_in(command).value_or(TermsChange{}), places_); });
             break;
         case CommandKind::set_credit:
             credit_.rows =
@@ -184,7 +183,7 @@ void Books::apply_standing(const Command& command) {
             for (const Account& account : command.accounts) {
                 const auto id = reference_.add(without_positions(account));
                 INVARIANT(id.has_value());
-                if (raw(*id) % shards_ == shard_) unopened_[*id] = account.positions;
+                if (places_.has(*id)) unopened_[*id] = account.positions;
             }
             make_room_for_accounts();
             break;

@@ -60,8 +60,8 @@ bool Books::can_book(const DropEvent& event) const {
 }
 
 bool Books::can_hold(const DropEvent& event) const {
-    return event.kind == DropKind::fill && raw(event.account) % shards_ == shard_ &&
-           event.quantity > 0 && !is_for_former_holder(event) &&
+    return event.kind == DropKind::fill && places_.has(event.account) && event.quantity > 0 &&
+           !is_for_former_holder(event) &&
            (event.is_left_to_operator() || !reference_.has_departed(event.instrument));
 }
 

@@ -420,8 +420,7 @@ void Books::apply_revision(const Revision& revision) {
     close_and_reopen(revision);
     std::uint32_t next = revision.extent.accounts;
     for (const Account& added : revision.accounts) {
-        if (const AccountId id{next++}; raw(id) % shards_ == shard_)
-            unopened_[id] = added.positions;
+        if (const AccountId id{next++}; places_.has(id)) unopened_[id] = added.positions;
     }
     make_room_for_accounts();
 

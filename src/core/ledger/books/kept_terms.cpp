@@ -22,14 +22,14 @@ const TermsRow* cap_in_force(const TermsBook& book, AccountId id) {
 
 }  // namespace
 
-void KeptTerms::take(const TermsChange& change, std::uint32_t shard, std::uint32_t shards) {
+void KeptTerms::take(const TermsChange& change, const ShardPlaces& places) {
     if (change.file != 0 && change.rows_before == 0) upload = {change.file};
     for (TermsRow row : change.list.rows) {
         std::uint32_t& owner = row.key.owner;
         if (row.key.scope == Scope::desk) owner = book.number_desk(change.list.desks.at(owner));
         if (row.key.scope == Scope::account) {
             owner = raw(without_generation(AccountId{owner}));
-            if (owner % shards != shard) continue;
+            if (!places.has(AccountId{owner})) continue;
         }
         change.file != 0 ? upload.rows.push_back(row) : book.change(row);
     }

@@ -1,6 +1,7 @@
 // A shard's journalled client terms: the rows, a file that is on its way, and where each day began.
 #pragma once
 
+#include "protocol/placement.h"
 #include "protocol/terms_book.h"
 #include "protocol/trace.h"
 #include "records/shard_records.h"
@@ -20,7 +21,7 @@ public:
         std::vector<std::pair<AccountId, records::StartingEquity>> day_starts;
     };
 
-    void take(const TermsChange& change, std::uint32_t shard, std::uint32_t shards);
+    void take(const TermsChange& change, const ShardPlaces& places);
     // `before` is the cap in force.
     void set_cap(AccountId id, Money before, Money cap, Until until);
     // Ends the rows of Until::close, or those of any time up to this one.

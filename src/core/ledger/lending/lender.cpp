@@ -8,7 +8,7 @@ Lender::Lender(const Settings& settings, std::size_t founding_accounts, std::uin
                bool spins)
     : spins(spins) {
     for (const std::uint32_t shard : settings.topology.shards_on(node)) {
-        tills_.try_emplace(shard, settings.topology.shards,
+        tills_.try_emplace(shard, ShardPlaces(Placement(settings.topology), shard),
                            founding_accounts + settings.additions_max);
     }
 }

@@ -37,9 +37,9 @@ std::pair<float, std::uint16_t> scarcest(const ByScenario& lack, const model::Ro
 
 }  // namespace
 
-Till::Till(std::uint32_t shards, std::size_t accounts_max)
-    : shards_(shards),
-      cash_(accounts_max / shards + 1),
+Till::Till(ShardPlaces places, std::size_t accounts_max)
+    : places_(std::move(places)),
+      cash_(places_.count_among(accounts_max) + 1),
       loans_(std::min(loans_unbooked_max, 256 * cash_.size())),
       drawer_places_(cash_.size()),
       scenario_loans_(std::min(scenario_loans_unbooked_max, 64 * cash_.size())),
@@ -91,7 +91,7 @@ Money Till::take_for(Incarnation gateway, AccountId account, Money want) {
 }
 
 Drawer& Till::drawer_of(AccountId account) {
-    std::atomic<Drawer*>& place = drawer_places_[raw(account) / shards_];
+    std::atomic<Drawer*>& place = drawer_places_[places_.place_of(account)];
     if (place.load(std::memory_order_relaxed) == nullptr) place.store(&drawers_.emplace_back());
     return *place.load(std::memory_order_relaxed);
 }
@@ -150,13 +150,13 @@ std::optional<LoanReply> Till::lend(const LoanAsk& ask, const ByScenario* lack) 
     }
     asker = {ask.incarnation, ask.number};
     LoanReply reply{ask.shard, ask.account, ask.incarnation, ask.number};
-    if (ask.need < Money{} || ask.want < Money{} || raw(ask.account) % shards_ != ask.shard ||
-        raw(ask.account) / shards_ >= cash_.size()) {
+    if (ask.need < Money{} || ask.want < Money{} || !places_.has(ask.account) ||
+        places_.place_of(ask.account) >= cash_.size()) {
         return reply;
     }
     if (std::ranges::count(barred_, ask.incarnation) != 0) return reply;
 
-    const std::size_t place = raw(ask.account) / shards_;
+    const std::size_t place = places_.place_of(ask.account);
     if (cards_ && ask.need <= money_max && loans_.write_available() != 0) {
         if (const auto cashed = cards_->cash(place, ask.need)) {
             put(ask.account, cashed->cash);
@@ -171,7 +171,7 @@ std::optional<LoanReply> Till::lend(const LoanAsk& ask, const ByScenario* lack) 
         }
     }
     const auto& cash = cash_of(ask.account);
-    Drawer* drawer = drawer_places_[raw(ask.account) / shards_].load();
+    Drawer* drawer = drawer_places_[places_.place_of(ask.account)].load();
     const bool is_ample = ask.need != Money{} && cash.load() / ample_needs >= ask.need.micros;
     reply.spare = lack != nullptr ? -1 : HUGE_VALF;
     if (lack != nullptr && drawer != nullptr && !is_ample) {

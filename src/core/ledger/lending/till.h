@@ -13,6 +13,7 @@
 #include "ledger/lending/cards.h"
 #include "model/losses.h"
 #include "protocol/loan.h"
+#include "protocol/placement.h"
 
 namespace headroom::ledger {
 
@@ -52,7 +53,7 @@ struct Drawer {
 
 class Till {
 public:
-    Till(std::uint32_t shards, std::size_t accounts_max);
+    Till(ShardPlaces places, std::size_t accounts_max);
 
     // For the leader. The till is empty at the start and the end of a term.
     void open(std::uint64_t epoch);
@@ -92,13 +93,15 @@ private:
         std::uint64_t number = 0;
     };
 
-    std::atomic<std::int64_t>& cash_of(AccountId account) { return cash_[raw(account) / shards_]; }
+    std::atomic<std::int64_t>& cash_of(AccountId account) {
+        return cash_[places_.place_of(account)];
+    }
 
     Money lend_money(const LoanAsk& ask);
     void lend_by_scenario(const LoanAsk& ask, const ByScenario& lack, Drawer& drawer,
                           LoanReply& reply);
 
-    const std::uint32_t shards_;
+    ShardPlaces places_;
     std::mutex term_mutex_;  // The lender has it for each loan, and the leader only in passing.
     std::atomic<std::uint64_t> epoch_{0};
     std::vector<std::atomic<std::int64_t>> cash_;
