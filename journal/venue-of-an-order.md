@@ -22,7 +22,7 @@ An instrument with no `exchange_node` is placed by its id, modulo the founding c
 
 A reader must know how many closed logins make a reclaim. The leader notes the count in each `login_closed`, and the first one counts: the gateway's lease had ended by then, so it has no order at a later venue.
 
-A gateway sends its mass cancels to the new node before it is added, so that none can miss an order there. If that gateway ends first, nobody closes its login, which holds only those answers.
+A gateway sends its mass cancels to the new node before it is added, so that none can miss an order there. If that gateway is reclaimed first, no recovery closes its login. So a leader asks each added exchange for its open logins every 2 s, and closes those that it has reclaimed. That close has no answer in the drop copy, as readers count those answers.
 
 Gateways size their tables at their start, so each restarts once. Growing them in place would have put a lock or an indirection on the check.
 

@@ -107,7 +107,8 @@ struct Event {
     News news = News::fill;
     std::string id;  // Of any request about the order. For a trade of no such order, anything else.
     std::string venue_id;
-    // For a trade. Otherwise all that has filled: an order stays open until those fills are in.
+    // For a trade. For `rejected`, the request's total. Otherwise all that has filled: an order
+    // stays open until those fills are in.
     Quantity quantity = 0;
     Price price;         // For `accepted`, the order's limit.
     std::string trade;   // Tells this fill, bust or correction from every other, on any day.

@@ -1,9 +1,11 @@
-# A request that stays uncounted
+# A request that stayed uncounted
 
-**Open, and not traced.** It has no test yet.
+**Seen.** After an adapter and a gateway were lost together, the successor waited for one more name than the venue ever gave. The gateway's budgets stayed held until `venue end lost-requests`.
+Three of 4,000 seeds with an adapter failed so, the first being 5000001151.
 
-**Seen.** After an adapter and a gateway are lost together, the successor waits for one more name than the venue ever gives, although that venue resends everything. The gateway's budgets stay held until `venue end lost-requests`.
-[The count](../counting-lost-requests.md) settles each doubt upwards, so this errs on the safe side.
+**Cause.** A successor skips ten versions of a ticket before it cancels, and [counts](../counting-lost-requests.md) a skipped one when the venue speaks of it. It did not save which it had skipped.
+So after a second loss, the late answer to the first adapter's cancel looked like that to a saved one.
 
-At c2b61ef4 it failed 2 of the 200 seeds that the tests play. At 1deb7561 those pass **with no fix made**, as other changes have moved them. Seeds 5000001151, 5000001722 and 5000002027 fail there instead.
-So any change to the core may make `simulation_adapter_seeds` fail until this is mended.
+**Fix.** Each gap is saved among the expected names, as one fingerprint. The table that was not saved is gone.
+
+**Test.** `Ahead.ALostCancelIsCountedAfterItsRepeatAndAnotherLoss`.

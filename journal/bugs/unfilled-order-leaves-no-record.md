@@ -1,9 +1,11 @@
-# An order that never filled left no record
+# An order that never filled left no true record
 
-**Open.** It has no test yet. `headroom simulate --seed 5000001141` shows it at 1deb7561, as `lost_approval`, and was one of about 1,500 seeds with an adapter.
+**Seen.** Four of 4,000 seeds with an adapter failed as `lost_approval`, the first being 5000001141. An order left ahead of its save, its adapter and its gateway's machine were lost, and it ended unfilled.
 
-**Seen.** An order was approved and sent. Two milliseconds later its adapter was killed and its gateway lost power, before any acknowledgement. The venue cancelled it unfilled 0.6 s later, while no adapter ran. It is in no journal.
+**Wrong guess.** From the log alone: a successor has no use for an order that has ended with nothing. It does list such an order.
 
-**Likely cause,** from the log alone. A successor adopts what is open or has filled, and has no use for an order that has ended with nothing. This came with [sending before saving](../counting-lost-requests.md) as the default.
+**Cause.** The venue had rejected it. A rejection has no lots open or filled, and it was the only report. So the order of 7 lots was recorded as one of 1.
 
-**Next.** Have the successor list such an order as ended when the login closes, so that the record is whole.
+**Fix.** A rejection gives its OrderQty.
+
+**Test.** `Ahead.OneOfWhichTheVenueTellsOnlyItsRejectionIsListedWhole`.

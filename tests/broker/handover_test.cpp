@@ -272,6 +272,29 @@ TEST_F(Ahead, WhatTheVenueHasYetToTellOfOutlivesAnotherLoss) {
     EXPECT_TRUE(is_closed());
 }
 
+// The first successor has skipped that cancel's version, and is lost before the venue answers it.
+TEST_F(Ahead, ALostCancelIsCountedAfterItsRepeatAndAnotherLoss) {
+    request({cancel(1)});
+    lose_adapter();
+    set_up();
+    kept_->let_gateway_repeat(now_), pass();
+    ASSERT_EQ(std::ranges::count(new_requests(), "cancel 1-11 1"), 1);
+    lose_adapter();
+    set_up();
+    EXPECT_FALSE(is_closed());
+    says({.news = News::ended, .id = "1-1"});
+    EXPECT_TRUE(is_closed());
+}
+
+TEST_F(Ahead, OneOfWhichTheVenueTellsOnlyItsRejectionIsListedWhole) {
+    request({order(7, 10)});
+    lose_adapter();
+    says({.news = News::rejected, .id = "7", .quantity = 10, .may_be_repeat = true});
+    set_up();
+    ASSERT_TRUE(is_closed());
+    EXPECT_EQ(std::ranges::count(new_drops(), "unsaved 7 x10"), 1);
+}
+
 TEST_F(Ahead, AnOperatorIsCalledForOneThatItsVenueNeverTellsOf) {
     request({order(7, 10)});
     lose_adapter();

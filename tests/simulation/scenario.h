@@ -32,8 +32,6 @@ protected:
     void start();
     void TearDown() override;
 
-    void skip_audit() { cluster_.reset(); }  // For a cluster that can never settle.
-
     Cluster& cluster() { return *cluster_; }
     World& world() { return cluster_->world(); }
 

@@ -82,6 +82,22 @@ TEST_F(ManyVenues, AnAddedExchangeCountsOnlyFromItsCommand) {
     EXPECT_EQ(position(roomy), 7);
 }
 
+TEST_F(ManyVenues, AnAddedExchangeClosesTheLoginOfAGatewayThatWasReclaimedWithoutIt) {
+    blueprint.settings.topology.added_exchanges = 1;
+    open();
+    world().cut({Role::exchange, 2}, gateway_node(0));
+    cluster().gateway(0).cancel_all(roomy, any_instrument);
+    world().run_for(50ms);
+    cluster().apply(Fault::kill, gateway_node(0));
+    world().heal({Role::exchange, 2});
+    cluster().apply(Fault::start, gateway_node(0));
+    world().run_for(3s);
+    ASSERT_EQ(cluster().tool().exchange(2).value().report_backlog, 1);
+    command(add_venue(2));
+    world().run_for(3s);
+    EXPECT_EQ(cluster().tool().exchange(2).value().report_backlog, 0);
+}
+
 TEST_F(ManyVenues, AGatewayWhoseFileLacksAnAddedExchangeApprovesNothing) {
     blueprint.settings.topology.added_exchanges = 1;
     open();
@@ -220,7 +236,7 @@ TEST_F(ManyVenues, RetiringOneFreesOnlyWhatRestedThere) {
     const std::vector<AdoptedRow> lots = detail(tight).adopted;
     ASSERT_EQ(lots.size(), 1);
     EXPECT_EQ(lots[0].open, 30);
-    skip_audit();
+    cluster().apply(Fault::resume, {Role::exchange, 1});  // The audit needs its order's end.
 }
 
 // One exchange cuts a reduce-only order at the very fill that takes its position. Another hears of

@@ -343,10 +343,6 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
     // A list of all orders may have the end of one that was replaced, beside its replacement.
     state.is_latest = is_among(type, "5DI") &&
                       (news != News::ended || message.field(tag::mass_status_req_id).empty());
-    if (news == News::rejected) {
-        state.may_be_repeat = type != 'I';
-        state.open = is_live(letter_in(message, tag::ord_status)) ? 1 : 0;
-    }
     if (traded) {
         state.trade = events.front().trade;
         state.undoes = events.front().undoes;
@@ -362,6 +358,11 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
             0, quantity_in(message, tag::order_qty).value_or(0) - state.quantity);
     }
     const Quantity total = quantity_in(message, tag::order_qty).value_or(0);
+    if (news == News::rejected) {
+        state.may_be_repeat = type != 'I';
+        state.quantity = total;
+        state.open = is_live(letter_in(message, tag::ord_status)) ? 1 : 0;
+    }
     // A CumQty below the OrderQty lacks busted lots, and may be an amend's total by chance.
     if (traded == News::fill && message.field(tag::ord_status) == "2" &&
         state.quantity >= std::max<Quantity>(1, total)) {

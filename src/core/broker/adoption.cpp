@@ -36,7 +36,8 @@ std::vector<Adopted> orders_told_in(const Handover& handover, std::uint32_t logi
         OrderRequest& order =
             by_serial.emplace(each.serial, Adopted{first, number}).first->second.order;
         const bool is_trade = adapter::is_trade(event.news);
-        const Quantity total = std::max(event.quantity, event.filled) + event.open;
+        const Quantity open = event.news == adapter::News::rejected ? 0 : event.open;
+        const Quantity total = std::max(event.quantity, event.filled) + open;
         order.quantity = static_cast<std::int32_t>(
             std::clamp<Quantity>(total, order.quantity, order_quantity_max));
         if (!is_trade && event.price != Price{}) order.price = event.price;

@@ -8,6 +8,11 @@ namespace {
 // No save is ever so far behind, and the sum of many stays in range.
 constexpr std::int64_t beyond_counting = 1LL << 40;
 
+// Stands for the versions that a ticket has skipped after `last`. No request has such a name.
+std::uint64_t print_of_gap(std::uint64_t ticket, std::uint64_t last) {
+    return OrderIds::print_of(fmt::format("{}>{}", ticket, last));
+}
+
 }  // namespace
 
 void LostRequests::on_restart(bool was_ahead) {
@@ -36,7 +41,8 @@ void LostRequests::expect(std::string_view id) {
 
 void LostRequests::expect_versions(std::uint64_t ticket, std::uint64_t last,
                                    std::uint64_t skipped_to) {
-    if (any() && skipped_to > last) versions_[ticket] = {last, skipped_to};
+    for (; any() && last < skipped_to; last += versions_skipped)
+        expected_.insert(print_of_gap(ticket, last));
 }
 
 bool LostRequests::expects(std::string_view id) const {
@@ -44,9 +50,10 @@ bool LostRequests::expects(std::string_view id) const {
 }
 
 bool LostRequests::expects_version(std::uint64_t ticket, std::uint64_t version) const {
-    const auto found = versions_.find(ticket);
-    return found != versions_.end() && version > found->second.first &&
-           version <= found->second.second;
+    for (std::uint64_t back = 1; back <= std::min(version, versions_skipped); ++back) {
+        if (expected_.contains(print_of_gap(ticket, version - back))) return true;
+    }
+    return false;
 }
 
 void LostRequests::count(std::string_view id) {

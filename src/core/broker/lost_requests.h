@@ -9,7 +9,6 @@
 // once, and only if it can't have been sent before that save, or by a successor.
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "broker/broker.h"
@@ -20,6 +19,8 @@ class LostRequests {
 public:
     // What an operator calls them.
     static constexpr std::string_view name = "lost-requests";
+    // A ticket skips so many for each start, as a predecessor may have given them to cancels.
+    static constexpr std::uint64_t versions_skipped = 10;
 
     struct Saved {
         Sending sending;
@@ -54,7 +55,6 @@ private:
     bool awaits_number_ = false;
     std::int64_t count_ = 0;  // Less those that were spoken of before the number came.
     std::set<std::uint64_t> expected_;
-    std::map<std::uint64_t, std::pair<std::uint64_t, std::uint64_t>> versions_;  // It is not saved.
     std::set<std::uint64_t> counted_;
 };
 

@@ -3,17 +3,12 @@
 #include "broker/placed_orders.h"
 
 namespace headroom::broker {
-namespace {
 
-constexpr std::uint64_t versions_skipped = 10;
-
-}  // namespace
-
-// A predecessor may have given the next few to cancels that it never saved.
 std::uint64_t PlacedOrders::next_version(Ticket& ticket) {
     const std::uint32_t starts = handover_.starts();
     const std::uint64_t skipped_to =
-        ticket.last_version + versions_skipped * (starts - std::exchange(ticket.starts, starts));
+        ticket.last_version +
+        LostRequests::versions_skipped * (starts - std::exchange(ticket.starts, starts));
     handover_.lost().expect_versions(ticket.number, ticket.last_version, skipped_to);
     return ticket.last_version = skipped_to + 1;
 }

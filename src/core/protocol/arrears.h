@@ -1,4 +1,5 @@
-// What `accept-loss` asks an exchange, to learn whether the shards lack anything that it knows.
+// What `accept-loss` asks an exchange, to learn whether the shards lack anything that it knows. A
+// leader asks an added exchange too, for the logins that it has reclaimed without that one.
 #pragma once
 
 #include <vector>

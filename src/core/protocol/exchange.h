@@ -356,6 +356,10 @@ struct DropBatch {
 // orders that have `cancel_on_disconnect` are cancelled.
 struct CloseLogin {
     static constexpr MessageType type = 404;
+    // As `saved_serial`: the shard reclaimed the login before it counted this exchange. It wants no
+    // answer, and the login is closed only if it has had no order.
+    static constexpr std::uint64_t uncounted = UINT64_MAX;
+
     std::uint32_t shard = 0;
     Incarnation login{};
     std::uint64_t saved_serial = 0;

@@ -249,7 +249,10 @@ void Counter::on_orders(Instant now, NodeId from, const OrderBatch& batch,
 void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {
     if (request.shard >= settings_.topology.shards) return host_.reject_frame();
     Login& login = logins_.named(request.login);
-    if (login.answered(request.shard)) return orders().list_again(login, request.shard);
+    const bool is_counted = request.saved_serial != CloseLogin::uncounted;
+    if (login.answered(request.shard))
+        return is_counted ? orders().list_again(login, request.shard) : void();
+    if (!is_counted && login.open_orders + login.recent->size() != 0) return;
     if (login.session) orders().cancel_on_disconnect(now, login);
     if (!orders().may_close(login)) return;
     if (login.session) {
@@ -265,7 +268,7 @@ void Counter::on_close(Instant now, const CloseLogin& request, bool with_sums) {
                         "are forgotten",
                         raw(login.id), request.saved_serial, login.recent->forgotten_serial()));
     }
-    orders().list_orders(login, request, with_sums);
+    if (is_counted) orders().list_orders(login, request, with_sums);
     logins_.close(login, request.shard);
 }
 

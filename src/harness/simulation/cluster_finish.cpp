@@ -13,6 +13,13 @@ constexpr Duration poll_interval = 100ms;
 constexpr Duration round_trip_max = 20ms;
 constexpr NodeId collector_id{Role::tool, 1};
 
+bool has_retired(const Operator& tool, std::uint32_t exchange) {
+    return std::ranges::any_of(tool.given(), [&](const Operator::Given& each) {
+        return each.command.kind == CommandKind::retire_exchange &&
+               each.command.target == exchange && !each.is_rejected;
+    });
+}
+
 }  // namespace
 
 Result<> Cluster::settled() {
@@ -20,10 +27,8 @@ Result<> Cluster::settled() {
     for (std::uint32_t index = 0; index < topology.exchanges; ++index) {
         const auto view = tool_->exchange(index, venue::ExchangeAction::cancel_all);
         if (!view) return failure("exchange:{} does not answer", index);
-        // Nobody closes the login of a gateway that had ended before the exchange was added.
-        const bool awaits_gateway =
-            index < topology.founding_exchanges() && view->report_backlog != 0;
-        if (view->drop_backlog + view->open_orders != 0 || awaits_gateway) {
+        if (view->open_orders == 0 && has_retired(*tool_, index)) continue;  // Nobody hears it.
+        if (view->drop_backlog + view->open_orders + view->report_backlog != 0) {
             return failure("exchange:{} has {} drop copy events and {} reports unconfirmed", index,
                            view->drop_backlog, view->report_backlog);
         }

@@ -7,6 +7,7 @@
 namespace headroom::ledger {
 namespace {
 constexpr Duration ask_again_after = 100ms;
+constexpr Duration ask_added_again_after = 2s;
 
 bool can_be_sealed(const Topology& topology, Incarnation login) {
     const journal::JournalId id = journal::journal_of(login);
@@ -18,6 +19,7 @@ bool Recovery::on_message(Instant now, NodeId from, Frame frame) {
     const auto arrears =
         frame.type == Arrears::type ? wire::decode<Arrears>(frame.body) : std::nullopt;
     if (arrears && arrears->shard == office_.shard) {
+        if (from.role == Role::exchange) return close_uncounted(from.index, arrears->logins), true;
         for (const Incarnation login : arrears->logins) {
             const auto seat = office_.books.seat_of(login);
             // It tells itself of those that a drop copy shows to be closed.
@@ -63,6 +65,30 @@ void Recovery::on_tick(Instant now, bool can_judge) {
         }
     }
     report_silences(now);
+    ask_added_exchanges(now);
+}
+
+// A gateway sends its mass cancels to a new exchange before any shard counts that. If it is
+// reclaimed meanwhile, no recovery closes its login there.
+void Recovery::ask_added_exchanges(Instant now) {
+    if (now - added_asked_at_ < ask_added_again_after) return;
+    added_asked_at_ = now;
+    for (std::uint32_t exchange = office_.settings.topology.founding_exchanges();
+         exchange < office_.books.exchanges(); ++exchange) {
+        if (!office_.books.is_retired(exchange))
+            office_.send({Role::exchange, exchange}, ArrearsQuery{office_.shard});
+    }
+}
+
+void Recovery::close_uncounted(std::uint32_t exchange, std::span<const Incarnation> logins) {
+    const Books& books = office_.books;
+    if (exchange >= books.exchanges()) return;
+    for (const Incarnation login : logins) {
+        if (!books.seat_of(login) && books.was_reclaimed(login) &&
+            books.absentee_at(exchange, login) == nullptr)
+            office_.tell_exchange(exchange,
+                                  CloseLogin{office_.shard, login, CloseLogin::uncounted});
+    }
 }
 
 // Its budget must wait until it can be given up and sealed, but its clients' orders must not.

@@ -29,12 +29,15 @@ private:
 
     void give_up(Seat seat, std::string_view why);
     void report_silences(Instant now);
+    void ask_added_exchanges(Instant now);
+    void close_uncounted(std::uint32_t exchange, std::span<const Incarnation> logins);
     void advance(Instant now, const Holder& holder);
 
     Office& office_;
     Sessions& sessions_;
     std::map<Incarnation, Case> cases_;
     Instant silences_reported_at_;
+    Instant added_asked_at_;
 };
 
 }  // namespace headroom::ledger
