@@ -1,8 +1,10 @@
-# A blind spot can end before its gateway has caught up
+# A blind spot could end before its gateway had caught up
 
-**Open.** It was found on paper and in a Spin model. No seed or test shows it.
+**Found** on paper. A scripted run then approved over the true limit for as long as the second gateway stayed cut off.
 
-**Cause.** The word may go out up to the settled place because a late gateway has a blind spot. That spot ends once the gateway has reported to within `price_grace` of the present, which may be short of that place.
-If the gateway then stalls again just as another is cut off, the second can approve for up to 15 ms beyond `blind_max`.
+**Cause.** The word may go out up to the settled place because a late gateway has a blind spot. That spot ended once the gateway had reported to within `price_grace` of the present, which may be short of that place.
+The account then opened again. If the gateway stalled again just as another was cut off, nobody allowed for the moves between the two places.
 
-**The fix** is `has_caught_up` in [the trial of late gateways](../../experiments/late_gateway_window.patch), with `spec/late.pml`. It makes spots last longer, and its cost in stops has not been measured apart.
+**Fix.** The settled place never goes back, and a spot lasts until its gateway has reported that far.
+
+**Test.** `BriefReturn.EndsNoBlindSpotThatTheWordRestsOn`, and the planted `spot_ends_too_soon`. With the bug, 100 of 300 timings within 15 ms of the fall broke the promise.

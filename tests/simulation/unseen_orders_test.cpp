@@ -168,6 +168,32 @@ TEST_F(UnseenOrders, BidsAtTheTopOfASpikeLoseWhenItComesBack) {
     EXPECT_LE(shares_bought(), (10'000 - 330 * 23) / 12);
 }
 
+// Gateway 0 gets one report out, from just before a fall that the word has already passed.
+class BriefReturn : public UnseenOrders, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(MsIntoTheFeedsBatch, BriefReturn, testing::Values(1, 3));
+
+TEST_P(BriefReturn, EndsNoBlindSpotThatTheWordRestsOn) {
+    start();
+    for (int each = 0; each < 10; ++each) ASSERT_TRUE(insist(0, order(writer, 50), 1s));
+    Order brief = order(writer, 5);
+    brief.venue_data = venue::fill_after(1000, 0);
+    for (int turn = 0; turn < 100; ++turn, world().run_for(10ms)) ask(1, brief);
+    for (int turn = 0; turn < 100; ++turn)
+        world().after(turn * 1ms, [=, this] { set(delta, 75 + 0.001 * (turn % 2)); });
+    world().run_for(10ms);
+    apply(Fault::pause, gateway_node(0), Fault::resume);
+    world().run_for(40ms + GetParam() * 1ms);
+    for (std::uint32_t index = 0; index < blueprint.settings.topology.ledgers; ++index)
+        world().stall(gateway_node(0), {Role::ledger, index}, 15ms);
+    cluster().apply(Fault::resume, gateway_node(0));
+    world().run_for(6ms);
+    cluster().apply(Fault::pause, gateway_node(0));
+    set(alfa, 88);
+    world().run_for(14ms);
+    cut_off_the_other_gateway();
+    EXPECT_EQ(shares_bought(), 0);  // The 500 that are bid for now lose 11,280.
+}
+
 // The ledger grants what a short rally gives back to a holding, while gateway 1 hears no prices.
 class UnseenRally : public UnseenOrders, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(LongAndShort, UnseenRally, testing::Values(1, -1));

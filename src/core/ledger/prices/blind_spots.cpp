@@ -194,7 +194,7 @@ void BlindSpots::settle(Instant now) {
             settled = session.marked;
         }
     }
-    settled_ = settled;
+    if (!settled_.covers(settled)) settled_ = settled;
 }
 
 // Calm prices stay out of the journal, but not for a gateway that has just fallen silent.
@@ -238,10 +238,15 @@ BlindSpots::Change BlindSpots::on_tick(Instant now, Instant fills_known) {
     const bool moved = std::exchange(version_, marks_.version()) != marks_.version();
     follow_prices(now, moved);
     if (has_widened) noted_at_ = {};
+    // A word that has gone out may rest on a spot for moves that its gateway has not reported.
     const auto is_over = [&](const Spot& spot) {
         const Session& session = sessions_.all()[spot.seat];
-        return !is_blind(now, spot.seat) && (session.incarnation == Incarnation{} ||
-                                             session.confirmed_version >= contracts_version_);
+        const bool has_caught_up = session.marked == FeedPlace{} ||
+                                   session.marked.covers(settled_) ||
+                                   session.marked.covers(moves_.newest());
+        return !is_blind(now, spot.seat) && has_caught_up &&
+               (session.incarnation == Incarnation{} ||
+                session.confirmed_version >= contracts_version_);
     };
     const bool shrank = std::erase_if(gateways_, is_over) != 0;
     const bool has_late_fills = follow_fills(now, fills_known);
