@@ -4,6 +4,7 @@
 #include <pthread.h>
 
 #include <bitset>
+#include <future>
 #include <stdexcept>
 #include <thread>
 
@@ -24,12 +25,15 @@
 #include "protocol/trader_name.h"
 #include "runtime/clock.h"
 #include "runtime/datagrams.h"
+#include "runtime/huge_heap.h"
 #include "runtime/standard_streams.h"
 
 namespace headroom {
 namespace {
 
 constexpr Duration last_save_wait = 1s;
+// For small objects, and for the buffers that grow in a shock. A small ring means little traffic.
+constexpr std::size_t heap_bytes_per_record = 48;
 
 // A forked child shares the ring, but has a copy of the budget and of the check's place in it.
 std::atomic<std::uint32_t> forks{0};
@@ -89,23 +93,22 @@ Homes chosen_homes(const config::ClusterFile& file) {
 }  // namespace
 
 struct Gateway::Parts {
-    Parts(const GatewayOptions& options, const config::ClusterFile& file)
-        : cluster_file(file),
+    Parts(const GatewayOptions& options, const config::ClusterFile& file, Reference founding,
+          runtime::HugeHeap heap)
+        : heap(std::move(heap)),
+          cluster_file(file),
           ring_file(or_throw(library::RingFile::open(file.gateway_ring_folder(options.index),
                                                      file.settings.ring_records))),
           ring(or_throw(gateway::Ring::attach(ring_file.memory()))),
           member(or_throw(directory::Member::join(file, {Role::gateway, options.index}))),
           datagrams(or_throw(member->loop().open_datagrams())),
-          core(member->loop(), member->settings(),
-               or_throw(config::founding_reference(file, config::Positions::unneeded)), ring,
-               runtime::now,
+          core(member->loop(), member->settings(), std::move(founding), ring, runtime::now,
                {.index = options.index,
                 .own_exchange_connection = options.own_exchange_connection,
                 .deliver_reports = options.deliver_reports,
                 .model = &model::model_of(file.risk_model),
                 .courier = datagrams.get()}),
-          reference(core.reference()),
-          agent(std::in_place, member->loop(), core, member->settings()) {}
+          reference(core.reference()) {}
 
     ~Parts() {
         wait_until(last_save_wait, [&] {
@@ -151,6 +154,7 @@ struct Gateway::Parts {
     }
 
     const std::uint32_t forks_at_start = watch_forks();
+    const runtime::HugeHeap heap;
     const config::ClusterFile cluster_file;
     const Homes homes = chosen_homes(cluster_file);
     library::RingFile ring_file;
@@ -167,8 +171,17 @@ struct Gateway::Parts {
     std::optional<library::Agent> agent;
 };
 
-Gateway::Gateway(const GatewayOptions& options)
-    : parts_(std::make_unique<Parts>(options, load_for(options))) {}
+// The parts are made on a thread of their own, whose heap then goes to the agent's.
+Gateway::Gateway(const GatewayOptions& options) {
+    const config::ClusterFile file = load_for(options);
+    Reference founding = or_throw(config::founding_reference(file, config::Positions::unneeded));
+    const auto make_parts = [&] {
+        runtime::HugeHeap heap(heap_bytes_per_record * std::min(file.settings.ring_records, 1U << 19));
+        return std::make_unique<Parts>(options, file, std::move(founding), std::move(heap));
+    };
+    parts_ = std::async(std::launch::async, make_parts).get();
+    parts_->agent.emplace(parts_->member->loop(), parts_->core, parts_->member->settings());
+}
 Gateway::~Gateway() {
     if (parts_->is_forked()) std::ignore = parts_.release();  // They are the parent's to end.
 }
