@@ -176,7 +176,8 @@ Gateway::Gateway(const GatewayOptions& options) {
     const config::ClusterFile file = load_for(options);
     Reference founding = or_throw(config::founding_reference(file, config::Positions::unneeded));
     const auto make_parts = [&] {
-        runtime::HugeHeap heap(heap_bytes_per_record * std::min(file.settings.ring_records, 1U << 19));
+        runtime::HugeHeap heap(heap_bytes_per_record *
+                               std::min(file.settings.ring_records, 1U << 19));
         return std::make_unique<Parts>(options, file, std::move(founding), std::move(heap));
     };
     parts_ = std::async(std::launch::async, make_parts).get();

@@ -41,7 +41,7 @@ void SerialMap::retire_first_page() {
         ++serial;
     }
     spare_.push_back(pages_.front());
-    pages_.pop_front();
+    pages_.erase(pages_.begin());
 }
 
 std::vector<std::pair<std::uint64_t, SerialMap::Place>> SerialMap::sorted() const {

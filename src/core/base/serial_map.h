@@ -8,7 +8,6 @@
 
 #include <array>
 #include <cstdint>
-#include <deque>
 
 #include "base/huge_pages.h"
 #include "base/prefetch.h"
@@ -88,7 +87,7 @@ private:
     std::size_t cells_per_entry_;
     std::vector<Table<Page>> memory_;
     std::vector<Page*> spare_;
-    std::deque<Page*> pages_;
+    std::vector<Page*> pages_;
     std::uint64_t first_page_ = 0;
     SplitMap<Place> old_;  // Its serials are all below the window.
     std::size_t size_ = 0;

@@ -33,6 +33,12 @@ public:
         }
         return place;
     }
+    // Before so many are taken.
+    void prefetch(std::size_t count) const {
+        for (const Place place :
+             std::span(free_).last(std::min(count + prefetch_ahead, free_.size())))
+            prefetch_to_write(&(*this)[place]);
+    }
     Place add(const T& object) {
         const Place place = take();
         (*this)[place] = object;

@@ -40,8 +40,9 @@ public:
     // Whether such an order needs the right to trade, and whether that has a price.
     enum class Counted : std::uint8_t { no, lots, cost };
     [[nodiscard]] Counted counted(const ClosingKey& key) const {
-        return board_.client_terms.counts_lots() ? look_up(key) : Counted::no;
+        return counts_any() ? look_up(key) : Counted::no;
     }
+    [[nodiscard]] bool counts_any() const { return board_.client_terms.counts_lots(); }
     void on_grant(Instant now, const ClosingGrant& grant);
     void expire(Instant now);
 

@@ -113,28 +113,34 @@ bool OrderFlow::read_ring(Instant now) {
     return count == records_per_turn;
 }
 
-void OrderFlow::prefetch(const RingRecord& record, Claims::Stage stage) {
+inline bool OrderFlow::has_known_names(const RingRecord& record) const {
     const Board& board = around_.board;
-    if (record.entry > Entry::held_approval || raw(record.account) >= board.accounts.size() ||
-        index_of(record.instrument) >= board.instrument_count.load()) {
-        return;
-    }
+    return record.entry <= Entry::held_approval && raw(record.account) < board.accounts.size() &&
+           index_of(record.instrument) < board.instrument_count.load();
+}
+
+inline void OrderFlow::prefetch(const RingRecord& record, Claims::Stage stage) {
+    if (!has_known_names(record)) return;
     if (record.approves())
         return orders_.claims().prefetch_to_open(record.account, record.instrument, stage);
     around_.denials.prefetch(record.account, raw(stage));
     if (stage != Claims::Stage::first) return;
     purses_.prefetch(record.account);
-    prefetch_to_read(&board.accounts[raw(record.account)]);
+    prefetch_to_read(&around_.board.accounts[raw(record.account)]);
 }
 
 void OrderFlow::read_records(std::uint64_t end) {
     using enum Claims::Stage;
     const Ring& ring = around_.ring;
     for (std::uint64_t next = next_position_; next < end; ++next) ring.prefetch(next);
+    orders_.prefetch_to_add(next_position_ + 1, end - next_position_);
     for (std::uint64_t next = next_position_; next < end; ++next) prefetch(ring.at(next), first);
+    for (std::uint64_t next = next_position_; next < end; ++next) prefetch(ring.at(next), second);
     for (std::uint64_t fetched = next_position_; next_position_ < end;) {
-        while (fetched < std::min(end, next_position_ + 1 + items_ahead))
-            prefetch(ring.at(fetched++), second);
+        for (; fetched < std::min(end, next_position_ + 1 + items_ahead); ++fetched) {
+            if (const RingRecord& ahead = ring.at(fetched); has_known_names(ahead))
+                orders_.claims().prefetch_tally(ahead.account);
+        }
         const RingRecord& record = ring.at(next_position_);
         const std::uint64_t serial = ++next_position_;
         recorder_.add(serial, record);

@@ -40,6 +40,7 @@ public:
     }
 
 private:
+    [[nodiscard]] bool has_known_names(const RingRecord& record) const;
     void prefetch(const RingRecord& record, Claims::Stage stage);
     void read_records(std::uint64_t end);
     void on_record(std::uint64_t serial, const RingRecord& record);

@@ -1,12 +1,16 @@
-// The agent's books for one account.
+// The agent's books for one account. They lie together, as a cold page costs more than its lines.
 #pragma once
 
+#include "gateway/board.h"
+#include "gateway/orders/book.h"
 #include "gateway/tally.h"
 
 namespace headroom::gateway {
 
 struct alignas(64) Purse {
-    // Every order and release touches this cache line.
+    Book book;
+
+    // Every order and release touches that cache line and this,
     WideMicros charges = 0;  // Of the open orders, each as if it stood alone.
     Money used;              // What is off the Board for them. It catches up at each settling.
     Tally* tally = nullptr;
@@ -24,15 +28,16 @@ struct alignas(64) Purse {
     bool counting = false;      // As its tally does. Here it costs no cache miss.
     bool is_overdrawn = false;  // A check may have spent what the next report gives up.
 
+    // every settling this too,
     Money settled;  // `used` without the uplift, as of the last settling.
     Total granted;
     Total returned;
-    std::uint32_t exchanges_due = 0;  // One bit for each whose fills the next report has.
-    float free_max = -1;              // As in a Budget.
-    Money free_reported;              // Plus what has been granted since.
+    Money free_reported;                // Plus what has been granted since.
+    float free_max = -1;                // As in a Budget.
+    float elsewhere = Beside::unknown;  // Likewise, plus what has gone back since.
+    float reserved = 0;                 // The part of the uplift that prices have not taken.
     float unreported_fills = 0;
-    float spared = 0;  // As in a Usage.
-    float keep = -1;   // A recall that waits for the next settling.
+    float keep = -1;  // A recall that waits for the next settling.
     bool recalled = false;
     bool has_turns = false;
     bool has_advance : 1 = false;     // It may have.
@@ -45,6 +50,14 @@ struct alignas(64) Purse {
     Coarse pad_part;           // As in a Budget.
     std::uint16_t visits = 0;  // As in a Usage.
 
+    // and only fills, loans and reports this.
+    Total borrowed;  // These two are as in the last Advance.
+    std::uint64_t loan_term = 0;
+    std::uint32_t exchanges_due = 0;  // One bit for each whose fills the next report has.
+    float spared = 0;                 // As in a Usage.
+
+    void prefetch() const { prefetch_between(this, &borrowed); }
+
     [[nodiscard]] Money free() const { return (granted - returned) - used; }
     // It is short of budget, or is being recalled.
     [[nodiscard]] bool is_scarce() const { return is_short || keep >= 0; }
@@ -56,6 +69,6 @@ struct alignas(64) Purse {
         return {static_cast<std::int64_t>(std::min<WideMicros>(charges, 2 * money_max.micros))};
     }
 };
-static_assert(sizeof(Purse) == 128);
+static_assert(sizeof(Purse) == 256);
 
 }  // namespace headroom::gateway

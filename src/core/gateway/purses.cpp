@@ -1,5 +1,7 @@
 #include "gateway/purses.h"
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/meter.h"
 #include "gateway/batches.h"
 #include "model/rounded.h"
@@ -12,7 +14,6 @@ constexpr Duration turn_per_account = 100us;
 constexpr Duration turn_min = 250ms;
 constexpr Duration turn_max = 1s;
 constexpr std::uint32_t batches_per_turn = 20;
-constexpr std::uint32_t purses_ahead = 16;
 
 // An account is counted by scenario once its charges are so many times what is free, and then for
 // at least so many turns.
@@ -41,7 +42,6 @@ Purses::Purses(Board& board)
     : board_(board),
       tallies_(board.tallies_expected * sizeof(Tally)),
       purses_(board.slots),
-      spares_(board.slots),
       fills_(board.slots, board.topology.exchanges),
       due_(board.shards.size()),
       batches_(batches_per_turn) {}
@@ -86,13 +86,13 @@ void Purses::make_due(AccountId account) {
 // Each change may cost the check thread a cache line, so it is rounded up by a little of what is
 // free.
 void Purses::set_uplift(AccountId account, double risen, double reserve) {
-    const Purse& purse = purses_[raw(account)];
+    Purse& purse = purses_[raw(account)];
     const double needed = risen + reserve;
     const double spare = purse.is_scarce() ? 0 : to_double(purse.free()) / (2 * posted_one_in);
     const double step = std::clamp(spare, 0.0, needed / 4);
     if (needed > purse.uplift || purse.uplift > float_above(needed + 2 * step))
         touch(account).uplift = float_above(std::min(needed + step, to_double(money_max)));
-    spares_[raw(account)].reserved = static_cast<float>(std::max(0.0, purse.uplift - risen));
+    purse.reserved = static_cast<float>(std::max(0.0, purse.uplift - risen));
 }
 
 // A loan of an earlier term is void, and its order just a debt.
@@ -223,7 +223,7 @@ void Purses::on_budget(const Budget& budget) {
     purse.pad_part = budget.pad;
     AccountLine& line = board_.accounts[raw(account)];
     publish(line.low_mark, Coarse::below(budget.free_max * (low_mark_part / free_max_targets)));
-    spares_[raw(account)].elsewhere = budget.spare_elsewhere;
+    purse.elsewhere = budget.spare_elsewhere;
     if (budget.keep >= 0) purse.keep = budget.keep;
     if (purse.tally == nullptr && budget.gap_max < 0 && budget.other_room == ScenarioRoom{}) return;
     Tally& tally = tally_of(account);
@@ -258,8 +258,13 @@ void Purses::on_stop(AccountId account) {
 void Purses::take_pressed(std::vector<AccountId>& pressed) {
     pressed.clear();
     for (const AccountId account : touched_) {
+        const Purse& purse = purses_[raw(account)];
+        prefetch_to_write(&board_.besides[raw(account)]);
+        if (purse.tally != nullptr) purse.tally->prefetch_sums();
+        if (purse.book.is_padded()) prefetch_to_read(&board_.accounts[raw(account)]);
+    }
+    for (const AccountId account : touched_) {
         Purse& purse = purses_[raw(account)];
-        prefetch_to_read(&spares_[raw(account)]);
         const bool is_pressed = std::exchange(purse.is_pressed, false);
         if (is_pressed) purse.pressed_turns = turns_pressed;
         purse.is_asked = is_pressed;
@@ -293,9 +298,8 @@ void Purses::hide_beside(AccountId account) {
 }
 
 void Purses::show_beside(AccountId account, const Purse& purse) {
-    const Spare& spare = spares_[raw(account)];
     const float room =
-        spare.elsewhere + spare.reserved + static_cast<float>(to_double(purse.unposted));
+        purse.elsewhere + purse.reserved + static_cast<float>(to_double(purse.unposted));
     board_.besides[raw(account)].room.store(room, std::memory_order_release);
 }
 
@@ -358,10 +362,9 @@ void Purses::publish_gaps(AccountId account, Purse& purse) {
 // Where no stock is kept, a loan's rest serves the next orders until it is repaid.
 Money Purses::advance_of(AccountId account, Purse& purse) {
     if (!purse.has_advance || purse.free_max <= 0) return {};
-    const Spare& spare = spares_[raw(account)];
-    const Money advance = spare.borrowed - board_.scenario_lines[raw(account)].repaid.load();
-    purse.has_advance =
-        advance > Money{} && spare.term == board_.lenders[board_.shard_of(account)].term.load();
+    const Money advance = purse.borrowed - board_.scenario_lines[raw(account)].repaid.load();
+    purse.has_advance = advance > Money{} &&
+                        purse.loan_term == board_.lenders[board_.shard_of(account)].term.load();
     return purse.has_advance ? advance : Money{};
 }
 
@@ -387,7 +390,7 @@ void Purses::give_back(AccountId account, Purse& purse) {
     if (purse.returned == before) return;
     purse.spared = float_below(purse.spared + to_double(purse.returned - before));
     // It is still the account's room, and no Budget need follow to say so.
-    spares_[raw(account)].elsewhere += static_cast<float>(to_double(purse.returned - before));
+    purse.elsewhere += static_cast<float>(to_double(purse.returned - before));
 }
 
 void Purses::settle(AccountId account, Purse& purse) {
@@ -424,13 +427,7 @@ void Purses::settle(AccountId account, Purse& purse) {
 
 // Only the lines that will be written are taken from the check thread.
 void Purses::prefetch_to_settle(std::span<const AccountId> accounts) const {
-    for (const AccountId account : accounts) {
-        const Purse& purse = purses_[raw(account)];
-        prefetch_to_write(&board_.besides[raw(account)]);
-        if (purse.tally == nullptr) continue;
-        prefetch_to_read(purse.tally);
-        prefetch_to_read(&board_.scenario_lines[raw(account)]);
-    }
+    boost::container::static_vector<AccountId, tuning::batch_max> with_new_gaps;
     for (const AccountId account : accounts) {
         const Purse& purse = purses_[raw(account)];
         const bool has_new_gaps = purse.tally != nullptr && is_worth_working_out(purse);
@@ -440,7 +437,11 @@ void Purses::prefetch_to_settle(std::span<const AccountId> accounts) const {
             prefetch_to_write(&board_.accounts[raw(account)]);
         }
         if (!has_new_gaps) continue;
-        prefetch_whole(*purse.tally);
+        with_new_gaps.push_back(account);
+        prefetch_to_read(&board_.scenario_lines[raw(account)]);
+    }
+    for (const AccountId account : with_new_gaps) prefetch_whole(*purses_[raw(account)].tally);
+    for (const AccountId account : with_new_gaps) {
         if (const GapLine* gaps = board_.scenario_lines[raw(account)].gaps.load())
             prefetch_whole<prefetch_to_write>(*gaps);
     }
@@ -448,9 +449,10 @@ void Purses::prefetch_to_settle(std::span<const AccountId> accounts) const {
 
 void Purses::settle() {
     board_.spent_loans.advances.consume_all([&](const Advance& advance) {
-        spares_[raw(advance.account)].borrowed = advance.borrowed;
-        spares_[raw(advance.account)].term = advance.term;
-        purses_[raw(advance.account)].has_advance = true;
+        Purse& purse = purses_[raw(advance.account)];
+        purse.borrowed = advance.borrowed;
+        purse.loan_term = advance.term;
+        purse.has_advance = true;
     });
     in_batches(std::span<const AccountId>(touched_), [&](std::span<const AccountId> accounts) {
         prefetch_to_settle(accounts);
@@ -498,10 +500,18 @@ void Purses::refresh_in_turn(Instant now) {
     batch_ = (batch_ + 1) % batches_per_turn;
     std::vector<AccountId>& batch = batches_[batch_];
     std::size_t kept = 0;
-    for (std::size_t next = 0; next < batch.size(); ++next) {
-        if (next + purses_ahead < batch.size()) prefetch(batch[next + purses_ahead]);
-        if (take_turn(batch[next])) batch[kept++] = batch[next];
-    }
+    in_batches(std::span<const AccountId>(batch), [&](std::span<const AccountId> accounts) {
+        for (const AccountId account : accounts) prefetch(account);
+        for (const AccountId account : accounts) {
+            prefetch_to_write(&board_.besides[raw(account)]);
+            const Purse& purse = purses_[raw(account)];
+            if (purse.tally != nullptr) purse.tally->prefetch_sums();
+            if (purse.unposted != Money{}) prefetch_to_write(&board_.accounts[raw(account)]);
+        }
+        for (const AccountId account : accounts) {
+            if (take_turn(account)) batch[kept++] = account;
+        }
+    });
     batch.resize(kept);
 }
 
@@ -551,7 +561,7 @@ Usage Purses::usage_of(AccountId account, Purse& purse) {
             .orders = std::exchange(purse.orders, 0),
             .returned = purse.returned,
             .used = (purse.granted - purse.returned) - free,
-            .reserved = money_above(spares_[raw(account)].reserved) + lead,
+            .reserved = money_above(purse.reserved) + lead,
             .open = purse.has_reported_use ? purse.tally->use_in(board_.model) : Probes{},
             .overheld = purse.has_reported_use ? float_above(purse.tally->overheld()) : 0,
             .demand = std::exchange(purse.demand, 0.0F),

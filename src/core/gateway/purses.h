@@ -29,7 +29,6 @@ public:
 
     [[nodiscard]] std::span<const AccountId> touched() const { return touched_; }
     [[nodiscard]] std::size_t size() const { return purses_.size(); }
-    [[nodiscard]] AccountSlots& slots() const { return board_.slots; }
     // The uplift must cover what prices have added to open orders, and a reserve for further moves.
     void set_uplift(AccountId account, double risen, double reserve);
 
@@ -81,22 +80,18 @@ public:
     void take_usage(std::uint32_t shard, BudgetReport& report);
 
     [[nodiscard]] const Purse& operator[](AccountId account) const { return purses_[raw(account)]; }
-    void prefetch(AccountId account) const { prefetch_item(purses_, raw(account)); }
-    void prefetch_fills(AccountId account) const { prefetch_item(fills_, raw(account)); }
+    [[nodiscard]] Book& book(AccountId account) { return purses_[raw(account)].book; }
+    void prefetch(AccountId account) const { purses_[raw(account)].prefetch(); }
+    void prefetch_fills(AccountId account) const {
+        prefetch_to_read(&purses_[raw(account)].borrowed);
+        prefetch_to_read(&fills_[raw(account)]);
+    }
 
 private:
     // As in a FillUsage.
     struct Fills {
         Total filled;
         Total risen;
-    };
-
-    // What the room that a blocked client is told rests on, besides the Purse.
-    struct Spare {
-        float elsewhere = Beside::unknown;  // As in a Budget, plus what has gone back since.
-        float reserved = 0;                 // The part of the uplift that prices have not taken.
-        Total borrowed;                     // These two are as in the last Advance.
-        std::uint64_t term = 0;
     };
 
     [[nodiscard]] bool is_stopped(AccountId account) const;
@@ -126,7 +121,6 @@ private:
     Board& board_;
     Arena tallies_;
     ByAccount<Purse> purses_;
-    ByAccount<Spare> spares_;
     ByAccount<Fills> fills_;  // By account, and then by exchange.
     std::vector<AccountId> touched_;
     std::vector<std::vector<AccountId>> due_;  // By shard.

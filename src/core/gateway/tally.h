@@ -41,7 +41,8 @@ public:
     void replace(const Share& before, const Share& after, model::Way way,
                  const model::CellMap& cells);
     void replace(const Netted& before, const Netted& after);
-    void prefetch_to_replace() const { prefetch_between(this, &use_ + 1); }
+    void prefetch_sums() const { prefetch_between(this, &use_); }
+    void prefetch_use() const { prefetch_whole(use_); }
     [[nodiscard]] double overheld() const { return std::max(overheld_, 0.0); }
     // Rounding has taken so much that its orders should be added up afresh.
     [[nodiscard]] bool is_worn() const { return error_ > worn_part * size_; }

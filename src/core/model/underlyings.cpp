@@ -27,7 +27,7 @@ void Underlyings::add_underlying(InstrumentId id, const Contract& contract, Pric
         if (group.underlyings == 0) group.first = slot_of(id);
         group.underlyings |= 1ULL << index_of(id) % 64;
         INVARIANT(own_slot(id) == slot_of(id));
-        cells_.emplace_back();
+        INVARIANT(cells_.take() == slot_of(id));
         sectors_.emplace_back();
         for (auto* each : {&prices_, &floors_, &stalenesses_, &far_factors_}) each->push_back(0);
     }

@@ -1,11 +1,11 @@
 // The underlyings in a dense table: their scenario cells, and how far their prices have moved.
 #pragma once
 
-#include <deque>
 #include <span>
 #include <vector>
 
 #include "base/prefetch.h"
+#include "base/slab.h"
 #include "model/model.h"
 #include "model/stretch.h"
 #include "protocol/threshold.h"
@@ -100,7 +100,7 @@ private:
     Extent extent_;
     std::vector<Slot> slots_;  // These two are by index, and the rest by slot.
     std::vector<Group> groups_;
-    std::deque<CellMap> cells_;
+    Slab<CellMap> cells_;
     std::vector<std::uint32_t> sectors_;
     Snapshot prices_;
     std::vector<float> floors_;

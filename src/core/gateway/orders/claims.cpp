@@ -37,13 +37,13 @@ Claims::Claims(Slab<OpenOrder>& orders, Purses& purses, const PriceGuard& prices
       prices_(prices),
       marker_(prices, orders_expected),
       rows_(orders_expected * rows_per_order * Rows::bytes_each),
-      books_(purses.slots()),
       has_options_(purses.size()),
       remarks_left_(tuning::remarks_saved_max) {}
 
 std::vector<Claims::Place> Claims::places_of(AccountId account, std::size_t sorted) const {
     std::vector<Rows::Owner> owners;
-    books_[raw(account)].rows.for_each([&](const Row&, Rows::Owner its) { owners.push_back(its); });
+    purses_.book(account).rows.for_each(
+        [&](const Row&, Rows::Owner its) { owners.push_back(its); });
     const auto middle = owners.begin() + std::ptrdiff_t(std::min(sorted, owners.size()));
     std::ranges::partial_sort(owners, middle, std::greater(), &Rows::Owner::number);
     std::vector<Place> places(owners.size());
@@ -91,7 +91,7 @@ void Claims::take_off(const OpenOrder& order, Book& book) {
 void Claims::open(Place place, const Claim& claim) {
     OpenOrder& order = orders_[place];
     const AccountId account = order.account;
-    Book& book = books_[raw(account)];
+    Book& book = purses_.book(account);
     order.row = book.rows.take({place, ++opened_}, rows_);
     put_on(place, book, claim);
     if (order.is_option && !book.has_options) has_options_.add(account);
@@ -100,14 +100,14 @@ void Claims::open(Place place, const Claim& claim) {
 }
 
 void Claims::change(Place place, const Claim& claim) {
-    Book& book = books_[raw(orders_[place].account)];
+    Book& book = purses_.book(orders_[place].account);
     take_off(orders_[place], book);
     put_on(place, book, claim);
 }
 
 void Claims::mark_again(Place place, bool pads) {
     const OpenOrder& order = orders_[place];
-    Book& book = books_[raw(order.account)];
+    Book& book = purses_.book(order.account);
     take_off(order, book);
     put_on(place, book, standing_claim(order), pads);
 }
@@ -115,7 +115,7 @@ void Claims::mark_again(Place place, bool pads) {
 void Claims::mark(Place place) {
     const OpenOrder& order = orders_[place];
     const model::Mark now = prices_.mark(order.instrument);
-    if (books_[raw(order.account)].rows[order.row].at != now.underlying ||
+    if (purses_.book(order.account).rows[order.row].at != now.underlying ||
         (order.is_option && order.figure != now.volatility)) {
         mark_again(place);
     }
@@ -124,7 +124,7 @@ void Claims::mark(Place place) {
 void Claims::close(Place place) {
     OpenOrder& order = orders_[place];
     const AccountId account = order.account;
-    Book& book = books_[raw(account)];
+    Book& book = purses_.book(account);
     Purse& purse = purses_.touch(account);
     INVARIANT(book.rows[order.row].is_order);
     take_off(order, book);
@@ -148,7 +148,7 @@ void Claims::set_class(AccountId account, Book& book, std::size_t stretch_class)
 
 // Only a move puts an account in a laxer class, so prices that stand still reserve nothing.
 void Claims::sweep(AccountId account, bool for_move) {
-    Book& book = books_[raw(account)];
+    Book& book = purses_.book(account);
     book.rows.compact([&](Place place, std::uint32_t row) { orders_[place].row = row; });
     const auto [lack, surplus] = book.rows.sum_at(prices_.prices());
     book.swept = lack * (1 + Row::rounding);
@@ -180,7 +180,7 @@ void Claims::sweep(AccountId account, bool for_move) {
 }
 
 void Claims::queue(AccountId account) {
-    Book& book = books_[raw(account)];
+    Book& book = purses_.book(account);
     if (book.is_queued) return;
     book.is_queued = true;
     const bool is_quick = book.rows.size() <= tuning::remark_few_orders;
@@ -200,11 +200,14 @@ void Claims::on_prices(PriceGuard::Moved moved) {
     due_.clear();
     for (int each = 0; each <= moved.due_class; ++each) {
         in_batches(std::span(by_class_[each]), [&](std::span<const AccountId> accounts) {
-            for (const AccountId account : accounts) prefetch_to_read(&books_[raw(account)]);
+            for (const AccountId account : accounts) prefetch_to_read(&purses_.book(account));
             for (const AccountId account : accounts) {
-                Book& book = books_[raw(account)];
+                Book& book = purses_.book(account);
                 book.listed_in &= ~(1U << each);
-                if (book.is_in(each)) due_.push_back(account);
+                if (!book.is_in(each)) continue;
+                due_.push_back(account);
+                purses_.prefetch(account);
+                prefetch_to_read(&book.rows[0]);
             }
         });
         by_class_[each].clear();
@@ -212,10 +215,7 @@ void Claims::on_prices(PriceGuard::Moved moved) {
     meter::count("swept", due_.size());
     looking_ahead(
         std::span<const AccountId>(due_),
-        [&](AccountId account) {
-            purses_.prefetch(account);
-            books_[raw(account)].rows.prefetch();
-        },
+        [&](AccountId account) { purses_.book(account).rows.prefetch(); },
         [&](AccountId account) { sweep(account, /*for_move=*/true); });
 }
 
@@ -224,7 +224,7 @@ void Claims::follow_volatilities() {
     due_.clear();
     has_options_.append_to(due_);
     for (const AccountId account : due_) {
-        books_[raw(account)].rows.for_each([&](const Row& row, Rows::Owner owner) {
+        purses_.book(account).rows.for_each([&](const Row& row, Rows::Owner owner) {
             if (row.steep.value() != 0 || !prices_.has_new_volatility(row.slot)) return;
             const OpenOrder& order = orders_[owner.place];
             if (order.is_option && order.figure != prices_.mark(order.instrument).volatility)
@@ -237,7 +237,7 @@ std::vector<AccountId> Claims::accounts_with_orders() const {
     std::vector<AccountId> accounts;
     for (std::size_t each = 0; each < by_class_.size(); ++each) {
         std::ranges::copy_if(by_class_[each], std::back_inserter(accounts),
-                             [&](AccountId account) { return books_[raw(account)].is_in(each); });
+                             [&](AccountId account) { return purses_.book(account).is_in(each); });
     }
     return accounts;
 }
@@ -246,7 +246,7 @@ void Claims::on_doubts(std::span<const model::Underlyings::Slot> slots) {
     if (slots.empty()) return;
     for (const AccountId account : accounts_with_orders()) {
         bool has_any = false;
-        books_[raw(account)].rows.for_each([&](const Row& row, Rows::Owner owner) {
+        purses_.book(account).rows.for_each([&](const Row& row, Rows::Owner owner) {
             if (!std::ranges::binary_search(slots, std::uint32_t{row.slot})) return;
             mark_again(owner.place);
             has_any = true;
@@ -259,7 +259,7 @@ void Claims::on_leaps(const PriceGuard::Leaps& leaps) {
     if (leaps.empty()) return;
     for (const AccountId account : accounts_with_orders()) {
         bool has_any = false;
-        books_[raw(account)].rows.for_each([&](const Row& row, Rows::Owner owner) {
+        purses_.book(account).rows.for_each([&](const Row& row, Rows::Owner owner) {
             const auto leap = leaps.find(std::uint32_t{row.slot});
             if (leap == leaps.end()) return;
             OpenOrder& order = orders_[owner.place];
@@ -280,16 +280,18 @@ void Claims::mark_chosen(auto mark) {
     meter::count("marked_again", to_mark_.size());
     in_batches(std::span(to_mark_), [&](std::span<const Marking> some) {
         for (const Marking& each : some) prefetch_to_read(&orders_[each.place]);
-        for (const Marking& each : some) prefetch_to_mark(orders_[each.place], Stage::first);
+        for (const Stage stage : {Stage::first, Stage::second}) {
+            for (const Marking& each : some) prefetch_to_mark(orders_[each.place], stage);
+        }
         looking_ahead(
-            some, [&](Marking each) { prefetch_to_mark(orders_[each.place], Stage::second); },
+            some, [&](Marking each) { prefetch_tally(orders_[each.place].account); },
             [&](Marking each) { mark(each.place, each.pads); });
     });
     to_mark_.clear();
 }
 
 void Claims::choose_to_mark(AccountId account) {
-    Book& book = books_[raw(account)];
+    Book& book = purses_.book(account);
     const Purse& purse = purses_[account];
     const bool is_exact = must_be_exact(account);
     if (is_exact) book.markings = 0;
@@ -325,12 +327,12 @@ void Claims::remark_queued() {
     due_.clear();
     for (std::size_t next = 0; next < std::min(to_remark_.size(), tuning::batch_max); ++next) {
         const AccountId account = to_remark_[next];
-        books_[raw(account)].rows.prefetch_owners();
+        purses_.book(account).rows.prefetch_owners();
         prices_.prefetch_stop(account);
     }
     for (; !to_remark_.empty(); to_remark_.pop_front()) {
         const AccountId account = to_remark_.front();
-        Book& book = books_[raw(account)];
+        Book& book = purses_.book(account);
         if (remarks_left_ <= std::ssize(to_mark_) && book.rows.size() > tuning::remark_few_orders)
             break;
         book.is_queued = false;
@@ -348,7 +350,7 @@ void Claims::remark_queued() {
 void Claims::count_pressed() {
     purses_.take_pressed(due_);
     for (const AccountId account : due_) {
-        Book& book = books_[raw(account)];
+        Book& book = purses_.book(account);
         book.rows.for_each([&](const Row&, Rows::Owner its) { to_mark_.push_back({its.place}); });
         book.remarked_at_move = moves_;
     }
@@ -381,13 +383,9 @@ void Claims::on_turn() {
 }
 
 void Claims::settle() {
-    for (const AccountId account : purses_.touched()) prefetch_to_read(&books_[raw(account)]);
     count_pressed();
     for (const AccountId account : purses_.touched()) {
-        if (books_[raw(account)].is_padded()) prices_.prefetch_stop(account);
-    }
-    for (const AccountId account : purses_.touched()) {
-        const Book& book = books_[raw(account)];
+        const Book& book = purses_.book(account);
         if (book.is_padded() && must_be_exact(account)) queue(account);
         const double reserve = book.reserve_in(book.stretch_class);
         if (reserve > 2 * reserve_max(purses_[account], book.swept)) {
@@ -407,7 +405,7 @@ void Claims::revise(std::span<const InstrumentId> instruments,
     // They leave by the scenarios that they came by.
     std::vector<std::pair<Place, Claim>> cleared;
     for (const AccountId account : accounts) {
-        Book& book = books_[raw(account)];
+        Book& book = purses_.book(account);
         book.rows.for_each([&](const Row& row, Rows::Owner owner) {
             OpenOrder& order = orders_[owner.place];
             if (!row.is_padded && !is_revised[index_of(order.instrument)]) return;
@@ -419,61 +417,53 @@ void Claims::revise(std::span<const InstrumentId> instruments,
     change_contracts();
     marker_.on_new_contracts();
     for (const auto& [place, claim] : cleared)
-        put_on(place, books_[raw(orders_[place].account)], claim);
+        put_on(place, purses_.book(orders_[place].account), claim);
     // All strides are new.
     for (const AccountId account : accounts) {
-        Book& book = books_[raw(account)];
+        Book& book = purses_.book(account);
         book.gross = 0;
         book.rows.for_each([&](const Row& row, Rows::Owner) { book.gross += gross_of(row); });
         sweep(account);
     }
 }
 
+inline void Claims::prefetch_to_price(const Purse& purse, InstrumentId instrument) const {
+    const InstrumentLine& line = prices_.instrument(instrument);
+    if (line.is_option()) prices_.spans().prefetch(line.underlying());
+    prices_.spans().prefetch_told(index_of(instrument));
+    if (purse.counts()) prefetch_whole(prices_.cells(instrument));
+}
+
 void Claims::prefetch_to_open(AccountId account, InstrumentId instrument, Stage stage) {
-    const Book& book = books_[raw(account)];
+    const Purse& purse = purses_[account];
     const InstrumentLine& line = prices_.instrument(instrument);
     if (stage == Stage::first) {
-        purses_.prefetch(account);
-        prefetch_to_read(&book);
+        purse.prefetch();
         prices_.spans().prefetch(index_of(instrument));
         return prefetch_to_read(&line);
     }
-    book.rows.prefetch_to_take();
+    purse.book.rows.prefetch_to_take();
+    if (purse.tally != nullptr) purse.tally->prefetch_sums();
     prices_.prefetch_price(line.slot.load(std::memory_order_relaxed));
-    const Purse& purse = purses_[account];
-    if (!purse.counts()) return;
-    prefetch_tally(purse);
-    prefetch_whole(prices_.cells(instrument));
-    prices_.spans().prefetch_told(line.underlying());
+    prefetch_to_price(purse, instrument);
 }
 
 void Claims::prefetch_to_close(const OpenOrder& order, Stage stage) {
-    const Book& book = books_[raw(order.account)];
+    const Purse& purse = purses_[order.account];
     if (stage == Stage::first) {
-        purses_.prefetch(order.account);
-        prefetch_to_read(&book);
-        return prices_.prefetch_price(order.slot);
+        purse.prefetch();
+        prices_.prefetch_price(order.slot);
+        return marker_.prefetch_to_clear(order);
     }
-    prefetch_to_read(&book.rows[order.row]);
-    marker_.prefetch_to_clear(order);
-    if (const Purse& purse = purses_[order.account]; purse.counts()) prefetch_tally(purse);
+    prefetch_to_read(&purse.book.rows[order.row]);
+    if (purse.tally != nullptr) purse.tally->prefetch_sums();
 }
 
 void Claims::prefetch_to_mark(const OpenOrder& order, Stage stage) {
     prefetch_to_close(order, stage);
-    const InstrumentLine& line = prices_.instrument(order.instrument);
-    if (stage == Stage::first) {
-        prices_.spans().prefetch(index_of(order.instrument));
-        return prefetch_to_read(&line);
-    }
-    if (!purses_[order.account].counts()) return;
-    if (!order.is_counted) prefetch_whole(prices_.cells(order.instrument));
-    prices_.spans().prefetch_told(line.underlying());
-}
-
-// Orders come in bursts of one account.
-void Claims::prefetch_tally(const Purse& purse) {
-    if (std::exchange(prefetched_, purse.tally) != purse.tally) purse.tally->prefetch_to_replace();
+    if (stage == Stage::second) return prefetch_to_price(purses_[order.account], order.instrument);
+    prices_.spans().prefetch(index_of(order.instrument));
+    prefetch_to_read(&prices_.instrument(order.instrument));
 }
 
 }  // namespace headroom::gateway

@@ -55,7 +55,7 @@ public:
     // Those of the account's orders. So many come first that are the newest, in order.
     [[nodiscard]] std::vector<Place> places_of(AccountId account, std::size_t sorted = 0) const;
     [[nodiscard]] std::size_t count_of(AccountId account) const {
-        return books_[raw(account)].rows.size();
+        return purses_[account].book.rows.size();
     }
     // What these lots would lose if they were open.
     [[nodiscard]] Prospect losses_of(InstrumentId instrument, Side side, Money unit_charge,
@@ -66,39 +66,22 @@ public:
     [[nodiscard]] const OpenSpreads& spreads() const { return spreads_; }
 
     void prefetch() const { prefetch_start(by_class_); }
-    // Memory is fetched in two stages. The first is for a whole batch, and finds the addresses for
-    // the second, which has many lines and comes just before the work.
+    // Memory is fetched in two stages, each for a whole batch. The first finds the addresses for
+    // the second. A prefetch that misses the TLB holds up all but the next few hundred
+    // instructions, so only those of a tight loop overlap.
     enum class Stage : std::uint8_t { first, second };
     void prefetch_to_open(AccountId account, InstrumentId instrument, Stage stage);
     void prefetch_to_close(const OpenOrder& order, Stage stage);
     void prefetch_to_mark(const OpenOrder& order, Stage stage);
+    // It has many lines on a page that is known by then, so it comes a few orders before the work.
+    void prefetch_tally(AccountId account) {
+        const Purse& purse = purses_[account];
+        // Orders come in bursts of one account.
+        if (purse.counts() && std::exchange(prefetched_, purse.tally) != purse.tally)
+            purse.tally->prefetch_use();
+    }
 
 private:
-    struct alignas(64) Book {
-        Rows rows;
-        double swept = 0;  // What its orders had risen at the last sweep.
-        double gross = 0;  // The most that a stretch of one can add to that.
-        float raised = 0;  // What they hold above their tokens.
-        std::uint16_t remarked_at_move = 0;
-        std::uint16_t listed_in = 0;  // A bit for each class.
-        std::uint8_t stretch_class = 0;
-        std::uint8_t padded_class = 0;  // Their pads alone bear its stretch.
-        std::uint8_t markings = 0;      // Since it was last scarce, until it is padded.
-        bool is_queued : 1 = false;
-        bool has_options : 1 = false;
-
-        [[nodiscard]] bool is_in(std::size_t list) const {
-            return stretch_class == list && !rows.empty();
-        }
-        [[nodiscard]] bool is_padded() const { return markings >= tuning::markings_unpadded; }
-        [[nodiscard]] double reserve_in(std::size_t stretch_class) const {
-            return stretch_class <= padded_class ? 0
-                                                 : StretchClasses::stretches[stretch_class] * gross;
-        }
-    };
-
-    static_assert(sizeof(Book) == 64);
-
     struct Marking {
         Place place = 0;
         bool pads = false;
@@ -119,7 +102,7 @@ private:
     void mark_chosen(auto mark);
     void follow_volatilities();
     void follow_doubts();
-    void prefetch_tally(const Purse& purse);
+    void prefetch_to_price(const Purse& purse, InstrumentId instrument) const;
 
     Slab<OpenOrder>& orders_;
     Purses& purses_;
@@ -128,7 +111,6 @@ private:
     OpenSpreads spreads_{orders_, marker_, prices_};
     bool is_counting_spread_ = false;
     Arena rows_;
-    ByAccount<Book> books_;
     // Each account that has open orders is in its class's list, and stays in others until they are
     // due.
     std::array<std::vector<AccountId>, StretchClasses::stretches.size()> by_class_;

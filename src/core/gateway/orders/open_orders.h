@@ -67,6 +67,12 @@ public:
     void begin_recount(Recount& pass, std::span<const AccountId> accounts);
     void recount_some(Recount& pass);
 
+    // Before so many are added, from this serial on.
+    void prefetch_to_add(std::uint64_t serial, std::size_t count) const {
+        places_.prefetch(count);
+        for (std::size_t next = 0; next < count; next += cache_line_bytes / sizeof(Place))
+            by_serial_.prefetch(serial + next);
+    }
     // Calls `take` with each report, once all that on_report() will touch is on its way.
     void for_each_report(std::span<const Report> reports,
                          const std::function<void(const Report&)>& take);
