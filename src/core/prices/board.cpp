@@ -1,5 +1,7 @@
 #include "prices/board.h"
 
+#include "base/prefetch.h"
+
 namespace headroom::prices {
 
 Board::Board(std::vector<Price> opening)
@@ -50,6 +52,11 @@ void Board::apply(const Tick& tick) {
 void Board::apply(const ChangesView& changes) {
     const std::span<Price> prices = prices_;
     const std::span<Flags> all_flags = flags_;
+    // The count of changes depends on each old price, so the next loop meets their misses in turn.
+    changes.for_each_short([=](ShortTick each) {
+        const std::uint32_t index = index_of(each.whole().underlying);
+        if (index < prices.size()) prefetch_to_read(&prices[index]);
+    });
     changes.for_each_short([=, this](ShortTick each) {
         const Tick tick = each.whole();
         const std::uint32_t index = index_of(tick.underlying);
