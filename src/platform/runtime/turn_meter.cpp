@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/prefetch.h"
 #include "protocol/names.h"
 #include "runtime/clock.h"
 
@@ -22,9 +23,17 @@ std::uint64_t read_ticks() {
 #endif
 }
 
-std::int64_t rounded_up(std::int64_t ns) {
-    const int lost_bits = std::max(0, 60 - std::countl_zero(static_cast<std::uint64_t>(ns)));
-    return (ns + (1LL << lost_bits) - 1) >> lost_bits << lost_bits;
+// Eight classes for each doubling, up to an hour.
+constexpr std::size_t classes = 8 * 41;
+
+std::size_t class_of(Duration length) {
+    const auto ns = static_cast<std::uint64_t>(length.count());
+    const int lost_bits = std::max(0, 60 - std::countl_zero(ns));
+    return 8 * lost_bits + ((ns + (1ULL << lost_bits) - 1) >> lost_bits);
+}
+
+Duration longest_in(std::size_t each) {
+    return Duration(each < 16 ? each : (8 + each % 8) << (each / 8 - 1));
 }
 
 }  // namespace
@@ -53,14 +62,21 @@ TurnMeter::TurnMeter(const std::filesystem::path& folder, NodeId node, std::uint
 // No address of a name is as low as a message's key.
 template <class Name>
 std::uint32_t TurnMeter::row_of(Reading::Kind kind, std::uintptr_t key, const Name& name) {
-    const auto [place, is_new] = places_.try_emplace(key << 3 | raw(kind), rows_.size());
-    if (is_new) rows_.push_back({{.kind = kind, .name = name()}});
-    return place->second;
+    key = key << 3 | raw(kind);
+    std::uint16_t& first = chains_[key * 0x9e37'79b9'7f4a'7c15 >> 56];
+    for (std::uint32_t place = first; place != 0; place = rows_[place].next) {
+        if (rows_[place].key == key) return place;
+    }
+    blanks_.push_back({.kind = kind, .name = name()});
+    rows_.push_back({.key = key, .next = std::exchange(first, rows_.size())});
+    return first;
 }
 
 void TurnMeter::on_work(Instant time) {
     if (began_at_) return;
     began_at_ = time;
+    prefetch_whole(chains_);
+    prefetch_start(rows_, SIZE_MAX);
     began_ticks_ = charged_ticks_ = read_ticks();
     meter::sink = this;
     enter("other");
@@ -78,16 +94,16 @@ void TurnMeter::enter(const char* job) {
     charge();
     jobs_.push_back(
         row_of(Reading::Kind::job, std::bit_cast<std::uintptr_t>(job), [&] { return job; }));
-    ++rows_[jobs_.back()].reading.count;
+    ++rows_[jobs_.back()].count;
 }
 
 void TurnMeter::enter(Frame received) {
     charge();
     jobs_.push_back(row_of(Reading::Kind::received, received.type,
                            [&] { return std::to_string(received.type); }));
-    Reading& reading = rows_[jobs_.back()].reading;
-    ++reading.count;
-    reading.bytes += received.body.size();
+    Row& row = rows_[jobs_.back()];
+    ++row.count;
+    row.bytes += received.body.size();
 }
 
 void TurnMeter::leave() {
@@ -99,14 +115,14 @@ void TurnMeter::on_sent(Role to, Frame frame) {
     const std::uint32_t row = row_of(Reading::Kind::sent, raw(to) << 16 | frame.type, [&] {
         return fmt::format("{} to {}", frame.type, role_name(to));
     });
-    ++rows_[row].reading.count;
-    rows_[row].reading.bytes += frame.body.size();
+    ++rows_[row].count;
+    rows_[row].bytes += frame.body.size();
 }
 
 void TurnMeter::count(const char* name, std::uint64_t amount) {
     const std::uint32_t row =
         row_of(Reading::Kind::count, std::bit_cast<std::uintptr_t>(name), [&] { return name; });
-    rows_[row].reading.count += amount;
+    rows_[row].count += amount;
 }
 
 void TurnMeter::wait(const char* name, Duration length) {
@@ -114,10 +130,11 @@ void TurnMeter::wait(const char* name, Duration length) {
         row_of(Reading::Kind::wait, std::bit_cast<std::uintptr_t>(name), [&] { return name; });
     Row& row = rows_[place];
     length = std::clamp<Duration>(length, {}, 1h);
-    ++row.reading.count;
-    row.reading.time += length;
-    row.reading.longest = std::max(row.reading.longest, length);
-    ++row.lengths[rounded_up(length.count())];
+    ++row.count;
+    row.time += length;
+    row.longest = std::max(row.longest, length);
+    if (!row.lengths) row.lengths = std::make_unique<std::uint32_t[]>(classes);
+    ++row.lengths[class_of(length)];
 }
 
 void TurnMeter::end_turn(Instant time) {
@@ -131,8 +148,8 @@ void TurnMeter::end_turn(Instant time) {
         Row& row = rows_[place];
         const double part = static_cast<double>(std::exchange(row.ticks_in_turn, 0)) / ticks;
         const auto spent = std::chrono::round<Duration>(length * part);
-        row.reading.time += spent;
-        row.reading.longest = std::max(row.reading.longest, spent);
+        row.time += spent;
+        row.longest = std::max(row.longest, spent);
     }
     charged_.clear();
     wait("turn", length);
@@ -142,12 +159,18 @@ void TurnMeter::write(Instant time) {
     const Duration cpu{read_clock_ns(CLOCK_THREAD_CPUTIME_ID)};
     window_.cpu = cpu - std::exchange(cpu_before_, cpu);
     window_.readings.clear();
-    for (Row& row : rows_) {
-        if (row.reading.count == 0 && row.reading.time == Duration{}) continue;
-        Reading& reading = window_.readings.emplace_back(
-            std::exchange(row.reading, {.kind = row.reading.kind, .name = row.reading.name}));
-        for (const auto& [ns, count] : row.lengths) reading.lengths.emplace_back(ns, count);
-        row.lengths.clear();
+    for (std::size_t place = 0; place < rows_.size(); ++place) {
+        Row& row = rows_[place];
+        if (row.count == 0 && row.time == Duration{}) continue;
+        Reading& reading = window_.readings.emplace_back(blanks_[place]);
+        reading.count = std::exchange(row.count, 0);
+        reading.bytes = std::exchange(row.bytes, 0);
+        reading.time = std::exchange(row.time, {});
+        reading.longest = std::exchange(row.longest, {});
+        for (std::size_t each = 0; row.lengths && each < classes; ++each) {
+            if (const std::uint32_t count = std::exchange(row.lengths[each], 0))
+                reading.lengths.emplace_back(longest_in(each), count);
+        }
     }
     const Buffer bytes = wire::encode(window_);
     // Nothing could be read after a part of a window.

@@ -1,8 +1,9 @@
 // Adds up what a loop's turns did (see base/meter.h), and appends that to a file every 100 ms.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <array>
 #include <filesystem>
+#include <memory>
 
 #include "base/descriptor.h"
 #include "base/meter.h"
@@ -55,10 +56,16 @@ public:
     void wait(const char* name, Duration length) override;
 
 private:
+    // A turn touches some dozens of rows, all cold. So they lie together, and are fetched at once.
     struct Row {
-        Reading reading;
+        std::uintptr_t key = 0;
+        std::uint64_t count = 0;
+        std::uint64_t bytes = 0;
         std::uint64_t ticks_in_turn = 0;
-        boost::unordered_flat_map<std::int64_t, std::uint64_t> lengths;
+        Duration time{};
+        Duration longest{};
+        std::unique_ptr<std::uint32_t[]> lengths;  // Of waits, by class.
+        std::uint32_t next = 0;                    // In its chain.
     };
 
     template <class Name>
@@ -72,8 +79,9 @@ private:
     std::optional<Instant> began_at_;
     std::uint64_t began_ticks_ = 0;
     std::uint64_t charged_ticks_ = 0;
-    boost::unordered_flat_map<std::uintptr_t, std::uint32_t> places_;
-    std::vector<Row> rows_;
+    std::array<std::uint16_t, 256> chains_{};  // The first row of each, by a hash of its key.
+    std::vector<Row> rows_{1};  // The first ends every chain.
+    std::vector<Reading> blanks_{1};  // Their kinds and names.
     std::vector<std::uint32_t> jobs_;     // Those under way, the innermost last.
     std::vector<std::uint32_t> charged_;  // The rows with ticks in this turn.
 };
