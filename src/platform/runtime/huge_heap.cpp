@@ -1,5 +1,7 @@
 #include "runtime/huge_heap.h"
 
+#include <sys/mman.h>
+
 #include <cstdint>
 #include <utility>
 
@@ -17,7 +19,10 @@ HugeHeap::HugeHeap(std::size_t bytes) {
     for (std::size_t place = 0; place < blocks.size(); ++place) {
         char* const block = blocks[place].get();
         char* const page = block - reinterpret_cast<std::uintptr_t>(block) % huge_page_bytes;
-        if (std::exchange(done, page) != page) make_huge(page, huge_page_bytes);
+        if (std::exchange(done, page) != page) {
+            make_huge(page, huge_page_bytes);
+            madvise(page, huge_page_bytes, MADV_POPULATE_WRITE);
+        }
         if ((place + 1) % blocks_per_post == 0) posts_.push_back(std::move(blocks[place]));
     }
 }

@@ -2,7 +2,7 @@
 //
 // A thread that sleeps between short turns finds its caches and its TLB cold, and follows pointers
 // through hundreds of small objects. Side by side on huge pages, each costs a fraction of what it
-// does among the pages that loading has left behind. See journal/cold-turns-again.md.
+// does among the pages that loading has left behind. See journal/an-agents-misses.md.
 //
 // It sets nothing in the allocator, and so suits a library. It counts on glibc, which gives each
 // thread a heap of its own, and an ended thread's heap to the next. With another it does no harm.
