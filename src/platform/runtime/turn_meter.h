@@ -80,10 +80,10 @@ private:
     std::uint64_t began_ticks_ = 0;
     std::uint64_t charged_ticks_ = 0;
     std::array<std::uint16_t, 256> chains_{};  // The first row of each, by a hash of its key.
-    std::vector<Row> rows_{1};  // The first ends every chain.
-    std::vector<Reading> blanks_{1};  // Their kinds and names.
-    std::vector<std::uint32_t> jobs_;     // Those under way, the innermost last.
-    std::vector<std::uint32_t> charged_;  // The rows with ticks in this turn.
+    std::vector<Row> rows_{1};                 // The first ends every chain.
+    std::vector<Reading> blanks_{1};           // Their kinds and names.
+    std::vector<std::uint32_t> jobs_;          // Those under way, the innermost last.
+    std::vector<std::uint32_t> charged_;       // The rows with ticks in this turn.
 };
 
 }  // namespace headroom::runtime
