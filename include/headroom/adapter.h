@@ -67,6 +67,7 @@ struct Request {
     // net `price`, and its `security` is the last leg's. Events count spreads too, but for each
     // leg's own trades, which are Part::leg and name its security.
     std::vector<Leg> legs;
+    Price tick;  // If its contract states one. A market order's `price` is then on that grid.
 };
 
 enum class News : std::uint8_t {

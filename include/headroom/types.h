@@ -1,6 +1,7 @@
 // The values that cross the gateway's interface.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <chrono>
@@ -26,11 +27,52 @@ struct Money {
 };
 
 // Millionths of the firm's currency for one unit, before the instrument's multiplier.
+//
+// A contract whose tick is finer also has *fine* prices below 1, such as a yen's 0.0066675. Those
+// hold `fine_base` plus their billionths, with their sign. See price_of_billionths().
 struct Price {
+    static constexpr std::int64_t fine_base = 5'000'000'000'000'000'000;
+    static constexpr std::int64_t fine_range = 1'000'000'000;
+
     std::int64_t micros = 0;
 
-    friend constexpr auto operator<=>(Price, Price) = default;
+    [[nodiscard]] constexpr bool is_fine() const {
+        // Every other real price has its two top bits alike.
+        if ((micros ^ (micros << 1)) >= 0) [[likely]]
+            return false;
+        return micros > 0 ? micros > fine_base && micros < fine_base + fine_range
+                          : micros < -fine_base && micros > -fine_base - fine_range;
+    }
+    // Only for a price within 9e9.
+    [[nodiscard]] constexpr std::int64_t billionths() const {
+        return !is_fine() ? micros * 1000 : micros > 0 ? micros - fine_base : micros + fine_base;
+    }
+
+    friend constexpr bool operator==(Price, Price) = default;
+    friend constexpr std::strong_ordering operator<=>(Price a, Price b) {
+        if (!a.is_fine() && !b.is_fine()) [[likely]]
+            return a.micros <=> b.micros;
+        const auto near_one = [](Price price) {
+            constexpr std::int64_t one = 1'000'000;
+            return price.is_fine() ? price.billionths()
+                                   : std::clamp(price.micros, -one, one) * 1000;
+        };
+        return near_one(a) <=> near_one(b);
+    }
 };
+
+// The nearest millionth. It is the price itself, unless that is fine.
+constexpr Price in_millionths(Price price) {
+    if (!price.is_fine()) return price;
+    return {(price.billionths() + (price.micros < 0 ? -500 : 500)) / 1000};
+}
+// From 1 up, it is the nearest millionth.
+constexpr Price price_of_billionths(std::int64_t count) {
+    const std::int64_t sign = count < 0 ? -1 : 1;
+    if (count % 1000 == 0 || sign * count >= Price::fine_range)
+        return {(count + sign * 500) / 1000};
+    return {sign * Price::fine_base + count};
+}
 
 // Treasuries tick in 128ths and 256ths, which have up to eight decimals. From 1 up, the millionth
 // that is nearest to a 256th stands for it, and is shown and sent to a venue as that 256th.
@@ -214,6 +256,7 @@ enum class Reason : std::uint8_t {
     execution_limit = 24,    // Its trader has reached that limit, and has not been revived since.
     not_long = 25,   // A sale that is not marked short is beyond what is left of the holding.
     no_locate = 26,  // A short sale is beyond what is left of the locate.
+    off_tick = 28,   // Its limit or stop is no multiple of its contract's tick.
     budget_elsewhere = 64,
     lease_expired = 65,
     prices_stale = 66,

@@ -14,4 +14,4 @@
 
 **Test.** `Units.APriceIsRoundedOnlyIfThatCostsUnderHalfACent`.
 
-**Cost.** Each half-tick fill of such a contract needs an operator.
+**Cost.** Each half-tick fill of such a contract needs an operator, unless the contract [states its tick](../ticks.md).

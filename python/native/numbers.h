@@ -51,7 +51,12 @@ public:
             const Price nearest = price_of_256ths(ratio.above * (256 / ratio.below));
             if (as_256ths(nearest)) return nearest.micros;
         }
-        return millionths_in(price, ratio, name);
+        if (million % ratio.below != 0 && billion % ratio.below == 0 &&
+            ratio.above / ratio.below == 0)
+            return price_of_billionths(ratio.above * (billion / ratio.below)).micros;
+        const std::int64_t micros = millionths_in(price, ratio, name);
+        if (Price{micros}.is_fine()) refuse(name, price, "is out of range");
+        return micros;
     }
 
     [[nodiscard]] py::object of_money(std::int64_t micros) const {
@@ -61,12 +66,14 @@ public:
         return made;
     }
     [[nodiscard]] py::object of_price(std::int64_t micros) const {
+        if (Price{micros}.is_fine()) return scaled(Price{micros}.billionths(), "e-9");
         const auto count = as_256ths(Price{micros});
         return count ? scaled(*count * (100 * million / 256), "e-8") : of_money(micros);
     }
 
 private:
     static constexpr std::int64_t million = 1'000'000;
+    static constexpr std::int64_t billion = 1000 * million;
 
     struct Ratio {
         std::int64_t above;

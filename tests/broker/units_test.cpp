@@ -57,6 +57,21 @@ const std::vector<std::pair<const char*, const char*>> other_units{
     {"228=0.01", "Factor"},       {"231=10", "lots are of 10"}, {"231=big", "Multiplier"},
     {"854=0", "lots are of 1 u"}, {"854=2", "QtyType"},         {"465=5", "QuantityType"}};
 
+TEST_F(Units, AFinePriceIsBookedAndBustedExactlyIfItsContractHasSuchATick) {
+    add("YEN", {.kind = InstrumentKind::future,
+                .multiplier = 12'500'000,
+                .scan_range = 0.04,
+                .opening_price = {6667},
+                .tick = tick_size_of(5e-7).value()});
+    outside("17=a|55=YEN|32=100|31=0.0066675");
+    outside("17=b|19=a|150=H|55=YEN|32=100|31=0.0066675");
+    EXPECT_FALSE(is_stopped());
+    const auto is_exact = [](const DropEvent& each) {
+        return each.kind == DropKind::fill && each.price == price_of_billionths(6'667'500);
+    };
+    EXPECT_EQ(std::ranges::count_if(drops_[0], is_exact), 2);
+}
+
 TEST_F(Units, APriceIsRoundedOnlyIfThatCostsUnderHalfACent) {
     add("YEN", {.kind = InstrumentKind::future,
                 .multiplier = 12'500'000,

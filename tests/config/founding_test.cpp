@@ -417,6 +417,22 @@ TEST_F(Founding, ADateThatAnEarlierReleaseDroppedStaysDropped) {
     EXPECT_THAT(runtime::differences(dated, tool_terms(file)), HasSubstr("business_date"));
 }
 
+TEST_F(Founding, ATickColumnThatAnEarlierReleaseSkippedStaysSkipped) {
+    write("reference/instruments.csv",
+          "symbol,sector,kind,multiplier,price,scan_range,tick\nACME,tech,stock,1,100,0.1,0.05\n");
+    write("reference/accounts.csv", "account,desk,kind,equity\nA,d,client,1\n");
+    ClusterFile file = loaded();
+    must(found(file));
+    EXPECT_NE(must(founding_reference(file)).contract(InstrumentId{0}).tick, TickSize::none);
+
+    const Path path = file.data_folder / "founding.toml";
+    std::string pins = must(read_file(path));
+    const std::size_t line = pins.find("ticks =");
+    must(replace_file(path, pins.erase(line, pins.find('\n', line) - line), Readers::everyone));
+    must(found(file));
+    EXPECT_EQ(must(founding_reference(file)).contract(InstrumentId{0}).tick, TickSize::none);
+}
+
 TEST_F(Founding, RefusesAnExposedOrShortSecret) {
     write("exposed", std::string(64, 'a'));
     EXPECT_THAT(error_of(read_secret(folder_ / "exposed")), HasSubstr("chmod 600"));

@@ -97,6 +97,35 @@ TEST_F(ReferenceFolder, OnlyOptionsThatPayCashHaveInterest) {
     }
 }
 
+TEST_F(ReferenceFolder, EachContractHasItsTickAndCollar) {
+    const auto load = [&](const std::string& rows) {
+        put("instruments.csv",
+            "symbol,sector,kind,multiplier,price,scan_range,tick,market_collar\n" + rows);
+        put("positions.csv", "account,symbol,quantity\n");
+        return load_new_reference(folder_);
+    };
+    const Reference first = load(
+                                "JPY,fx,future,12500000,0.0066675,0.04,0.0000005,\n"
+                                "ZN,rates,future,1000,110,0.02,0.0078125,0.05%\n")
+                                .value();
+    ASSERT_TRUE(write_reference(first, folder_ / "copy"));
+    for (const Reference& each : {first, load_reference(folder_ / "copy").value()}) {
+        const Contract yen = each.contract(each.find_instrument("JPY").value());
+        const Contract note = each.contract(each.find_instrument("ZN").value());
+        EXPECT_EQ(billionths_in(yen.tick), 500);
+        EXPECT_EQ(yen.opening_price, Price{6668});
+        EXPECT_EQ(billionths_in(note.tick), 7'812'500);
+        EXPECT_DOUBLE_EQ(collar_of(note.market_collar, 0.01), 0.0005);
+    }
+    for (const auto& [ending, cause] : {std::pair{"0.07,", "column tick"},
+                                        {"-1,", "column tick"},
+                                        {"1/32,", "column tick"},
+                                        {",5", "write 1% as 0.01"}}) {
+        EXPECT_THAT(load(fmt::format("ES,x,future,50,6000,0.1,{}\n", ending)).error(),
+                    testing::HasSubstr(cause));
+    }
+}
+
 TEST_F(ReferenceFolder, IdsAndSectorsAreTheSameInAnyOrderOfRows) {
     const Reference first = load_new_reference(folder_).value();
     put_instruments(

@@ -1,17 +1,13 @@
 // Spreads from a QuickFIX client, through a whole cluster, to a QuickFIX venue.
-#include "clients/initiator.h"
-#include "fix_venue/rig.h"
+#include "fix_venue/trader_rig.h"
 
 namespace headroom::fix_venue {
 namespace {
 
-class LiveSpreads : public VenueTest {
+class LiveSpreads : public TraderTest {
 protected:
-    LiveSpreads() : VenueTest({}, firm()) {
-        EXPECT_TRUE(wait([&] { return trader.logged_on(); }));
-    }
+    LiveSpreads() : TraderTest(firm()) {}
 
-    // The sample's instruments come first, as the rig trades one of them.
     static Reference firm() {
         Reference firm = cluster::sample_reference(1);
         const auto add = [&](const char* symbol, const char* sector, const Contract& contract) {
@@ -46,38 +42,10 @@ protected:
         return firm;
     }
 
-    // The last report under its ClOrdID, once one has any of these ExecTypes.
-    FixFields report_on(const std::string& name, std::string_view types) {
-        FixFields found;
-        EXPECT_TRUE(wait([&] {
-            for (FixFields& each : trader.received()) {
-                if (each[11] == name && types.find(each[150]) != types.npos) found = each;
-            }
-            return !found.empty();
-        }));
-        return found;
-    }
-    // It sends again what a busy machine refuses. Gives the Text of a block, or "placed".
     std::string send(FixFields fields, const char* bought, const char* sold) {
         fields.insert({{1, "SMALL"}, {40, "2"}, {54, "1"}, {55, "[N/A]"}});
-        for (int tries = 0; tries < 100 && !HasFailure(); ++tries) {
-            const std::string before = venue("orders");
-            name = fields[11] = fmt::format("spread{}", ++names);
-            trader.send("AB", fields, {{{600, bought}, {624, "1"}}, {{600, sold}, {624, "2"}}});
-            if (FixFields report = report_on(name, "08"); report[58].starts_with("block"))
-                return report[58];
-            wait([&] { return venue("orders") != before || report_on(name, "08")[150] == "8"; });
-            if (venue("orders") != before) return "placed";
-        }
-        return "refused";
+        return place("AB", fields, {{{600, bought}, {624, "1"}}, {{600, sold}, {624, "2"}}});
     }
-    bool has_booked(const std::string& positions) {
-        return wait([&] { return booked() == positions; });
-    }
-
-    Initiator trader{live.nodes->file().fix_address(0).port, live.options.secret};
-    std::string name;
-    int names = 0;
 };
 
 TEST_F(LiveSpreads, FifteenFitAndFourFillAndTheirHolderClosesWithOneOrder) {

@@ -108,7 +108,7 @@ TEST_F(FixFields, AShortSaleKeepsItsMarkThroughAReplacement) {
 }
 
 TEST_F(FixFields, APriceIsNeverRounded) {
-    for (const std::string price : {"0.0067125", "0.0000004", "1.0000000000000000000000001"}) {
+    for (const std::string price : {"1.0067125", "0.0000000004", "1.0000000000000000000000001"}) {
         EXPECT_THAT(text_for('D', "1=A0|55=XYZ|54=1|40=2|38=1|44=" + price + "|"),
                     EndsWith("Price(44) has more than 6 decimals, and is never rounded"));
     }
@@ -117,6 +117,8 @@ TEST_F(FixFields, APriceIsNeverRounded) {
     EXPECT_THAT(backend->checked, IsEmpty());
     open_order("a", "1=A0|55=XYZ|54=1|40=2|38=1|44=0.006712000|");
     EXPECT_EQ(backend->checked.at(0).price, Price{6712});
+    open_order("b", "1=A0|55=XYZ|54=1|40=2|38=1|44=0.0067125|");
+    EXPECT_EQ(backend->checked.at(1).price, price_of_billionths(6'712'500));
 }
 
 }  // namespace

@@ -108,7 +108,9 @@ Result<Price> parse_price(std::string_view text) {
     const auto plain = plain_decimal(text);
     if (!plain) return failure("is no number such as 99.5");
     const auto scaled = csv::scale(*plain, 6);
-    if (!scaled || Price{scaled->value} == market_price) return failure("is too large");
+    if (!scaled || Price{scaled->value} == market_price || Price{scaled->value}.is_fine())
+        return failure("is too large");
+    if (const auto fine = csv::fine_price_in(*plain)) return *fine;
     const Price price{scaled->value};
     if (scaled->exact ? !as_256ths(price) : csv::price_in_256ths(*plain).has_value()) return price;
     if (scaled->exact) return failure("would be taken for {}; write that", decimal_of(price));

@@ -116,8 +116,9 @@ void OrderTracker::on_news(const lookup::Heard& heard, const lookup::News& news)
         outcome.filled += trade.quantity;
         value += trade.quantity * to_double(trade.price);
     }
+    const bool has_fine = std::ranges::any_of(news.trades, &Price::is_fine, &Report::price);
     if (outcome.filled > 0)
-        outcome.average_price = price_near(value / static_cast<double>(outcome.filled));
+        outcome.average_price = price_near(value / static_cast<double>(outcome.filled), has_fine);
     on_outcome(heard.id, outcome, /*living=*/false);
 }
 

@@ -51,7 +51,8 @@ void Lifecycle::announce_spreads(const Ticket& leg, ExecType type) {
     if (spreads <= part.told) return;
     const Quantity added = spreads - std::exchange(part.told, spreads);
     const Price price =
-        price_near((value - std::exchange(part.told_value, value)) / static_cast<double>(added));
+        price_near((value - std::exchange(part.told_value, value)) / static_cast<double>(added),
+                   /*may_be_fine=*/true);
     part.trades.push_back({store_.next_exec_id(), added, price});
     // The two oldest then go by one ExecID.
     if (part.trades.size() > whole_trades_max) {

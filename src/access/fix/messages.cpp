@@ -295,7 +295,8 @@ void write_report(Ticket& ticket, ExecType type, const Particulars& particulars,
     if (particulars.may_be_repeat) body.add(tag::poss_resend, 'Y');
     body.add_fields(ticket.terms);
     filled == 0 ? body.add(tag::avg_px, '0')
-                : body.add(tag::avg_px, price_near(value / static_cast<double>(filled)));
+                : body.add(tag::avg_px,
+                           price_near(value / static_cast<double>(filled), /*may_be_fine=*/true));
     body.add(tag::cl_ord_id, particulars.name.empty() ? name : particulars.name);
     body.add(tag::cum_qty, filled).add(tag::exec_id, particulars.exec_id);
     if (const auto& trade = particulars.trade) {

@@ -56,6 +56,17 @@ Result<std::int64_t> micros_in(const fix::Incoming& message, int field) {
     return failure("tag {} is not a number", field);
 }
 
+// The same, but it may be a fine price.
+Result<Price> price_stated_in(const fix::Incoming& message, int field) {
+    const std::string& text = message.field(field);
+    if (text.size() > 7) {
+        if (const auto exact = client::parse_price(text)) return *exact;
+    }
+    return micros_in(message, field).map([](std::int64_t micros) {
+        return Price{std::clamp(micros, -Price::fine_base, Price::fine_base)};
+    });
+}
+
 Result<Quantity> quantity_in(const fix::Incoming& message, int field) {
     const auto micros = micros_in(message, field);
     if (micros && *micros >= 0 && *micros % one_lot == 0) return *micros / one_lot;
@@ -168,9 +179,9 @@ Event order_in(const fix::Incoming& message, News news) {
 
 Result<> read_trade(const fix::Incoming& message, Event& trade) {
     const auto quantity = quantity_in(message, tag::last_qty);
-    const auto price = micros_in(message, tag::last_px);
+    const auto price = price_stated_in(message, tag::last_px);
     trade.quantity = quantity.value_or(0);
-    trade.price = {price.value_or(0)};
+    trade.price = price.value_or(Price{});
     if (trade.news == News::unreadable) return failure("its type is not one that is booked");
     if (!quantity || !price) return tl::unexpected(quantity ? price.error() : quantity.error());
     if (message.field(tag::exec_id).empty()) return failure("it has no ExecID(17)");
@@ -243,10 +254,11 @@ Event trade_in(const fix::Incoming& message, News news) {
     trade.may_be_repeat = !is_timed;
     // Some venues give a bust or correction the ExecID of its trade.
     if (trade.trade == trade.undoes) {
-        trade.trade += news == News::bust
-                           ? "/bust"
-                           : fmt::format("/{}x{}", quantity_in(message, tag::last_qty).value_or(0),
-                                         micros_in(message, tag::last_px).value_or(0));
+        trade.trade +=
+            news == News::bust
+                ? "/bust"
+                : fmt::format("/{}x{}", quantity_in(message, tag::last_qty).value_or(0),
+                              price_stated_in(message, tag::last_px).value_or(Price{}).micros);
     }
     if (const Result<> read = read_trade(message, trade); !read) {
         trade.news = News::unreadable;
@@ -352,7 +364,7 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
     const int filled_tag = is_whole ? tag::order_qty : tag::cum_qty;
     state.quantity = (micros_in(message, filled_tag).value_or(0) + one_lot - 1) / one_lot;
     if (!traded) read_count(message, type, state);
-    state.price = {micros_in(message, tag::price).value_or(0)};
+    state.price = price_stated_in(message, tag::price).value_or(Price{});
     if (message.field(tag::leaves_qty).empty() && adapter::is_open(*news)) {
         state.open = std::max<Quantity>(
             0, quantity_in(message, tag::order_qty).value_or(0) - state.quantity);
@@ -598,8 +610,8 @@ void read_units(const fix::Incoming& message, std::string_view currency, Event& 
 }
 
 Price stop_price_in(const fix::Incoming& message) {
-    const std::int64_t micros = micros_in(message, tag::stop_px).value_or(0);
-    return micros == 0 ? no_stop : Price{micros};
+    const Price stop = price_stated_in(message, tag::stop_px).value_or(Price{});
+    return stop == Price{} ? no_stop : stop;
 }
 
 std::vector<Event> events_in(const fix::Incoming& message, const Sent& refused) {

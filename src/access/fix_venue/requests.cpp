@@ -94,7 +94,7 @@ Fields legs_of(const Request& request) {
 }
 
 Price limit_of(const Request& request, Price step) {
-    if (!request.is_market) return request.price;
+    if (!request.is_market || request.tick != Price{}) return request.price;
     const SecurityKind kind = request.security.kind;
     return limit_at({request.price, request.side, request.handling.stop_price,
                      kind == SecurityKind::stock, kind > SecurityKind::future},

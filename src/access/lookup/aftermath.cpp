@@ -148,7 +148,10 @@ void Aftermath::add_trading(Outcome& outcome) const {
     const Trading& trading = found->second;
     outcome.resting = trading.resting;
     outcome.filled = trading.filled;
-    if (trading.filled > 0) outcome.average_price = price_near(trading.value / trading.filled);
+    const bool has_fine =
+        std::ranges::any_of(trading.trades, [](const auto& each) { return each.price.is_fine(); });
+    if (trading.filled > 0)
+        outcome.average_price = price_near(trading.value / trading.filled, has_fine);
 }
 
 void Aftermath::list_trades(const Question& question, Reply& reply) const {

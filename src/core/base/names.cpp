@@ -41,6 +41,7 @@ std::string_view name_of(Reason reason) {
         case Reason::execution_limit: return "execution_limit";
         case Reason::not_long: return "not_long";
         case Reason::no_locate: return "no_locate";
+        case Reason::off_tick: return "off_tick";
         case Reason::budget_elsewhere: return "budget_elsewhere";
         case Reason::lease_expired: return "lease_expired";
         case Reason::prices_stale: return "prices_stale";

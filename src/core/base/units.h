@@ -73,10 +73,31 @@ inline constexpr Money money_max{1'000'000'000'000'000'000};
 inline constexpr Money cash_max{4 * money_max.micros};
 
 constexpr double to_double(Money money) { return static_cast<double>(money.micros) * 1e-6; }
-constexpr double to_double(Price price) { return static_cast<double>(price.micros) * 1e-6; }
+constexpr double to_double(Price price) {
+    if (price.is_fine()) [[unlikely]]
+        return static_cast<double>(price.billionths()) * 1e-9;
+    return static_cast<double>(price.micros) * 1e-6;
+}
 
 // For sums of amounts that may each be near money_max.
 __extension__ using WideMicros = __int128;
+
+// Price::micros is no number to count with, unless the price is a mark. These three are.
+constexpr WideMicros billionths_of(Price price) {
+    return price.is_fine() ? price.billionths() : WideMicros{price.micros} * 1000;
+}
+template <class Real>
+constexpr Real micros_of(Price price) {
+    return price.is_fine() ? static_cast<Real>(price.billionths()) / 1000
+                           : static_cast<Real>(price.micros);
+}
+// What it costs that side: a sale's has its sign turned. It is rounded up.
+constexpr std::int64_t micros_paid(Side side, Price price) {
+    const std::int64_t sign = side == Side::buy ? 1 : -1;
+    if (!price.is_fine()) return sign * price.micros;
+    const std::int64_t paid = sign * price.billionths();
+    return paid / 1000 + (paid > 0 ? 1 : 0);
+}
 
 inline double to_double(WideMicros micros) { return static_cast<double>(micros) * 1e-6; }
 
@@ -95,6 +116,15 @@ inline float float_above(double value) {
 }
 inline float float_below(double value) { return -float_above(-value); }
 inline Price price_near(double amount) { return {std::llround(amount * 1e6)}; }
+// For a mean or a sum of prices. A program that knows of no fine price must not get one.
+inline Price price_near(double amount, bool may_be_fine) {
+    return may_be_fine && std::abs(amount) < 1 ? price_of_billionths(std::llround(amount * 1e9))
+                                               : price_near(amount);
+}
+// Marks are whole millionths. From a thousandth up, rounding moves one by at most 0.05%.
+constexpr bool can_be_mark(Price price) {
+    return !price.is_fine() || price >= Price{1000} || price <= Price{-1000};
+}
 
 // Sizes come from outside, so overflow is an answer and not a crash.
 [[nodiscard]] constexpr std::optional<Money> times(Money unit, Quantity quantity) {

@@ -5,6 +5,7 @@
 #include "broker/leg_fills.h"
 #include "broker/scribe.h"
 #include "broker/ticket_words.h"
+#include "broker/units.h"
 #include "broker/v1.h"
 #include "broker/v5.h"
 #include "protocol/names_in_use.h"
@@ -466,6 +467,13 @@ private:
     }
 
     void on_report(Instant now, const adapter::Event& event, Price stop_price) override {
+        if (event.price.is_fine() && !is_of_a_fine_contract(event))
+            return on_report(now, with_rounded_price(event), stop_price);
+        if (is_rounded(event)) {
+            host_.log(Severity::info,
+                      fmt::format("trade {:?} is at {}, for which the books have {}", event.trade,
+                                  event.cause, to_double(event.price)));
+        }
         if (event.news == adapter::News::rumour && event.cause == shown_as_new)
             return orders_.on_shown_as_new(event);
         if (const auto legs = orders_.split_by_leg(now, event)) {
@@ -475,6 +483,13 @@ private:
         }
         const std::optional<adapter::Event> own = orders_.with_own_name(now, event);
         on_named(now, own ? *own : event, stop_price);
+    }
+
+    bool is_of_a_fine_contract(const adapter::Event& event) {
+        const Ticket* ticket = orders_.attribution().find(event).ticket;
+        const auto id = ticket != nullptr ? std::optional(ticket->terms.request.instrument)
+                                          : securities_.find(event.security);
+        return id && reference_.is_listed(*id) && has_fine_prices(reference_.contract(*id).tick);
     }
 
     void on_named(Instant now, const adapter::Event& event, Price stop_price) {

@@ -97,7 +97,8 @@ std::optional<std::vector<Event>> PlacedOrders::split_by_leg(Instant now, const 
             std::max<Quantity>(0, adapter::is_open(event.news) ? total - filled : event.open) *
             spread.ratio_of(*leg);
         own.filled = 0;
-        own.price = is_worse ? Price{terms.price.micros + signed_quantity(terms.side, cent.micros)}
+        own.price = is_worse ? Price{in_millionths(terms.price).micros +
+                                     signed_quantity(terms.side, cent.micros)}
                              : Price{};
         own.security = security_of(reference_, terms.instrument);
         own.side = terms.side;

@@ -3,10 +3,17 @@
 namespace headroom::broker {
 namespace {
 
+// In millionths, of which one may be rounding. A fine price is exact, so any gap counts for more.
+std::int64_t gap_between(Price high, Price low) {
+    if (!high.is_fine() && !low.is_fine()) return high.micros - low.micros;
+    const auto gap = static_cast<std::int64_t>((billionths_of(high) - billionths_of(low)) / 1000);
+    return high == low ? 0 : gap + (high > low ? 2 : -2);
+}
+
 // How far inside the limit of `terms` a venue's is, if it can be theirs. A link rounds a collar.
 std::int64_t slack_of(const Terms& terms, Price limit) {
     const OrderRequest& order = terms.request;
-    const std::int64_t inside = signed_quantity(order.side, order.price.micros - limit.micros);
+    const std::int64_t inside = signed_quantity(order.side, gap_between(order.price, limit));
     if (std::abs(inside) <= 1) return 0;
     return inside > 0 && (order.flags & OrderRequest::market) != 0 ? inside : INT64_MAX;
 }
@@ -14,15 +21,14 @@ std::int64_t slack_of(const Terms& terms, Price limit) {
 // Zero if either has no stop price.
 std::int64_t off_stop(const Terms& terms, Price stop) {
     if (stop == no_stop || !terms.handling.is_stop()) return 0;
-    return std::abs(stop.micros - terms.handling.stop_price.micros);
+    return std::abs(gap_between(stop, terms.handling.stop_price));
 }
 
 }  // namespace
 
 // A price that is no whole number of millionths may come back rounded the other way.
 bool is_within(const adapter::Event& event, const OrderRequest& terms, Quantity undone) {
-    const std::int64_t beyond =
-        signed_quantity(terms.side, event.price.micros - terms.price.micros);
+    const std::int64_t beyond = signed_quantity(terms.side, gap_between(event.price, terms.price));
     return event.quantity + event.open <= terms.quantity - undone &&
            (event.price == Price{} || beyond <= 1);
 }
@@ -83,7 +89,7 @@ bool shows_amend(const Ticket& ticket, std::uint64_t version, const adapter::Eve
     const OrderRequest& terms = ticket.terms.request;
     const Quantity wanted = ticket.amend.request.quantity;
     const bool is_last = ticket.filled + fill.quantity >= terms.quantity;
-    const bool is_beyond = signed_quantity(terms.side, fill.price.micros - terms.price.micros) > 1;
+    const bool is_beyond = signed_quantity(terms.side, gap_between(fill.price, terms.price)) > 1;
     if (version == ticket.amend.version) {
         // A trade has no limit. Unless it can't wait, a new price is left to the order session.
         if (fill.is_verbatim && wanted == terms.quantity) return is_last || is_beyond;

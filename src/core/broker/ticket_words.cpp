@@ -46,7 +46,10 @@ adapter::Request request_for(const Reference& reference, adapter::Ask ask, const
             .handling = terms.handling,
             .venue_data = order.venue_data,
             .closes = (order.flags & OrderRequest::reduce_only) != 0,
-            .labels = labels_for(ask, ticket)};
+            .labels = labels_for(ask, ticket),
+            .tick = reference.is_listed(order.instrument)
+                        ? one_tick(reference.contract(order.instrument).tick)
+                        : Price{}};
 }
 
 std::string firms_name_of(const adapter::Request& request) {

@@ -14,6 +14,10 @@ constexpr double small_part = 0.02;
 // In scan ranges. An option with no order is judged by its values after so large a move.
 constexpr double move_max = 2;
 
+bool is_priced_trade(const adapter::Event& event) {
+    return event.news == adapter::News::fill || event.news == adapter::News::correction;
+}
+
 bool is_near(double price, double known, double slack) {
     const auto [less, more] = std::minmax({std::abs(price), std::abs(known)});
     return more < scale_max * less || std::abs(price - known) <= slack;
@@ -63,11 +67,23 @@ Result<> check_rounding(const Contract& contract, const adapter::Event& trade) {
     const double error = std::abs(*stated - to_double(trade.price)) * contract.multiplier *
                          static_cast<double>(trade.quantity);
     if (error < error_max) return {};
-    return failure("its price, {}, has more than 6 decimals, and rounding would cost {:.2f}",
-                   trade.cause, error);
+    return failure(
+        "its price, {}, has more than 6 decimals, and rounding would cost {:.2f}; a finer `tick` "
+        "would allow up to 9",
+        trade.cause, error);
 }
 
 }  // namespace
+
+adapter::Event with_rounded_price(adapter::Event event) {
+    if (is_priced_trade(event)) event.cause = fmt::format("{:.9g}", to_double(event.price));
+    event.price = in_millionths(event.price);
+    return event;
+}
+
+bool is_rounded(const adapter::Event& event) {
+    return is_priced_trade(event) && !event.cause.empty();
+}
 
 Result<> check_stated_contract(const Reference& reference, InstrumentId id,
                                const adapter::Event& trade) {

@@ -8,6 +8,10 @@
 
 namespace headroom::broker {
 
+// For a fine price in a contract that has none. A trade keeps its own digits as its `cause`.
+adapter::Event with_rounded_price(adapter::Event event);
+bool is_rounded(const adapter::Event& event);
+
 // Fails if the report states a size or a month that the contract doesn't have, or a price that is
 // too fine for the books.
 Result<> check_stated_contract(const Reference& reference, InstrumentId id,

@@ -21,9 +21,11 @@ inline ClosingKey right_of(const auto& order) {
 
 // The lots, at an amend's price, that pay for what it adds to the cost of an open buy.
 inline Quantity lots_for_cost(Quantity open_before, Price before, Quantity open, Price price) {
-    if (price.micros <= 0) return 0;
-    const WideMicros paid = WideMicros{open_before} * std::max<std::int64_t>(before.micros, 0);
-    return static_cast<Quantity>(std::max<WideMicros>(0, open - paid / price.micros));
+    const std::int64_t bid = micros_paid(Side::buy, price);
+    if (bid <= 0) return 0;
+    const WideMicros paid =
+        WideMicros{open_before} * std::max<std::int64_t>(micros_paid(Side::buy, before), 0);
+    return static_cast<Quantity>(std::max<WideMicros>(0, open - paid / bid));
 }
 
 // What one order needs of a right.

@@ -29,14 +29,14 @@ inline bool is_protective(const Handling& handling, bool closes, Side side, doub
 // asked for is still good a few ticks later.
 inline Bid bid_of(const Handling& handling, bool closes, Side side, Price price, bool is_market,
                   double value) {
-    const std::int64_t sign = side == Side::buy ? 1 : -1;
+    const std::int64_t paid = micros_paid(side, price);
     if (is_protective(handling, closes, side, value)) {
-        return {.slip =
-                    std::max<std::int64_t>(0, sign * (price.micros - handling.stop_price.micros))};
+        const Side other = side == Side::buy ? Side::sell : Side::buy;
+        return {.slip = std::max<std::int64_t>(0, paid + micros_paid(other, handling.stop_price))};
     }
-    const auto size = static_cast<std::uint64_t>(std::abs(price.micros));
+    const auto size = static_cast<std::uint64_t>(std::abs(paid));
     const auto step = static_cast<std::int64_t>(std::bit_floor(is_market ? size >> 9 | 1 : 1));
-    return {.price = (sign * price.micros + step - 1) & -step};
+    return {.price = (paid + step - 1) & -step};
 }
 
 }  // namespace headroom::gateway

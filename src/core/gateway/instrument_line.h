@@ -31,6 +31,8 @@ public:
         root_years_.store(next.root_years, release);
         part_.store(next.part, release);
         kind_.store(next.kind, release);
+        tick_.store(contract.tick, release);
+        market_collar_.store(contract.market_collar, release);
         underlying_.store(index_of(contract.underlying), release);
     }
     [[nodiscard]] model::Specification specification() const {
@@ -47,6 +49,8 @@ public:
     // Its index.
     [[nodiscard]] std::uint32_t underlying() const { return underlying_.load(relaxed); }
     [[nodiscard]] double multiplier() const { return multiplier_.load(relaxed); }
+    [[nodiscard]] TickSize tick() const { return tick_.load(relaxed); }
+    [[nodiscard]] std::uint16_t market_collar() const { return market_collar_.load(relaxed); }
     [[nodiscard]] bool is_option() const { return kind_.load(relaxed) >= InstrumentKind::call; }
     [[nodiscard]] bool is_for(InstrumentId id) const {
         return generation.load(std::memory_order_acquire) == generation_of(id);
@@ -57,6 +61,8 @@ private:
     static constexpr auto release = std::memory_order_release;
 
     std::atomic<InstrumentKind> kind_{};
+    std::atomic<TickSize> tick_{};
+    std::atomic<std::uint16_t> market_collar_{0};
     std::atomic<float> scan_range_{0};
     std::atomic<double> multiplier_{0};
     std::atomic<float> floor_{0};

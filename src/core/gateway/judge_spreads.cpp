@@ -41,6 +41,8 @@ Reason Judge::share_out_price() {
                          leg) == Reason::invalid_order))
             return Reason::invalid_order;
         const InstrumentLine& line = board_.instruments[index_of(leg.instrument)];
+        if (first.price.is_fine() && !has_fine_prices(line.tick()))
+            return if_leased(Reason::off_tick);
         PricedLeg& priced = legs_[terms.size()];
         priced.basis = basis_of(line);
         const model::Specification specification = line.specification();
@@ -61,6 +63,8 @@ Reason Judge::share_out_price() {
     const double size = std::max(std::abs(value), collared_part_min * shape->gross_of(marks));
     net_through_ = net > value ? (net - value) / size : 0;
     const ByLeg<Price> prices = shape->share_out(first.price, marks);
+    if (first.price.is_fine() && shape->net_of({prices.data(), prices.size()}) != first.price)
+        return Reason::off_tick;  // A leg from 1 up can't take the billionths.
     for (std::size_t leg = 0; leg < prices.size(); ++leg)
         spread_->legs[leg].answer.worst_price = prices[leg];
     return Reason::none;

@@ -330,7 +330,7 @@ void OrderFlow::want_right(const RingRecord& record) {
     if (!record.closes && old != nullptr && lots <= 0) closings_.want_excess(right_of(record));
     if (!record.closes && counted == Closings::Counted::cost) {
         // A check that is not told the old price needs the lots of the whole order.
-        const Bid bid{record.price.micros};
+        const Bid bid{micros_paid(Side::buy, record.price)};
         const Quantity paying = old == nullptr
                                     ? 0
                                     : lots_for_cost(old->open(), old->price,

@@ -8,10 +8,11 @@ namespace {
 
 constexpr Price stock_step_min{100};
 
-// Whole cents could pass the market of what trades below a dollar, in finer steps. Options don't.
+// A step of over 1% could pass the market, so it is that of other instruments. An option's isn't.
 Price step_for(const Collar& collar, Price step) {
-    if (step != cent || collar.is_option) return step;
     const std::int64_t price = std::abs(collar.price.micros);
+    if (collar.is_option || price >= 100 * step.micros) return step;
+    step = std::min(step, cent);
     while (step.micros > 1 && price < 100 * step.micros) step.micros /= 100;
     return collar.is_stock ? std::max(step, stock_step_min) : step;
 }
@@ -28,6 +29,7 @@ Price limit_at(const Collar& collar, Price step) {
     const bool rounds_up = over != 0 && collar.side == Side::sell;
     const std::int64_t limit = 4 * collar.price.micros - over + (rounds_up ? size : 0);
     const Price rounded{(limit + (limit < 0 ? -2 : 2)) / 4};
+    if (rounded == Price{}) return collar.price;  // A venue may take zero for no limit.
     if (collar.stop_price == no_stop) return rounded;
     // A limit short of its stop would never trade.
     const auto [low, high] = std::minmax(rounded, collar.price);

@@ -16,8 +16,8 @@ struct Collar {
     bool is_option = false;
 };
 
-// It is rounded inwards to a multiple of `step`, but never past its stop. A step of a cent stands
-// for the usual ones, which are finer below 1.
+// For a contract with no tick of its own. It is rounded inwards to a multiple of `step`, but never
+// past its stop or to zero. A step that is too coarse for the price gives way to the usual ones.
 Price limit_at(const Collar& collar, Price step = cent);
 
 }  // namespace headroom

@@ -10,6 +10,8 @@ Result<> check_contract(const Contract& contract) {
     if (!(contract.scan_range > 0 && contract.scan_range <= 1)) {
         return failure("scan_range must be above 0 and at most 1, not {}", contract.scan_range);
     }
+    if (contract.tick != TickSize::none && billionths_in(contract.tick) == 0)
+        return failure("the tick is unknown");
     if (!contract.is_option() && !contract.has_last_day) return {};
     if (!(contract.expiry_days >= 0 && contract.expiry_days <= 36'500)) {
         return failure("expiry_days must be from 0 to 36500, not {}", contract.expiry_days);

@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "protocol/settings.h"
+#include "protocol/tick_size.h"
 
 namespace headroom {
 
@@ -47,7 +48,9 @@ struct Contract {
     // continuously. See model::discounted().
     std::uint16_t carry_rate = 0;
     std::uint16_t carry_yield = 0;
-    std::uint32_t spare = 0;
+    std::uint16_t market_collar = 0;  // In `carry_unit`s. Zero leaves it to the setting.
+    TickSize tick = TickSize::none;
+    std::uint8_t spare = 0;
 
     [[nodiscard]] bool is_option() const { return kind >= InstrumentKind::call; }
     [[nodiscard]] double delivered_part() const {
@@ -76,6 +79,11 @@ static_assert(sizeof(Contract) == 72);
 Contract in_delivered_units(Contract option);
 
 Result<> check_contract(const Contract& contract);
+
+// How far through the market its market orders may trade, given its own Contract::market_collar.
+constexpr double collar_of(std::uint16_t own, double setting) {
+    return own != 0 ? own * Contract::carry_unit : setting;
+}
 
 // What stands for its tick until one comes. An option's tick is its volatility, and zero is none.
 inline Price opening_tick(const Contract& contract) {

@@ -42,7 +42,7 @@ constexpr Reason block_for(CreditKind kind) {
 
 // What one lot adds to the day's gross value. Gateways and shards must agree to the millionth.
 inline Money lot_value(Price price, double multiplier) {
-    const double micros = std::abs(static_cast<double>(price.micros)) * multiplier;
+    const double micros = std::abs(micros_of<double>(price)) * multiplier;
     return {static_cast<std::int64_t>(std::min(micros, 1e18))};
 }
 constexpr Money for_lots(Money lot, Quantity lots) { return times(lot, lots).value_or(money_max); }

@@ -25,10 +25,11 @@ std::optional<SpreadShape> SpreadShape::of(std::span<const Leg> legs) {
 }
 
 Price SpreadShape::net_of(std::span<const Price> prices) const {
-    Price net;
+    WideMicros net = 0;
     for (std::size_t leg = 0; leg < weights_.size(); ++leg)
-        net.micros += weights_[leg] * prices[leg].micros;
-    return net;
+        net += weights_[leg] * billionths_of(prices[leg]);
+    return net % 1000 == 0 ? Price{static_cast<std::int64_t>(net / 1000)}
+                           : price_of_billionths(static_cast<std::int64_t>(net));
 }
 
 double SpreadShape::value_of(std::span<const double> values) const {
@@ -52,14 +53,20 @@ ByLeg<Price> SpreadShape::share_out(Price net, std::span<const double> values) c
         const double way = weights_[leg] > 0 ? 1 : -1;
         prices.push_back(price_near(values[leg] + way * part * std::abs(values[leg])));
     }
-    std::int64_t rest = net.micros - net_of({prices.data(), prices.size()}).micros;
+    const std::int64_t unit = net.is_fine() ? 1 : 1000;  // In billionths.
+    const auto add = [&](Price& price, std::int64_t units) {
+        price = net.is_fine() ? price_of_billionths(price.billionths() + units)
+                              : Price{price.micros + units};
+    };
+    auto rest = static_cast<std::int64_t>(
+        (billionths_of(net) - billionths_of(net_of({prices.data(), prices.size()}))) / unit);
     for (std::size_t leg = weights_.size() - 1; leg > 0; --leg) {
         Quantity factor = 0;
         for (std::size_t other = 0; other < leg; ++other)
             factor = std::gcd(factor, weights_[other]);
-        for (; rest % factor != 0; rest -= weights_[leg]) ++prices[leg].micros;
+        for (; rest % factor != 0; rest -= weights_[leg]) add(prices[leg], 1);
     }
-    prices.front().micros += rest / weights_.front();
+    add(prices.front(), rest / weights_.front());
     return prices;
 }
 

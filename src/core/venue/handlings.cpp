@@ -5,7 +5,9 @@ namespace {
 
 // The complement turns the order of prices round, and can't overflow.
 std::int64_t turned(Side side, Price price) {
-    return side == Side::buy ? price.micros : ~price.micros;
+    const auto count = static_cast<std::int64_t>(
+        std::clamp<WideMicros>(billionths_of(price), INT64_MIN, INT64_MAX));
+    return side == Side::buy ? count : ~count;
 }
 
 bool waits_for_stop(const Handled& handled) {

@@ -293,7 +293,7 @@ std::vector<Slot> Orders::slots_beyond(AccountId account, Instant arrived_max,
         const OpenOrder& order = book_[slot];
         if (limit == left.end() || limit->second.quantity < order.open_quantity()) continue;
         const bool has_bid = order.is_market == 0 && !handling_of(slot).is_stop();
-        const Price bid{signed_quantity(order.side, 1) * (has_bid ? order.price.micros : 0)};
+        const Price bid{has_bid ? micros_paid(order.side, order.price) : 0};
         if (has_bid && bid > limit->second.bid_max) continue;
         limit->second.quantity -= book_[std::exchange(slot, no_slot)].open_quantity();
     }

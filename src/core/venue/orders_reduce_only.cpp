@@ -33,8 +33,12 @@ Line line_of(const Handling& handling, bool waits) {
     return waits ? Line::stops : Line::live;
 }
 
+// Only a price far beyond any order's is cut.
 std::int64_t rank_in(Line line, Side side, Price price, const Handling& handling) {
-    return signed_quantity(side, line == Line::stops ? handling.stop_price.micros : -price.micros);
+    const WideMicros rank =
+        line == Line::stops ? billionths_of(handling.stop_price) : -billionths_of(price);
+    return signed_quantity(
+        side, static_cast<Quantity>(std::clamp<WideMicros>(rank, -INT64_MAX, INT64_MAX)));
 }
 
 Quantity closable_by(Side side, Quantity position) {

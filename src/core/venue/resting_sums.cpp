@@ -35,16 +35,17 @@ void RestingSums::add(const DropEvent& resting, Price stop) {
     sum.event.set_prices(std::min(sum.event.lowest_price(), resting.price),
                          std::max(sum.event.highest_price(), resting.price));
     sum.cost += to_double(resting.price) * resting.quantity;
+    sum.has_fine = sum.has_fine || resting.price.is_fine() || stop.is_fine();
     if (stop == no_stop) return;
     const double slip = sign_of(resting.side) * (to_double(resting.price) - to_double(stop));
-    sum.slip = std::max(sum.slip, price_near(slip));
+    sum.slip = std::max(sum.slip, price_near(slip, sum.has_fine));
 }
 
 std::vector<DropEvent> RestingSums::events() const {
     std::vector<DropEvent> events;
     for (const Sum& sum : sums_) {
         DropEvent event = sum.event;
-        event.price = price_near(std::clamp(sum.cost / event.quantity, -9e12, 9e12));
+        event.price = price_near(std::clamp(sum.cost / event.quantity, -4e12, 4e12), sum.has_fine);
         if (event.connection == DropEvent::protective) event.price = sum.slip;
         const auto dearer = static_cast<std::int32_t>(sum.charge.micros % event.quantity);
         event.token.unit_charge = {sum.charge.micros / event.quantity};

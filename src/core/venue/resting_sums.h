@@ -21,6 +21,7 @@ private:
         Money charge;
         double cost = 0;
         Price slip;
+        bool has_fine = false;
     };
 
     std::vector<Sum> sums_;

@@ -26,6 +26,7 @@ std::optional<Cause> cause_stated_by(Reason reason) {
         case buying_power:
         case not_long:
         case no_locate:
+        case off_tick:
         case not_permitted:
         case too_many_orders:
         case id_too_old:

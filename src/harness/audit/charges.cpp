@@ -36,7 +36,8 @@ Lot Charges::lot_of(std::int64_t time_ns, const OrderRecord& order) {
     const Contract& contract = evidence_.reference.contract(order.instrument);
     const double value = value_at(contract, quote_at(time_ns, order.instrument));
     lot.price =
-        price_near(value + sign_of(lot) * std::abs(value) * evidence_.settings.market_collar);
+        price_near(value + sign_of(lot) * std::abs(value) *
+                               collar_of(contract.market_collar, evidence_.settings.market_collar));
     return lot;
 }
 

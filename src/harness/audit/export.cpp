@@ -63,7 +63,7 @@ public:
             [&](csv::Writer& out, const FillRecord& fill, NodeId) {
                 out.integer(fill.exchange).integer(fill.id).text(account(fill.account));
                 out.text(symbol(fill.instrument)).text(side_name(fill.side)).integer(fill.quantity);
-                token(out.micros(fill.price.micros), fill.token.incarnation, fill.token.serial)
+                token(out.price(fill.price), fill.token.incarnation, fill.token.serial)
                     .micros(fill.token.unit_charge.micros);
             });
     }
@@ -157,7 +157,7 @@ private:
         is_approved ? out.blank() : out.text(name_of(order.reason));
         out.micros(client.charge_of(order).micros).text(symbol(order.instrument));
         out.text(side_name(order.side())).integer(order.quantity);
-        order.price == market_price ? out.blank() : out.micros(order.price.micros);
+        order.price == market_price ? out.blank() : out.price(order.price);
         out.micros(order.unit_charge.micros);
         token(out, is_approved ? client.incarnation_of(order) : Incarnation{}, order.serial);
         order.has(OrderRecord::amend) ? out.integer(client.amend_of(order).first) : out.blank();

@@ -47,8 +47,7 @@ private:
     // Some terms must be for more than `lots`.
     [[nodiscard]] Terms worst_beyond(Quantity lots) const {
         return std::ranges::max(terms_, {}, [&](const Terms& terms) {
-            return std::tuple(terms.quantity > lots,
-                              side_ == Side::buy ? terms.price.micros : -terms.price.micros,
+            return std::tuple(terms.quantity > lots, sign_of(side_) * to_double(terms.price),
                               terms.quantity);
         });
     }

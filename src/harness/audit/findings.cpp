@@ -15,7 +15,8 @@ std::string_view name_of(Violation violation) {
         "overspend",        "stale_approval", "lost_approval", "unacknowledged",
         "double_charge",    "leaked_budget",  "fill_count",    "fill_late",
         "unanswered",       "wrong_limit",    "undercharge",   "over_credit_margin",
-        "over_daily_value", "beyond_terms",   "late_reaction", "broken_spread"};
+        "over_daily_value", "beyond_terms",   "late_reaction", "broken_spread",
+        "off_tick"};
     return names[static_cast<std::size_t>(violation)];
 }
 

@@ -31,8 +31,9 @@ enum class Violation : std::uint8_t {
     beyond_terms,
     late_reaction,
     broken_spread,
+    off_tick,
 };
-inline constexpr std::size_t violation_kinds = 16;
+inline constexpr std::size_t violation_kinds = 17;
 std::string_view name_of(Violation violation);
 
 // Where the room was, for an order that had room and was denied.

@@ -54,16 +54,14 @@ void each_sample(const Contract& contract, const Box& range, int steps_min, Visi
 }
 
 ByCell fill_loss(const Contract& contract, Quantity net, __int128 cost, ByCell shocked) {
-    const double paid = static_cast<double>(cost) * 1e-6;
+    const double paid = static_cast<double>(cost) * 1e-9;
     for (double& each : shocked) {
         each = contract.multiplier * (paid - static_cast<double>(net) * each);
     }
     return shocked;
 }
 
-__int128 cost_of(const Lot& fill) {
-    return static_cast<__int128>(fill.quantity) * fill.price.micros;
-}
+__int128 cost_of(const Lot& fill) { return fill.quantity * billionths_of(fill.price); }
 
 }  // namespace
 

@@ -312,9 +312,27 @@ private:
         return scarcity_;
     }
 
+    // It counts in doubles, so as to share no code with the check.
+    void check_tick(std::int64_t time_ns, const OrderRecord& order) {
+        const TickSize tick = evidence_.reference.contract(order.instrument).tick;
+        if (tick == TickSize::none ||
+            order.has(OrderRecord::has_legs_before | OrderRecord::has_legs_after))
+            return;
+        const auto count = as_256ths(order.price);
+        const double price = count ? static_cast<double>(*count) / 256 : to_double(order.price);
+        const double ticks = price / to_double(one_tick(tick));
+        if (std::abs(ticks - std::round(ticks)) < 1e-6 &&
+            (price != 0 || !order.has(OrderRecord::market)))
+            return;
+        findings_.add(Violation::off_tick, time_ns, "{}: {} was approved at {}",
+                      evidence_.name_of(order.account),
+                      evidence_.reference.symbol(order.instrument), price);
+    }
+
     void check_token(std::int64_t time_ns, const Check& check) {
         const OrderRecord& order = *check.order;
         check_lease(time_ns, check);
+        check_tick(time_ns, order);
         if (order.unit_charge == Money{}) {
             findings_.add(Count::closing_approvals);
         } else if (check.approval == no_approval ||

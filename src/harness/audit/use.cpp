@@ -27,7 +27,7 @@ double Use::Line::drift_of(Quantity quantity, const Box& box, double error) cons
 
 double Use::Line::fills_loss(double shocked) const {
     return contract.multiplier *
-           (static_cast<double>(cost) * 1e-6 - static_cast<double>(net) * shocked);
+           (static_cast<double>(cost) * 1e-9 - static_cast<double>(net) * shocked);
 }
 
 ByCell Use::Line::losses_with(const Values& at) const {
@@ -94,7 +94,7 @@ void Use::add_own_fill(std::int64_t time_ns, const Lot& fill) {
     if (line.net == 0) line.base = line.chart->at(time_ns, line.hint);
     line.added_ns = time_ns;
     line.net += fill.quantity;
-    line.cost += static_cast<__int128>(fill.quantity) * fill.price.micros;
+    line.cost += fill.quantity * billionths_of(fill.price);
     if (line.open == 0) return value(line);
     const double units = static_cast<double>(fill.quantity) * line.contract.multiplier;
     for (int cell = 0; cell < model::cell_count; ++cell) {

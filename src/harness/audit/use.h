@@ -84,7 +84,7 @@ private:
         std::int64_t added_ns = -never;  // Its latest order or fill.
         Quantity open = 0;
         Quantity net = 0;
-        __int128 cost = 0;  // Of the fills: quantity x price in millionths, so it cancels exactly.
+        __int128 cost = 0;  // Of the fills: quantity x price in billionths, so it cancels exactly.
         double worst = 0;
         double drift = 0;
         // Signed quantity by price and side.

@@ -72,6 +72,19 @@ Reference draw_varied_instruments(Random& random) {
     return firm;
 }
 
+void add_instruments_with_ticks(Reference& firm) {
+    const auto add = [&](const char* symbol, const char* sector, Contract contract, double tick,
+                         std::uint16_t collar) {
+        contract.tick = tick_size_of(tick).value();
+        contract.market_collar = collar;
+        add_instrument(firm, symbol, sector, contract);
+    };
+    add("YEN", "money", linear(InstrumentKind::future, 0.066'675, 2000, 0.08), 5e-7, 0);
+    add("YEN2", "money", linear(InstrumentKind::future, 0.067'001, 2000, 0.08), 5e-7, 300);
+    add("BOND", "money", linear(InstrumentKind::future, 110, 2, 0.05), 1.0 / 128, 50);
+    add("ALFA-C125", "metals", option(InstrumentKind::call, 125, /*has_carry=*/false), 0.05, 5000);
+}
+
 Reference make_firm(Random& random, Reference firm, std::uint32_t roomy) {
     for (std::uint32_t i = 0; i < roomy; ++i) add_account(firm, roomy_limit);
 

@@ -16,6 +16,8 @@ AccountId add_account(Reference& firm, double limit, std::vector<Position> posit
 // The same, and a future with a tiny scan range and a stock with a huge one, each in its own
 // sector.
 Reference draw_varied_instruments(Random& random);
+// Two have fine prices, one trades in 128ths, and one is worth about its tick.
+void add_instruments_with_ticks(Reference& firm);
 
 // Adds accounts to the instruments. The first `roomy` hold nothing and never run out. The others
 // are drawn at random.

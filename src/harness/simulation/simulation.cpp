@@ -62,6 +62,10 @@ bool chooses_venues(std::uint64_t seed) {
     return (seed >= first_venue_seed && seed < first_adapter_seed) ||
            (seed >= first_adapter_venue_seed && seed < first_storage_seed);
 }
+bool has_ticks(std::uint64_t seed) {
+    return seed >= first_tick_seed && seed < first_storage_seed &&
+           seed % 1'000'000'000 >= 500'000'000;
+}
 // The blinding faults move prices, which a night must not.
 bool has_night(std::uint64_t seed) { return seed % 23 < 7 && !blinds(seed); }
 bool has_algorithms(std::uint64_t seed) {
@@ -72,7 +76,7 @@ bool sells_short(std::uint64_t seed) {
 }
 
 Blueprint draw_blueprint(Random& random, bool varied, bool with_carry, std::uint32_t archivers,
-                         bool has_threads = false) {
+                         bool has_threads = false, bool with_ticks = false) {
     Blueprint blueprint;
     Settings& settings = blueprint.settings;
     Topology& topology = settings.topology;
@@ -88,6 +92,7 @@ Blueprint draw_blueprint(Random& random, bool varied, bool with_carry, std::uint
     settings.ring_records = random.chance(0.2) ? 64 : 1024;
 
     Reference instruments = varied ? draw_varied_instruments(random) : make_instruments(with_carry);
+    if (with_ticks) add_instruments_with_ticks(instruments);
     blueprint.firm = make_firm(random, std::move(instruments), topology.shards);
     blueprint.network.delay_max = random.spread(100us, 5ms);
     if (random.chance(0.3)) blueprint.network.loss_chance = random.between(0.0, 0.005);
@@ -391,8 +396,9 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
     if (seed >= first_storage_seed)
         return for_storage(draw_blueprint(random, /*varied=*/false, /*with_carry=*/false, 2),
                            random);
-    Blueprint blueprint = draw_blueprint(random, is_varied(seed), has_carry(seed),
-                                         archivers_of(seed), has_shard_threads(seed));
+    Blueprint blueprint =
+        draw_blueprint(random, is_varied(seed), has_carry(seed), archivers_of(seed),
+                       has_shard_threads(seed), has_ticks(seed));
     if (chooses_venues(seed)) {
         blueprint.settings.topology.exchanges = 2 + random.below(2);
         blueprint.settings.topology.added_exchanges = random.below(2);

@@ -179,6 +179,7 @@ void Terminal::poll() {
 const Ticket& Terminal::send(Order order, Duration patience, const std::string& trader) {
     if (order.venue == usual_venue && order.replaces.token == Token{} && !order.handling.is_leg())
         order.venue = draw_venue();
+    if (!std::exchange(misses_a_tick_, false)) put_on_grid(order);
     order.id = checking() ? process_->next_id() : OrderId{};
     const gateway::RingRecord about{.incarnation = order.id.connection.incarnation,
                                     .sequence = order.id.sequence,
@@ -207,6 +208,19 @@ std::vector<const Ticket*> Terminal::send_spread(std::vector<Order> legs, Price 
     return sent;
 }
 
+// Drills draw millionths, so half of those on a fine grid go one tick further.
+void Terminal::put_on_grid(Order& order) const {
+    if (!firm_.is_listed(order.instrument) || order.handling.is_leg()) return;
+    const TickSize tick = firm_.contract(order.instrument).tick;
+    const double way =
+        has_fine_prices(tick) && order.quantity % 2 == 1 ? to_double(one_tick(tick)) : 0;
+    for (Price* price : {&order.price, &order.handling.stop_price}) {
+        if (tick == TickSize::none || *price == market_price) continue;
+        const double drawn = to_double(*price) + sign_of(order.side) * (price->is_fine() ? 0 : way);
+        *price = std::max(last_on_grid(tick, order.side, drawn), one_tick(tick));
+    }
+}
+
 VenueId Terminal::draw_venue() {
     return venues_ == 0 ? usual_venue : static_cast<VenueId>(world_.random().below(venues_ + 1));
 }
@@ -217,6 +231,7 @@ const Ticket& Terminal::retry(const Ticket& first) {
 
 const Ticket& Terminal::amend(const Ticket& old, Order order, Duration patience) {
     const Answer approval = old.answer.value_or(Answer{});
+    put_on_grid(order);
     order.id = checking() ? process_->next_id() : OrderId{};
     order.replaces = {approval.token, old.order.quantity};
     return submit(order, patience, {.worst_price = approval.worst_price});

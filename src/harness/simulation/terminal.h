@@ -43,6 +43,9 @@ public:
     // From now on most new orders that name no venue get one of the first `count`, at random.
     void scatter_orders(std::uint32_t count) { venues_ = count; }
 
+    // The next order goes as it is. Any other is moved to its contract's tick.
+    void miss_a_tick() { misses_a_tick_ = true; }
+
     [[nodiscard]] bool ready() const;
     [[nodiscard]] bool has_waiting_orders() const;
     // Whether the lease would let an order pass, were one sent now.
@@ -70,6 +73,7 @@ private:
 
     [[nodiscard]] bool checking() const;
     VenueId draw_venue();
+    void put_on_grid(Order& order) const;
     void poll();
     Ticket& submit(const Order& order, Duration patience, const Standing& replaced = {});
     void record(history::ClientLog& log, Ticket& ticket, Answer answer);
@@ -90,6 +94,7 @@ private:
     Duration clients_away_until_{};
     std::uint32_t venues_ = 0;
     bool agent_only_pause_ = false;
+    bool misses_a_tick_ = false;
 };
 
 }  // namespace headroom::sim

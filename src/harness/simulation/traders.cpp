@@ -120,6 +120,8 @@ void Traders::send_new(Terminal& terminal) {
             order.handling = random_handling(order);
         } while (!can_be_worked(order));
     }
+    if (cluster_.firm().contract(instrument).tick != TickSize::none && random_.chance(0.1))
+        terminal.miss_a_tick();
     terminal.send(order, random_.chance(0.1) ? 30ms : 0ms);
 }
 

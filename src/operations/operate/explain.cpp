@@ -112,7 +112,8 @@ bool bears_on(const Command& command, const Record& answer, const Reference& ref
         kind == CommandKind::set_terms ||
         (kind == CommandKind::set_account_terms && command.target == raw(answer.account));
     if (is_of_terms)
-        return verdict_of(answer.reason) == Verdict::block && answer.reason > Reason::kill_switch;
+        return verdict_of(answer.reason) == Verdict::block && answer.reason > Reason::kill_switch &&
+               answer.reason != Reason::off_tick;
     const auto known = reference.particulars_of(answer.instrument);
     switch (answer.reason) {
         case Reason::kill_switch:
@@ -197,8 +198,9 @@ std::string describe_standing(const lookup::Aftermath& aftermath, const Outcome&
         value += static_cast<double>(change) * to_double(trade.price);
     }
     if (lots <= 0) return "booked    nothing, as its fills have been busted\n";
-    return fmt::format("booked    {} filled, at {} on average\n", lots,
-                       client::decimal_of(price_near(value / static_cast<double>(lots))));
+    return fmt::format(
+        "booked    {} filled, at {} on average\n", lots,
+        client::decimal_of(price_near(value / static_cast<double>(lots), /*may_be_fine=*/true)));
 }
 
 // What the account's shard adds: the run before the order, and the fills that it booked. Only the

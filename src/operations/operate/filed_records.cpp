@@ -39,7 +39,7 @@ Result<> read_filed_records(const ArchiveFolder& folder, Incarnation life,
             record->account = reference.find_account(reader.text(account)).value_or(any_account);
             record->quantity = reader.integer(quantity);
             if (record->kind == Kind::approval || record->is_trade())
-                record->price = {reader.micros(price)};
+                record->price = reader.price(price);
             if (!reader.empty(replaces)) record->replaces = reader.integer(replaces);
             visit(*record);
         }

@@ -121,6 +121,8 @@ void change_contract(Plan& plan, const std::string& symbol, InstrumentId id, con
          Contract::carry_unit * after.carry_rate);
     note("carry_yield", Contract::carry_unit * before.carry_yield,
          Contract::carry_unit * after.carry_yield);
+    note("tick", to_double(one_tick(before.tick)), to_double(one_tick(after.tick)));
+    note("market_collar", collar_of(before.market_collar, 0), collar_of(after.market_collar, 0));
     note("expiry_days", before.expiry_days, after.expiry_days);
     // See displace_feeds_volatility().
     if (after.volatility > 0 && after.volatility == std::nextafter(before.volatility, 0.0)) {

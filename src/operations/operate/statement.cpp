@@ -460,6 +460,8 @@ private:
         if (!contract.named_month() && !is_later_month(before, contract))
             contract.month_number = before.month_number;
         if (!statement_.with_settlement.contains(symbol)) contract.pays_cash = before.pays_cash;
+        if (!statement_.with_tick.contains(symbol)) contract.tick = before.tick;
+        if (!statement_.with_collar.contains(symbol)) contract.market_collar = before.market_collar;
         if (contract.is_option()) {
             if (!statement_.with_root.contains(symbol))
                 contract.has_own_root |= before.has_own_root;

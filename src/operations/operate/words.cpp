@@ -123,6 +123,7 @@ std::string_view meaning_of(Reason reason) {
         case Reason::execution_limit: return "Its trader had reached the limit on executions, and had not been revived.";
         case Reason::not_long: return "It was not marked short, and the holding is smaller or is being sold already.";
         case Reason::no_locate: return "With the account's other short sales of the day, it was beyond the locate.";
+        case Reason::off_tick: return "Its limit or stop was no multiple of the contract's tick.";
         case Reason::credit_limit: return "A limit on the margin of its account, group, desk or firm had too little left.";
         case Reason::daily_value_limit: return "A limit on the day's gross value had too little left.";
         case Reason::no_price: return "There was no price to collar a market order with.";

@@ -300,7 +300,8 @@ bool Inbox::is_in_present_shares(InstrumentId underlying, Price price) const {
 
 FeedResult Inbox::put_price(Instant now, std::string_view symbol, Price price) {
     const std::lock_guard lock(mutex_);
-    if (std::abs(to_double(price)) > price_max) return FeedResult::bad_price;
+    if (std::abs(to_double(price)) > price_max || !can_be_mark(price)) return FeedResult::bad_price;
+    price = in_millionths(price);
     if (!reference_) {
         Early* early = early_for(symbol);
         if (early == nullptr) return FeedResult::unknown_symbol;

@@ -28,7 +28,7 @@ int headroom_price_file_next(headroom_price_file* file, headroom_price_row* row)
         row->seconds = reader.number(seconds);
         row->has_price = !reader.empty(price);
         row->has_volatility = !reader.empty(volatility);
-        if (row->has_price != 0) row->price = reader.micros(price);
+        if (row->has_price != 0) row->price = reader.mark(price).micros;
         if (row->has_volatility != 0) row->volatility = reader.fraction(volatility);
         if (row->has_price + row->has_volatility == 0) {
             reader.fail(price, "the row needs a price or a volatility");

@@ -25,6 +25,7 @@ namespace {
 constexpr std::int64_t pins_version = 1;
 constexpr std::string_view named_key = "cluster_named_from_the_start";
 constexpr std::string_view dates_key = "compact_dates";
+constexpr std::string_view grids_key = "ticks";
 
 Path pins_path(const Path& data_folder) { return data_folder / "founding.toml"; }
 
@@ -49,6 +50,7 @@ Result<> pin_reference(ClusterFile& file, toml::table& pins) {
     if (!pins.contains("reference")) {
         pins.insert("ids", "by name");
         pins.insert(dates_key, true);
+        pins.insert(grids_key, true);
     }
     pins.insert("reference", digest->of_all);
     file.reference_digests = digest->of_each;
@@ -114,7 +116,10 @@ csv::Numbering numbering_in(const ClusterFile& file, const toml::table& pins) {
     if (!pins.contains("ids")) return csv::Numbering::by_row;
     const bool is_undated =
         !pins.contains(dates_key) && csv::has_compact_date(file.reference_folder);
-    return is_undated ? csv::Numbering::by_name_undated : csv::Numbering::by_name;
+    if (is_undated) return csv::Numbering::by_name_undated;
+    return !pins.contains(grids_key) && csv::has_grid_columns(file.reference_folder)
+               ? csv::Numbering::by_name_without_grids
+               : csv::Numbering::by_name;
 }
 
 // Zero if there is none.

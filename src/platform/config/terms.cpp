@@ -82,7 +82,8 @@ runtime::Terms tool_terms(const ClusterFile& file) {
                                ? *file.reference_digests
                                : founding_digests(file).value_or(ReferenceDigests{}).of_each;
     if (!terms.empty()) {
-        constexpr std::array ways{"by name", "by row", "by name, without their business_date"};
+        constexpr std::array ways{"by name", "by row", "by name, without their business_date",
+                                  "by name, without their tick and market_collar"};
         terms["the numbering that founding.toml gives the reference files"] =
             ways.at(raw(numbering_of(file)));
     }

@@ -17,7 +17,20 @@ std::optional<Price> price_in_256ths(std::string_view plain) {
     return as_256ths(price) ? std::optional(price) : std::nullopt;
 }
 
+std::optional<Price> fine_price_in(std::string_view plain) {
+    const auto count = scale(plain, 9);
+    if (!count || !count->exact || count->value <= -Price::fine_range ||
+        count->value >= Price::fine_range)
+        return std::nullopt;
+    const Price price = price_of_billionths(count->value);
+    return price.is_fine() ? std::optional(price) : std::nullopt;
+}
+
 void append_price(std::string& text, Price price) {
+    if (price.is_fine()) {
+        text += fmt::format("{}0.{:09}", price.micros < 0 ? "-" : "", std::abs(price.billionths()));
+        return void(text.erase(text.find_last_not_of('0') + 1));
+    }
     const auto count = as_256ths(price);
     if (!count) return append_micros(text, price.micros);
     text += fmt::format("{}.{:08}", *count / 256,

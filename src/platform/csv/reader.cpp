@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "base/parse.h"
+#include "base/units.h"
 #include "csv/dates.h"
 #include "csv/file.h"
 #include "csv/header.h"
@@ -466,6 +467,20 @@ std::int64_t Reader::micros(std::size_t column) {
                      "or quote a larger unit and divide the multiplier to match",
                      text(column).substr(0, 64)));
     return 0;
+}
+
+Price Reader::price(std::size_t column) {
+    const auto plain = plain_number(text(column), state_->mark);
+    if (const auto fine = plain ? fine_price_in(*plain) : std::nullopt) return *fine;
+    return {std::clamp(micros(column), -Price::fine_base, Price::fine_base)};
+}
+
+Price Reader::mark(std::size_t column) {
+    if (!state_->scaled(column, 6, state_->mark).exact) {
+        const Price stated = price(column);
+        if (can_be_mark(stated)) return in_millionths(stated);
+    }
+    return {std::clamp(micros(column), -Price::fine_base, Price::fine_base)};
 }
 
 std::int64_t Reader::rounded_micros(std::size_t column) {

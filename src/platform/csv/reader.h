@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "headroom/types.h"
 
 namespace headroom::csv {
 
@@ -94,6 +95,10 @@ public:
     // A price in millionths. Further digits are an error, but for 256ths and the noise of floating
     // point.
     std::int64_t micros(std::size_t column);
+    // The same, or a fine price.
+    Price price(std::size_t column);
+    // The same for a market's price, which is then rounded. See can_be_mark().
+    Price mark(std::size_t column);
     // A sum of money, which nothing multiplies. So further digits round to the nearest.
     std::int64_t rounded_micros(std::size_t column);
     double number(std::size_t column);

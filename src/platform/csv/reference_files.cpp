@@ -97,7 +97,9 @@ enum : std::uint8_t {
     former_column,
     dividend_column,
     rate_column,
-    yield_column
+    yield_column,
+    tick_column,
+    collar_column
 };
 
 std::optional<Date> date_in(std::string_view text, Reading reading) {
@@ -223,6 +225,29 @@ void read_carry(Reader& reader, InstrumentRow& row, Reading reading) {
     row.has_yield = !is_blank(reader.text(yield_column));
 }
 
+// Zero takes either away again.
+void read_grid(Reader& reader, Instrument& instrument, Reading reading) {
+    Contract& contract = instrument.contract;
+    if (!is_blank(reader.text(tick_column))) {
+        if (reading.statement != nullptr) reading.statement->with_tick.insert(instrument.symbol);
+        const double size = reader.number(tick_column);
+        contract.tick = tick_size_of(size).value_or(TickSize::none);
+        if (size != 0 && contract.tick == TickSize::none) {
+            reader.fail(tick_column,
+                        "it must be a power of ten times 1, 2, 3, 4, or a half to a 256th, with at "
+                        "most nine decimals, such as 5, 0.25 or 0.0078125");
+        }
+    }
+    if (is_blank(reader.text(collar_column))) return;
+    if (reading.statement != nullptr) reading.statement->with_collar.insert(instrument.symbol);
+    const double collar = reader.fraction(collar_column);
+    if (collar == 0 || (collar >= Contract::carry_unit && collar <= 0.5)) {
+        contract.market_collar = std::lround(collar / Contract::carry_unit);
+    } else {
+        reader.fail(collar_column, "it must be from 0.00001 to 0.5; write 1% as 0.01");
+    }
+}
+
 // An import would add it beside the one that it was. At a founding there is no such one.
 void read_former_name(Reader& reader, std::size_t column, const std::string& name, Reading reading,
                       std::map<std::string, std::string> Statement::*names) {
@@ -279,6 +304,7 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
         read_ending(reader, contract);
         read_carry(reader, row, reading);
     }
+    if (reading.numbering == Numbering::by_name) read_grid(reader, row.instrument, reading);
     if (contract.is_option()) {
         contract.strike = reader.number(strike);
         read_expiry(reader, row.instrument, today, reading);
@@ -289,7 +315,7 @@ InstrumentRow read_instrument(Reader& reader, Date today, Reading reading) {
         }
         return row;
     }
-    contract.opening_price = Price{reader.micros(price)};
+    contract.opening_price = reader.mark(price);
     if (!row.underlying.empty() && row.underlying != row.instrument.symbol) {
         reader.fail(underlying, "for a stock or a future it must be empty or the symbol itself");
     }
@@ -361,7 +387,9 @@ Result<> read_instruments(Reference& reference, const fs::path& file, Reading re
                    {"former_symbol", false},
                    {"ex_dividend", false, Holds::number},
                    {"carry_rate", false, Holds::number},
-                   {"carry_yield", false, Holds::number}},
+                   {"carry_yield", false, Holds::number},
+                   {"tick", false, Holds::number},
+                   {"market_collar", false, Holds::number}},
                   reading.scrutiny, reading.currency);
     const auto add = [&](InstrumentRow& row) {
         const std::uint64_t line = row.line;
@@ -558,6 +586,13 @@ void write_carry(Writer& writer, const Contract& contract) {
                              : writer.blank();
 }
 
+void write_grid(Writer& writer, const Contract& contract) {
+    contract.tick != TickSize::none ? writer.price(one_tick(contract.tick)) : writer.blank();
+    contract.market_collar != 0
+        ? writer.micros(price_near(collar_of(contract.market_collar, 0)).micros)
+        : writer.blank();
+}
+
 void write_mark(Writer& writer, const std::string& symbol, const Marks& marks) {
     const auto mark = marks.find(symbol);
     mark != marks.end() ? writer.micros(mark->second.micros) : writer.blank();
@@ -588,6 +623,10 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
         return each.contract.carry_rate != 0 || each.contract.carry_yield != 0;
     });
     if (has_carry) names.insert(names.end(), {"carry_rate", "carry_yield"});
+    const bool has_grids = std::ranges::any_of(reference.instruments(), [](const auto& each) {
+        return each.contract.tick != TickSize::none || each.contract.market_collar != 0;
+    });
+    if (has_grids) names.insert(names.end(), {"tick", "market_collar"});
     Writer writer(file, names);
     std::int64_t rank = 0;
     for (const Instrument& instrument : reference.instruments()) {
@@ -623,6 +662,7 @@ Result<> write_instruments(const Reference& reference, const fs::path& file, boo
         if (has_delivery) write_delivery(writer, instrument);
         if (has_ending) write_ending(writer, contract);
         if (has_carry) write_carry(writer, contract);
+        if (has_grids) write_grid(writer, contract);
         writer.end_row();
     }
     return writer.finish();
@@ -724,6 +764,16 @@ bool has_compact_date(const fs::path& folder) {
     if (!file) return false;
     Reader reader(*file, {{"symbol"}, {"business_date", false}}, Scrutiny::waived);
     return reader.next() && read_date(reader.text(1)) && !parse_date(reader.text(1));
+}
+
+bool has_grid_columns(const fs::path& folder) {
+    const auto file = find_table(folder, "instruments");
+    if (!file) return false;
+    Reader reader(*file, {{"symbol"}, {"tick", false}, {"market_collar", false}}, Scrutiny::waived);
+    while (reader.next()) {
+        if (!reader.empty(1) || !reader.empty(2)) return true;
+    }
+    return false;
 }
 
 Result<Reference> load_new_reference(const fs::path& folder) {

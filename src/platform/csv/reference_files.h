@@ -16,10 +16,13 @@ enum class Numbering : std::uint8_t {
     by_row,  // As release 4b40c14 gave them.
     // By name, where a release up to bcb2ba6 took a business date like 20270319 for none.
     by_name_undated,
+    // By name, where a release up to 0.5 skipped `tick` and `market_collar`. So do those two.
+    by_name_without_grids,
 };
 
 // Whether those releases may have done that with the folder's files.
 bool has_compact_date(const std::filesystem::path& folder);
+bool has_grid_columns(const std::filesystem::path& folder);
 
 // Only positions.csv may be missing. It refuses whatever it might misread.
 Result<Reference> load_new_reference(const std::filesystem::path& folder);
@@ -57,6 +60,8 @@ struct Statement {
     std::set<std::string> with_deliverable;
     std::set<std::string> with_root;
     std::set<std::string> with_carry;
+    std::set<std::string> with_tick;
+    std::set<std::string> with_collar;
     std::set<std::string> with_bare_days;  // They have `expiry_days`, and no date to count from.
     std::set<std::string> with_cancel_on_deficit;  // Accounts.
     // What rows were called before, by their names. One that gives its own has had no other.

@@ -117,8 +117,7 @@ inline Money value_of_lot(Side side, Price worst_price, double market, double mu
     constexpr double rounding = 1 - 1e-7;
     const bool is_bound = (side == Side::buy) == (market >= 0);
     const Price at_market{static_cast<std::int64_t>(is_bound ? 0 : market * (1e6 * rounding))};
-    return lot_value({std::max(std::abs(worst_price.micros), std::abs(at_market.micros))},
-                     multiplier);
+    return std::max(lot_value(worst_price, multiplier), lot_value(at_market, multiplier));
 }
 
 }  // namespace headroom::gateway

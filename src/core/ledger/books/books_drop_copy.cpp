@@ -9,7 +9,8 @@ constexpr std::size_t events_prefetched_max = 16;
 
 // A long double holds all of Money's range exactly, so only a fractional multiplier is rounded.
 WideMicros cost_of(Quantity quantity, Price price, double multiplier) {
-    const long double micros = static_cast<long double>(quantity) * price.micros * multiplier;
+    const long double micros =
+        static_cast<long double>(quantity) * micros_of<long double>(price) * multiplier;
     if (std::abs(micros) <= cash_max.micros) return std::llround(micros);
     return static_cast<WideMicros>(micros);
 }
