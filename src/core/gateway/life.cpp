@@ -235,8 +235,8 @@ void Life::before_prices() {
 void Life::on_prices(Instant now, PriceGuard::Moved moved) {
     const meter::Job job("sweep");
     flow_.watch_stops();
-    orders_.claims().on_leaps(around_.market.guard().take_leaps());
-    orders_.claims().on_doubts(around_.market.guard().take_doubted());
+    PriceGuard& guard = around_.market.guard();
+    orders_.claims().on_jumps(guard.take_leaps(), guard.take_doubted());
     sweeper_.on_prices(now, moved, around_.market.place(), orders_.claims());
 }
 

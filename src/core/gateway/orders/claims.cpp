@@ -146,10 +146,17 @@ void Claims::set_class(AccountId account, Book& book, std::size_t stretch_class)
     book.listed_in |= 1U << stretch_class;
 }
 
+void Claims::compact(Rows& rows) {
+    chosen_.clear();
+    rows.compact(chosen_);
+    for (const std::uint32_t row : chosen_) prefetch_to_read(&orders_[rows.owner(row).place]);
+    for (const std::uint32_t row : chosen_) orders_[rows.owner(row).place].row = row;
+}
+
 // Only a move puts an account in a laxer class, so prices that stand still reserve nothing.
 void Claims::sweep(AccountId account, bool for_move) {
     Book& book = purses_.book(account);
-    book.rows.compact([&](Place place, std::uint32_t row) { orders_[place].row = row; });
+    if (book.rows.has_many_holes()) compact(book.rows);
     const auto [lack, surplus] = book.rows.sum_at(prices_.prices());
     book.swept = lack * (1 + Row::rounding);
 
@@ -219,20 +226,6 @@ void Claims::on_prices(PriceGuard::Moved moved) {
         [&](AccountId account) { sweep(account, /*for_move=*/true); });
 }
 
-// No rise allows for a volatility, so these orders are marked at once.
-void Claims::follow_volatilities() {
-    due_.clear();
-    has_options_.append_to(due_);
-    for (const AccountId account : due_) {
-        purses_.book(account).rows.for_each([&](const Row& row, Rows::Owner owner) {
-            if (row.steep.value() != 0 || !prices_.has_new_volatility(row.slot)) return;
-            const OpenOrder& order = orders_[owner.place];
-            if (order.is_option && order.figure != prices_.mark(order.instrument).volatility)
-                mark_again(owner.place);
-        });
-    }
-}
-
 std::vector<AccountId> Claims::accounts_with_orders() const {
     std::vector<AccountId> accounts;
     for (std::size_t each = 0; each < by_class_.size(); ++each) {
@@ -240,37 +233,6 @@ std::vector<AccountId> Claims::accounts_with_orders() const {
                              [&](AccountId account) { return purses_.book(account).is_in(each); });
     }
     return accounts;
-}
-
-void Claims::on_doubts(std::span<const model::Underlyings::Slot> slots) {
-    if (slots.empty()) return;
-    for (const AccountId account : accounts_with_orders()) {
-        bool has_any = false;
-        purses_.book(account).rows.for_each([&](const Row& row, Rows::Owner owner) {
-            if (!std::ranges::binary_search(slots, std::uint32_t{row.slot})) return;
-            mark_again(owner.place);
-            has_any = true;
-        });
-        if (has_any) sweep(account);
-    }
-}
-
-void Claims::on_leaps(const PriceGuard::Leaps& leaps) {
-    if (leaps.empty()) return;
-    for (const AccountId account : accounts_with_orders()) {
-        bool has_any = false;
-        purses_.book(account).rows.for_each([&](const Row& row, Rows::Owner owner) {
-            const auto leap = leaps.find(std::uint32_t{row.slot});
-            if (leap == leaps.end()) return;
-            OpenOrder& order = orders_[owner.place];
-            const model::Mark now = prices_.mark(order.instrument);
-            if ((order.way == model::fall) != (leap->second < now.underlying)) return;
-            marker_.on_left(owner.place, order, {leap->second, now.volatility});
-            mark_again(owner.place);
-            has_any = true;
-        });
-        if (has_any) sweep(account);
-    }
 }
 
 // They may be of many accounts, as most have too few to keep the memory busy.
@@ -290,6 +252,62 @@ void Claims::mark_chosen(auto mark) {
     to_mark_.clear();
 }
 
+void Claims::choose_rows(std::span<const AccountId> accounts, auto is_chosen) {
+    in_batches(accounts, [&](std::span<const AccountId> some) {
+        for (const AccountId account : some) prefetch_to_read(&purses_.book(account));
+        for (const AccountId account : some) prefetch_to_read(&purses_.book(account).rows[0]);
+        looking_ahead(
+            some, [&](AccountId account) { purses_.book(account).rows.prefetch(); },
+            [&](AccountId account) {
+                purses_.book(account).rows.for_each([&](const Row& row, const Rows::Owner& its) {
+                    if (is_chosen(row)) to_mark_.push_back({its.place});
+                });
+            });
+    });
+}
+
+// No rise allows for a volatility, so these orders are marked at once.
+void Claims::follow_volatilities() {
+    due_.clear();
+    has_options_.append_to(due_);
+    choose_rows(due_, [&](const Row& row) {
+        return row.steep.value() == 0 && prices_.has_new_volatility(row.slot);
+    });
+    for (const Marking& each : to_mark_) prefetch_to_read(&orders_[each.place]);
+    for (const Marking& each : to_mark_)
+        prefetch_to_read(&prices_.instrument(orders_[each.place].instrument));
+    std::erase_if(to_mark_, [&](Marking each) {
+        const OpenOrder& order = orders_[each.place];
+        return !order.is_option || order.figure == prices_.mark(order.instrument).volatility;
+    });
+    mark_chosen([&](Place place, bool pads) { mark_again(place, pads); });
+}
+
+void Claims::on_jumps(const PriceGuard::Leaps& leaps,
+                      std::span<const model::Underlyings::Slot> doubted) {
+    if (leaps.empty() && doubted.empty()) return;
+    enum Why : std::uint8_t { has_leapt = 1, is_doubted = 2 };
+    std::vector<std::uint8_t> whys(prices_.underlyings().snapshot().size());
+    for (const auto& [slot, left] : leaps) whys[slot] |= has_leapt;
+    for (const model::Underlyings::Slot slot : doubted) whys[slot] |= is_doubted;
+    choose_rows(accounts_with_orders(), [&](const Row& row) { return whys[row.slot] != 0; });
+    due_.clear();
+    mark_chosen([&](Place place, bool /*pads*/) {
+        OpenOrder& order = orders_[place];
+        const std::uint8_t why = whys[order.slot];
+        const model::Mark now = prices_.mark(order.instrument);
+        const float left = (why & has_leapt) != 0 ? leaps.at(std::uint32_t{order.slot}) : 0;
+        if ((why & has_leapt) != 0 && (order.way == model::fall) == (left < now.underlying)) {
+            marker_.on_left(place, order, {left, now.volatility});
+        } else if ((why & is_doubted) == 0) {
+            return;
+        }
+        mark_again(place);
+        if (due_.empty() || due_.back() != order.account) due_.push_back(AccountId{order.account});
+    });
+    for (const AccountId account : due_) sweep(account);
+}
+
 void Claims::choose_to_mark(AccountId account) {
     Book& book = purses_.book(account);
     const Purse& purse = purses_[account];
@@ -298,36 +316,22 @@ void Claims::choose_to_mark(AccountId account) {
     const bool pads = book.is_padded();
     const bool has_few = book.rows.size() <= tuning::remark_few_orders;
     const bool takes_all = has_few || book.swept > to_double(purse.free()) + purse.uplift;
-    const float* prices = prices_.prices();
-    const float* strides = prices_.strides();
     const float exact_part = takes_all ? 0 : tuning::remark_exact_part;
-    const float least_part = is_exact || has_few ? exact_part : tuning::remark_order_part;
-    const float drift_max = is_exact ? -1 : float{tuning::padded_drift_max};
-    const std::size_t others = to_mark_.size();
-    // No branch could be foreseen here, so every order is written down and only some are kept.
-    to_mark_.resize(others + book.rows.size());
-    auto next = to_mark_.begin() + std::ptrdiff_t(others);
-    book.rows.for_each([&](const Row& row, const Rows::Owner& owner) {
-        const float moved = std::abs(prices[row.slot] - row.at);
-        const float least = least_part * strides[row.slot];
-        const int lacks = row.lack_at(prices) > least * row.steepest();
-        const int has_drifted = moved > drift_max * strides[row.slot];
-        // One that was marked at or through its price may have come to need less.
-        const int may_need_less =
-            int{moved > least} & (int{takes_all} | int{row.to_edge.bits == 0});
-        const int is_padded = row.is_padded;
-        *next = {owner.place, pads};
-        next += lacks | (is_padded & has_drifted) | (~is_padded & may_need_less);
-    });
-    to_mark_.erase(next, to_mark_.end());
-    if (!is_exact && !pads && to_mark_.size() > others) ++book.markings;
+    chosen_.clear();
+    book.rows.choose(prices_.prices(), prices_.strides(),
+                     {.least = is_exact || has_few ? exact_part : tuning::remark_order_part,
+                      .takes_all = takes_all,
+                      .drift_max = is_exact ? -1 : float{tuning::padded_drift_max}},
+                     chosen_);
+    for (const std::uint32_t row : chosen_) to_mark_.push_back({book.rows.owner(row).place, pads});
+    if (!is_exact && !pads && !chosen_.empty()) ++book.markings;
 }
 
 void Claims::remark_queued() {
     due_.clear();
     for (std::size_t next = 0; next < std::min(to_remark_.size(), tuning::batch_max); ++next) {
         const AccountId account = to_remark_[next];
-        purses_.book(account).rows.prefetch_owners();
+        prefetch_to_read(&purses_.book(account).rows.owner(0));
         prices_.prefetch_stop(account);
     }
     for (; !to_remark_.empty(); to_remark_.pop_front()) {

@@ -42,10 +42,10 @@ public:
     void revise(std::span<const InstrumentId> instruments,
                 const std::function<void()>& change_contracts);
     void on_prices(PriceGuard::Moved moved);
-    // No rise allows for where else a price may be, so orders in these slots are marked at once.
-    void on_doubts(std::span<const model::Underlyings::Slot> slots);
-    // A sudden step frees no order that was open before it.
-    void on_leaps(const PriceGuard::Leaps& leaps);
+    // A sudden step frees no order that was open before it. And no rise allows for where else a
+    // doubted price may be. So the orders in these slots are marked at once.
+    void on_jumps(const PriceGuard::Leaps& leaps,
+                  std::span<const model::Underlyings::Slot> doubted);
     // Call it before the purses settle.
     void settle();
     // Lets a few more orders be marked.
@@ -93,12 +93,14 @@ private:
     [[gnu::noinline]] void count_spread(Place leg);
     [[nodiscard]] double gross_of(const Row& row) const;
     void set_class(AccountId account, Book& book, std::size_t stretch_class);
+    void compact(Rows& rows);
     void sweep(AccountId account, bool for_move = false);
     [[nodiscard]] bool must_be_exact(AccountId account) const;
     void queue(AccountId account);
     void count_pressed();
     void remark_queued();
     void choose_to_mark(AccountId account);
+    void choose_rows(std::span<const AccountId> accounts, auto is_chosen);
     void mark_chosen(auto mark);
     void follow_volatilities();
     void follow_doubts();
@@ -117,6 +119,7 @@ private:
     AccountSet has_options_;
     std::vector<AccountId> due_;
     std::vector<Marking> to_mark_;
+    std::vector<std::uint32_t> chosen_;  // Rows of one account.
     std::deque<AccountId> to_remark_;
     const Tally* prefetched_ = nullptr;
     std::ptrdiff_t remarks_left_ = 0;

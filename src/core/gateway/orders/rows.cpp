@@ -16,6 +16,8 @@ using Doubles = double __attribute__((vector_size(32)));
 
 // Eight rows, field by field. A compiler finds neither these shuffles nor the gather by itself.
 struct Block {
+    static constexpr Words lane_bits{1, 4, 16, 64, 2, 8, 32, 128};  // Of the row in each lane.
+
     explicit Block(const Row* rows) {
         const auto* pairs = reinterpret_cast<const Words*>(rows);
         const Words early_front =
@@ -35,6 +37,7 @@ struct Block {
             __builtin_shufflevector(early_back, late_back, 2, 3, 10, 11, 6, 7, 14, 15);
         slot = last & ((1U << Row::slot_bits) - 1);
         is_padded = last & 1U << Row::slot_bits;
+        is_order = last & 2U << Row::slot_bits;
     }
     static void split(const Words& both, Floats& lower, Floats& upper) {
         lower = Floats(both << 16);
@@ -47,10 +50,12 @@ struct Block {
         const Floats either_way = mild * distance;
         beyond = steep * (to_edge - moved);
         lack = (either_way > beyond ? either_way : beyond) - credit;
+        const auto size = Floats(Words(steep) & 0x7fff'ffff);
+        steepest = mild > size ? mild : size;
     }
 
-    Floats at, mild, steep, to_edge, credit, distance{}, beyond{}, lack{};
-    Words slot, is_padded;
+    Floats at, mild, steep, to_edge, credit, distance{}, beyond{}, lack{}, steepest{};
+    Words slot, is_padded, is_order;
 };
 
 Fours add_halves(const Floats& all) {
@@ -119,9 +124,8 @@ Rows::Pads Rows::weigh_pads(const float* prices, const float* strides) const {
             gather(prices, rows.slot, price);
             gather(strides, rows.slot, stride);
             rows.set_prices(price);
-            const auto steep = Floats(Words(rows.steep) & 0x7fff'ffff);
             // That of a hole is no number, and so is never less.
-            const Floats each = -rows.lack / ((rows.mild > steep ? rows.mild : steep) * stride);
+            const Floats each = -rows.lack / (rows.steepest * stride);
             borne = each < borne ? each : borne;
             const Floats allowed =
                 rows.is_padded != 0 ? float{tuning::padded_drift_max} * stride : 0;
@@ -133,6 +137,35 @@ Rows::Pads Rows::weigh_pads(const float* prices, const float* strides) const {
             pads.have_drifted |= drifted[lane] != 0;
         }
         return pads;
+    });
+}
+
+void Rows::choose(const float* prices, const float* strides, Bars bars,
+                  std::vector<std::uint32_t>& chosen) const {
+    with_gather([&, this](auto gather) {
+        const auto takes_all = Words{} - bars.takes_all;
+        for (std::uint32_t first = 0; first < end_; first += block) {
+            Block rows(rows_ + first);
+            Floats price;
+            Floats stride;
+            gather(prices, rows.slot, price);
+            gather(strides, rows.slot, stride);
+            rows.set_prices(price);
+            const Floats least = bars.least * stride;
+            const auto lacks = Words(rows.lack > least * rows.steepest);
+            // One that was marked at or through its price may have come to need less.
+            const auto may_need_less =
+                Words(rows.distance > least) & (takes_all | Words(rows.to_edge == 0));
+            const auto has_drifted = Words(rows.distance > bars.drift_max * stride);
+            const Words is_due = lacks | (rows.is_padded != 0 ? has_drifted : may_need_less);
+            const Words bits = (rows.is_order != 0 ? is_due : 0) & Block::lane_bits;
+            std::uint32_t all = 0;
+            for (int lane = 0; lane < 8; ++lane) all |= bits[lane];
+            for (; all != 0; all &= all - 1) {
+                chosen.push_back(first + std::countr_zero(all));
+                prefetch_to_read(owners_ + chosen.back());
+            }
+        }
     });
 }
 

@@ -76,15 +76,17 @@ public:
         rows_[index] = {.at = std::bit_cast<float>(std::exchange(first_hole_, index))};
         if (--size_ == 0) end_ = 0;
     }
-    // If there are many holes, fills them from the back, and calls moved(place, index) for each.
-    void compact(auto moved) {
-        if (end_ - size_ < block + size_ / holes_one_in) return;
+    [[nodiscard]] bool has_many_holes() const {
+        return end_ - size_ >= block + size_ / holes_one_in;
+    }
+    // Fills the holes from the back, and appends their indexes.
+    void compact(std::vector<std::uint32_t>& filled) {
         for (std::uint32_t index = 0; index < size_; ++index) {
             if (rows_[index].is_order) continue;
             while (!rows_[--end_].is_order) continue;
             rows_[index] = std::exchange(rows_[end_], {});
             owners_[index] = owners_[end_];
-            moved(owners_[index].place, index);
+            filled.push_back(index);
         }
         end_ = size_;
     }
@@ -110,8 +112,18 @@ public:
     };
     [[nodiscard]] Pads weigh_pads(const float* prices, const float* strides) const;
 
+    // What makes an order worth marking again, in strides.
+    struct Bars {
+        float least = 0;         // Its price has gone this far, and it lacks as much,
+        bool takes_all = false;  // or else with this it may have come to need less.
+        float drift_max = 0;     // For one that is padded.
+    };
+    // Appends the indexes of those orders.
+    void choose(const float* prices, const float* strides, Bars bars,
+                std::vector<std::uint32_t>& chosen) const;
+    [[nodiscard]] const Owner& owner(std::uint32_t index) const { return owners_[index]; }
+
     void prefetch() const { prefetch_start(std::span(rows_, in_blocks(end_))); }
-    void prefetch_owners() const { prefetch_to_read(owners_); }
     void prefetch_to_take() const {
         const std::uint32_t index = size_ < end_ ? first_hole_ : end_;
         prefetch_to_read(rows_ + index);
