@@ -41,7 +41,15 @@ void Core::answer_once_read(Instant now, std::function<void(Instant)> answer) {
     questions_.push_back({around_.ring.head(), std::move(answer)});
 }
 
+// The objects that every turn reads are cold by the next, like all else.
+void Core::wake() {
+    if (std::exchange(is_awake_, true)) return;
+    prefetch_between(&market_, &reports_);
+    life_->prefetch();
+}
+
 void Core::on_message(Instant now, NodeId from, Frame frame) {
+    wake();
     const auto on_query = [&](const GatewayQuery& query) {
         around_.host.send(from, life_->view(now, query.with_accounts != 0));
     };
@@ -96,7 +104,8 @@ void Core::send_orders(Instant now) {
 }
 
 Instant Core::on_tick(Instant now) {
-    life_->before_prices();
+    wake();
+    life_->flow().note_prices();
     const PriceGuard::Moved moved = market_.on_tick(now);
     life_->flow().take_reports();
     if (life_->ended()) {
@@ -128,6 +137,7 @@ Instant Core::on_tick(Instant now) {
     }
     auto& undelivered = around_.undelivered;
     while (!undelivered.empty() && reports_.push(undelivered.front())) undelivered.pop_front();
+    is_awake_ = false;
     return behind ? now : flush_due_;
 }
 

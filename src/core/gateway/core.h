@@ -49,6 +49,7 @@ private:
     };
 
     std::unique_ptr<Life> begin_life();
+    void wake();
     void answer_once_read(Instant now, std::function<void(Instant)> answer);
 
     const std::uint32_t index_;
@@ -57,6 +58,7 @@ private:
     Surroundings around_;
     std::unique_ptr<Life> life_;
     Instant flush_due_;
+    bool is_awake_ = false;
     std::deque<Waiting> questions_;
     LoginList logins_;
     ReportQueue reports_;

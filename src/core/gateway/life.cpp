@@ -82,6 +82,11 @@ void Life::prefetch(const Budget& budget) const {
     purses_.prefetch(budget.account);
 }
 
+void Life::prefetch(const AccountStock& stock) const {
+    prefetch_to_read(&around_.board.scenario_lines[raw(stock.account)]);
+    purses_.prefetch(stock.account);
+}
+
 // A message names a few accounts or, in a shock, thousands. Few of their lines are in the cache.
 template <class Item>
 void Life::for_known(const std::vector<Item>& items, auto visit) {
@@ -89,6 +94,11 @@ void Life::for_known(const std::vector<Item>& items, auto visit) {
     in_batches(std::span(items), [&](std::span<const Item> some) {
         for (const Item& item : some) {
             if (raw(item.account) < accounts) prefetch(item);
+        }
+        if constexpr (!std::is_same_v<Item, AccountTerms>) {
+            for (const Item& item : some) {
+                if (raw(item.account) < accounts) purses_.prefetch_tally(item.account);
+            }
         }
         for (const Item& item : some) {
             if (raw(item.account) < accounts) visit(item);
@@ -185,9 +195,7 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
         kills = kills || terms.stop == Reason::kill_switch;
     });
     if (kills) routing_.withdraw_killed(now);
-    for (const auto& [account, stock] : update.stocks) {
-        if (is_known(account)) purses_.on_stock(account, stock);
-    }
+    for_known(update.stocks, [&](const auto& each) { purses_.on_stock(each.account, each.stock); });
     for (const Repayment& repayment : update.repayments) {
         if (is_known(repayment.account)) purses_.on_repayment(repayment);
     }
@@ -221,15 +229,17 @@ void Life::on_update(Instant now, const BudgetUpdate& update) {
     board.retry_after_us.store(static_cast<std::uint32_t>(link.retry_after() / 1us));
 }
 
-// The few objects that every turn reads are cold by the next, like all else.
-void Life::before_prices() {
+void Life::prefetch() const {
     prefetch_whole(*this);
-    prefetch_whole(around_.market);
     for (const ShardLink& link : links_) prefetch_whole(link);
+    prefetch_start(around_.board.shards);
+    prefetch_start(around_.board.lenders);
     routing_.prefetch();
-    orders_.claims().prefetch();
+    flow_.prefetch();
+    purses_.prefetch();
+    credit_.prefetch();
     around_.market.guard().prefetch();
-    flow_.note_prices();
+    routing_.prefetch_queues();
 }
 
 void Life::on_prices(Instant now, PriceGuard::Moved moved) {

@@ -19,7 +19,7 @@ public:
     ~Life();
 
     void on_message(Instant now, NodeId from, Frame frame);
-    void before_prices();
+    void prefetch() const;
     void on_prices(Instant now, PriceGuard::Moved moved);
     // For new terms or credit limits, while there are open orders that they do not count yet.
     void recount_more();
@@ -40,6 +40,7 @@ private:
     void tighten(AccountId account, Terms terms);
     void prefetch(const AccountTerms& terms);
     void prefetch(const Budget& budget) const;
+    void prefetch(const AccountStock& stock) const;
     template <class Item>
     void for_known(const std::vector<Item>& items, auto visit);
     void on_word(const PriceWord& word);
@@ -62,7 +63,7 @@ private:
     std::deque<ShardLink> links_;
     BudgetUpdate update_;  // These two are kept for their memory.
     PriceWord word_;
-    std::array<Sheet, tuning::batch_max> sheets_;
+    std::vector<Sheet> sheets_{tuning::batch_max};
     Sweeper sweeper_;
     bool told_dead_ = false;
 };

@@ -20,6 +20,10 @@ public:
     [[nodiscard]] bool has_unread() const { return around_.ring.head() != next_position_; }
     // True if the ring may hold more than one turn can take.
     bool read_ring(Instant now);
+    void prefetch() const {
+        recorder_.prefetch();
+        prefetch_to_read(reports_.data());
+    }
     void note_prices() { recorder_.note_prices(); }
     void watch_stops() { stops_.watch(); }
     [[nodiscard]] const StopOrders& stops() const { return stops_; }

@@ -73,6 +73,13 @@ Tally& Purses::tally_of(AccountId account) {
     return *purse.tally;
 }
 
+void Purses::prefetch_tally(AccountId account) const {
+    const Tally* tally = purses_[raw(account)].tally;
+    if (tally == nullptr) return;
+    tally->prefetch_sums();
+    prefetch_to_write(board_.scenario_lines[raw(account)].gaps.load());
+}
+
 void Purses::set_counting(AccountId account, bool counting) {
     tally_of(account).set_counting(counting);
     purses_[raw(account)].counting = counting;
@@ -587,7 +594,11 @@ void Purses::take_usage(std::uint32_t shard, BudgetReport& report) {
     for (const AccountId account : due_[shard]) {
         prefetch(account);
         prefetch_fills(account);
-        prefetch_to_read(&board_.accounts[raw(account)]);
+    }
+    for (const AccountId account : due_[shard]) {
+        const Purse& purse = purses_[raw(account)];
+        if (purse.unreported_fills != 0) prefetch_to_read(&board_.accounts[raw(account)]);
+        if (purse.tally != nullptr) purse.tally->prefetch_to_report(board_.model);
     }
     for (const AccountId account : due_[shard]) {
         Purse& purse = purses_[raw(account)];

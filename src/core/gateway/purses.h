@@ -82,6 +82,13 @@ public:
     [[nodiscard]] const Purse& operator[](AccountId account) const { return purses_[raw(account)]; }
     [[nodiscard]] Book& book(AccountId account) { return purses_[raw(account)].book; }
     void prefetch(AccountId account) const { purses_[raw(account)].prefetch(); }
+    // It needs what that has fetched, and the account's ScenarioLine.
+    void prefetch_tally(AccountId account) const;
+    // The lists that every turn begins again.
+    void prefetch() const {
+        prefetch_to_read(touched_.data());
+        prefetch_start(due_);
+    }
     void prefetch_fills(AccountId account) const {
         prefetch_to_read(&purses_[raw(account)].borrowed);
         prefetch_to_read(&fills_[raw(account)]);

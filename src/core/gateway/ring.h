@@ -150,6 +150,10 @@ public:
     void prefetch(std::uint64_t position) const {
         for (const void* line : lines_of(position)) prefetch_to_read(line);
     }
+    void prefetch_ends() const {
+        prefetch_to_read(header_);
+        prefetch_to_write(&header_->tail);
+    }
     void set_tail(std::uint64_t position) {
         header_->tail.store(position, std::memory_order_release);
     }

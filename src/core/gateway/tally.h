@@ -42,6 +42,10 @@ public:
                  const model::CellMap& cells);
     void replace(const Netted& before, const Netted& after);
     void prefetch_sums() const { prefetch_between(this, &use_); }
+    void prefetch_to_report(const model::Model& model) const {
+        prefetch_sums();
+        for (const std::size_t probe : model.probes) prefetch_to_read(&use_[probe]);
+    }
     void prefetch_use() const { prefetch_whole(use_); }
     [[nodiscard]] double overheld() const { return std::max(overheld_, 0.0); }
     // Rounding has taken so much that its orders should be added up afresh.

@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "base/prefetch.h"
 #include "journal/messages.h"
 
 namespace headroom::journal {
@@ -29,6 +30,8 @@ public:
     [[nodiscard]] Index copied() const override { return std::max(copied_, saved_); }
     [[nodiscard]] Index saved() const override { return saved_; }
     [[nodiscard]] bool sealed() const override { return outbid_; }
+
+    void prefetch() const override { prefetch_whole(*this); }
 
     // Tells the keepers now how much is saved, rather than with the next entry.
     void announce(Instant now);

@@ -32,6 +32,7 @@ public:
     [[nodiscard]] virtual Index saved() const = 0;
     // Someone has begun to seal the journal. An idle writer learns that too.
     [[nodiscard]] virtual bool sealed() const = 0;
+    virtual void prefetch() const {}
 };
 std::unique_ptr<Writer> make_writer(Host& host, const Settings& settings, Incarnation incarnation);
 

@@ -64,6 +64,7 @@ public:
     // It adds one report, if there is anything to say.
     void take_report(std::vector<CreditReport>& reports);
 
+    void prefetch() const { prefetch_start(streams_, SIZE_MAX); }
     void prefetch(Place place) const {
         if (place < holds_.size()) prefetch_to_write(&holds_[place]);
     }

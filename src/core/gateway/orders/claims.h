@@ -65,7 +65,6 @@ public:
 
     [[nodiscard]] const OpenSpreads& spreads() const { return spreads_; }
 
-    void prefetch() const { prefetch_start(by_class_); }
     // Memory is fetched in two stages, each for a whole batch. The first finds the addresses for
     // the second. A prefetch that misses the TLB holds up all but the next few hundred
     // instructions, so only those of a tight loop overlap.

@@ -20,9 +20,14 @@ public:
 
     bool on_message(Instant now, NodeId from, Frame frame);
     void set_clocks(Instant now, std::int64_t wall_ns) { wall_offset_ns_ = wall_ns - nanos(now); }
-    // Before the Board's prices change: keeps those that the unread answers were given at.
     // An exchange node that does not send the orders needs the names that they are sent under.
     void pass_all_labels() { passes_all_labels_ = true; }
+    void prefetch() const {
+        writer_->prefetch();
+        if (!unsaved_.empty()) prefetch_to_read(&unsaved_.front());
+        ring_.prefetch_ends();
+    }
+    // Before the Board's prices change: keeps those that the unread answers were given at.
     void note_prices();
     void add(std::uint64_t serial, const RingRecord& record);
     [[nodiscard]] const Blocker& last_blocker() const { return answer_.blocker; }

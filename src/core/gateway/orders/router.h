@@ -87,6 +87,12 @@ public:
     std::vector<OrderRequest> take_for_retired(Instant now);
     void flush(Instant now, bool may_gather);
     void prefetch() const { prefetch_start(logins_, SIZE_MAX); }
+    void prefetch_queues() const {
+        for (const Login& login : logins_) {
+            if (!login.lengths.empty()) prefetch_to_read(&login.lengths.front());
+            prefetch_to_read(login.requests.unconfirmed().end().get_cur());
+        }
+    }
 
     // A bit for each exchange that is retired, or has left a request unconfirmed for too long, or
     // too many.

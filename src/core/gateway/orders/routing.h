@@ -32,8 +32,10 @@ public:
     void on_tick(Instant now);
     // The ring has been read up to `serial`.
     void publish_passed(Instant now, std::uint64_t serial);
-    void prefetch() const {
-        router_.prefetch();
+    void prefetch() const { router_.prefetch(); }
+    // It needs what that has fetched.
+    void prefetch_queues() const {
+        router_.prefetch_queues();
         watch_.prefetch();
     }
 
