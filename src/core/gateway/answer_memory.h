@@ -42,6 +42,10 @@ public:
     // Null if the sequence was skipped or has been forgotten.
     [[nodiscard]] Entry* find(std::uint64_t sequence) {
         std::uint64_t low = count_ - std::min<std::uint64_t>(count_, entries_.size());
+        // Each entry has a higher sequence than the last, and most have the next.
+        if (sequence > last_sequence_) return nullptr;
+        low = std::max(low, count_ - 1 - std::min(last_sequence_ - sequence, count_ - 1));
+        if (low < count_ && at(low).sequence == sequence) return &at(low);
         for (std::uint64_t high = count_; low < high;) {
             const std::uint64_t middle = low + (high - low) / 2;
             if (at(middle).sequence == sequence) return &at(middle);

@@ -115,7 +115,7 @@ struct Board {
           slots(accounts_max),
           instruments(instruments_max),
           closable(instruments_max),
-          spans(topology.shards, instruments_max),
+          spans(topology.shards, instruments_max, instruments_max - options_min),
           shards(topology.shards),
           lenders(topology.shards),
           moves(instruments_max - options_min, options_min),

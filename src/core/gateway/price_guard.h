@@ -77,6 +77,12 @@ public:
         prefetch_to_read(&underlyings_.snapshot()[slot]);
         prefetch_to_read(&strides()[slot]);
     }
+    void prefetch_doubts(AccountId account, const InstrumentLine& line) const {
+        board_.spans.prefetch_told(board_.shard_of(account), line.underlying());
+        if (!line.is_option()) return;
+        board_.spans.prefetch(line.underlying());
+        prefetch_to_read(&board_.moves.guesses[line.slot.load(std::memory_order_relaxed)]);
+    }
     [[nodiscard]] const SpanTable& spans() const { return board_.spans; }
     void prefetch_stop(AccountId account) const {
         prefetch_to_read(&board_.accounts[raw(account)]);

@@ -15,10 +15,15 @@ namespace headroom::gateway {
 
 class SpanTable {
 public:
-    SpanTable(std::uint32_t shards, std::size_t instruments_max)
+    // The first `direct` indexes have their cells in that order, so that a prefetch needs no head.
+    SpanTable(std::uint32_t shards, std::size_t instruments_max, std::uint32_t direct)
         : shards_(shards),
+          direct_(direct),
           heads_(instruments_max),
-          cells_(TableAllocator<Cell>().allocate(shards * instruments_max), std::free) {}
+          cells_(TableAllocator<Cell>().allocate(shards * instruments_max), std::free),
+          cells_used_(direct * shards) {
+        std::uninitialized_value_construct_n(cells_.get(), cells_used_);
+    }
 
     struct Told {
         FigureSpan span;
@@ -46,9 +51,8 @@ public:
     void prefetch(std::uint32_t index) const {
         prefetch_to_read(heads_.data() + std::min<std::size_t>(index, heads_.size()));
     }
-    // It needs what prefetch() has fetched.
-    void prefetch_told(std::uint32_t index) const {
-        if (const Cell* cells = cells_of(heads_[index])) prefetch_between(cells, cells + shards_);
+    void prefetch_told(std::uint32_t shard, std::uint32_t index) const {
+        if (index < direct_) prefetch_to_read(cells_.get() + (index * shards_ + shard));
     }
 
     // The rest is for the agent.
@@ -66,8 +70,10 @@ public:
     void tell(std::uint32_t shard, std::uint32_t index, FigureSpan span, bool is_disputed = false) {
         ++version_;
         if (cells_of(heads_[index]) == nullptr) {
-            std::uninitialized_value_construct_n(cells_.get() + cells_used_, shards_);
-            heads_[index].cells_end = cells_used_ += shards_;
+            const std::uint32_t end =
+                index < direct_ ? (index + 1)* shards_ : cells_used_ += shards_;
+            std::uninitialized_value_construct_n(cells_.get() + (end - shards_), shards_);
+            heads_[index].cells_end = end;
         }
         Cell& cell = cells_of(heads_[index])[shard];
         cell.low.store(span.low, relaxed);
@@ -100,9 +106,10 @@ private:
     }
 
     const std::uint32_t shards_;
+    const std::uint32_t direct_;
     Table<Head> heads_;
     std::unique_ptr<Cell, void (*)(void*)> cells_;  // Pages that are never used cost nothing.
-    std::uint32_t cells_used_ = 0;
+    std::uint32_t cells_used_;
     std::atomic<std::uint32_t> version_{0};
 };
 

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/prefetch.h"
 #include "gateway/board.h"
@@ -18,20 +19,18 @@ class Warmer {
 public:
     explicit Warmer(const Board& board) : board_(board) {}
 
-    // Starts all of an order's misses at once. Its ids need not be valid.
+    // For an order that waits behind others. Its ids need not be valid.
     void expect(const Order& order) const {
-        fetch({order.account, order.instrument});
-        // Where underlyings are listed first, this is its slot.
-        const std::size_t slot =
-            std::min<std::size_t>(index_of(order.instrument), board_.moves.slots_max - 1);
-        prefetch_to_read(board_.moves.copy(0) + slot);
-        prefetch_to_read(board_.moves.guesses.data() + slot);
-        board_.spans.prefetch(index_of(order.instrument));
+        fetch_first(order);
+        newest_ = {order.account, order.instrument};
     }
     void on_order(const Order& order) {
-        expect(order);
+        fetch_first(order);
         fetch_guards(board_.shard_of(order.account), 1);
         recent_[orders_++ % recent_.size()] = {order.account, order.instrument};
+        // Its first lines have had the time of a check to come.
+        if (const auto next = std::exchange(older_, std::exchange(newest_, {})))
+            fetch_second(*next);
     }
 
     // For each poll. Each turn of the agent takes the lines of all prices and of what guards them,
@@ -59,6 +58,29 @@ private:
         InstrumentId instrument{};
     };
 
+    // Starts all the misses that the order's ids tell of at once.
+    void fetch_first(const Order& order) const {
+        fetch({order.account, order.instrument});
+        // Where underlyings are listed first, this is its slot.
+        const std::uint32_t index = index_of(order.instrument);
+        if (index >= board_.moves.slots_max) return board_.spans.prefetch(index);
+        fetch_figures(order.account, index, index);
+    }
+    void fetch_second(Lines lines) const {
+        if (raw(lines.account) >= board_.accounts.size() ||
+            index_of(lines.instrument) >= board_.instruments.size())
+            return;
+        const InstrumentLine& line = board_.instruments[index_of(lines.instrument)];
+        if (line.is_option())
+            fetch_figures(lines.account, line.underlying(),
+                          line.slot.load(std::memory_order_relaxed));
+    }
+    void fetch_figures(AccountId account, std::uint32_t index, std::uint32_t slot) const {
+        prefetch_to_read(board_.moves.copy(0) + slot);
+        prefetch_to_read(board_.moves.guesses.data() + slot);
+        board_.spans.prefetch(index);
+        board_.spans.prefetch_told(board_.shard_of(account), index);
+    }
     void fetch_guards(std::uint32_t first_shard, std::uint32_t shards) const {
         const MoveTable& moves = board_.moves;
         prefetch_to_read(&board_.prices_until);
@@ -82,6 +104,8 @@ private:
     std::uint32_t steps_ = 0;
     std::uint32_t turn_seen_ = 0;
     std::uint32_t cold_slots_ = 0;
+    mutable std::optional<Lines> newest_;  // The last two that were expected, each before a check.
+    std::optional<Lines> older_;
     std::array<Lines, 1024> recent_{};
 };
 

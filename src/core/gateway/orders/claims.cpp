@@ -431,11 +431,10 @@ void Claims::revise(std::span<const InstrumentId> instruments,
     }
 }
 
-inline void Claims::prefetch_to_price(const Purse& purse, InstrumentId instrument) const {
+inline void Claims::prefetch_to_price(AccountId account, InstrumentId instrument) const {
     const InstrumentLine& line = prices_.instrument(instrument);
-    if (line.is_option()) prices_.spans().prefetch(line.underlying());
-    prices_.spans().prefetch_told(index_of(instrument));
-    if (purse.counts()) prefetch_whole(prices_.cells(instrument));
+    prices_.prefetch_doubts(account, line);
+    if (purses_[account].counts()) prefetch_whole(prices_.cells(instrument));
 }
 
 void Claims::prefetch_to_open(AccountId account, InstrumentId instrument, Stage stage) {
@@ -449,7 +448,7 @@ void Claims::prefetch_to_open(AccountId account, InstrumentId instrument, Stage 
     purse.book.rows.prefetch_to_take();
     if (purse.tally != nullptr) purse.tally->prefetch_sums();
     prices_.prefetch_price(line.slot.load(std::memory_order_relaxed));
-    prefetch_to_price(purse, instrument);
+    prefetch_to_price(account, instrument);
 }
 
 void Claims::prefetch_to_close(const OpenOrder& order, Stage stage) {
@@ -465,7 +464,7 @@ void Claims::prefetch_to_close(const OpenOrder& order, Stage stage) {
 
 void Claims::prefetch_to_mark(const OpenOrder& order, Stage stage) {
     prefetch_to_close(order, stage);
-    if (stage == Stage::second) return prefetch_to_price(purses_[order.account], order.instrument);
+    if (stage == Stage::second) return prefetch_to_price(order.account, order.instrument);
     prices_.spans().prefetch(index_of(order.instrument));
     prefetch_to_read(&prices_.instrument(order.instrument));
 }

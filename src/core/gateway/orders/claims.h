@@ -103,7 +103,7 @@ private:
     void mark_chosen(auto mark);
     void follow_volatilities();
     void follow_doubts();
-    void prefetch_to_price(const Purse& purse, InstrumentId instrument) const;
+    void prefetch_to_price(AccountId account, InstrumentId instrument) const;
 
     Slab<OpenOrder>& orders_;
     Purses& purses_;
