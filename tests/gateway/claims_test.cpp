@@ -201,7 +201,9 @@ TEST(Rows, SumWhatTheirOrdersLackAndAtMostAHundredthMore) {
             const auto place = dice.between(0, static_cast<double>(open.size()));
             rows.remove(open.extract(std::next(open.begin(), int(place))).mapped().first);
         }
-        rows.compact([&](auto place, auto index) { open.at(place).first = index; });
+        std::vector<std::uint32_t> filled;
+        if (rows.has_many_holes()) rows.compact(filled);
+        for (const std::uint32_t index : filled) open.at(rows.owner(index).place).first = index;
         double lack = 0;
         for (const auto& [place, each] : open) lack += each.second;
         model::has_avx2 = has_avx2 && step % 2 == 0;
@@ -214,6 +216,36 @@ TEST(Rows, SumWhatTheirOrdersLackAndAtMostAHundredthMore) {
         ASSERT_TRUE(
             std::ranges::equal(listed, open, {}, {}, [](auto& each) { return each.first; }));
     }
+}
+
+TEST(Rows, ChooseJustTheOrdersThatTheirBarsName) {
+    const std::array<float, 1> price{100};
+    const std::array<float, 1> stride{10};
+    Arena arena(0);
+    Rows rows;
+    const auto add = [&](float at, float edge, bool is_padded) {
+        const std::uint32_t index = rows.take({}, arena);
+        rows[index] = Row::of({at, 1, edge, 8}, 0, 0, is_padded);
+    };
+    for (int copy = 0; copy < 2; ++copy) {
+        add(100, 90, false);       // It has not moved.
+        add(104, 104, false);      // It lacks 32.
+        add(97, 97, false);        // It was marked at its price, and lacks 3.
+        add(97, 80, false);        // It was marked away from it.
+        add(97, 97, true);         // Its pad has drifted a little,
+        add(93, 93, true);         // and this one's far.
+        add(99.5F, 99.5F, false);  // It has hardly moved.
+    }
+    rows.remove(1);
+    const auto chosen = [&](Rows::Bars bars) {
+        std::vector<std::uint32_t> indexes;
+        rows.choose(price.data(), stride.data(), bars, indexes);
+        return indexes;
+    };
+    using Indexes = std::vector<std::uint32_t>;
+    EXPECT_EQ(chosen({.least = 0.1F, .drift_max = 0.5F}), (Indexes{2, 5, 8, 9, 12}));
+    EXPECT_EQ(chosen({.least = 0.1F, .takes_all = true, .drift_max = -1}),
+              (Indexes{2, 3, 4, 5, 8, 9, 10, 11, 12}));
 }
 
 }  // namespace
