@@ -153,5 +153,39 @@ TEST_F(LateLender, ItIsAskedLessThanOnceInARoundTrip) {
     EXPECT_LT(asks, 40U);
 }
 
+TEST_F(LateLender, AStallDoesNotMakeAPromptOneLateButASlowLinkDoes) {
+    asks_in(100ms, {}, false);
+    asks_in(100ms, 5ms, true);
+    EXPECT_FALSE(is_late());
+    asks_in(200ms, 5ms, true);
+    EXPECT_TRUE(is_late());
+}
+
+TEST(Promptness, ALenderThatIsBehindGetsFewAsksUntilItAnswers) {
+    constexpr Duration wait = 40us;
+    Promptness lender;
+    Instant now = Instant{} + 1s;
+    std::uint64_t asks = 0;
+    for (; asks < 20; now += 1us) lender.on_sent(now, ++asks);
+    ASSERT_FALSE(lender.is_overrun(now));
+    lender.on_time(now += wait, wait);
+    EXPECT_TRUE(lender.is_overrun(now));
+    EXPECT_FALSE(lender.is_overrun(now + 1ms));
+    lender.on_reply(now, asks, wait);
+    EXPECT_FALSE(lender.is_overrun(now));
+}
+
+TEST_F(Borrowing, OrdersThatAMoveRefusesStopWaitingInVainUnlessTheirAccountHasPassed) {
+    const Clock clock = [this] { return desk.now; };
+    Borrower borrower{desk.board, desk.settings, clock, &desk.lender};
+    int waits = 0;
+    for (; waits < 1000 && borrower.is_worth_asking_for_prices(desk.now, Desk::account); ++waits)
+        borrower.on_wait_for_prices(desk.now, Desk::account, /*has_passed=*/false);
+    EXPECT_EQ(waits, 33);
+    EXPECT_TRUE(borrower.is_worth_asking_for_prices(desk.now + 4ms, Desk::account));
+    borrower.on_wait_for_prices(desk.now, Desk::account, /*has_passed=*/true);
+    EXPECT_TRUE(borrower.is_worth_asking_for_prices(desk.now, Desk::account));
+}
+
 }  // namespace
 }  // namespace headroom::gateway

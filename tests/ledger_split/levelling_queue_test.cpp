@@ -29,5 +29,26 @@ TEST(LevellingQueue, WhatIsDueComesBeforeABusyAccountThatCouldWait) {
     EXPECT_TRUE(queue.empty());
 }
 
+TEST(LevellingQueue, ADryAccountPassesTheBusyOnesAndIsLevelledOnce) {
+    LevellingQueue queue;
+    queue.add(queue_now - 60ms, 0, /*is_busy=*/true);
+    queue.add(queue_now - 1ms, 1, /*is_busy=*/true);
+    queue.add_needy(queue_now, 1);
+    EXPECT_EQ(queue.take(queue_now, queue_now), 1U);
+    EXPECT_EQ(queue.take(queue_now, queue_now), 0U);
+    EXPECT_EQ(queue.take(queue_now, queue_now), std::nullopt);
+}
+
+TEST(LevellingQueue, DryAccountsDoNotStarveTheOthers) {
+    LevellingQueue queue;
+    queue.add(queue_now, 0, /*is_busy=*/false);
+    bool has_turn = false;
+    for (int turn = 0; turn < 4; ++turn) {
+        queue.add_needy(queue_now, 1);
+        has_turn = queue.take(queue_now, queue_now) == 0U || has_turn;
+    }
+    EXPECT_TRUE(has_turn);
+}
+
 }  // namespace
 }  // namespace headroom::ledger

@@ -26,14 +26,20 @@ constexpr Duration reply_wait_max = 20ms;
 constexpr Duration late_burst_time = 10ms;
 constexpr Duration ping_after = 300us;
 
-// Each prompt reply counts one up, and each late one down. At the bottom nothing waits, but for one
-// order now and then. At zero all is well again.
-constexpr int promptness_max = 16;
-constexpr int promptness_min = -6;
+// With a late lender nothing waits, but for one order now and then.
 constexpr Duration slow_wait_interval = 100ms;
 
-// Money will do, if the lender has lately had it for so many such orders.
+// A move refuses many orders at once, and most of them in spite of any loan. Their asks would make
+// the other orders late. So a gateway waits in vain only this often, and twice for each that
+// passes.
+constexpr Duration vain_wait_interval = 4ms;
+constexpr int vain_waits_saved_max = 32;
+constexpr int vain_waits_per_pass = 2;
+
+// Money will do, if the lender has lately had it for so many such orders, or else the account has
+// had room for so many.
 constexpr int ample_charges = 16;
+constexpr double ample_room_charges = 8;
 constexpr Duration ample_stands = 100ms;
 
 }  // namespace
@@ -98,8 +104,22 @@ bool Borrower::is_worth_asking_by_scenario(Instant now, const Request& request) 
     if (line.refusals == 0 && is_untold(board_.accounts[raw(request.account)].terms.load()))
         return false;
     if (line.refusals > 1 && is_hopeless(now, line, request.lacking, nullptr)) return false;
-    return request.lacking == Money{} || now - line.answered_at >= ample_stands ||
-           line.lender_left.micros / ample_charges < request.charge.micros;
+    if (request.lacking == Money{}) return true;
+    if (now - line.answered_at < ample_stands)
+        return line.lender_left.micros / ample_charges < request.charge.micros;
+    const float room = board_.besides[raw(request.account)].room.load(std::memory_order_relaxed);
+    return line.refusals != 0 || room == Beside::unknown ||
+           room < ample_room_charges * to_double(request.charge);
+}
+
+bool Borrower::is_worth_asking_for_prices(Instant now, AccountId account) const {
+    return vain_until_ <= now || lines_[raw(account)].has_borne;
+}
+
+void Borrower::on_wait_for_prices(Instant now, AccountId account, bool has_passed) {
+    lines_[raw(account)].has_borne = has_passed;
+    vain_until_ = std::max(vain_until_, now - vain_waits_saved_max * vain_wait_interval) +
+                  (has_passed ? -vain_waits_per_pass : 1) * vain_wait_interval;
 }
 
 void Borrower::spend(const ScenarioLoans::Loan& loan, const Order& order, Money unpaid) {
@@ -170,7 +190,10 @@ bool Borrower::send(Instant now, AccountId account, Money need, Money want,
                     const ByScenario* lack) {
     const std::uint32_t shard = board_.accounts[raw(account)].shard;
     const std::uint64_t term = board_.lenders[shard].term.load();
-    if (!LenderLine::is_open(term) || paid_until_ > now || !is_in_pace(now, account)) return false;
+    if (!LenderLine::is_open(term) || paid_until_ > now) return false;
+    const Link& link = links_[shard];
+    if ((link.term == term && link.promptness.is_overrun(now)) || !is_in_pace(now, account))
+        return false;
     paid_until_ = std::max(paid_until_, now - asks_saved_max * ask_interval) + ask_interval;
 
     Line& line = lines_[raw(account)];
@@ -203,13 +226,22 @@ void Borrower::ping() {
     transmit(now, term, {.shard = shard, .account = any_account});
 }
 
+void Borrower::greet() {
+    for (std::uint32_t shard = 0; courier_ != nullptr && shard < links_.size(); ++shard) {
+        const std::uint64_t term = board_.lenders[shard].term.load();
+        if (!LenderLine::is_open(term) || links_[shard].term == term) continue;
+        ++asks_;
+        transmit(clock_(), term, {.shard = shard, .account = any_account});
+    }
+}
+
 void Borrower::transmit(Instant now, std::uint64_t term, LoanAsk ask, const ByScenario* lack) {
     Link& link = links_[ask.shard];
-    if (link.term != term) link = {.term = term, .replied = link.replied};
-    if (link.timed == 0) {
-        link.timed = asks_;
-        link.timed_from = now;
+    if (link.term != term) {
+        link = {.term = term, .replied = link.replied};
+        publish(board_.lenders[ask.shard].is_late, false);
     }
+    link.promptness.on_sent(now, asks_);
     link.pace.on_sent(now, asks_);
     ++unanswered_;
     asked_at_ = now;
@@ -223,14 +255,6 @@ void Borrower::transmit(Instant now, std::uint64_t term, LoanAsk ask, const BySc
     courier_->send(ledger, ScenarioAsk{ask, *lack});
 }
 
-void Borrower::note_timing(std::uint32_t shard, bool was_prompt) {
-    int& promptness = links_[shard].promptness;
-    promptness = std::clamp(promptness + (was_prompt ? 1 : -1), promptness_min, promptness_max);
-    if (promptness == promptness_min || promptness >= 0) {
-        publish(board_.lenders[shard].is_late, promptness < 0);
-    }
-}
-
 void Borrower::on_reply(Instant now, const LoanReply& reply) {
     if (reply.incarnation != board_.incarnation.load() || reply.shard >= links_.size()) return;
     const std::uint32_t shard = reply.shard;
@@ -240,11 +264,7 @@ void Borrower::on_reply(Instant now, const LoanReply& reply) {
     link.pace.on_reply(now, reply.number);
     ++replies_;
     if (reply.number > given_up_) unanswered_ -= std::min<std::uint64_t>(unanswered_, 1);
-    // One that is found after its time may have lain here for most of that.
-    if (reply.number == link.timed) {
-        link.timed = 0;
-        if (clock_() - link.timed_from <= wait_) note_timing(shard, true);
-    }
+    link.promptness.on_reply(now, reply.number, wait_);
     if (raw(reply.account) >= lines_.size()) return;
     Line& line = lines_[raw(reply.account)];
     if (reply.number == line.awaited) line.awaited = 0;
@@ -272,9 +292,10 @@ bool Borrower::collect_replies() {
     }
     for (std::uint32_t shard = 0; shard < links_.size(); ++shard) {
         Link& link = links_[shard];
-        if (link.timed == 0 || now - link.timed_from < wait_) continue;
-        link.timed = 0;
-        note_timing(shard, false);
+        const bool was_late = link.is_late;
+        link.promptness.on_time(now, wait_);
+        link.is_late = link.promptness.is_late();
+        if (link.is_late != was_late) publish(board_.lenders[shard].is_late, link.is_late);
     }
     by_scenario_.expire(now);
     if (now - asked_at_ > reply_wait_max) {

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "gateway/ask_pace.h"
+#include "gateway/promptness.h"
 #include "gateway/scenario_loans.h"
 #include "protocol/courier.h"
 
@@ -40,12 +41,17 @@ public:
     void spend(const ScenarioLoans::Loan& loan, const Order& order, Money unpaid);
     // Prices refuse an order in spite of its loan, and would the next ones too.
     void on_vain_loan(AccountId account) { lines_[raw(account)].refusals = 2; }
+    // For an order that prices have refused, before it asks and once it has waited.
+    [[nodiscard]] bool is_worth_asking_for_prices(Instant now, AccountId account) const;
+    void on_wait_for_prices(Instant now, AccountId account, bool has_passed);
     // An order has passed, and left so much. It asks if that is low, or won't last in a burst.
     void ask_ahead(Instant now, AccountId account, Money left, Money charge);
 
     // Asks the next lender for nothing, unless orders have asked lately. A first ask after a quiet
     // time would otherwise take two or three times as long, on cold caches at both ends.
     void ping();
+    // Pings each new lender, so that the way to it is set up before any order needs it.
+    void greet();
 
     // Takes in the replies that have come. True if there were any.
     bool collect() { return unanswered_ != 0 && collect_replies(); }
@@ -80,14 +86,14 @@ private:
         float usual = 0;        // About the mean charge of the orders that ran low.
         int refusals = 0;       // In a row.
         bool is_killed = false;
-        bool is_dry = false;  // That had little of what was wanted.
+        bool has_borne = false;  // A loan let the last order pass that prices had refused.
+        bool is_dry = false;     // That had little of what was wanted.
     };
     struct Link {
         std::uint64_t term = 0;
         std::uint64_t replied = 0;
-        std::uint64_t timed = 0;  // One ask at a time is timed.
-        Instant timed_from;
-        int promptness = 0;
+        Promptness promptness;
+        bool is_late = false;  // As the Board was last told.
         Instant waited_at;
         AskPace pace;
     };
@@ -102,7 +108,6 @@ private:
     bool send(Instant now, AccountId account, Money need, Money want,
               const ByScenario* lack = nullptr);
     void transmit(Instant now, std::uint64_t term, LoanAsk ask, const ByScenario* lack = nullptr);
-    void note_timing(std::uint32_t shard, bool was_prompt);
     [[nodiscard]] bool is_worth_waiting(Instant now, std::uint32_t shard);
 
     Board& board_;
@@ -120,6 +125,7 @@ private:
     std::uint64_t given_up_ = 0;  // Asks up to this one are not among those, but may be answered.
     Instant asked_at_;
     Instant paid_until_;
+    Instant vain_until_;
 };
 
 }  // namespace headroom::gateway

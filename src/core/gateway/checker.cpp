@@ -15,6 +15,7 @@ constexpr Duration no_waiting{-1};  // Not even that long, as the caller spins m
 constexpr std::uint32_t timed_one_in = 256;
 // About a millisecond on a thread that spins, and hardly ever on one that sleeps.
 constexpr std::uint32_t polls_per_ping = 1 << 14;
+constexpr std::uint32_t polls_per_greeting = 16;
 
 Answer refusal(Reason reason, Instant now) {
     return {.verdict = verdict_of(reason), .reason = reason, .decided_ns = nanos(now)};
@@ -217,6 +218,7 @@ bool Checker::answer_in_place(const Order& order, const Standing& replaced, std:
     waiting_.push_back({order, answer, after(now, wait), now, now, patient,
                         borrows ? borrower_.awaited(order.account) : 0, generation, replaced,
                         judge_.loan(), trader});
+    waiting_.back().is_for_prices = borrows && reason == Reason::price_move;
     look_at_ = std::min(look_at_, waiting_.back().only_borrows() ? waiting_.back().deadline : now);
     return false;
 }
@@ -238,6 +240,9 @@ Reason Checker::try_to_spend(const Order& order, Answer& answer) {
 // True if a reply can be expected in time.
 bool Checker::borrow(const Order& order, Reason reason, Answer& answer) {
     if (!may_pass_soon(reason)) [[likely]]
+        return false;
+    if (reason == Reason::price_move &&
+        !borrower_.is_worth_asking_for_prices(Instant{Duration{answer.decided_ns}}, order.account))
         return false;
     const Borrower::Outlook outlook = judge_.borrow(order, answer);
     answer.asked = answer.asked || outlook != Borrower::Outlook::not_asked;
@@ -502,6 +507,8 @@ bool Checker::advance(Waiting& waiting, Instant now) {
         record(Entry::wish, waiting.order, answer);
         return false;
     }
+    if (waiting.is_for_prices)
+        borrower_.on_wait_for_prices(now, order.account, reason == Reason::none);
     // Cancels leave a place in the ring for each order that waits.
     if (!conclude(order, reason, answer)) {
         keep_denial(order, waiting.generation, answer, waiting_.size() + 1);
@@ -565,7 +572,8 @@ std::size_t Checker::poll_waiting(Listener& listener) {
     std::size_t answered = 0;
     for (std::size_t turns = std::min(waiting_.size(), poll_batch); turns > 0; --turns) {
         Waiting waiting = waiting_.front();
-        waiting_.pop_front();
+        // A lone order leaves by the back, so that the next takes the same memory.
+        waiting_.size() == 1 ? waiting_.pop_back() : waiting_.pop_front();
         if (waiting.spread != nullptr ? !advance_spread(waiting, now) : !advance(waiting, now)) {
             waiting_.push_back(waiting);
             look_at_ = std::min(look_at_, waiting.only_borrows() ? waiting.deadline : now);
@@ -620,6 +628,7 @@ std::size_t Checker::poll(Listener& listener) {
     ring_.prefetch_head();
     warmer_.step();
     if (++polls_ % polls_per_ping == 0) borrower_.ping();
+    if (polls_ % polls_per_greeting == 0) borrower_.greet();
     return events;
 }
 

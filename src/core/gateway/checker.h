@@ -83,6 +83,7 @@ private:
         ScenarioLoans::Ticket loan = 0;
         TraderKey trader{};               // If its own labels name one.
         PendingSpread* spread = nullptr;  // If it is that one's last leg.
+        bool is_for_prices = false;       // It asked because of a move.
 
         [[nodiscard]] bool only_borrows() const { return !is_patient && answer.token.serial == 0; }
     };

@@ -141,7 +141,7 @@ void Budgets::book_loans(Instant now) {
     while (const std::optional<Loan> loan = allotments_.next_loan()) {
         if (const std::optional<Seat> seat = office_.books.seat_of(loan->incarnation))
             holders_.join(now, *seat, loan->account, /*is_active=*/true);
-        if (leveller_.on_loan(*loan, edit(loan->account).allocation)) touch(now, loan->account);
+        if (leveller_.on_loan(*loan, edit(loan->account).allocation)) hasten(now, loan->account);
         office_.append_if_large(now);
     }
 }
@@ -254,6 +254,7 @@ void Budgets::on_report_end(Instant now, Seat seat, const BudgetReport& report) 
         leveller_.on_shortage(now, seat, shortage, names.cells(names.slot_of(shortage.instrument)),
                               report.short_spreads, edit(shortage.account));
         level_by(now, books.place_of(shortage.account));
+        hasten(now, shortage.account);
     }
     for (const ClosingUsage& usage : report.closings) {
         if (books.owns(usage.key.account) &&
@@ -298,11 +299,19 @@ void Budgets::on_booked(Instant now, const DropEvent& event) {
 }
 
 // Only a levelling learns that an account has become busy.
+static bool is_busy(const AccountState& state) {
+    const Pace pace = state.safety.fit.pace;
+    return pace == Pace::busy ||
+           (pace == Pace::slow && state.allocation.unlearned.orders > woken_by_orders);
+}
+
 void Budgets::level_by(Instant due, std::size_t place) {
-    const auto& [safety, allocation] = states_[place];
-    const bool has_woken =
-        safety.fit.pace == Pace::slow && allocation.unlearned.orders > woken_by_orders;
-    agenda_.add(due, place, safety.fit.pace == Pace::busy || has_woken);
+    agenda_.add(due, place, is_busy(states_[place]));
+}
+
+void Budgets::hasten(Instant now, AccountId id) {
+    if (!is_busy(state(id)) || !state(id).safety.fit.is_open) return touch(now, id);
+    agenda_.add_needy(now, office_.books.place_of(id));
 }
 
 void Budgets::touch(Instant now, AccountId id) {

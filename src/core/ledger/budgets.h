@@ -136,6 +136,8 @@ private:
     void review_waiting(Instant now);
     bool level_some(Instant now, Rhythm::Round round);
     void level_by(Instant due, std::size_t place);
+    // Its lender is running dry, or an order has been refused.
+    void hasten(Instant now, AccountId id);
     void add_discounted();
     void find_overdue(Instant now);
     void hear_lender(Instant now);

@@ -38,6 +38,7 @@ struct Pot {
     Flow flow;
     Loans loans = Loans::far;
     bool is_fragile = false;  // A shock would have all of it recalled.
+    bool is_busy = false;     // Among many accounts.
 };
 
 struct RunCandidate {

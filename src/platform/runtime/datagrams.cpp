@@ -101,7 +101,8 @@ public:
         for (int reads = 0; reads < reads_per_call_max; ++reads) {
             if (!held_.empty() && held_.front().due <= now()) {
                 last_ = held_.front();
-                held_.pop_front();
+                // A lone one leaves by the back, so that the next takes the same memory.
+                held_.size() == 1 ? held_.pop_back() : held_.pop_front();
                 const Datagram& datagram = last_.datagram;
                 return Frame{datagram.type, std::span(datagram.body).first(datagram.size)};
             }

@@ -30,6 +30,10 @@ public:
         return std::nullopt;
     }
 
+    void remove(std::size_t place) {
+        if (place < due_.size()) due_[place] = Instant::max();
+    }
+
     [[nodiscard]] bool empty() const { return queue_.empty(); }
 
 private:

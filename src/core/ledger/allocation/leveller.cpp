@@ -23,15 +23,22 @@ constexpr double unnoticed_part = 0.01;
 // Gateways' pads come to at most this part of the spare, and the second of their open orders.
 constexpr double pads_spare_part = 0.25;
 constexpr double pad_part_max = 0.3;
+// A gateway may keep two. With quick loans that would empty the till, so there they come to this
+// part of what is handed out.
+constexpr double pads_lent_part = 0.08;
+// A till that runs dry has met a surge of this part of what was handed out, at least.
+constexpr double dry_surge_part = 1.0 / 3;
 
 // Far beyond its room, an account's debts may be stated ahead too, as long as nobody pays them.
-Coarse pad_for(const Safety& safety, const Allocation& allocation, double spare) {
+Coarse pad_for(const Safety& safety, const Allocation& allocation, double spare, Loans loans) {
     const Fit& fit = safety.fit;
     if (fit.pace == Pace::one_of_few || allocation.habit == Habit::casual ||
         (spare < 0 && fit.is_sure))
         return {};
     const double open = fit.capacity - spare + safety.least - safety.capacity.all;
-    const double afforded = pads_spare_part * std::abs(spare);
+    const double handed_out = std::max(0.0, spare - (fit.capacity - fit.ceiling));
+    const double afforded = loans == Loans::quick && spare > 0 ? pads_lent_part * handed_out
+                                                               : pads_spare_part * std::abs(spare);
     return Coarse::below(afforded < pad_part_max * open ? afforded / open : pad_part_max);
 }
 
@@ -304,6 +311,10 @@ bool Leveller::on_loan(const Loan& loan, Allocation& allocation) {
     allocation.seats[*seat].free += loan.amount;
     sessions_.all()[*seat].repayments.push_back({.account = loan.account, .amount = loan.amount});
     mark_changed(*seat, loan.account, allocation);
+    if (roster_.loans == Loans::quick &&
+        allocation.allotted.micros < allocation.allotted_min.micros / 2)
+        allocation.flow.surge =
+            std::max(allocation.flow.surge, dry_surge_part * allocation.split.spare);
     return allocation.allotted < allocation.allotted_min;
 }
 
@@ -366,7 +377,7 @@ void Leveller::level(Instant now, AccountId id, Safety& safety, Allocation& allo
     // The Fit knows nothing of the moves below, and they leave this as it is.
     const double spare = fit.capacity - allocation.used_of(fit.claimed);
     allocation.flow.used_max = std::max(allocation.flow.used_max, fit.capacity - spare);
-    allocation.pad = pad_for(safety, allocation, spare);
+    allocation.pad = pad_for(safety, allocation, spare, roster_.loans);
     const bool is_casual = allocation.habit == Habit::casual;
     if (!is_casual && !split_stands(now, allocation, pool)) split(now, id, fit, allocation, pool);
     restock(id, fit, allocation,

@@ -155,7 +155,7 @@ void Leveller::split(Instant now, AccountId id, const Fit& fit, Allocation& allo
     if (pool < 0) spare *= 1 - 100 * float_error;
     const double unpadded = spare - set_pads(id, allocation, spare);
     policies_.split({unpadded, seconds_in(sessions_.round_trip()), allocation.flow, roster_.loans,
-                     fit.is_fragile && fit.pace != Pace::one_of_few},
+                     fit.is_fragile && fit.pace != Pace::one_of_few, fit.pace == Pace::busy},
                     shares_);
     const Needs needs = set_marks(allocation, unpadded);
     for (Share& share : shares_) {

@@ -2,6 +2,7 @@
 //
 // A busy leader has time for only some, and a few accounts send nearly all orders. In one queue by
 // due time each would get the same share of that. So the busy ones have three turns in four.
+// They too may wait for tens of milliseconds, so those that are running dry go ahead of both.
 #pragma once
 
 #include "ledger/allocation/agenda.h"
@@ -14,8 +15,26 @@ public:
         (is_busy ? busy_ : others_).add(due, place);
     }
 
-    // What is due comes before what is only due by `early_by`.
+    void add_needy(Instant now, std::size_t place) { needy_.add(now, place); }
+
     std::optional<std::size_t> take(Instant now, Instant early_by) {
+        const bool is_needy_turn = ++calls_ % unneedy_one_in != 0;
+        std::optional<std::size_t> place = is_needy_turn ? needy_.take(now) : std::nullopt;
+        if (!place) place = take_in_turn(now, early_by);
+        if (!place) place = needy_.take(now);
+        if (!place) return place;
+        for (Agenda* agenda : {&needy_, &busy_, &others_}) agenda->remove(*place);
+        return place;
+    }
+
+    [[nodiscard]] bool empty() const { return needy_.empty() && busy_.empty() && others_.empty(); }
+
+private:
+    static constexpr std::uint32_t others_one_in = 4;
+    static constexpr std::uint32_t unneedy_one_in = 4;
+
+    // What is due comes before what is only due by `early_by`.
+    std::optional<std::size_t> take_in_turn(Instant now, Instant early_by) {
         const bool is_busy_turn = (turns_ + 1) % others_one_in != 0;
         for (const Instant due_by : {now, early_by}) {
             for (const bool is_busy : {is_busy_turn, !is_busy_turn}) {
@@ -28,13 +47,10 @@ public:
         return std::nullopt;
     }
 
-    [[nodiscard]] bool empty() const { return busy_.empty() && others_.empty(); }
-
-private:
-    static constexpr std::uint32_t others_one_in = 4;
-
+    Agenda needy_;
     Agenda busy_;
     Agenda others_;
+    std::uint32_t calls_ = 0;
     std::uint32_t turns_ = 0;
 };
 
