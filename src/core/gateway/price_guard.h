@@ -6,6 +6,7 @@
 
 #include "gateway/jump_charge.h"
 #include "gateway/large_sheets.h"
+#include "model/leap_count.h"
 
 namespace headroom::gateway {
 
@@ -64,6 +65,9 @@ public:
                                    float ranges = model::jump_ranges) const {
         return gateway::span_of(board_, board_.shard_of(account), id, specification, mark, ranges);
     }
+    [[nodiscard]] bool is_lone(AccountId account, InstrumentId id) const {
+        return gateway::is_lone(board_, board_.shard_of(account), id);
+    }
     [[nodiscard]] float guess(model::Underlyings::Slot slot) const {
         return read_shared(board_.moves.guesses[slot]);
     }
@@ -115,6 +119,8 @@ private:
     std::vector<std::uint64_t> volatility_moved_at_;  // By slot.
     std::vector<model::Underlyings::Slot> doubted_;
     Leaps leaps_;
+    model::LeapCount leap_count_;
+    Instant now_;
     LargeSheets large_sheets_;
 };
 
