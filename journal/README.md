@@ -9,6 +9,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Lending by scenario](lending-by-scenario.md)
 - [Recycling budget without the journal](recycling-budget.md)
 - [Placing budget when no loan comes in time](placing-budget-far-away.md)
+- [Why an order's budget is elsewhere](why-budget-is-elsewhere.md)
 - [Fewer orders that wait for a loan](fewer-waits-for-loans.md)
 - [A home gateway for each account](home-gateway.md)
 - [Asking within the deadline](lending.md)
