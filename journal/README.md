@@ -82,6 +82,8 @@ One file for each key decision, with the options that were tried and their numbe
 - [No save on an order's way to its venue](no-save-on-the-way.md)
 - [Counting the requests that a venue has had](counting-lost-requests.md)
 - [The venue belongs to the order](venue-of-an-order.md)
+- [A tick for each contract](ticks.md)
+- [A router's tags, and a venue's](venue-tags.md)
 - [A report is booked or held](venue-reports.md)
 - [Proving a drop copy complete](proving-the-drop-copy.md)
 - [Trades that come after a load, a split or an account's replacement](late-trades.md)

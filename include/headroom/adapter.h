@@ -151,6 +151,9 @@ struct Event {
     // Of a trade: the most by which the clock of `time_s` may be ahead of this machine's.
     std::int32_t clock_lead_s = 0;
     bool is_lasting = false;  // For an end: its order may have filled on any earlier day.
+    // For its client and the records, as "30=ARCX|851=1|12=0.35". A trade may have LastMkt(30),
+    // LastLiquidityInd(851) and Commission(12, 13, 479), and a rejection its Text(58).
+    std::string venue_fields;
 };
 
 enum class State : std::uint8_t {
@@ -192,6 +195,9 @@ struct Options {
     bool shadow = false;
     bool has_only_trades = false;  // That drop copy doesn't tell when an order is taken or ends.
     bool takes_spreads = false;    // The link reads Request::legs. Otherwise they are rejected.
+    // The instructions among Labels::fields that the link honours. An order with another is
+    // rejected.
+    std::vector<int> passed_tags;
 };
 
 // Any call throws std::runtime_error, with the cause, if the books can't be read or kept, or if a

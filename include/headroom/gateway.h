@@ -29,6 +29,9 @@ public:
     // Every approval of the present incarnation whose serial is at most `serial` is saved.
     virtual void on_acknowledged(std::uint64_t /*serial*/) {}
     virtual void on_report(const Report& /*report*/) {}
+    // Just before on_report, if a real venue has said more: "30=ARCX|851=1|12=0.35" of a fill or a
+    // correction, or "58=..." of a rejection. See docs/venues.md.
+    virtual void on_venue_fields(const Report& /*report*/, std::string_view /*fields*/) {}
     // The cluster gave the last incarnation up for dead and adopted its resting orders. Its
     // connections are void, and its orders report nothing more unless you follow them. Open new
     // connections. Its approvals that are not acknowledged by now never will be, and only the

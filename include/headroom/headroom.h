@@ -204,6 +204,8 @@ bool headroom_follow(headroom_gateway* gateway, const headroom_order* order,
                      size_t heard_count, char* error, size_t error_size);
 // False if there is no event now. It never waits.
 bool headroom_next_event(headroom_gateway* gateway, headroom_event* event);
+// As Listener::on_venue_fields, for the last event, or "". It is valid until the next event.
+const char* headroom_venue_fields(headroom_gateway* gateway);
 
 #ifdef __cplusplus
 }

@@ -29,7 +29,7 @@ struct Labels {
     std::string locate_required;
     std::string destination;  // ExDestination.
     std::string expire_time;  // For good till date, in place of Handling::last_day.
-    // Parties, capacity and the other FIX fields that docs/fix.md lists as passed on, in FIX's
+    // Parties, instructions and the other FIX fields that docs/fix.md lists as passed on, in FIX's
     // order. They are kept byte for byte.
     std::vector<Field> fields;
 

@@ -130,6 +130,8 @@ class Report:
     cause: CancelCause | None = field(default=None, compare=False)  # For CANCELLED.
     # It is part of a correction, whose CORRECTED is still to come.
     continues: bool = field(default=False, compare=False)
+    # What a real venue adds, such as "30=ARCX|851=1|12=0.35", or "58=..." for a rejection.
+    venue_fields: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True, slots=True)

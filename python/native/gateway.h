@@ -214,7 +214,7 @@ private:
                 return values_.acknowledged({py::int_(event.value)});
             case HEADROOM_ON_REPORT:
                 standings_.on_report(event.report);
-                return values_.of(event.report);
+                return values_.of(event.report, headroom_venue_fields(gateway_.get()));
             default:
                 standings_ = {};
                 headroom_close_connection(gateway_.get(), &connection_);

@@ -87,11 +87,12 @@ public:
                              *limit_named != 0 ? py::object(text_of(limit_named)) : py::none()});
     }
 
-    [[nodiscard]] py::object of(const headroom_report& report) const {
+    [[nodiscard]] py::object of(const headroom_report& report, const char* venue_fields) const {
         return make_report_({of(report.token), report_kinds_[report.kind],
                              py::int_(report.quantity), decimals_.of_price(report.price),
                              report.kind == HEADROOM_CANCELLED ? causes_[report.cause] : py::none(),
-                             py::bool_(report.continues)});
+                             py::bool_(report.continues),
+                             *venue_fields != 0 ? text_of(venue_fields) : py::object(py::str())});
     }
 
     const Dataclass answered{"Answered"};

@@ -162,6 +162,17 @@ TEST(VenueFile, TlsIsTheDefaultBeyondLoopbackAndMistakesAreNamed) {
     EXPECT_THAT(error_of(load("password = \"a\\u0001\"")), HasSubstr("control character"));
     EXPECT_THAT(error_of(load("authority_file = 'none.pem'")), HasSubstr("none.pem"));
     EXPECT_FALSE(load("", config::Readers::everyone));
+    const auto passing = [&](const std::string& tags) {
+        must(load(""));
+        const std::string sessions = must(config::read_file(folder / "venue.toml"));
+        must(config::replace_file(folder / "venue.toml", "pass_tags = " + tags + "\n" + sessions,
+                                  config::Readers::owner));
+        return load_venue_file(folder / "venue.toml");
+    };
+    EXPECT_EQ(must(passing("[18, 7928]")).passed_tags, (std::vector{18, 7928}));
+    EXPECT_THAT(error_of(passing("[18, 389]")), HasSubstr(":1: pass_tags must be without 389"));
+    for (const char* tags : {"18", "['18']", "[1.5]", "[4294967314]"})
+        EXPECT_THAT(error_of(passing(tags)), HasSubstr("a list of FIX tags"));
 }
 
 }  // namespace

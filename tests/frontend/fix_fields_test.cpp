@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "frontend/fix_rig.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::frontend {
 namespace {
@@ -37,11 +38,9 @@ TEST_F(FixFields, AnOptionNamedByItsRootIsNotTradedAsTheStock) {
 
 TEST_F(FixFields, AFieldThatIsNotHonouredIsRefusedOnEveryKindOfRequest) {
     open_order("a");
-    for (const std::string field :
-         {"19=x", "21=3", "63=1", "65=PR", "78=2|79=x|79=y", "140=4", "107=ESH7", "110=5", "210=1",
-
-          "152=100", "168=20270115-13:00:00", "211=1", "231=10", "423=9", "847=1", "854=0",
-          "1138=1", "5700=x", "20004=1"}) {
+    for (const std::string field : {"19=x", "21=3", "63=1", "65=PR", "78=2|79=x|79=y", "140=4",
+                                    "107=ESH7", "152=100", "231=10", "388=0", "389=0.05", "423=9",
+                                    "516=50", "841=0", "854=0", "4999=x", "9622=0.05", "20004=1"}) {
         const std::string named = field.starts_with("78=")
                                       ? "unsupported tags 78, 79"
                                       : "unsupported tag " + field.substr(0, field.find('='));
@@ -53,6 +52,21 @@ TEST_F(FixFields, AFieldThatIsNotHonouredIsRefusedOnEveryKindOfRequest) {
     EXPECT_THAT(replies({58}), ElementsAre(EndsWith("unsupported tag 128")));
     EXPECT_EQ(backend->checked.size(), 1);
     EXPECT_THAT(backend->cancelled, IsEmpty());
+}
+
+TEST_F(FixFields, InstructionsThatAddNoRiskGoOnUnread) {
+    const std::vector<std::pair<std::string, std::string>> kept{
+        {"40=2|18=f|110=100|7928=A1|1031=Y|", "18=f|110=100|1031=Y|7928=A1"},
+        {"40=P|18=Q 6 M|211=-0.01|", "18=6 M|40=P|211=-0.01"},
+        {"40=2|111=0|110=0|18=6|", "111=0"},
+        {"40=2|386=2|336=PRE|336=CORE|204=0|", "204=0|386=2|336=PRE|336=CORE"}};
+    for (const auto& [given, passed] : kept) {
+        open_order(fmt::format("n{}", sequence), "1=A0|55=XYZ|54=1|38=1|44=9|" + given);
+        EXPECT_EQ(text_of(backend->labels.back().fields), passed);
+        EXPECT_EQ(backend->checked.back().price, price_near(9));
+    }
+    EXPECT_THAT(text_for('D', sale_terms + "7928=A|7928=B|"), EndsWith("tag 7928 is repeated"));
+    EXPECT_THAT(text_for('q', "530=7|336=PRE|"), EndsWith("unsupported tag 336"));
 }
 
 TEST_F(FixFields, AValueThatIsNotHonouredIsRefused) {

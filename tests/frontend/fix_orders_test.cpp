@@ -82,8 +82,8 @@ TEST_F(FixOrders, AKindThatIsIncompleteOrUnsupportedNamesItsField) {
              {"40=2|44=9|99=8|", "StopPx(99) needs OrdType(40) 3 or 4"},
              {"40=P|", "OrdType(40)"},
              {"40=1|59=6|", "TimeInForce(59)"},
-             {"40=2|44=9|18=6 G|", "ExecInst(18)"},
-             {"40=2|44=9|111=0|", "MaxFloor(111) must"},
+             {"40=2|44=9|18=6 H|", "ExecInst(18)"},
+             {"40=2|44=9|111=-1|", "MaxFloor(111) must"},
              {"40=2|44=9|111=4294967297|", "MaxFloor(111) must"},
              {"40=1|18=6|", "need a limit order"}}) {
         send('D', fmt::format("11=n{}|{}{}", sequence, buy, fields));

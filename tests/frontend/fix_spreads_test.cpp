@@ -155,7 +155,7 @@ TEST_F(FixSpreads, ARejectionNamesWhatIsWrong) {
         {"54=5|38=10|40=2|44=1|", vertical, "Side(54)"},
         {"54=1|38=0|40=2|44=1|", vertical, "OrderQty(38)"},
         {"54=1|38=10|40=2|44=1|111=2|", vertical, "iceberg"},
-        {"54=1|38=10|40=2|44=1|211=2|", vertical, "211"},
+        {"54=1|38=10|40=2|44=1|389=2|", vertical, "389"},
         {sound, "555=1|600=C1|624=1|", "NoLegs(555)"},
         {sound, "555=2|600=C1|624=1|600=C2|", "LegSide(624)"},
         {sound, "555=2|600=C1|624=1|623=0.5|600=C2|624=2|", "LegRatioQty(623)"},

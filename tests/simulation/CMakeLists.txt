@@ -5,7 +5,10 @@ set_tests_properties(simulation_seeds PROPERTIES PROCESSORS 8 COST 100)
 add_test(NAME simulation_venue_seeds COMMAND headroom simulate --seed 4000000001 --seeds 120 --jobs 8)
 add_test(NAME simulation_adapter_venue_seeds
          COMMAND headroom simulate --seed 6000000001 --seeds 60 --jobs 8)
+add_test(NAME simulation_adapter_tick_seeds
+         COMMAND headroom simulate --seed 5500000001 --seeds 48 --jobs 8)
 set_tests_properties(simulation_venue_seeds simulation_adapter_venue_seeds
+                     simulation_adapter_tick_seeds
                      PROPERTIES PROCESSORS 8 COST 40)
 add_test(NAME simulation_adapter_seeds
          COMMAND headroom simulate --seed 5000000001 --seeds 200 --jobs 8)

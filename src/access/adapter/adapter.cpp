@@ -79,7 +79,8 @@ public:
           file_(std::move(file)),
           self_{Role::exchange, options.index},
           siblings_{siblings_of(file_, self_), options.drop_copy},
-          takes_spreads_(options.takes_spreads) {
+          takes_spreads_(options.takes_spreads),
+          passed_tags_(options.passed_tags) {
         if (!watched_) throw std::runtime_error("no event loop: " + last_error());
         if (options.shadow) {
             mirror_.emplace(options.has_only_trades,
@@ -101,6 +102,7 @@ public:
         quick_ = quick;
         if (quick != nullptr && quick->sends_ahead()) gate().allow_ahead();
         if ((takes_spreads_ || quick != nullptr) && !mirror_) gate().allow_spreads();
+        gate().allow_tags(quick != nullptr ? quick->passed_tags() : passed_tags_);
         loop().run(*this, quick != nullptr ? Duration{} : file_.settings.centre_gather());
         set_state(State::down);
         save();
@@ -421,6 +423,7 @@ private:
     NodeId self_;
     broker::Siblings siblings_;  // By the cluster file.
     bool takes_spreads_;
+    std::vector<int> passed_tags_;
     std::optional<std::uint32_t> retired_;
     std::set<NodeId> has_newer_names_;  // Gateways, until their next ping.
     broker::NameWait name_wait_;

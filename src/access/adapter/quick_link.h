@@ -15,6 +15,8 @@ public:
     // a time, and tell the next of every order that it has had. It may turn false later.
     // See broker/handover.h.
     [[nodiscard]] virtual bool sends_ahead() const = 0;
+    // In place of Options::passed_tags.
+    [[nodiscard]] virtual std::vector<int> passed_tags() const = 0;
     // The number that its next message to the venue will have. It counts every message, so one
     // that is no order, amend or cancel should wait for a save. See broker/lost_requests.h.
     [[nodiscard]] virtual std::uint64_t next_number() const = 0;

@@ -1,4 +1,5 @@
 #include <cstdio>
+#include <map>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -130,6 +131,7 @@ public:
     bool next(Gateway& gateway, headroom_event& event) {
         if (taken_ == events_.size()) {
             events_.clear();
+            venue_fields_.clear();
             taken_ = 0;
             gateway.poll(*this);
         }
@@ -137,8 +139,16 @@ public:
         event = events_[taken_++];
         return true;
     }
+    // Of the last event that was taken.
+    [[nodiscard]] const char* venue_fields() const {
+        const auto found = venue_fields_.find(taken_ - 1);
+        return found != venue_fields_.end() ? found->second.c_str() : "";
+    }
 
 private:
+    void on_venue_fields(const Report& /*report*/, std::string_view fields) override {
+        venue_fields_[events_.size()] = fields;
+    }
     void on_answer(const Order& order, const Answer& answer) override {
         events_.push_back(
             {.kind = HEADROOM_ON_ANSWER, .order = to_c(order), .answer = to_c(answer)});
@@ -157,6 +167,7 @@ private:
     }
 
     std::vector<headroom_event> events_;
+    std::map<std::size_t, std::string> venue_fields_;  // By the event's place.
     std::size_t taken_ = 0;
 };
 
@@ -339,6 +350,10 @@ bool headroom_follow(headroom_gateway* gateway, const headroom_order* order,
         tell(cause, error, error_size);
         return false;
     }
+}
+
+const char* headroom_venue_fields(headroom_gateway* gateway) {
+    return gateway->events.venue_fields();
 }
 
 bool headroom_next_event(headroom_gateway* gateway, headroom_event* event) {

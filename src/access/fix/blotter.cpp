@@ -289,6 +289,7 @@ void Blotter::on_new_order(const Incoming& message) {
     ticket.naming = std::move(naming);
     if (!instruction.order.handling.is_plain()) ticket.handlings = {instruction.order.handling};
     ticket.expires_us = instruction.expires_us;
+    ticket.has_instructions = has_instructions(instruction.labels);
     if (deny_if_old(ticket, message)) return;
     check(ticket, instruction, ticket.expires_us == 0 ? place : std::nullopt);
     // Under a stricter answer setting an order waits for a save anyway, and a shadow sends none.
@@ -485,6 +486,11 @@ Result<> Blotter::request_replace(Ticket& ticket, const Incoming& message) {
     }
     if (instruction.expires_us != ticket.expires_us) return failure("ExpireTime(126) can't change");
     if (!ticket.handlings.empty()) ticket.handlings.push_back(instruction.order.handling);
+    // It restates the order, and must not inherit what it leaves out.
+    const bool has_own = has_instructions(instruction.labels);
+    if (ticket.has_instructions && !has_own)
+        instruction.labels.fields.push_back({tag::ord_type, "2"});
+    ticket.has_instructions = ticket.has_instructions || has_own;
     instruction.order.replaces.token = ticket.in_force().token;
     ticket.legs.push_back({.name = message.field(tag::cl_ord_id),
                            .quantity = instruction.order.quantity,
@@ -704,13 +710,15 @@ void Blotter::pass_on(Ticket& ticket, std::uint64_t serial, const std::optional<
     const Handling leg = ticket.spread.empty() ? Handling{} : ticket.handlings.front();
     ticket.awaited_serial =
         std::max(ticket.awaited_serial, serial_of_leg(serial, leg, leg_count(leg) - 1));
-    const Event event{serial,
-                      &ticket,
-                      ticket.number,
-                      report,
-                      ticket.awaited_serial,
-                      report ? 0 : ticket.logged_to};
-    event.awaited_serial <= serial_saved_ ? due_.push_back(event) : held_.push_back(event);
+    Event event{serial,
+                &ticket,
+                ticket.number,
+                report,
+                ticket.awaited_serial,
+                report ? 0 : ticket.logged_to,
+                report ? switchboard_.take_venue_fields(*report) : ""};
+    event.awaited_serial <= serial_saved_ ? due_.push_back(std::move(event))
+                                          : held_.push_back(std::move(event));
 }
 
 // Acknowledgements and reports come in bursts, and an order must not wait behind a whole one. The
@@ -750,7 +758,7 @@ void Blotter::apply(const Event& event, const Report& report) {
     lifecycle_.accept(ticket);
     lifecycle_.accept(head_of(ticket));
     for (const Report& part : first_parts) lifecycle_.apply(ticket, part);
-    lifecycle_.apply(ticket, report);
+    lifecycle_.apply(ticket, report, event.venue_fields);
     if (report.kind == ReportKind::amend_rejected) retire(event.serial);
     retire_if_closed(ticket);
 }

@@ -53,6 +53,7 @@ private:
         std::optional<Report> report;  // Empty for the approval itself.
         std::uint64_t awaited_serial = 0;
         SessionLog::Position needs = 0;
+        std::string venue_fields;
     };
 
     // For a request that is turned away unchecked. It does nothing unless that is an order or

@@ -1,6 +1,7 @@
 #include "fix/lifecycle.h"
 
 #include "fix/multileg.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix {
 namespace {
@@ -18,6 +19,16 @@ void count_fill(Ticket& ticket, Quantity quantity, Price price) {
     ticket.value += value_of(quantity, price);
     const bool whole = ticket.filled >= ticket.in_force().quantity;
     if (whole || !ticket.ended()) ticket.status = whole ? Status::filled : Status::partly_filled;
+}
+
+std::string rejection_with(std::string_view venue_fields) {
+    std::string text = "rejected by the exchange";
+    for (const auto& [number, value] : fields_in(venue_fields)) {
+        if (number == tag::text) text += ": " + value;
+    }
+    std::ranges::replace_if(
+        text, [](unsigned char each) { return each < ' '; }, ' ');
+    return text;
 }
 
 Reason denial_in(const Outcome& outcome) {
@@ -211,7 +222,7 @@ void Lifecycle::begin_cancel(Ticket& ticket, const Labels& labels) {
     announce(ticket, ExecType::pending_cancel);
 }
 
-void Lifecycle::apply(Ticket& ticket, const Report& report) {
+void Lifecycle::apply(Ticket& ticket, const Report& report, std::string_view venue_fields) {
     if (report.is_trade() && report.kind != ReportKind::fill) {
         ++ticket.undoing_count;
         ticket.undoings.push_back(report);
@@ -219,21 +230,21 @@ void Lifecycle::apply(Ticket& ticket, const Report& report) {
     }
     switch (report.kind) {
         case ReportKind::fill:
-            if (report.continues != 0) return correct(ticket, report);
-            return fill(ticket, report.quantity, report.price);
+            if (report.continues != 0) return correct(ticket, report, venue_fields);
+            return fill(ticket, report.quantity, report.price, venue_fields);
         case ReportKind::busted:
             return undo(ticket, report);
         case ReportKind::corrected:
-            return correct(ticket, report);
+            return correct(ticket, report, venue_fields);
         case ReportKind::cancelled:
             return cancel(ticket, report.cause());
         case ReportKind::rejected:
-            return reject(ticket, Reason::none, "rejected by the exchange");
+            return reject(ticket, Reason::none, rejection_with(venue_fields));
         case ReportKind::amended:
             return replace(ticket);
         case ReportKind::amend_rejected:
             return refuse_replace(ticket, ticket.ended() ? Objection::too_late : Objection::other,
-                                  "rejected by the exchange");
+                                  rejection_with(venue_fields));
         case ReportKind::mass_cancelled:
         case ReportKind::cancel_rejected:
             return;  // Only an orphan's cancel can get this, and the records settle those.
@@ -343,10 +354,11 @@ void Lifecycle::refuse_lost_replace(Ticket& ticket, std::span<const lookup::Repl
                    "approved, but the order has ended, and nothing traded under the replacement");
 }
 
-void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price) {
+void Lifecycle::fill(Ticket& ticket, Quantity quantity, Price price,
+                     std::string_view venue_fields) {
     count_fill(ticket, quantity, price);
     ticket.executions.push_back({.quantity = quantity, .price = price});
-    announce_trade(ticket, ExecType::trade);
+    announce_trade(ticket, ExecType::trade, venue_fields);
 }
 
 void Lifecycle::undo(Ticket& ticket, const Report& report) {
@@ -362,20 +374,21 @@ void Lifecycle::undo(Ticket& ticket, const Report& report) {
 }
 
 // The last execution gathers the parts of the correction.
-void Lifecycle::correct(Ticket& ticket, const Report& report) {
+void Lifecycle::correct(Ticket& ticket, const Report& report, std::string_view venue_fields) {
     if (ticket.executions.empty()) ticket.executions.emplace_back();
     ticket.executions.back().quantity += report.quantity;
     ticket.executions.back().price = report.price;
     if (report.kind == ReportKind::fill) return count_fill(ticket, report.quantity, report.price);
     ticket.undone -= report.quantity;
     ticket.undone_value -= value_of(report.quantity, report.price);
-    announce_trade(ticket, ExecType::trade_correct);
+    announce_trade(ticket, ExecType::trade_correct, venue_fields);
 }
 
-void Lifecycle::announce_trade(Ticket& ticket, ExecType type) {
+void Lifecycle::announce_trade(Ticket& ticket, ExecType type, std::string_view venue_fields) {
     auto& executions = ticket.executions;
     Execution& last = executions.back();
-    const Particulars particulars{.exec_id = store_.next_exec_id(), .trade = last};
+    const Particulars particulars{
+        .exec_id = store_.next_exec_id(), .trade = last, .venue_fields = venue_fields};
     last.exec_id = particulars.exec_id;
     if (type == ExecType::trade_cancel) executions.pop_back();
     if (executions.size() > executions_max) executions.erase(executions.begin());

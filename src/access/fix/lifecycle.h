@@ -48,7 +48,7 @@ public:
     void accept_orphan(Ticket& ticket);  // The records have its approval.
     void begin_cancel(Ticket& ticket, const Labels& labels);
     void refuse_cancel(Ticket& ticket, Objection objection, std::string text);
-    void apply(Ticket& ticket, const Report& report);
+    void apply(Ticket& ticket, const Report& report, std::string_view venue_fields = {});
     // Adds the replacements that took effect but that the store has lost.
     void recall_replacements(Ticket& ticket, const lookup::Reply& first_leg);
     // Brings a ticket of a reclaimed incarnation up to date, given the reply for each leg.
@@ -67,11 +67,11 @@ private:
     void announce(Ticket& ticket, ExecType type, const Particulars& particulars = {},
                   News news = News::change);
     void reject(Ticket& ticket, int reject_reason, std::string text, News news);
-    void fill(Ticket& ticket, Quantity quantity, Price price);
+    void fill(Ticket& ticket, Quantity quantity, Price price, std::string_view venue_fields);
     void undo(Ticket& ticket, const Report& report);
-    void correct(Ticket& ticket, const Report& report);
+    void correct(Ticket& ticket, const Report& report, std::string_view venue_fields);
     // Announces the last of its executions, under a new ExecID.
-    void announce_trade(Ticket& ticket, ExecType type);
+    void announce_trade(Ticket& ticket, ExecType type, std::string_view venue_fields = {});
     // Null for any that is lost. The head is last.
     std::vector<Ticket*> legs_of(Ticket& head);
     // Tells of the whole spreads that a leg's trade has completed, undone or changed.

@@ -6,6 +6,8 @@
 #include "client/protocol.h"
 #include "fix/request_labels.h"
 #include "protocol/exchange.h"
+#include "protocol/instructions.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix {
 namespace {
@@ -64,7 +66,10 @@ Result<Price> read_price(const Incoming& message) {
         if (text.empty() || client::parse_decimal(text) == 0) return market_price;
         return failure("a {} order can't have a Price(44)", type == "1" ? "market" : "stop");
     }
-    if (type != "2" && type != "4") return failure("OrdType(40) must be 1, 2, 3 or 4");
+    if (type != "2" && type != "4" && type != "P")
+        return failure("OrdType(40) must be 1, 2, 3, 4 or P");
+    if (text.empty() && type == "P")
+        return failure("a peg, OrdType(40) P, needs a Price(44) as its limit");
     if (text.empty()) return failure("a limit order needs a Price(44)");
     return price_in(text, "Price(44)");
 }
@@ -114,17 +119,18 @@ Result<Handling> read_handling(const Incoming& message) {
         return failure("TimeInForce(59) must be 0, 1, 2, 3, 4, 6 or 7");
     handling.time_in_force = static_cast<TimeInForce>(life);
     if (const std::string& text = message.field(tag::max_floor); !text.empty()) {
-        const std::int64_t shown = client::parse_decimal(text).value_or(0);
-        if (shown <= 0 || shown % micros_per_unit != 0 ||
+        const std::int64_t shown = client::parse_decimal(text).value_or(-1);
+        if (shown < 0 || shown % micros_per_unit != 0 ||
             shown / micros_per_unit > order_quantity_max) {
-            return failure("MaxFloor(111) must be a whole number from 1 to {}", order_quantity_max);
+            return failure("MaxFloor(111) must be a whole number from 0 to {}", order_quantity_max);
         }
         handling.display_quantity = static_cast<std::int32_t>(shown / micros_per_unit);
     }
     // Later versions of FIX have `o` for a lost connection, and clients send it in 4.4 too.
     const std::string& instructions = message.field(tag::exec_inst);
-    if (instructions.find_first_not_of("6Qo ") != std::string::npos) {
-        return failure("ExecInst(18) may have only 6, Q and o");
+    for (const char letter : instructions) {
+        if (letter != 'Q' && letter != 'o' && !is_instruction({tag::exec_inst, {letter}}))
+            return failure("ExecInst(18) may not have {:?}", letter);
     }
     handling.post_only = instructions.find('6') != std::string::npos;
     handling.cancel_on_disconnect = instructions.find_first_of("Qo") != std::string::npos;
@@ -161,6 +167,25 @@ void describe_terms(const Ticket& ticket, Body& body) {
     if (handling.display_quantity != 0) body.add(tag::max_floor, handling.display_quantity);
     body.add(tag::expire_date, expire_date_of(handling));
     if (handling.post_only) body.add(tag::exec_inst, '6');
+}
+
+// A client's engine would reject the whole report for a value that FIX 4.4 lacks.
+void add_venue_fields(std::string_view text, Body& body) {
+    for (const Labels::Field& field : fields_in(text)) {
+        const int number = field.tag;
+        const std::string& value = field.value;
+        const auto is_one_of = [&](std::string_view digits) {
+            return value.size() == 1 && digits.find(value[0]) != std::string_view::npos;
+        };
+        const bool is_name =
+            std::ranges::all_of(value, [](char each) { return each > ' ' && each < 0x7f; });
+        if (number == tag::last_liquidity_ind ? is_one_of("123")
+            : number == tag::comm_type        ? is_one_of("123456")
+            : number == tag::commission
+                ? is_decimal(value)
+                : is_name && (number == tag::last_mkt || number == tag::comm_currency))
+            body.add(number, value);
+    }
 }
 
 // A rejection goes back the way that its message came.
@@ -302,6 +327,7 @@ void write_report(Ticket& ticket, ExecType type, const Particulars& particulars,
     if (const auto& trade = particulars.trade) {
         if (type != ExecType::trade) body.add(tag::exec_ref_id, trade->exec_id);
         body.add(tag::last_px, trade->price).add(tag::last_qty, trade->quantity);
+        add_venue_fields(particulars.venue_fields, body);
     }
     body.add(tag::ord_status, raw(status_of(ticket)));
     body.add(tag::orig_cl_ord_id, original_name);

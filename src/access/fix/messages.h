@@ -43,6 +43,7 @@ struct Particulars {
     int reject_reason = 0;
     std::string_view status_request;
     std::optional<Execution> trade;  // With the ExecID of the fill that it undoes, if it does.
+    std::string_view venue_fields;   // Of that trade.
 };
 // The ticket as it stands.
 void write_report(Ticket& ticket, ExecType type, const Particulars& particulars, Body& body);

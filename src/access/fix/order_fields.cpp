@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <array>
 
-#include "client/names.h"
 #include "fix/instrument_names.h"
 #include "fix_codec/dictionary.h"
 #include "fix_codec/tags.h"
+#include "protocol/instructions.h"
 #include "protocol/passed_fields.h"
 
 namespace headroom::fix {
@@ -37,8 +37,6 @@ bool is_default(const Field& field) {
             return field.value != "3";  // That one is for a person to work.
         case tag::settl_type:
             return field.value == "0";
-        case tag::min_qty:
-            return client::parse_decimal(field.value) == 0;
         case tag::price_type:
             return field.value == "2";
         default:
@@ -50,6 +48,8 @@ bool is_accepted(int tag, bool is_mass_cancel) {
     const auto is_in = [&](const auto& tags) { return std::ranges::find(tags, tag) != tags.end(); };
     if (is_header_tag(tag)) return !is_in(unsupported_in_header);
     if (is_mass_cancel ? is_in(honoured_in_mass_cancel) : is_in(honoured)) return true;
+    // It might narrow what is to be cancelled.
+    if (is_mass_cancel && is_instruction(tag)) return false;
     return is_naming_tag(tag) || is_trailer_tag(tag) || is_in(times) ||
            reach_of(tag) != FieldReach::none;
 }

@@ -1,8 +1,12 @@
 #include "fix/request_labels.h"
 
+#include <fmt/format.h>
+
 #include "base/parse.h"
+#include "client/names.h"
 #include "fix/tag_set.h"
 #include "fix_codec/tags.h"
+#include "protocol/instructions.h"
 #include "protocol/passed_fields.h"
 
 namespace headroom::fix {
@@ -32,8 +36,8 @@ void read_sender(const Incoming& request, Labels& labels) {
 
 // All but the one that `labels` has as its trader or its text already.
 PassedFields passed_in(const Incoming& request, const Labels& labels) {
-    static const TagSet is_passed =
-        TagSet::of([](int tag) { return reach_of(tag) != FieldReach::none; });
+    static const TagSet is_passed = TagSet::of(
+        [](int tag) { return reach_of(tag) != FieldReach::none && !is_instruction(tag); });
     PassedFields passed;
     for (const auto& [number, value] : request.fields) {
         if (!is_passed(number)) continue;
@@ -43,6 +47,37 @@ PassedFields passed_in(const Incoming& request, const Labels& labels) {
         if (!is_kept || value.size() > Labels::bytes_max) passed.push_back({number, value});
     }
     return passed;
+}
+
+// Empty if it asks for nothing that the check has not understood.
+std::string instruction_in(const Field& field) {
+    std::string value = field.value;
+    switch (field.tag) {
+        case tag::ord_type:
+            return value == "P" ? value : "";
+        case tag::max_floor:
+            return client::parse_decimal(value) == 0 ? "0" : "";
+        case tag::min_qty:
+            return client::parse_decimal(value) == 0 ? "" : value;
+        case tag::exec_inst:
+            if (value.find_first_not_of("6Qo ") == std::string::npos) return {};
+            // Headroom itself cancels on a disconnect.
+            if (std::erase(value, 'Q') + std::erase(value, 'o') == 0) return value;
+            std::erase(value, ' ');
+            return fmt::format("{}", fmt::join(value, " "));
+        default:
+            return value;
+    }
+}
+
+void add_instructions(const Incoming& request, PassedFields& passed) {
+    static const TagSet is_standard = TagSet::of([](int tag) { return is_instruction(tag); });
+    for (const Field& field : request.fields) {
+        if (field.tag < TagSet::tags_below ? !is_standard(field.tag) : !is_instruction(field.tag))
+            continue;
+        if (std::string value = instruction_in(field); !value.empty())
+            passed.push_back({field.tag, std::move(value)});
+    }
 }
 
 }  // namespace
@@ -57,9 +92,15 @@ Result<> read_order_labels(const Incoming& request, Labels& labels) {
         return failure("a trader's id or an ExDestination(100) may have at most {} bytes",
                        Labels::bytes_max);
     }
-    const PassedFields passed = passed_in(request, labels);
+    PassedFields passed = passed_in(request, labels);
+    add_instructions(request, passed);
     if (passed.empty()) return {};
     return arrange(passed).map([&](PassedFields fields) { labels.fields = std::move(fields); });
+}
+
+bool has_instructions(const Labels& labels) {
+    return std::ranges::any_of(labels.fields,
+                               [](const auto& each) { return is_instruction(each.tag); });
 }
 
 // No cancel is refused for its labels. It keeps as many of its fields as are sound and fit.

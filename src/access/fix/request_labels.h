@@ -11,5 +11,7 @@ namespace headroom::fix {
 Result<> read_order_labels(const Incoming& request, Labels& labels);
 // For a cancel or a mass cancel, which nothing may hold up.
 Labels cancel_labels(const Incoming& request);
+// See protocol/instructions.h.
+bool has_instructions(const Labels& labels);
 
 }  // namespace headroom::fix

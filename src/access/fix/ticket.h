@@ -146,6 +146,7 @@ struct Ticket : StoredTicket {
 
     std::uint64_t logged_to = 0;         // The log's position after its last record.
     bool is_in_annals = false;           // Just as it is.
+    bool has_instructions = false;       // It or a replacement has had some.
     std::int64_t last_owed = INT64_MIN;  // The place of its last report.
     std::uint64_t awaited_serial = 0;    // Its events wait until this approval is saved.
     std::string terms;  // The fields that its reports share, if they have been written.

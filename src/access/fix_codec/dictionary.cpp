@@ -126,13 +126,6 @@ bool is_type(std::string_view type) {
            std::isalnum(static_cast<unsigned char>(type[0])) != 0;
 }
 
-bool is_decimal(std::string_view text) {
-    if (text.starts_with('-')) text.remove_prefix(1);
-    const auto digits =
-        std::ranges::count_if(text, [](char each) { return each >= '0' && each <= '9'; });
-    return digits > 0 && digits + int(text.find('.') != std::string_view::npos) == std::ssize(text);
-}
-
 bool is_among(std::string_view value, std::string_view letters) {
     return value.size() == 1 && std::ranges::find(letters, value[0]) != letters.end();
 }
@@ -240,6 +233,13 @@ std::optional<Flaw> find_flaw(const Incoming& message) {
         if (message.field(tag).empty()) return Flaw{Defect::missing_tag, tag};
     }
     return is_session_type(type) ? find_stray_field(message, *grammar) : std::nullopt;
+}
+
+bool is_decimal(std::string_view text) {
+    if (text.starts_with('-')) text.remove_prefix(1);
+    const auto digits =
+        std::ranges::count_if(text, [](char each) { return each >= '0' && each <= '9'; });
+    return digits > 0 && digits + int(text.find('.') != std::string_view::npos) == std::ssize(text);
 }
 
 bool is_header_tag(int tag) { return definition_of(tag).part == Part::header; }

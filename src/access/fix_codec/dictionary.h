@@ -34,6 +34,7 @@ struct Flaw {
 // The first thing that is wrong with the message.
 std::optional<Flaw> find_flaw(const Incoming& message);
 
+bool is_decimal(std::string_view text);
 bool is_header_tag(int tag);
 bool is_trailer_tag(int tag);
 bool is_session_type(std::string_view type);

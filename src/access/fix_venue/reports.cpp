@@ -10,6 +10,7 @@
 #include "client/names.h"
 #include "fix_codec/dictionary.h"
 #include "fix_codec/tags.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -159,6 +160,23 @@ Part part_in(const fix::Incoming& message) {
     return reported == '3' || is_spread(message) ? Part::summary : Part::whole;
 }
 
+// So that all of a trade's fit in VenueIds::fields.
+std::string fields_of_trade(const fix::Incoming& message) {
+    constexpr std::size_t value_bytes_max = 20;
+    PassedFields fields;
+    for (const int tag : {tag::last_mkt, tag::last_liquidity_ind, tag::commission, tag::comm_type,
+                          tag::comm_currency}) {
+        const std::string& value = message.field(tag);
+        if (!value.empty() && value.size() <= value_bytes_max) fields.push_back({tag, value});
+    }
+    return text_of(fields);
+}
+
+std::string fields_of_rejection(const fix::Incoming& message) {
+    const std::string& text = message.field(tag::text);
+    return text.empty() ? "" : text_of(PassedFields{{tag::text, text.substr(0, 120)}});
+}
+
 // What any report says of its order.
 Event order_in(const fix::Incoming& message, News news) {
     const char side = letter_in(message, tag::side);
@@ -243,6 +261,7 @@ Event trade_in(const fix::Incoming& message, News news) {
         name && message.field(tag::ord_status) == "E") {
         trade.id = broker::RequestName{name->books, name->number}.text();
     }
+    trade.venue_fields = fields_of_trade(message);
     trade.legs = parse_number<std::uint16_t>(message.field(tag::no_legs)).value_or(0);
     trade.filled = quantity_in(message, tag::cum_qty).value_or(0);
     trade.day = parse_number<std::int32_t>(message.field(tag::trade_date)).value_or(0);
@@ -373,6 +392,7 @@ std::vector<Event> events_in_execution(const fix::Incoming& message) {
     if (news == News::rejected) {
         state.may_be_repeat = type != 'I';
         state.quantity = total;
+        state.venue_fields = fields_of_rejection(message);
         state.open = is_live(letter_in(message, tag::ord_status)) ? 1 : 0;
     }
     // A CumQty below the OrderQty lacks busted lots, and may be an amend's total by chance.
@@ -466,7 +486,8 @@ std::vector<Event> events_in_cancel_reject(const fix::Incoming& message) {
                  .id = id,
                  .venue_id = venue_id,
                  .open = open,
-                 .may_be_repeat = true}};
+                 .may_be_repeat = true,
+                 .venue_fields = fields_of_rejection(message)}};
     }
     if (is_among(status, "4C") || (reason == "1" && status != '2' && open == 0)) {
         return {{News::unknown, message.field(tag::orig_cl_ord_id), venue_id}};
@@ -484,7 +505,11 @@ std::vector<Event> events_in_reject(const fix::Incoming& message, const Sent& re
     const std::string& named = message.field(tag::business_reject_ref_id);
     const bool goes_by_name = type != refused.type || broker::RequestName::parse(named);
     const std::string& id = goes_by_name ? named : refused.id;
-    if (is_among(type, "DG")) return {{.news = News::rejected, .id = id, .may_be_repeat = true}};
+    if (is_among(type, "DG"))
+        return {{.news = News::rejected,
+                 .id = id,
+                 .may_be_repeat = true,
+                 .venue_fields = fields_of_rejection(message)}};
     if (message.field(tag::business_reject_reason) != "1" || type != refused.type) return {};
     return {{News::unknown, type == 'F' ? refused.replaces : refused.id}};
 }

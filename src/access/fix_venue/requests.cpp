@@ -4,6 +4,7 @@
 #include "client/names.h"
 #include "fix/messages.h"
 #include "protocol/collar.h"
+#include "protocol/instructions.h"
 #include "protocol/passed_fields.h"
 
 namespace headroom::fix_venue {
@@ -115,7 +116,8 @@ Fields senders_of(const Request& request) {
                                FieldReach::questions};
     Fields fields;
     for (const auto& [number, value] : arrange(passed).value_or(labels.fields)) {
-        if (reach_of(number) >= least.at(raw(request.ask))) fields.push_back({number, value});
+        if (reach_of(number) >= least.at(raw(request.ask)) && !is_instruction(number))
+            fields.push_back({number, value});
     }
     if (labels.trader_role.empty() &&
         std::ranges::count(fields, tag::sender_sub_id, &fix::Field::tag) == 0)
@@ -162,12 +164,30 @@ void add_request(auto& out, const Request& request, Price price_step, std::strin
     if (request.ask != Ask::cancel) add_terms(out, request, price_step);
 }
 
+// They come last, and so overrule the plain terms. But they undo nothing that was checked.
+void add_instructions(const Request& request, fix::Outgoing& message) {
+    const Handling& handling = request.handling;
+    for (const Labels::Field& field : request.labels.fields) {
+        if (!is_instruction(field) || (field.tag == tag::ord_type && handling.is_stop()) ||
+            (field.tag == tag::max_floor && handling.display_quantity != 0))
+            continue;
+        const bool lacks_post_only = field.tag == tag::exec_inst && handling.post_only &&
+                                     field.value.find('6') == std::string::npos;
+        (is_grouped_instruction(field.tag) ? message.group : message.fields)
+            .push_back({field.tag, lacks_post_only ? "6 " + field.value : field.value});
+    }
+}
+
 fix::Outgoing message_at(const Request& request, Price price_step, std::string_view time) {
     FieldList list{senders_of(request)};
     add_request(list, request, price_step, time);
-    if (type_of(request).size() == 1) return {types.at(raw(request.ask)), std::move(list.fields)};
-    list.add(tag::multi_leg_rpt_type_req, '1');  // The whole, and each leg.
-    return {'A', std::move(list.fields), 'B', legs_of(request)};
+    fix::Outgoing message{types.at(raw(request.ask)), std::move(list.fields)};
+    if (type_of(request).size() != 1) {
+        message.fields.push_back({tag::multi_leg_rpt_type_req, "1"});  // The whole, and each leg.
+        message = {'A', std::move(message.fields), 'B', legs_of(request)};
+    }
+    if (request.ask <= Ask::amend) add_instructions(request, message);
+    return message;
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "config/secrets.h"
 #include "config/toml_text.h"
 #include "fix/engine.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::fix_venue {
 namespace {
@@ -36,6 +37,18 @@ public:
         for (const toml::node& each : *node->as_array()) {
             require(each.is_string(), key, "a list of texts in quotes");
             values.push_back(each.value_or(std::string()));
+        }
+        return values;
+    }
+
+    std::vector<int> numbers(std::string_view key, std::string_view wanted) {
+        const toml::node* node = find(key, false);
+        std::vector<int> values;
+        require(node == nullptr || node->is_array(), key, wanted);
+        if (node == nullptr || !node->is_array()) return values;
+        for (const toml::node& each : *node->as_array()) {
+            require(each.is_integer() && each.value<int>(), key, wanted);
+            values.push_back(each.value_or(0));
         }
         return values;
     }
@@ -196,6 +209,12 @@ Result<VenueFile> load_venue_file(const std::filesystem::path& path, bool is_sha
     }
     file.currency = top.text("currency");
     file.whole_symbols = top.texts("whole_symbols");
+    file.passed_tags = top.numbers("pass_tags", "a list of FIX tags, like [18, 110, 7928]");
+    for (const int tag : file.passed_tags) {
+        top.require(
+            reach_of(tag) != FieldReach::none, "pass_tags",
+            fmt::format("without {}, which is not known to leave an order's risk as it is", tag));
+    }
     top.refuse_others();
     return status.map([&] {
         file.price_step = price_near(step);

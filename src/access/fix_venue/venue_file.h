@@ -33,6 +33,7 @@ struct VenueFile {
     SessionSettings drop_copy;
     Price price_step{10'000};  // A market order's collar is rounded inwards to a multiple of it.
     std::string currency;  // As the venue spells that of the books. Empty if the file doesn't say.
+    std::vector<int> passed_tags;  // See protocol/instructions.h.
     bool asks_for_open_orders = true;
     bool asks_for_trades = true;
     bool sends_ahead = true;  // See broker/handover.h.

@@ -96,6 +96,11 @@ public:
     void set_note(const Token& token, std::uint64_t note);
     [[nodiscard]] std::uint64_t note_of(const Token& token);
     std::size_t poll();
+    // For a listener, while it is told of this report.
+    std::string take_venue_fields(const Report& report) {
+        if (venue_fields_.first != report.token.serial) return {};
+        return std::exchange(venue_fields_, {}).second;
+    }
     // And the denials to be recorded. False if some must wait for room in the gateway's queue.
     bool send_cancels();
 
@@ -210,9 +215,13 @@ private:
     void on_answer(const Order& order, const Answer& answer) override;
     void on_acknowledged(std::uint64_t serial) override;
     void on_report(const Report& report) override;
+    void on_venue_fields(const Report& report, std::string_view fields) override {
+        venue_fields_ = {report.token.serial, std::string(fields)};
+    }
     void on_restart(Incarnation incarnation) override;
 
     Backend& backend_;
+    std::pair<std::uint64_t, std::string> venue_fields_;  // With the serial.
     DenialLog denials_{backend_};
     Incarnation incarnation_;
     bool known_to_shards_ = false;

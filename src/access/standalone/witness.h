@@ -26,6 +26,9 @@ public:
     void on_report(const Report& report) override {
         for (Listener* each : both_) each->on_report(report);
     }
+    void on_venue_fields(const Report& report, std::string_view fields) override {
+        for (Listener* each : both_) each->on_venue_fields(report, fields);
+    }
     void on_restart(Incarnation incarnation) override {
         for (Listener* each : both_) each->on_restart(incarnation);
     }

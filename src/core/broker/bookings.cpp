@@ -265,7 +265,7 @@ void Bookings::name_fills_after(const Event& event, const Ticket* ticket) {
     const std::string& own = has_its_trades_name(event) ? event.undoes : event.trade;
     clearing_.name_fills({is_nameless ? Tickets::id_of(*ticket, ticket->terms.version) : event.id,
                           event.venue_id, std::string(exec_id_in(event, own)),
-                          std::string(exec_id_in(event, event.undoes))});
+                          std::string(exec_id_in(event, event.undoes)), event.venue_fields});
 }
 
 bool Bookings::may_belong(const Trade& trade, const Ticket* ticket) const {

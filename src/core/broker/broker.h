@@ -88,6 +88,9 @@ public:
     // Whether orders and cancels may leave before they are saved.
     [[nodiscard]] virtual bool sends_ahead() const { return false; }
     [[nodiscard]] virtual bool takes_spreads() const { return false; }
+    [[nodiscard]] virtual bool passes(int /*tag*/) const { return false; }
+    // Whether cancels may leave unsaved while saving stands still, even if nothing else does.
+    [[nodiscard]] virtual bool may_let_cancels_pass() const { return false; }
     // No later order may leave before all that has changed so far is saved.
     virtual void hold_back() {}
     // The save that will have all that has changed so far. They are counted from 1.

@@ -55,7 +55,8 @@ void Handover::on_restart(Instant now) {
         }
     }
     lost_.on_restart(is_ahead_);
-    if (!std::ranges::all_of(letters_, &std::string::empty)) ++starts_;
+    if (outlet_.may_let_cancels_pass() || !std::ranges::all_of(letters_, &std::string::empty))
+        ++starts_;
 }
 
 void Handover::set_state(adapter::State state) {

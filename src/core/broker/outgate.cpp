@@ -1,7 +1,5 @@
 #include "broker/outgate.h"
 
-#include <set>
-
 #include "broker/order_ids.h"
 #include "protocol/editions.h"
 #include "protocol/kept_kill.h"

@@ -4,6 +4,8 @@
 // request overtakes another on its underlying. Batches of changes are counted from 1.
 #pragma once
 
+#include <set>
+
 #include "broker/broker.h"
 
 namespace headroom::broker {
@@ -28,6 +30,7 @@ public:
     // Before the broker's changes are written. All departures that have been taken have numbers.
     void note_next_number(std::uint64_t number) { next_number_ = number; }
     void allow_spreads() { takes_spreads_ = true; }
+    void allow_tags(std::span<const int> tags) { tags_.insert(tags.begin(), tags.end()); }
     // Ahead of the broker's.
     void on_message(NodeId from, Frame frame);
     // Something waits for the next batch.
@@ -53,6 +56,8 @@ public:
     void send(adapter::Request request, std::uint32_t expires) override;
     [[nodiscard]] bool sends_ahead() const override { return sends_ahead_; }
     [[nodiscard]] bool takes_spreads() const override { return takes_spreads_; }
+    [[nodiscard]] bool passes(int tag) const override { return tags_.contains(tag); }
+    [[nodiscard]] bool may_let_cancels_pass() const override { return true; }
     void hold_back() override { orders_wait_for_ = ask_for_batch(); }
     [[nodiscard]] std::uint64_t coming_save() const override { return written_ + 1; }
     void hold_next_order(std::uint64_t save) override { next_order_waits_for_ = save; }
@@ -79,6 +84,7 @@ private:
     Duration stall_max_;
     bool sends_ahead_ = false;
     bool takes_spreads_ = false;
+    std::set<int> tags_;
     bool has_news_ = false;
     bool has_new_cancels_ = false;
     std::optional<std::uint32_t> lacks_;

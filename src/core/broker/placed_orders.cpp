@@ -524,7 +524,8 @@ void PlacedOrders::on_event(Instant now, const adapter::Event& said, Price stop_
             on_rejected(now, ticket, version);
         }
     } else if (event.news == News::rejected) {
-        if (!doubts_rejection(now, ticket, version, event)) on_rejected(now, ticket, version);
+        if (!doubts_rejection(now, ticket, version, event))
+            on_rejected(now, ticket, version, event.venue_fields);
     } else if (event.news == News::ended || (event.news == News::day_ended && !lasts)) {
         on_end_told(now, ticket, event);
     } else {
@@ -685,12 +686,18 @@ void PlacedOrders::give_up(Instant now, Ticket& ticket, std::string_view why) {
     send_cancel(now, ticket);
 }
 
-void PlacedOrders::on_rejected(Instant now, Ticket& ticket, std::uint64_t version) {
+void PlacedOrders::on_rejected(Instant now, Ticket& ticket, std::uint64_t version,
+                               std::string_view why) {
+    Login& login = logins_[ticket.login];
     if (ticket.is_amending() && version == ticket.amend.version) {
+        remark(login, {login.id, ticket.amend.request.serial}, ReportKind::amend_rejected, why);
         return settle_amend(now, ticket, false);
     }
     if (version != ticket.terms.version) return;
-    if (ticket.stage == Stage::sent) return finish(now, ticket, Stage::rejected);
+    if (ticket.stage == Stage::sent) {
+        remark(login, token_of(ticket), ReportKind::rejected, why);
+        return finish(now, ticket, Stage::rejected);
+    }
     // The venue no longer knows an order that it took. A cancel makes sure of that.
     if (ticket.is_open()) {
         if (!ticket.has_ended) alert(ticket, "is no longer known to the venue, and has been ended");
@@ -835,6 +842,7 @@ void PlacedOrders::on_fill(Instant now, Tickets::Named order, const adapter::Eve
     }
     ticket.reported =
         std::max(ticket.reported, net_count(ticket, fill.filled, ticket.booked() + fill.quantity));
+    remark(logins_[ticket.login], token_of(ticket), ReportKind::fill, fill.venue_fields);
     count_fill(now, ticket,
                {token_of(ticket), fill.price, static_cast<std::int32_t>(fill.quantity)}, role);
     if (order.version >= ticket.terms.version) check_traded_again(now, ticket, fill);
@@ -935,6 +943,7 @@ std::int32_t PlacedOrders::on_undone(Instant now, std::uint64_t number, const Tr
     }
     if (added > 0) count_fill(now, *ticket, word(ReportKind::fill, after.price, added), role);
     if (replaces) {
+        remark(login, token_of(*ticket), ReportKind::corrected, event.venue_fields);
         tell(word(ReportKind::corrected, after.price, after.quantity - added), DropKind::corrected);
     }
     const Quantity undone = before.quantity - (after.quantity - added);

@@ -198,6 +198,10 @@ private:
 
     [[nodiscard]] bool can_take(const venue::Login& login, const OrderRequest& request,
                                 const Handling& handling) const override;
+    // No order leaves a shadow cluster, and a caller's own doesn't come this way.
+    [[nodiscard]] bool passes(int tag) const override {
+        return is_shadow_ || takes_own_ || outlet_.passes(tag);
+    }
     [[nodiscard]] bool may_have_started(const venue::Login& login,
                                         const OrderRequest& request) const override;
     [[nodiscard]] bool is_known(const OrderRequest& request) const;
@@ -263,7 +267,7 @@ private:
     void on_accepted(Instant now, Ticket& ticket, std::uint64_t version);
     void check_charge(Instant now, Ticket& ticket, const adapter::Event& event);
     void give_up(Instant now, Ticket& ticket, std::string_view why);
-    void on_rejected(Instant now, Ticket& ticket, std::uint64_t version);
+    void on_rejected(Instant now, Ticket& ticket, std::uint64_t version, std::string_view why = {});
     void on_ended(Instant now, Ticket& ticket);
     void count_fill(Instant now, Ticket& ticket, const Report& fill, FillRole role);
     void check_traded_again(Instant now, Ticket& ticket, const adapter::Event& trade);

@@ -11,6 +11,7 @@ template <class T>
 constexpr std::size_t fields_stored_by(std::uint32_t version) {
     if (std::is_same_v<T, adapter::Security> && version <= 6) return version <= 5 ? 5 : 6;
     if (std::is_same_v<T, adapter::Event> && version <= 6) return version <= 5 ? 20 : 21;
+    if (std::is_same_v<T, adapter::Event> && version == 7) return 26;
     if (std::is_same_v<T, Ticket> && version <= 6) return version <= 5 ? 20 : 27;
     if (std::is_same_v<T, Ticket> && version == 7) return 38;
     if (std::is_same_v<T, Handover::Saved> && version <= 7) return 5;
@@ -23,6 +24,7 @@ struct BooksLayout : StoredLayout {
 
     explicit BooksLayout(std::uint32_t stated) : StoredLayout(at(stated, 7)), version(stated) {}
 
+    using StoredLayout::fields_of;
     template <class T>
     [[nodiscard]] std::size_t fields_of(const T& /*value*/) const {
         return fields_stored_by<T>(version);

@@ -615,6 +615,12 @@ std::size_t Checker::poll(Listener& listener) {
         ++events;
     }
     for (Report report; events < poll_batch && reports_.pop(report); ++events) {
+        if (report.kind == Remark::kind) [[unlikely]] {
+            remark_.add(report);
+            continue;
+        }
+        if (!remark_.empty()) [[unlikely]]
+            listener.on_venue_fields(report, remark_.take());
         listener.on_report(report);
     }
     if (has_ended && acknowledged_ >= owed && reports_.read_available() == 0) {

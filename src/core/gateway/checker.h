@@ -16,6 +16,7 @@
 #include "gateway/trader_labels.h"
 #include "gateway/warmer.h"
 #include "headroom/gateway.h"
+#include "protocol/remark.h"
 
 namespace headroom::gateway {
 
@@ -170,6 +171,7 @@ private:
     Incarnation noted_;
     std::uint64_t last_inherited_ = 0;  // No approval up to this serial is of that incarnation.
     std::function<Reason(const Order&)> review_;
+    Remark remark_;  // Of the next report.
 };
 
 }  // namespace headroom::gateway

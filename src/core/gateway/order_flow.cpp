@@ -5,6 +5,7 @@
 #include "gateway/cover.h"
 #include "protocol/labels.h"
 #include "protocol/own_connection.h"
+#include "protocol/remark.h"
 
 namespace headroom::gateway {
 namespace {
@@ -517,6 +518,7 @@ void OrderFlow::on_report(const Report& report) {
     }
     // A bust or correction frees no charge here. The ledger books it from the drop copy.
     if (report.kind > ReportKind::mass_cancelled) [[unlikely]] {
+        if (report.kind == Remark::kind) return keep_remark(report);
         recorder_.add(report);
         return deliver(report);
     }
@@ -533,10 +535,22 @@ void OrderFlow::on_report(const Report& report) {
     deliver(report);
 }
 
+// Another exchange's reports may come between its pieces and its report.
+void OrderFlow::keep_remark(const Report& piece) {
+    if (!around_.deliver_reports || around_.own_exchange_connection) return;
+    auto& pieces = remarks_[piece.token.serial];
+    if (Remark::is_first(piece)) pieces.clear();
+    pieces.push_back(piece);
+}
+
 void OrderFlow::deliver(const Report& report) {
-    if (around_.deliver_reports && !around_.own_exchange_connection) {
-        around_.undelivered.push_back(report);
+    if (!around_.deliver_reports || around_.own_exchange_connection) return;
+    if (!remarks_.empty()) [[unlikely]] {
+        const auto kept = remarks_.extract(report.token.serial);
+        if (kept && Remark::is_about(kept.mapped().front(), report))
+            std::ranges::copy(kept.mapped(), std::back_inserter(around_.undelivered));
     }
+    around_.undelivered.push_back(report);
 }
 
 }  // namespace headroom::gateway

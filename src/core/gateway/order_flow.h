@@ -69,6 +69,7 @@ private:
     void on_held_settled(const RingRecord& record);
     void on_callers_report(const Report& report);
     void on_report(const Report& report);
+    void keep_remark(const Report& piece);
     void deliver(const Report& report);
 
     Surroundings& around_;
@@ -85,6 +86,7 @@ private:
     std::map<std::uint64_t, Report> held_rejections_;  // Until the caller has been given the token.
     const Instant predecessor_lapsed_ = around_.lease_asked_at + around_.settings.lease_term;
     std::uint64_t next_position_;
+    std::map<std::uint64_t, std::vector<Report>> remarks_;  // By serial.
     Table<Report> reports_;
     std::size_t reports_taken_ = 0;
     std::vector<Report> early_words_;  // A caller's, until an exchange node says how it sees those.

@@ -327,6 +327,7 @@ struct VenueIds {
     std::string order_id;
     std::string exec_id;
     std::string exec_ref_id;  // For a bust or correction.
+    std::string fields;       // Of a trade. See adapter::Event::venue_fields.
 };
 struct NamedEvent {
     std::uint64_t place = 0;  // In its drop copy.

@@ -11,6 +11,18 @@ namespace {
 
 constexpr char between = '\0';
 constexpr std::ptrdiff_t fields_before_trader = 3;
+constexpr std::ptrdiff_t labels_before_fields = 9;
+static_assert(
+    std::is_same_v<boost::pfr::tuple_element_t<labels_before_fields, Labels>, PassedFields>);
+
+std::string_view label_at(std::ptrdiff_t place, std::string_view packed) {
+    for (; place > 0; --place) {
+        const std::size_t end = packed.find(between);
+        if (end == std::string_view::npos) return {};
+        packed.remove_prefix(end + 1);
+    }
+    return packed.substr(0, packed.find(between));
+}
 
 // A cut must not split a character of UTF-8.
 std::string_view shortened(std::string_view text) {
@@ -61,12 +73,10 @@ Labels unpack_labels(std::string_view packed) {
 }
 
 std::string_view trader_in(std::string_view packed) {
-    for (std::ptrdiff_t field = 0; field < fields_before_trader; ++field) {
-        const std::size_t end = packed.find(between);
-        if (end == std::string_view::npos) return {};
-        packed.remove_prefix(end + 1);
-    }
-    return packed.substr(0, packed.find(between));
+    return label_at(fields_before_trader, packed);
+}
+std::string_view fields_text_in(std::string_view packed) {
+    return label_at(labels_before_fields, packed);
 }
 
 std::string after_amend(std::string_view order, std::string_view amend) {

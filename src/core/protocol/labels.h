@@ -15,6 +15,7 @@ using PackedText = std::array<char, 2 + Labels::bytes_max>;
 std::string_view pack_text(std::string_view text, PackedText& room);
 Labels unpack_labels(std::string_view packed);
 std::string_view trader_in(std::string_view packed);
+std::string_view fields_text_in(std::string_view packed);  // See fields_in().
 
 // Gives them this client, unless they name their own.
 std::string with_client(std::string_view client, std::string_view packed);

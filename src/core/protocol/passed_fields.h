@@ -1,5 +1,5 @@
-// The FIX fields that say who is behind a request, in what capacity and why, and nothing of what is
-// to be traded or how. Only these may pass the check unread, into the records and on to a venue.
+// The FIX fields that say who is behind a request, in what capacity and why. Only these and those
+// of instructions.h may pass the check unread, into the records and on to a venue.
 #pragma once
 
 #include <string_view>
@@ -26,7 +26,7 @@ FieldReach reach_of(int tag);
 Result<PassedFields> arrange(const PassedFields& fields);
 
 // The fields of a request, and those of its order whose tag, or whose party's role, it lacks. It
-// has only its own if they can't be arranged together.
+// has only its own if they can't be arranged together. Instructions are kept or replaced as one.
 PassedFields merged(const PassedFields& order, const PassedFields& request);
 // With no SenderSubID, and no party in this role.
 PassedFields without_trader(const PassedFields& fields, const std::string& role);

@@ -24,6 +24,9 @@ struct StoredLayout {
     [[nodiscard]] bool take(Bytes& in, Revised& revised) const;
     [[nodiscard]] bool take(Bytes& in, ContractTable::Family& family) const;
     [[nodiscard]] bool take(Bytes& in, DropEvent& event) const;
+    [[nodiscard]] std::size_t fields_of(const VenueIds& /*ids*/) const {
+        return release == Release::current ? SIZE_MAX : 4;
+    }
 };
 
 }  // namespace headroom

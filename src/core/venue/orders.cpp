@@ -54,7 +54,8 @@ void Orders::on_order(Instant now, Login& login, const OrderRequest& request,
     const ByLeg<Slot> earlier =
         handling.is_leg() ? legs_of(login, request.serial, handling) : ByLeg<Slot>{};
     if (earlier.size() != handling.legs_before ||
-        (is_new && !is_acceptable(now, login, request, handling))) {
+        (is_new && (!is_acceptable(now, login, request, handling) ||
+                    (!labels_.empty() && refuses_a_tag(login, request))))) {
         if (earlier.size() <= handling.legs_before) end_legs(now, earlier, EventKind::rejected);
         return answer(now, login, request, EventKind::rejected);
     }
@@ -103,7 +104,8 @@ void Orders::on_amend(Instant now, Login& login, const OrderRequest& request,
     }
     amend(now, slot, request, handling,
           is_acceptable(now, login, request, handling) && can_amend(book_[slot], request) &&
-              may_amend(handling_of(slot), handling));
+              may_amend(handling_of(slot), handling) &&
+              (labels_.empty() || !refuses_a_tag(login, request)));
 }
 
 void Orders::note_trader(Slot slot, std::string_view labels) {

@@ -139,6 +139,8 @@ protected:
 
     [[nodiscard]] virtual bool can_take(const Login& login, const OrderRequest& request,
                                         const Handling& handling) const = 0;
+    // For an instruction. See protocol/instructions.h.
+    [[nodiscard]] virtual bool passes(int /*tag*/) const { return false; }
     // If so, it is taken whatever has changed since.
     [[nodiscard]] virtual bool may_have_started(const Login& /*login*/,
                                                 const OrderRequest& /*request*/) const {
@@ -167,6 +169,10 @@ protected:
     static void report(Login& login, const Report& report) {
         if (login.session) login.session->reports.push(report);
     }
+    // Ahead of that report.
+    static void remark(Login& login, const Token& token, ReportKind about, std::string_view fields);
+    // If so, the request's client is told which tag is at fault.
+    bool refuses_a_tag(Login& login, const OrderRequest& request);
     void answer(Instant now, Login& login, const OrderRequest& request, EventKind kind);
     void note_cause(Slot slot, CancelCause cause, const Login* asker = nullptr);
     // If these packed labels name one, it has the order from now on.

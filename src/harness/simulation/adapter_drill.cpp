@@ -40,6 +40,10 @@ Result<> check_venues(Cluster& cluster) {
     for (const RealVenue& venue : cluster.real_venues()) {
         if (!venue.problem().empty()) return tl::unexpected(venue.problem());
     }
+    for (std::uint32_t index = 0; index < cluster.settings().topology.gateways; ++index) {
+        if (std::ranges::any_of(cluster.gateway(index).tickets(), &Ticket::has_bare_fill))
+            return failure("fields_lost: gateway {} has told of a fill without its own", index);
+    }
     return {};
 }
 

@@ -82,6 +82,7 @@ private:
         write(now);
         gate_.allow_ahead(sends_ahead_);
         gate_.allow_spreads();
+        gate_.allow_tags(std::array{RealVenue::listed_tag});
         logs_on_at_ = now + world_.random().spread(1ms, 400ms);
     }
 

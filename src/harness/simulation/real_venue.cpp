@@ -5,6 +5,7 @@
 #include "fix_codec/tags.h"
 #include "fix_venue/requests.h"
 #include "history/venue_logs.h"
+#include "protocol/passed_fields.h"
 #include "simulation/true_time.h"
 #include "venue/script.h"
 
@@ -25,6 +26,10 @@ RealVenue::RealVenue(World& world, std::uint32_t index, Random random)
     habits_.slow_chance = random_.pick(chances);
     habits_.slow_max = random_.spread(500ms, 6s);
     habits_.resends = random_.chance(0.8);
+}
+
+std::string RealVenue::fields_of_fill(Quantity lots) {
+    return fmt::format("30=ARCX|851=1|12={}.0035", lots);
 }
 
 std::uint64_t RealVenue::log_on(Places& places) {
@@ -73,6 +78,8 @@ void RealVenue::receive(const adapter::Request& request) {
                            std::exchange(marks_.at(request.venue_data).has_arrived, true);
     if (!numbers_.emplace(request.id, number).second || is_repeat)
         problem_ = fmt::format("sent_twice: venue {} has had {} before", index_, request.id);
+    if (std::ranges::count(request.labels.fields, unlisted_tag, &Labels::Field::tag) != 0)
+        problem_ = fmt::format("unlisted_tag: venue {} has had one in {}", index_, request.id);
     if (request.ask != Ask::order) return change(number, request);
     orders_.push_back({request.id, request, request.venue_data});
     for (const adapter::Leg& leg : request.legs) marks_.at(leg.venue_data).has_arrived = true;
@@ -198,6 +205,11 @@ void RealVenue::say(std::size_t number, char type, const std::string& id,
                              {tag::cum_qty, std::to_string(order.filled)},
                              {tag::leaves_qty,
                               std::to_string(is_live ? order.terms.quantity - order.filled : 0)}});
+    if (const auto lots = std::ranges::find(more, tag::last_qty, &fix::Field::tag);
+        lots != more.end()) {
+        for (const auto& [said, value] : fields_in(fields_of_fill(std::stoll(lots->value))))
+            more.push_back({said, value});
+    }
     // Of two fields with one tag, the first is read.
     std::ranges::copy(
         fix_venue::message_for(leg != nullptr ? *leg : order.terms, Price{1}, 0).fields,
@@ -260,8 +272,12 @@ void RealVenue::on_drops(const DropBatch& batch, const Topology& topology) {
         if (event.kind == DropKind::named && mark != marks_by_token_.end())
             marks_[mark->second].is_named = true;
         if (const auto fill = parse_number<std::size_t>(ids.exec_id);
-            fill && event.kind == DropKind::fill)
+            fill && event.kind == DropKind::fill) {
             parts_[*fill][event.id] = event;
+            if (ids.fields != fields_of_fill(happenings_.at(*fill).event.quantity))
+                problem_ =
+                    fmt::format("fields_lost: fill {} is recorded with {:?}", *fill, ids.fields);
+        }
     }
     for (const DropEvent& event : batch.events) {
         if (closes_login(event.kind)) on_closed(event.token.incarnation, batch.shard, topology);

@@ -17,6 +17,12 @@ namespace headroom::sim {
 
 class RealVenue {
 public:
+    // Some orders have one or both, by their quantity. See Terminal::give_instructions().
+    static constexpr int listed_tag = 110;
+    static constexpr int unlisted_tag = 7928;
+    // What it says of each fill.
+    static std::string fields_of_fill(Quantity lots);
+
     struct Habits {
         Duration line_delay = 100us;
         double slow_chance = 0;  // For each order.

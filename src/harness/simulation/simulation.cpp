@@ -359,6 +359,9 @@ Result<> play_adapters(Cluster& cluster, std::uint64_t seed, Random& random, Out
     if (auto open = require_approvals(cluster, traders); !open) return open;
     Faults faults(cluster);
     faults.add_adapter_kinds(traders);
+    for (std::uint32_t index = 0; has_ticks(seed) && index < cluster.settings().topology.gateways;
+         ++index)
+        cluster.gateway(index).give_instructions();
     traders.trade(stormy_time, random.spread(3ms, 15ms));
     if (has_spreads(seed)) traders.trade_spreads(stormy_time, Random(seed).spread(8ms, 50ms));
     faults.inject(stormy_time, 1 + random.below(8));

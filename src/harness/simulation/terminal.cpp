@@ -4,6 +4,7 @@
 #include "gateway/core.h"
 #include "headroom/spread.h"
 #include "protocol/labels.h"
+#include "simulation/real_venue.h"
 #include "simulation/true_time.h"
 #include "venue/script.h"
 
@@ -99,9 +100,16 @@ private:
         log_.acknowledged(history_ns(world_.now()), serial);
     }
 
+    void on_venue_fields(const Report& /*report*/, std::string_view fields) override {
+        venue_fields_ = fields;
+    }
+
     void on_report(const Report& report) override {
+        const std::string fields = std::exchange(venue_fields_, {});
         const auto found = approved_.find(report.token.serial);
         if (found == approved_.end() || found->second->answer->token != report.token) return;
+        if (report.kind == ReportKind::fill && fields != RealVenue::fields_of_fill(report.quantity))
+            found->second->has_bare_fill = true;
         found->second->last_report = report.kind;
     }
 
@@ -119,6 +127,7 @@ private:
     std::uint64_t sequence_ = 0;
     std::map<OrderId, Ticket*> waiting_;
     std::map<std::uint64_t, Ticket*> approved_;  // By serial.
+    std::string venue_fields_;
 };
 
 Terminal::Terminal(World& world, history::Recorder& recorder, const Settings& settings,
@@ -185,8 +194,13 @@ const Ticket& Terminal::send(Order order, Duration patience, const std::string& 
                                     .sequence = order.id.sequence,
                                     .connection = order.id.connection.number,
                                     .entry = gateway::Entry::labels};
-    if (!trader.empty() && checking() &&
-        !process_->core().checker().label(about, pack({.trader = trader}))) {
+    Labels labels{.trader = trader};
+    if (gives_instructions_ && !order.handling.is_leg() && order.quantity % 3 == 0) {
+        labels.fields = {{RealVenue::listed_tag, "1"}};
+        if (order.quantity % 9 == 0) labels.fields.push_back({RealVenue::unlisted_tag, "A1"});
+    }
+    if (labels != Labels{} && checking() &&
+        !process_->core().checker().label(about, pack(labels))) {
         record(stand_in_, tickets_.emplace_back(Ticket{.order = order, .sent_at = world_.now()}),
                {});
         return tickets_.back();

@@ -18,6 +18,7 @@ struct Ticket {
     std::optional<Answer> answer;
     Duration decided_at{};
     std::optional<ReportKind> last_report;
+    bool has_bare_fill = false;  // One came without what a real venue says of it.
     std::string trader;
     Standing replaced;
 
@@ -43,6 +44,8 @@ public:
     // From now on most new orders that name no venue get one of the first `count`, at random.
     void scatter_orders(std::uint32_t count) { venues_ = count; }
 
+    // From now on a third of the orders have some, and a third of those one that no venue lists.
+    void give_instructions() { gives_instructions_ = true; }
     // The next order goes as it is. Any other is moved to its contract's tick.
     void miss_a_tick() { misses_a_tick_ = true; }
 
@@ -95,6 +98,7 @@ private:
     std::uint32_t venues_ = 0;
     bool agent_only_pause_ = false;
     bool misses_a_tick_ = false;
+    bool gives_instructions_ = false;
 };
 
 }  // namespace headroom::sim

@@ -6,6 +6,7 @@
 #include "lookup/aftermath.h"
 #include "operate/journals.h"
 #include "operate/table.h"
+#include "operate/venue_names.h"
 #include "operate/words.h"
 #include "protocol/labels.h"
 #include "runtime/clock.h"
@@ -156,6 +157,11 @@ void StreamText::on_fill(const stream::Fill& fill) {
     add_text("venue_order_id", fill.ids.order_id);
     add_text("venue_exec_id", fill.ids.exec_id);
     add_text("venue_exec_ref_id", fill.ids.exec_ref_id);
+    for (const auto& [name, tag] : trade_details) {
+        const std::string value = detail_in(fill.ids, tag);
+        const auto micros = name == "commission" ? client::parse_decimal(value) : std::nullopt;
+        micros ? add_raw(name, client::decimal_of(*micros)) : add_text(name, value);
+    }
     page_ += "}\n";
 }
 

@@ -1,13 +1,23 @@
 #include "operate/venue_names.h"
 
 #include "archive/topics.h"
+#include "client/names.h"
 #include "operate/journals.h"
+#include "protocol/passed_fields.h"
 
 namespace headroom::operate {
 
+std::string detail_in(const VenueIds& ids, int tag) {
+    for (Labels::Field& field : fields_in(ids.fields)) {
+        if (field.tag == tag) return std::move(field.value);
+    }
+    return {};
+}
+
 Header venue_columns(std::size_t count) {
     Header all{"venue_cl_ord_id", "venue_order_id", "venue_exec_id", "venue_exec_ref_id"};
-    all.resize(count);
+    if (count < all.size()) return all.resize(count), all;
+    for (const auto& [name, tag] : trade_details) all.emplace_back(name);
     return all;
 }
 
@@ -15,6 +25,13 @@ void write_venue_ids(csv::Writer& out, const VenueIds& ids, std::size_t count) {
     boost::pfr::for_each_field(ids, [&](const std::string& id, std::size_t place) {
         if (place < count) out.text(id);
     });
+    if (count < 4) return;
+    for (const auto& [name, tag] : trade_details) {
+        const std::string value = detail_in(ids, tag);
+        // As text, a rebate's minus would be guarded against spreadsheets.
+        const auto micros = name == "commission" ? client::parse_decimal(value) : std::nullopt;
+        micros ? out.micros(*micros) : out.text(value);
+    }
 }
 
 Result<std::vector<NamedEvent>> events_named(Session& session, const std::string& id) {

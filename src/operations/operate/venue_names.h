@@ -10,6 +10,16 @@
 namespace headroom::operate {
 
 // The first two are for an order.
+// What a venue says of a trade besides its ids, by its column and its FIX tag.
+inline constexpr std::array<std::pair<std::string_view, int>, 5> trade_details{
+    {{"market", 30},
+     {"liquidity", 851},
+     {"commission", 12},
+     {"commission_type", 13},
+     {"commission_currency", 479}}};
+std::string detail_in(const VenueIds& ids, int tag);
+
+// With all four ids come those details.
 Header venue_columns(std::size_t count = 4);
 void write_venue_ids(csv::Writer& out, const VenueIds& ids, std::size_t count = 4);
 

@@ -164,7 +164,10 @@ void Book::fill(std::size_t place, long quantity) {
     order.filled += quantity;
     if (order.filled >= order.quantity) order.end = '2';
     const Fields last{{tag::LastQty, std::to_string(quantity)},
-                      {tag::LastPx, order.fields[tag::Price]}};
+                      {tag::LastPx, order.fields[tag::Price]},
+                      {tag::LastMkt, "ARCX"},
+                      {tag::LastLiquidityInd, "1"},
+                      {tag::Commission, "0.35"}};
     for (const auto& leg : order.legs) fill(leg.first, quantity * leg.second);
     const std::string id = report(order, 'F', last);
     if (order.legs.empty()) trades_.push_back({place, id, quantity});

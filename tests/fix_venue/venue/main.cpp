@@ -28,6 +28,7 @@
 //   forget SESSION          hangs up, and forgets its numbers and stored messages
 //   refuse SESSION, admit SESSION     hangs up and takes no call, or takes them again
 //   numbers [LIST]          its last ExecID and next sequence numbers; LIST first sets them so
+//   lenient                 takes tags and values that FIX 4.4 lacks
 //   tls FILE                later calls need TLS; the file has its certificate and key
 //
 // QuickFIX's own acceptor would listen on every address, so the sockets are ours.
@@ -230,6 +231,7 @@ std::string obey(const std::string& line, Book& book, Door& orders, Door& drop_c
     if (verb == "rest") return book.rest(fields_in(words), std::stol(argument)), "ok";
     if (verb == "cancel") return book.cancel_open(), "ok";
     if (verb == "tls") return orders.tls = drop_copy.tls = tls_from(argument), "ok";
+    if (verb == "lenient") return orders.session->setDataDictionaryProvider({}), "ok";
     if (verb == "hold") return book.holds = true, "ok";
     if (verb == "unlist") return book.lists_orders = false, "ok";
     if (verb == "list") return book.lists = true, "ok";
