@@ -55,6 +55,9 @@ public:
     // Never blocks. It copies the frame, and drops it if the peer can't be reached. A node may
     // send to itself; the message arrives later, like any other.
     virtual void send_frame(NodeId to, Frame frame) = 0;
+    // What is sent there now would wait for the link's next packet. So a message that says how
+    // things stand is better made later.
+    [[nodiscard]] virtual bool is_holding(NodeId /*to*/) const { return false; }
     // The frame being handled was malformed: closes the connection that it came on.
     virtual void reject_frame() = 0;
     virtual std::uint64_t random() = 0;

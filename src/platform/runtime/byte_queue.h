@@ -26,6 +26,8 @@ public:
         commit(bytes.size());
     }
 
+    void drop_last(std::size_t count) { end_ -= count; }
+
     void consume(std::size_t count) {
         begin_ += count;
         if (!empty()) return;

@@ -4,6 +4,7 @@
 
 #include "base/prefetch.h"
 #include "runtime/clock.h"
+#include "runtime/packing.h"
 #include "runtime/socket.h"
 
 namespace headroom::runtime {
@@ -70,7 +71,16 @@ void Connection::queue(Frame frame, std::uint64_t sequence, std::uint16_t stamp)
     if (version_ != protocol_version) frame = to_version(version_, frame, translated_);
     const bool is_staged = pipe_ && output_.empty() &&
                            pipe_->stage(bytes_of(header_of(frame, sequence, stamp)), frame.body);
-    if (!is_staged) append_frame(output_, frame, sequence, stamp);
+    if (is_staged) return;
+    append_frame(output_, frame, sequence, stamp);
+    unsent_bytes_ += sizeof(FrameHeader) + frame.body.size();
+}
+
+void Connection::pack_unsent() {
+    const auto packed = pack(output_.bytes().last(unsent_bytes_), owner_.packing_space());
+    if (!packed) return;
+    output_.drop_last(std::exchange(unsent_bytes_, 0));
+    append_frame(output_, *packed, 0);
 }
 
 void Connection::queue_all(Bytes frames) {
@@ -80,6 +90,7 @@ void Connection::queue_all(Bytes frames) {
 }
 
 void Connection::flush() {
+    unsent_bytes_ = 0;
     if (pipe_) {
         if (pipe_->write(output_)) wake_peer();
         if (!output_.empty()) owner_.on_stir(*this);
@@ -280,12 +291,31 @@ void Connection::deliver(ByteQueue& input, Instant received) {
             input.space(header.size - rest.size() + read_bytes_);
             return;
         }
-        std::optional frame = Frame{header.type, rest.first(header.size)};
-        if (version_ != protocol_version) frame = from_version(version_, *frame);
-        if (!frame) return close("it sent a frame of another version than was agreed");
-        owner_.on_frame(*this, received, header, *frame);
+        const Bytes body = rest.first(header.size);
+        header.type == Packed::type ? deliver_packed(body, received)
+                                    : deliver_one(header, body, received);
         input.consume(sizeof header + header.size);
     }
+}
+
+void Connection::deliver_packed(Bytes body, Instant received) {
+    constexpr const char* malformed = "it sent malformed packed frames";
+    const auto frames = unpack(body, owner_.packing_space());
+    if (!frames) return close(malformed);
+    for (Bytes rest = *frames; state_ == State::open && !rest.empty();) {
+        FrameHeader header;
+        if (!wire::take(rest, header) || header.size > rest.size() || header.type == Packed::type)
+            return close(malformed);
+        deliver_one(header, rest.first(header.size), received);
+        rest = rest.subspan(header.size);
+    }
+}
+
+void Connection::deliver_one(const FrameHeader& header, Bytes body, Instant received) {
+    std::optional frame = Frame{header.type, body};
+    if (version_ != protocol_version) frame = from_version(version_, *frame);
+    if (!frame) return close("it sent a frame of another version than was agreed");
+    owner_.on_frame(*this, received, header, *frame);
 }
 
 }  // namespace headroom::runtime

@@ -37,6 +37,8 @@ public:
         virtual void on_stir(Connection& connection) = 0;
         // How much the connection may read in this turn, at most.
         [[nodiscard]] virtual std::size_t ration(const Connection& connection) const = 0;
+        // For one call at a time, which leaves nothing in it.
+        virtual ByteQueue& packing_space() = 0;
         // False puts a step of a handshake off until the next turn.
         virtual bool may_greet() { return true; }
         virtual void on_frame(Connection& connection, Instant received, const FrameHeader& header,
@@ -51,6 +53,8 @@ public:
     void queue(Frame frame, std::uint64_t sequence, std::uint16_t stamp);
     // The same for frames that append_frame() has put together.
     void queue_all(Bytes frames);
+    // Compresses the frames that have been queued since the last flush(). See packing.h.
+    void pack_unsent();
     // Sends what the socket will take of output(). The rest follows as it drains.
     void flush();
     // The poller knows nothing of a pipe. So serve it when its bell rings, and around a sleep say
@@ -100,6 +104,8 @@ private:
     void take_answer();
     void wake_peer();
     void deliver(ByteQueue& input, Instant received);
+    void deliver_packed(Bytes body, Instant received);
+    void deliver_one(const FrameHeader& header, Bytes body, Instant received);
 
     Owner& owner_;
     Poller& poller_;
@@ -117,6 +123,7 @@ private:
     std::size_t read_bytes_;
     ByteQueue input_;
     ByteQueue output_;
+    std::size_t unsent_bytes_ = 0;  // The last of that: whole frames, which no send has seen.
     std::unique_ptr<SharedPipe> offered_;  // By either side, until it is agreed.
     std::unique_ptr<SharedPipe> pipe_;
     Handshake handshake_;

@@ -191,6 +191,7 @@ public:
         }
     }
 
+    [[nodiscard]] bool is_holding(NodeId to) const override { return network_.is_holding(to); }
     void trace(const Trace& event) override { logbook_.trace(event); }
 
     Result<std::unique_ptr<Datagrams>> open_datagrams() override {

@@ -210,6 +210,11 @@ bool Network::is_paced(const Peer& peer) const {
            !is_exempt(self_.node);
 }
 
+bool Network::is_holding(NodeId to) const {
+    const auto found = peers_.find(key_of(to));
+    return found != peers_.end() && is_paced(*found->second) && found->second->pace.holds(now(), 0);
+}
+
 void Network::flush_held() {
     if (held_until_ == Instant::max()) return;
     for (Peer* peer : with_output_) peer->pace = {};

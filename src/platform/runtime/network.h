@@ -48,6 +48,7 @@ public:
     Instant flush(Instant now);
     // When the first of what that held back for its link's pace is due. See pace.h.
     [[nodiscard]] Instant held_until() const { return held_until_; }
+    [[nodiscard]] bool is_holding(NodeId to) const;
     // Sends that at once.
     void flush_held();
     // The peers whose last open connection has ended since the last call.
@@ -94,6 +95,7 @@ private:
     void on_state(Connection& connection) override;
     void on_stir(Connection& connection) override;
     [[nodiscard]] std::size_t ration(const Connection& connection) const override;
+    ByteQueue& packing_space() override { return packing_space_; }
     bool may_greet() override;
     void on_frame(Connection& connection, Instant received, const FrameHeader& header,
                   Frame frame) override;
@@ -131,6 +133,7 @@ private:
     std::vector<Piped> with_pipes_;    // Unless they doze. As above, only sweep() removes any.
     std::vector<std::uint32_t> rung_;  // Places in that.
     ByteQueue arrivals_;
+    ByteQueue packing_space_;
     std::vector<Peer*> with_output_;
     std::vector<NodeId> hangups_;
     std::size_t turn_bytes_ = 0;             // Delivered since poll() began.
