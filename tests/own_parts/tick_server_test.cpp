@@ -95,7 +95,7 @@ TEST_F(Vouching, ARelayThatStartsAfterARestoreGetsNoPriceOfASymbolThatIsGone) {
     learn_names(cluster::sample_reference());
     const prices::Moves after = ping(2).value_or(prices::Echo{}).moves;
     EXPECT_NE(after.stretch.until.life, before.stretch.until.life);
-    EXPECT_EQ(after.changes.short_ticks.size() + 1, before.changes.short_ticks.size());
+    EXPECT_EQ(after.changes.cent_ticks.size() + 1, before.changes.cent_ticks.size());
 }
 
 TEST_F(Vouching, CutOffFromShardZeroItStopsOnceThereAreNewContracts) {

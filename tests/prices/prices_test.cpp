@@ -299,7 +299,7 @@ TEST_F(Prices, AMissedMessageStopsFreshnessUntilItsPricesCome) {
     world_.on_send = [](NodeId, NodeId to, Frame frame) {
         if (to != subscriber) return true;
         return frame.type == Echo::type &&
-               wire::decode<Echo>(frame.body)->moves.changes.short_ticks.empty();
+               wire::decode<Echo>(frame.body)->moves.changes.cent_ticks.empty();
     };
     set(90);
     world_.run_for(settings_.price_age_max + 1ms);
@@ -345,7 +345,7 @@ TEST_F(Prices, ANewSubscriberIsStaleUntilItHasEveryPrice) {
 // With more names than can be sent between two pings, a relay would do nothing else.
 TEST_F(Prices, ALargeSnapshotIsRepeatedOnlyOnceItHasHadTimeToArrive) {
     for (std::uint32_t id = names; id < 200'000; ++id) {
-        const Contract contract{.scan_range = 0.1, .opening_price = price_near(100)};
+        const Contract contract{.scan_range = 0.1, .opening_price = price_near(100.005)};
         ASSERT_TRUE(reference_.add({fmt::format("S{}", id), "all", contract}));
     }
     restart(feed);

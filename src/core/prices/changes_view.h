@@ -11,7 +11,8 @@ public:
     static std::optional<ChangesView> of(Bytes bytes) {
         ChangesView view;
         view.bytes_ = bytes;
-        const bool is_whole = take_list(bytes, sizeof(ShortTick), view.short_ticks_) &&
+        const bool is_whole = take_list(bytes, sizeof(CentTick), view.cent_ticks_) &&
+                              take_list(bytes, sizeof(ShortTick), view.short_ticks_) &&
                               take_list(bytes, sizeof(Tick), view.other_ticks_) &&
                               take_list(bytes, sizeof(Guess), view.guesses_) &&
                               take_list(bytes, sizeof(Digest), view.digest_) && bytes.empty();
@@ -24,7 +25,18 @@ public:
         for_each_other(visit);
     }
     // The same in two parts.
-    void for_each_short(auto&& visit) const { visit_all<ShortTick>(short_ticks_, visit); }
+    void for_each_short(auto&& visit) const {
+        std::uint32_t page = 0;
+        const auto widen = [&](CentTick tick) {
+            if (tick.turns_page()) {
+                page = tick.bits;
+            } else {
+                visit(tick.on(page));
+            }
+        };
+        visit_all<CentTick>(cent_ticks_, widen);
+        visit_all<ShortTick>(short_ticks_, visit);
+    }
     void for_each_other(auto&& visit) const { visit_all<Tick>(other_ticks_, visit); }
     void for_each_guess(auto&& visit) const { visit_all<Guess>(guesses_, visit); }
     // It stays as it is if they have none.
@@ -51,6 +63,7 @@ private:
     }
 
     Bytes bytes_;
+    Bytes cent_ticks_;
     Bytes short_ticks_;
     Bytes other_ticks_;
     Bytes guesses_;

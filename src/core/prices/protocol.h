@@ -87,6 +87,35 @@ struct ShortTick {
     }
 };
 
+// Most such ticks are in whole cents, and under $5,243. One of those has its cents, and then its
+// index within a page. With no cents, it names the page of the ticks that follow it. A list begins
+// on page zero, and a tick that has to turn the page is as long as a ShortTick.
+struct CentTick {
+    static constexpr int page_bits = 13;
+    static constexpr std::uint32_t page_size = 1 << page_bits;
+    static constexpr std::int64_t micros_per_cent = 10'000;
+    static constexpr std::int64_t cents_max = UINT32_MAX >> page_bits;
+
+    std::uint32_t bits = 0;
+
+    static constexpr CentTick turn_to(std::uint32_t page) { return {page}; }
+    static constexpr CentTick of(const Tick& tick) {
+        const auto cents = static_cast<std::uint32_t>(tick.price.micros / micros_per_cent);
+        return {cents << page_bits | index_of(tick.underlying) % page_size};
+    }
+    static constexpr bool holds(const Tick& tick) {
+        const std::int64_t micros = tick.price.micros;
+        return micros > 0 && micros <= cents_max * micros_per_cent &&
+               micros % micros_per_cent == 0 && generation_of(tick.underlying) == 0 &&
+               tick.remark == 0;
+    }
+    [[nodiscard]] constexpr bool turns_page() const { return bits < page_size; }
+    [[nodiscard]] constexpr ShortTick on(std::uint32_t page) const {
+        const std::uint32_t index = (page * page_size + bits % page_size) % (1 << index_bits);
+        return {(bits >> page_bits) * micros_per_cent << index_bits | index};
+    }
+};
+
 struct Proof {
     Instant complete_at;  // What has been sent is all that the feed had published by then,
     Instant alive_at;     // and the feed had all that its source had by then.
@@ -111,6 +140,7 @@ struct Stretch {
 };
 
 struct Changes {
+    std::vector<CentTick> cent_ticks;
     std::vector<ShortTick> short_ticks;
     std::vector<Tick> other_ticks;
     std::vector<Guess> guesses;  // They are for the prices after those ticks.

@@ -48,13 +48,23 @@ void Tape::copy(FeedPlace until, const ChangesView& changes) {
 }
 
 void Tape::changes_since(std::uint64_t sequence, Changes& changes) const {
+    changes.cent_ticks.clear();
     changes.short_ticks.clear();
     changes.other_ticks.clear();
     changes.guesses.clear();
     changes.digest.assign(sequence < place_.sequence ? 1 : 0, digest_);
+    std::uint32_t page = 0;
     ticks_.for_each_since(sequence, [&](const Tick& tick) {
-        ShortTick::holds(tick) ? changes.short_ticks.push_back(ShortTick::of(tick))
-                               : changes.other_ticks.push_back(tick);
+        if (CentTick::holds(tick)) {
+            const std::uint32_t own = index_of(tick.underlying) / CentTick::page_size;
+            if (std::exchange(page, own) != own)
+                changes.cent_ticks.push_back(CentTick::turn_to(own));
+            changes.cent_ticks.push_back(CentTick::of(tick));
+        } else if (ShortTick::holds(tick)) {
+            changes.short_ticks.push_back(ShortTick::of(tick));
+        } else {
+            changes.other_ticks.push_back(tick);
+        }
     });
     guesses_.for_each_since(sequence,
                             [&](const Guess& guess) { changes.guesses.push_back(guess); });
