@@ -3,6 +3,7 @@
 
 #include "runtime/client.h"
 #include "runtime/connection.h"
+#include "runtime/packing.h"
 #include "runtime/ping.h"
 #include "runtime/rig.h"
 
@@ -197,6 +198,16 @@ public:
         append_frame(frame, {Note::type, wire::encode(note)}, sequence);
         put(frame.bytes());
     }
+    // `spoil` may change the packed frame's body.
+    void put_packed(Bytes frames, const std::function<void(Buffer&)>& spoil = [](Buffer&) {}) {
+        ByteQueue scratch, whole;
+        const Bytes packed = pack(frames, scratch).value_or(Frame{}).body;
+        ASSERT_FALSE(packed.empty());
+        Buffer body(packed.begin(), packed.end());
+        spoil(body);
+        append_frame(whole, {Packed::type, body}, 0);
+        put(whole.bytes());
+    }
     void greet() {
         const Identity self = identity_of({Role::gateway, 3});
         ByteQueue input, output;
@@ -262,6 +273,39 @@ TEST_F(BadInput, AMalformedMessage) {
     wire.greet();
     wire.put(bytes_of(FrameHeader{0, Note::type, 0, 1}));
     EXPECT_TRUE(wire.gets_closed());
+}
+
+ByteQueue frames_of(std::initializer_list<std::uint64_t> numbers, MessageType type = Note::type) {
+    ByteQueue frames;
+    for (const std::uint64_t number : numbers)
+        append_frame(frames, {type, wire::encode(Note{number, 0, Buffer(1000)})}, number);
+    return frames;
+}
+
+TEST_F(BadInput, PackedFramesKeepTheirPlaceAndOvertakenOnesAreDropped) {
+    wire.greet();
+    wire.put({2}, 2);
+    wire.put_packed(frames_of({1, 3, 4}).bytes());
+    wire.put({5}, 5);
+    ASSERT_TRUE(right.wait_for(5));
+    EXPECT_THAT(right.numbers(), testing::ElementsAre(100, 2, 3, 4, 5));
+}
+
+TEST_F(BadInput, PackedFramesThatAreCutShortOrNestedOrOfAnotherSize) {
+    const ByteQueue frames = frames_of({1});
+    const std::vector<std::function<void(Wire&)>> faults{
+        [&](Wire& it) { it.put_packed(frames.bytes().first(frames.size() - 1)); },
+        [&](Wire& it) { it.put_packed(frames_of({1}, Packed::type).bytes()); },
+        [&](Wire& it) { it.put_packed(frames.bytes(), [](Buffer& body) { body.pop_back(); }); },
+        [&](Wire& it) { it.put_packed(frames.bytes(), [](Buffer& body) { ++body[0]; }); },
+        [&](Wire& it) { it.put_packed(frames.bytes(), [](Buffer& body) { body[3] = 0xff; }); }};
+    for (const auto& fault : faults) {
+        Wire other(right_port);
+        other.greet();
+        fault(other);
+        EXPECT_TRUE(other.gets_closed());
+    }
+    EXPECT_THAT(right.numbers(), testing::ElementsAre(100));
 }
 
 TEST_F(BadInput, AFrameThatWasOvertakenIsDropped) {
