@@ -116,3 +116,8 @@ What stands in the way:
 3. **Leaders are full,** though their sockets have moved to another thread.
 
 Not run: `chaos`, power cuts, and 120 gateways.
+
+## A third look
+
+The question: which of packets, bytes and stalls makes prices and words late, and at what gap for each kind of link are they youngest? What do compression, fewer pings and reports that are made just in time gain, each alone?
+Mock machines can't tell, since what a packet and a byte cost there is our own guess, and the whole firm does not fit.

@@ -219,6 +219,13 @@ TEST_F(Prices, ASlowLinkGetsFewerMessagesAndStaysFresh) {
     EXPECT_FALSE(world_.run_until([&] { return !feed_agreed_since(world_.now() - 17ms); }, 1s));
 }
 
+TEST_F(Prices, ARelayThatCouldBringNothingNewerIsSeldomAskedOnASlowLink) {
+    start_walking();
+    world_.set_network({.delay_min = 2500us, .delay_max = 2500us});
+    world_.run_for(200ms);
+    EXPECT_LE(std::ranges::min(messages_in(1s)), 1s / spare_ping_interval + 1);
+}
+
 TEST_F(Prices, ASubscriberAtRestGetsFewMessagesAndAllAgainAtOnce) {
     start_walking();
     client().rest_for(4ms);

@@ -199,7 +199,8 @@ public:
         put(frame.bytes());
     }
     // `spoil` may change the packed frame's body.
-    void put_packed(Bytes frames, const std::function<void(Buffer&)>& spoil = [](Buffer&) {}) {
+    void put_packed(
+        Bytes frames, const std::function<void(Buffer&)>& spoil = [](Buffer&) {}) {
         ByteQueue scratch, whole;
         const Bytes packed = pack(frames, scratch).value_or(Frame{}).body;
         ASSERT_FALSE(packed.empty());

@@ -6,8 +6,9 @@ namespace headroom::runtime {
 namespace {
 
 // In a second of turns that each have a little to send. `trips_at` is given the last gap.
-int writes_with(const std::function<RoundTrips(Duration gap)>& trips_at, Duration turn = 100us) {
-    Pace pace;
+int writes_with(const std::function<RoundTrips(Duration gap)>& trips_at, Duration turn = 100us,
+                Pace::Patience patience = Pace::patience_between(Role::gateway, Role::ledger)) {
+    Pace pace(patience);
     int writes = 0;
     Instant written_at{1s};
     for (Instant now{1s}; now < Instant{2s}; now += turn) {
@@ -38,8 +39,29 @@ TEST(Pace, TwoEndsOfALongEmptyLinkTalkEachOtherOutOfAGap) {
     EXPECT_GT(writes_with(trips_at, 1ms), 950);
 }
 
+TEST(Pace, AQueueHoldsSavesLongestAndTheCentresOwnLinksLeast) {
+    const auto writes_between = [](Role one, Role other) {
+        return writes_with(
+            [](Duration) {
+                return RoundTrips{1500us, 1s};
+            },
+            100us, Pace::patience_between(one, other));
+    };
+    EXPECT_NEAR(writes_between(Role::keeper, Role::gateway), 83, 1);
+    EXPECT_NEAR(writes_between(Role::gateway, Role::exchange), 200, 1);
+    EXPECT_NEAR(writes_between(Role::ledger, Role::keeper), 667, 1);
+}
+
+TEST(Pace, SavesAreNotHeldOnALongEmptyLinkEither) {
+    bool has_queued = false;
+    const auto trips_at = [&](Duration gap) {
+        return RoundTrips{20ms, 20ms + (std::exchange(has_queued, true) ? gap / 2 : 50ms)};
+    };
+    EXPECT_GT(writes_with(trips_at, 1ms, Pace::patience_between(Role::gateway, Role::keeper)), 800);
+}
+
 TEST(Pace, DoesNotHoldWhatFillsAPacket) {
-    Pace pace;
+    Pace pace({});
     pace.on_write(Instant{1s}, [] { return RoundTrips{2ms, 1s}; });
     EXPECT_TRUE(pace.holds(Instant{1001ms}, 1000));
     EXPECT_FALSE(pace.holds(Instant{1001ms}, 60'000));

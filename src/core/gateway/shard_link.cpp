@@ -93,7 +93,7 @@ Duration ShardLink::retry_after() const {
 
 bool ShardLink::flush(Instant now, FeedPlace marked) {
     probe(now);
-    if (report_.session == 0) return false;
+    if (report_.session == 0 || host_.is_holding(leader_)) return false;
     const bool renew = now >= renewal_due_;
     const bool owes_marks = marked != report_.marked && now - sent_at_ >= settings_.price_grace / 3;
     if (!renew && !owes_confirmation_ && !owes_marks && now - sent_at_ < pace()) return false;

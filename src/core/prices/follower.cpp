@@ -13,6 +13,9 @@ constexpr Duration slow_relays_time = 750ms;
 constexpr Duration spell_gap_max = 500ms;
 // Distance alone delays Moves by no more than this.
 constexpr Duration distance_pace_max = 5ms;
+// A short queue is the relay's own packets, so the pace grows faster than it, and drains it. A long
+// one is mostly a stall, which no pace cures.
+constexpr Duration draining_pace_max = 4ms;
 constexpr Duration awaited_pace_max = 1500us;  // A leader looks no more often.
 
 Instant Follower::Link::earliest(Instant their_time) const {
@@ -185,7 +188,9 @@ void Follower::choose_feed(Instant now) {
 Duration Follower::pace_of(const Link& link) const {
     if (relays_ == 0) return {};
     const Duration distance = std::min(link.trip, link.least_trip);
-    return std::min(std::min(distance / 2, distance_pace_max) + (link.trip - distance) / 2,
+    const Duration queued = link.trip - distance;
+    const Duration for_queue = std::max(std::min(queued * 3 / 2, draining_pace_max), queued / 2);
+    return std::min(std::min(distance / 2, distance_pace_max) + for_queue,
                     is_awaited_ ? awaited_pace_max : snapshot_interval);
 }
 
@@ -195,9 +200,12 @@ Instant Follower::ping_due(const Link& link) const {
     if (!link.in_step) return link.pinged_at + snapshot_interval;
     if (link.node.role == Role::feed)
         return link.pinged_at + std::max(pace_of(link), relay_ping_interval);
-    const Instant due = std::max(
-        link.pinged_at + std::max(pace_of(link), ping_interval),
-        std::min(link.pinged_at + streamed_ping_interval, streamed_until_ + stream_gap_max));
+    // The stream is late only once an answer from this relay could be newer.
+    const Link& stream = links_[streaming_];
+    const Instant late_at = streamed_until_ + stream_gap_max + pace_of(stream) + link.trip;
+    const Duration calm_interval = &link == &stream ? streamed_ping_interval : spare_ping_interval;
+    const Instant due = std::max(link.pinged_at + std::max(pace_of(link), ping_interval),
+                                 std::min(link.pinged_at + calm_interval, late_at));
     const Duration gap = ping_interval / static_cast<int>(relays_) * 3 / 4;
     return std::clamp(pinged_at_ + gap, due, due + gap);
 }

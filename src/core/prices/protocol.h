@@ -26,6 +26,8 @@ inline constexpr Duration snapshot_interval = 25ms;
 // Moves prove themselves, so while they come with no such gap, pings only compare the clocks.
 inline constexpr Duration stream_gap_max = 6ms;
 inline constexpr Duration streamed_ping_interval = 20ms;
+// Meanwhile another relay is asked this seldom, since each of its answers repeats the stream.
+inline constexpr Duration spare_ping_interval = 60ms;
 // A follower asks again until its answer has come. One with this many bytes, or a multiple, is
 // given as many snapshot intervals, or its repeats would leave no time to deliver it.
 inline constexpr std::size_t bytes_per_snapshot_interval = 256 << 10;

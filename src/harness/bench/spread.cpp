@@ -52,14 +52,15 @@ bool stand_in_for_each_other(const config::ClusterFile& file, const std::string&
     return std::min(apart, count - apart) < copies;
 }
 
-// The heaviest first, each to the least loaded of the machines with the fewest of its copies.
+// The heaviest first, each to the least loaded of the machines with the fewest of its copies. A
+// risk worker keeps off busy links too: a host stalls a virtual machine that uses all of its cores.
 void place_centre(config::ClusterFile& file, std::span<const Machine> machines) {
     std::vector<std::vector<std::string>> nodes(machines.size());
     std::vector<Weight> loads(machines.size());
     const auto load_with = [&](const std::string& name, std::size_t host) {
         const Weight weight = weight_of(file, name);
-        const double link = weight.link == 0 ? 0 : loads[host].link + weight.link;
-        return link + (loads[host].cores + weight.cores) / machines[host].cores;
+        return loads[host].link + weight.link +
+               (loads[host].cores + weight.cores) / machines[host].cores;
     };
     const auto place = [&](const std::string& name, std::size_t host) {
         file.placements[name].host = machines[host].address;

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "base/meter.h"
 #include "base/prefetch.h"
 #include "runtime/clock.h"
 #include "runtime/packing.h"
@@ -101,6 +102,8 @@ void Connection::flush() {
     const ssize_t sent = stream_.send(output_.bytes());
     if (sent < 0) return close(problem_in_errno());
     if (sent > 0) output_.consume(sent);
+    meter::count("socket_writes");
+    meter::count("socket_bytes", sent);
     if (output_.empty() && !stream_.awaits_room()) return;
     awaits_room_ = true;
     poller_.change(socket_.get(), EPOLLIN | EPOLLOUT, *this);

@@ -1,5 +1,6 @@
 #include "runtime/network.h"
 
+#include "base/meter.h"
 #include "base/prefetch.h"
 #include "runtime/clock.h"
 
@@ -210,14 +211,17 @@ bool Network::is_paced(const Peer& peer) const {
            !is_exempt(self_.node);
 }
 
+// If something waits already, whatever stayed out of its packet would miss a whole gap.
 bool Network::is_holding(NodeId to) const {
     const auto found = peers_.find(key_of(to));
-    return found != peers_.end() && is_paced(*found->second) && found->second->pace.holds(now(), 0);
+    if (found == peers_.end()) return false;
+    const Peer& peer = *found->second;
+    return peer.pace.is_gathering() && !peer.has_output && peer.pace.holds(now(), 0);
 }
 
 void Network::flush_held() {
     if (held_until_ == Instant::max()) return;
-    for (Peer* peer : with_output_) peer->pace = {};
+    for (Peer* peer : with_output_) peer->pace.waive();
     flush(now());
 }
 
@@ -233,7 +237,12 @@ Instant Network::flush(Instant now) {
                 with_output_[held++] = peer;
                 continue;
             }
-            peer->pace.on_write(now, [&] { return peer->route->round_trips(); });
+            peer->pace.on_write(now, [&] {
+                const RoundTrips trips = peer->route->round_trips();
+                meter::wait("tcp_trip", trips.usual);
+                return trips;
+            });
+            if (peer->pace.is_gathering()) peer->route->pack_unsent();
         }
         peer->has_output = false;
         peer->sent_since_heard = true;
@@ -250,7 +259,9 @@ Instant Network::flush(Instant now) {
 
 Network::Peer& Network::peer(NodeId id) {
     std::unique_ptr<Peer>& peer = peers_[key_of(id)];
-    if (!peer) peer = std::make_unique<Peer>(Peer{.id = id});
+    if (peer) return *peer;
+    const Pace pace(Pace::patience_between(self_.node.role, id.role));
+    peer = std::make_unique<Peer>(Peer{.id = id, .pace = pace});
     return *peer;
 }
 

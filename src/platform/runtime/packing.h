@@ -1,8 +1,8 @@
 // A run of frames, compressed into one.
 //
 // A link that gathers its messages is one whose packets and bytes are dear. Most of what nodes say
-// is lists of wide numbers, which LZ4 halves at about a gigabyte a second. Each run stands alone, so
-// a connection keeps no state for it. journal/paced-links.md has the measurements.
+// is lists of wide numbers, which LZ4 halves at about a gigabyte a second. Each run stands alone,
+// so a connection keeps no state for it. journal/paced-links.md has the measurements.
 #pragma once
 
 #include "protocol/node.h"
