@@ -99,5 +99,23 @@ TEST(Spread, GatewaysHaveMachinesOfTheirOwnAndCopiesAreApart) {
     EXPECT_FALSE(is_here(file, "prices:0") || is_here(file, "prices:1"));
 }
 
+TEST(Spread, RiskWorkersShareMachinesOnlyWithStandbysIfThereAreEnough) {
+    HostOptions options{.secret = "key"};
+    std::vector<Machine> machines;
+    machines.reserve(78);
+    for (int host = 0; host < 78; ++host)
+        machines.push_back({options.names.emplace_back(fmt::format("m{}", host)), 4});
+    config::ClusterFile file;
+    file.settings.topology = {.gateways = 60, .ledgers = 12, .exchanges = 4, .shards = 4};
+    file.feeds = 2;
+    file.consoles = file.settings.archivers = 0;
+    place_on_hosts(file, options, machines, 0);
+    const std::set<std::string> crowded{file.host_of("risk:0"), file.host_of("risk:1")};
+    for (const Role role : {Role::feed, Role::prices, Role::keeper, Role::exchange}) {
+        for (const NodeId node : file.nodes(role))
+            EXPECT_FALSE(crowded.contains(file.host_of(node_name(node)))) << node_name(node);
+    }
+}
+
 }  // namespace
 }  // namespace headroom::bench

@@ -192,7 +192,7 @@ TEST_F(Prices, LosingOneRelayCostsNothing) {
 TEST_F(Prices, OneRelayStreamsAndTheOtherOnlyAnswersPings) {
     start_walking();
     const auto counts = messages_in(1s);
-    EXPECT_LE(std::ranges::min(counts), 1s / streamed_ping_interval + 1);
+    EXPECT_LE(std::ranges::min(counts), 1s / spare_ping_interval + 1);
     EXPECT_GT(std::ranges::max(counts), 1s / settings_.tick / 2);
 }
 
@@ -223,7 +223,19 @@ TEST_F(Prices, ARelayThatCouldBringNothingNewerIsSeldomAskedOnASlowLink) {
     start_walking();
     world_.set_network({.delay_min = 2500us, .delay_max = 2500us});
     world_.run_for(200ms);
-    EXPECT_LE(std::ranges::min(messages_in(1s)), 1s / spare_ping_interval + 1);
+    EXPECT_LE(std::ranges::min(messages_in(1s)), 1s / ping_interval / 2);
+}
+
+TEST_F(Prices, EitherRelayMayStallOnASlowLinkAndPricesStayWellWithinTheirBound) {
+    start_walking();
+    world_.set_network({.delay_min = 2500us, .delay_max = 2500us});
+    for (int stall = 0; stall < 12; ++stall) {
+        world_.run_for(203ms);
+        const NodeId relay = stall % 2 == 0 ? relay_a : relay_b;
+        world_.pause(relay);
+        EXPECT_FALSE(world_.run_until([&] { return age() > 30ms; }, 100ms)) << stall;
+        world_.resume(relay);
+    }
 }
 
 TEST_F(Prices, ASubscriberAtRestGetsFewMessagesAndAllAgainAtOnce) {

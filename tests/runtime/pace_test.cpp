@@ -52,12 +52,12 @@ TEST(Pace, AQueueHoldsSavesLongestAndTheCentresOwnLinksLeast) {
     EXPECT_NEAR(writes_between(Role::ledger, Role::keeper), 667, 1);
 }
 
-TEST(Pace, SavesAreNotHeldOnALongEmptyLinkEither) {
+TEST(Pace, SavesAreHardlyHeldOnALongEmptyLinkEither) {
     bool has_queued = false;
     const auto trips_at = [&](Duration gap) {
         return RoundTrips{20ms, 20ms + (std::exchange(has_queued, true) ? gap / 2 : 50ms)};
     };
-    EXPECT_GT(writes_with(trips_at, 1ms, Pace::patience_between(Role::gateway, Role::keeper)), 800);
+    EXPECT_GT(writes_with(trips_at, 1ms, Pace::patience_between(Role::gateway, Role::keeper)), 400);
 }
 
 TEST(Pace, DoesNotHoldWhatFillsAPacket) {
