@@ -203,7 +203,8 @@ Instant Follower::ping_due(const Link& link) const {
     // The stream is late only once an answer from this relay could be newer, after its two hops.
     const Link& stream = links_[streaming_];
     const Duration usual_age = std::min(pace_of(stream) + 2 * link.trip, blind_max_ / 3);
-    const Instant late_at = streamed_until_ + usual_age + stream_gap_max;
+    const Instant late_at =
+        streamed_until_ + std::max(stream_gap_max, usual_age + relay_ping_interval);
     const Duration calm_interval = &link == &stream ? streamed_ping_interval : spare_ping_interval;
     const Instant due = std::max(link.pinged_at + std::max(pace_of(link), ping_interval),
                                  std::min(link.pinged_at + calm_interval, late_at));
