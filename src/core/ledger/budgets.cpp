@@ -22,7 +22,8 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
                 leveller_, lookout_}),
       reopening_({office, sessions, audience_, holders_, leveller_, policies}),
       reviews_max_(std::min(reviews_per_call, policies.slice_max)),
-      price_turn_({office.books, marks_, blind_spots_, lookout_, states_, holders_, ahead(),
+      price_turn_({office.books, marks_, blind_spots_, lookout_, states_, holders_, effort_,
+                   ahead(),
                    [this](Instant time, auto places) { return review_for_prices(time, places); }},
                   policies),
       bulletins_({office, sessions, marks_, doubt_watch_, allotments_, limits_, leveller_, states_,
@@ -362,6 +363,7 @@ void Budgets::review(Instant now, AccountId id, Limits::Occasion occasion) {
         std::ranges::transform(allocation.unheard, open, allocation.unheard.begin(), std::plus{});
     }
     limits_.review(now, id, state, occasion);
+    effort_.add(effort_per_review + limits_.take_holdings_valued());
 }
 
 void Budgets::finish_review(Instant now, AccountId id) {
@@ -493,6 +495,7 @@ bool Budgets::work(Instant now, Instant fills_booked_until, Rhythm::Round round,
     beat_ = beat;
     if (round.reads && !price_turn_.has_express_debtors()) return true;
     const meter::Job job("round");
+    effort_.begin_round(/*is_short=*/!round.is_whole());
     ages_.on_prices(now, marks_.place());
     meter::wait("prices", now - market_.complete_at());
     watch_doubts(now);
@@ -555,7 +558,7 @@ bool Budgets::do_work(Instant now, Rhythm::Round round) {
     if (unswept_ > 0) sweep(now);
     // No gateway has an update from this leader before its first sweep is done.
     if (!swept_edition_ && unswept_ > 0) return true;
-    price_turn_.work(now, round.looks, holds_word_);
+    if (round.looks || !round.levels) price_turn_.work(now, round.looks, holds_word_);
     closings_.trim(now);
     if (!round.levels || reopening_.awaits_first_updates(now)) return false;
     // Every gateway is waiting for the word on this look.
@@ -576,33 +579,46 @@ bool Budgets::do_work(Instant now, Rhythm::Round round) {
     return holders_.write_cards(now, std::min(cards_per_call, reviews_max_)) || is_behind;
 }
 
+// It leaves half of a round for levelling.
 void Budgets::review_waiting(Instant now) {
     const meter::Job job("waiting_reviews");
-    found_.clear();
-    const std::size_t most = std::min(price_reviews_per_call / 2, reviews_max_);
-    for (std::optional<std::size_t> place; found_.size() < most && (place = waiting_.take(now));)
-        found_.push_back(*place);
-    meter::count("waiting_reviews", found_.size());
-    review_for_prices(now, found_);
+    for (std::size_t left = reviews_max_; left > 0 && !effort_.is_half_spent();) {
+        found_.clear();
+        for (std::optional<std::size_t> place;
+             found_.size() < std::min(accounts_per_step, left) && (place = waiting_.take(now));)
+            found_.push_back(*place);
+        if (found_.empty()) return;
+        left -= found_.size();
+        meter::count("waiting_reviews", found_.size());
+        review_for_prices(now, found_);
+    }
+}
+
+void Budgets::level_batch(Instant now) {
+    meter::count("levelled", batch_.size());
+    effort_.add(effort_per_levelling * batch_.size());
+    ahead().each(batch_, Lookahead::to_level, std::identity{},
+                 [&](AccountId id) { level(now, id); });
+    batch_.clear();
 }
 
 // True if it has left some.
 bool Budgets::level_some(Instant now, Rhythm::Round round) {
     const meter::Job job("levelling");
     while (const auto id = leveller_.take_due(now)) touch(now, *id);
-    batch_.clear();
-    while (batch_.size() < (round.looks ? levels_per_call : levels_between_beats)) {
-        const bool is_early = round.levels_early && batch_.size() < early_levels_per_call;
+    std::size_t taken = 0;
+    bool has_more = true;
+    while (taken < levels_per_call && (taken < accounts_per_step || !effort_.is_spent())) {
+        const bool is_early = round.levels_early && taken < early_levels_per_call;
         const auto place = agenda_.take(now, is_early ? Instant::max() : now);
-        if (!place) break;
+        if (has_more = place.has_value(); !has_more) break;
         batch_.push_back(office_.books.account_at(*place));
+        if (++taken % accounts_per_step == 0 && !round.is_whole()) level_batch(now);
     }
     add_discounted();
     const bool hurries = (unswept_ == 0 && add_turns(now)) || undiscounted_ > 0;
-    meter::count("levelled", batch_.size());
-    ahead().each(batch_, Lookahead::to_level, std::identity{},
-                 [&](AccountId id) { level(now, id); });
-    return hurries || (round.looks ? !agenda_.empty() : batch_.size() >= levels_between_beats);
+    level_batch(now);
+    return hurries || (round.looks ? !agenda_.empty() : has_more);
 }
 
 // No look and no gateway's guard sees a discount, so its holders can't wait for their turns.

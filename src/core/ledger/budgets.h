@@ -151,6 +151,7 @@ private:
     void review(Instant now, AccountId id, Limits::Occasion occasion = Limits::Occasion::change);
     void finish_review(Instant now, AccountId id);
     void level(Instant now, AccountId id);
+    void level_batch(Instant now);
     bool add_turns(Instant now);
     void sweep(Instant now);
     void reopen_more(Instant now);
@@ -181,6 +182,7 @@ private:
     CreditBookings credit_bookings_{office_, marks_};
     CreditHome credit_home_{office_, sessions_};
     const std::size_t reviews_max_;  // In one slice.
+    Effort effort_;
     PriceTurn price_turn_;
     Bulletins bulletins_;
     int valuations_left_ = 0;  // For refused orders, until the next round.

@@ -10,12 +10,11 @@ using namespace tuning;
 
 PriceTurn::PriceTurn(Parts parts, const Policies& policies)
     : with_(std::move(parts)),
-      slice_max_(policies.slice_max),
+      slice_max_(std::min(reviews_per_call, policies.slice_max)),
+      tries_max_(std::min(blind_tries_per_call, policies.slice_max)),
       express_orders_per_s_(policies.express_orders_per_s),
-      express_{.lane = Lane::express, .slice = std::min(price_reviews_per_call, slice_max_)},
-      common_{.lane = Lane::common,
-              .slice = std::min(common_reviews_per_call, slice_max_),
-              .delay = policies.common_delay} {}
+      express_{.lane = Lane::express},
+      common_{.lane = Lane::common, .delay = policies.common_delay} {}
 
 void PriceTurn::set_lane(std::uint32_t place) {
     auto& [safety, allocation] = with_.states.edit(place);
@@ -42,8 +41,25 @@ void PriceTurn::on_new_debt(AccountId id, double added, bool is_steeper) {
 }
 
 bool PriceTurn::is_behind() const {
-    const bool is_long = common_.found.size() > express_.slice && !common_.looked.empty();
-    return is_late() || is_long || common_.blinded.size() + common_.debtors.size() > express_.slice;
+    const std::size_t most = std::min(reviews_per_beat, slice_max_);
+    const bool is_long = common_.found.size() > most && !common_.looked.empty();
+    return is_late() || is_long || common_.blinded.size() + common_.debtors.size() > most;
+}
+
+// Gives those that it has reviewed, which are the first. A beat does all of the express lane's.
+std::span<const std::uint32_t> PriceTurn::review_some(Instant now, Track& track, const char* name,
+                                                      std::span<const std::uint32_t> places) {
+    const meter::Job job(name);
+    places = places.first(std::min(places.size(), slice_max_));
+    const auto review = [&](auto some) { stopped_ += with_.review(now, some); };
+    stopped_ = 0;
+    if (track.lane == Lane::express && track.has_beat) {
+        review(places);
+    } else {
+        places = places.first(with_.effort.spend_on(places, review));
+    }
+    meter::count(name, places.size());
+    return places;
 }
 
 void PriceTurn::begin_look(Instant now, Track& track) {
@@ -56,6 +72,13 @@ void PriceTurn::begin_look(Instant now, Track& track) {
         const std::uint32_t place = with_.states.place_in(slot);
         place == AccountStates::none ? with_.lookout.vacate(slot) : track.found.push_back(place);
     }
+    with_.effort.add(with_.lookout.accounts_read() / reads_per_effort);
+    // A round values only so much, and then stops accounts on their bounds.
+    if (track.lane == Lane::express) {
+        std::ranges::stable_sort(track.found, std::greater{}, [&](std::uint32_t place) {
+            return with_.states[place].allocation.flow.orders_per_s;
+        });
+    }
     track.looked = track.found;
     track.looked_at = with_.marks.place();
     track.reviews_due = track.found.empty() ? now : now + track.delay;
@@ -63,18 +86,15 @@ void PriceTurn::begin_look(Instant now, Track& track) {
 }
 
 // Gateways are told of a look only once every account that it found has been reviewed.
-void PriceTurn::follow_prices(Instant now, Track& track, bool is_beat, bool holds_word) {
-    const char* const name = track.lane == Lane::express ? "express_reviews" : "look_reviews";
-    const meter::Job job(name);
+void PriceTurn::follow_prices(Instant now, Track& track, bool holds_word) {
     if (track.looked.empty()) {
-        if (!is_beat || now < track.look_due) return;
+        if (!track.has_beat || now < track.look_due) return;
         begin_look(now, track);
     }
     if (now < track.reviews_due) return;
-    const auto slice = track.looked.first(std::min(track.looked.size(), track.slice));
-    track.looked = track.looked.subspan(slice.size());
-    meter::count(name, slice.size());
-    track.stopped_by_look += with_.review(now, slice);
+    const char* const name = track.lane == Lane::express ? "express_reviews" : "look_reviews";
+    track.looked = track.looked.subspan(review_some(now, track, name, track.looked).size());
+    track.stopped_by_look += stopped_;
     if (track.stopped_by_look * stormy_one_in > with_.states.size()) stormy_until_ = now + 1s;
     if (!track.looked.empty()) return;
     if (track.lane == Lane::common) with_.holders.on_look_reviewed();
@@ -114,7 +134,8 @@ void PriceTurn::try_blind_spots(Instant now, Track& track) {
         if (!with_.lookout.bears_blindness(slot, with_.marks, stretch, hidden))
             track.blinded.push_back(place);
     };
-    const std::size_t tries = std::min({track.untried.size(), blind_tries_per_call, slice_max_});
+    const std::size_t tries = std::min(track.untried.size(), tries_max_);
+    with_.effort.add(tries / reads_per_effort);
     meter::count("blind_tries", tries);
     with_.ahead.each(std::span(track.untried).last(tries), Lookahead::blind_seats, id_at,
                      try_spots);
@@ -123,46 +144,45 @@ void PriceTurn::try_blind_spots(Instant now, Track& track) {
     track.debtors_to_settle = track.debtors.size();
 
     const char* const name = track.lane == Lane::express ? "express_blind" : "blind_reviews";
-    const meter::Job reviewing(name);
-    const std::size_t reviews = std::min(track.blinded.size(), track.slice);
-    meter::count(name, reviews);
-    with_.review(now, std::span(track.blinded).last(reviews));
-    track.blinded.resize(track.blinded.size() - reviews);
+    List& blinded = track.blinded;
+    const auto reviewed = std::ssize(review_some(now, track, name, blinded));
+    blinded.erase(blinded.begin(), blinded.begin() + reviewed);
 }
 
 // A look may be long, and only a stop keeps other gateways from a debt's room. So these wait for
 // no look, in either lane.
-void PriceTurn::review_debtors(Instant now, Track& track, std::size_t most) {
-    const meter::Job job("debt_reviews");
+void PriceTurn::review_debtors(Instant now, Track& track) {
     List& debtors = track.debtors;
-    const auto slice = std::span(debtors).first(std::min({debtors.size(), most, slice_max_}));
-    meter::count("debt_reviews", slice.size());
-    for (const std::uint32_t place : slice)
-        with_.states.edit(place).safety.has_new_debt[raw(track.lane)] = false;
-    has_stops_ = with_.review(now, slice) > 0 || has_stops_;
-    track.debtors_to_settle -= std::min(track.debtors_to_settle, slice.size());
-    debtors.erase(debtors.begin(), debtors.begin() + std::ssize(slice));
+    if (debtors.empty()) return;
+    const auto reviewed = review_some(now, track, "debt_reviews", debtors);
+    for (const std::uint32_t place : reviewed) {
+        if (with_.states.has(place))
+            with_.states.edit(place).safety.has_new_debt[raw(track.lane)] = false;
+    }
+    has_stops_ = stopped_ > 0 || has_stops_;
+    track.debtors_to_settle -= std::min(track.debtors_to_settle, reviewed.size());
+    debtors.erase(debtors.begin(), debtors.begin() + std::ssize(reviewed));
 }
 
-void PriceTurn::review_express_debtors(Instant now) {
-    review_debtors(now, express_, reviews_between_readings);
-}
+void PriceTurn::review_express_debtors(Instant now) { review_debtors(now, express_); }
 
-void PriceTurn::end_settling(Track& track) {
+void PriceTurn::work_on(Instant now, Track& track, bool holds_word) {
+    follow_prices(now, track, holds_word);
+    if (track.has_beat) begin_settling(now, track);
+    try_blind_spots(now, track);
+    review_debtors(now, track);
     if (track.settling && track.untried.empty() && track.blinded.empty() &&
         track.debtors_to_settle == 0)
         track.covered.settled = *std::exchange(track.settling, std::nullopt);
+    track.has_beat = false;
 }
 
+// Gateways wait for the express lane's slices, so only a beat has one. The common lane has what is
+// left of the round, or else the next.
 void PriceTurn::work(Instant now, bool is_beat, bool holds_word) {
-    for (Track* track : {&express_, &common_}) {
-        const bool is_express = track == &express_;
-        if (is_beat || !is_express) follow_prices(now, *track, is_beat, holds_word);
-        if (is_beat) begin_settling(now, *track);
-        if (is_beat || !is_express) try_blind_spots(now, *track);
-        review_debtors(now, *track, price_reviews_per_call);
-        end_settling(*track);
-    }
+    if (is_beat) express_.has_beat = common_.has_beat = true;
+    is_beat ? work_on(now, express_, holds_word) : review_express_debtors(now);
+    if (!is_beat || !with_.effort.is_spent()) work_on(now, common_, holds_word);
     vouch(vouched_, common_.covered, express_.covered);
 }
 

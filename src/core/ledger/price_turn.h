@@ -6,6 +6,7 @@
 // lane's goes on in small slices between beats. See journal/two-words.md.
 #pragma once
 
+#include "ledger/effort.h"
 #include "ledger/holders/holders.h"
 #include "ledger/lookahead.h"
 
@@ -20,6 +21,7 @@ public:
         Lookout& lookout;
         AccountStates& states;
         Holders& holders;
+        Effort& effort;
         Lookahead ahead;
         // Reviews the accounts in these places, and gives how many that has stopped.
         std::function<std::size_t(Instant, std::span<const std::uint32_t>)> review;
@@ -45,7 +47,7 @@ public:
     [[nodiscard]] bool is_awaited() const { return is_late() || has_express_debtors(); }
     // Either word does.
     [[nodiscard]] bool is_unfinished() const {
-        return is_awaited() || !common_.looked.empty() || common_.settling ||
+        return is_awaited() || common_.has_beat || !common_.looked.empty() || common_.settling ||
                !common_.debtors.empty();
     }
     // There are more reviews than a beat has time for.
@@ -63,9 +65,9 @@ private:
     // The work for one lane's accounts.
     struct Track {
         Lane lane{};
-        std::size_t slice = 0;  // Of reviews.
         Duration delay{};       // See Policies.
         Covered covered;
+        bool has_beat = false;  // It has yet to take up the last one.
 
         Instant look_due;
         List found;                             // The places that the last look found,
@@ -84,20 +86,24 @@ private:
         Instant pass_due;
     };
 
+    std::span<const std::uint32_t> review_some(Instant now, Track& track, const char* name,
+                                               std::span<const std::uint32_t> places);
+    void work_on(Instant now, Track& track, bool holds_word);
     void begin_look(Instant now, Track& track);
-    void follow_prices(Instant now, Track& track, bool is_beat, bool holds_word);
+    void follow_prices(Instant now, Track& track, bool holds_word);
     void begin_settling(Instant now, Track& track);
     void try_blind_spots(Instant now, Track& track);
-    void review_debtors(Instant now, Track& track, std::size_t most);
-    static void end_settling(Track& track);
+    void review_debtors(Instant now, Track& track);
 
     Parts with_;
     const std::size_t slice_max_;
+    const std::size_t tries_max_;
     const double express_orders_per_s_;
     Track express_;
     Track common_;
     Vouched vouched_;
     Instant stormy_until_;
+    std::size_t stopped_ = 0;  // By the last review_some().
     bool has_stops_ = false;
 };
 

@@ -8,6 +8,8 @@ namespace headroom::ledger {
 
 // A thread that lost its core has not been levelling all the while.
 void Rhythm::on_time(Instant now) {
+    if (const std::optional<Instant> since = std::exchange(beat_since_, std::nullopt))
+        due_ = std::max(due_, now + std::min(now - *since, tuning::beat_rest_max));
     if (!levelling_since_) return;
     const Duration took = now - *std::exchange(levelling_since_, std::nullopt);
     const int rests = leaders_ * (rest_per_levelling_ + 1) - 1;
@@ -47,6 +49,7 @@ Rhythm::Round Rhythm::begin(Instant now, const Load& load) {
 bool Rhythm::sends(Instant now, bool is_word_late) {
     if (is_word_late && now < sends_by_) return false;
     due_ = now + beat_;
+    if (beat_ != Duration{}) beat_since_ = now;
     reading_since_.reset();
     readings_ = 0;
     sends_by_.reset();

@@ -31,6 +31,8 @@ public:
         bool looks = false;
         bool levels = false;
         bool levels_early = false;  // Also some accounts that are not due.
+
+        [[nodiscard]] bool is_whole() const { return looks && levels; }
     };
 
     Rhythm(Duration beat, Duration tick) : beat_(beat > tick ? beat : Duration{}) {}
@@ -48,7 +50,7 @@ public:
     // When the next round is, if the work at hand wants one at that time.
     [[nodiscard]] Instant next(Instant now, Instant wanted) const;
     // The leader must be given the time at once.
-    [[nodiscard]] bool is_timing() const { return levelling_since_.has_value(); }
+    [[nodiscard]] bool is_timing() const { return levelling_since_ || beat_since_; }
 
 private:
     bool reads(Instant now, const Load& load);
@@ -60,6 +62,7 @@ private:
     std::optional<Instant> sends_by_;
     bool has_levelled_ = false;  // Since the last.
     std::optional<Instant> levelling_since_;
+    std::optional<Instant> beat_since_;  // Of the round that has just ended one.
     int rest_per_levelling_ = 0;
     int leaders_ = 1;  // On this node.
     Instant rested_at_;

@@ -9,7 +9,6 @@ namespace headroom::ledger::tuning {
 
 // The work of one call is bounded, so that renewals and fills never wait long behind it.
 inline constexpr std::size_t levels_per_call = 96;
-inline constexpr std::size_t levels_between_beats = 32;
 inline constexpr std::size_t early_levels_per_call = 24;  // Of accounts that could wait.
 inline constexpr std::size_t turns_per_call = 24;
 inline constexpr std::ptrdiff_t checks_per_turn = 16;  // Of casual accounts, for new guesses.
@@ -32,9 +31,7 @@ inline constexpr Duration word_wait_max = 5ms;
 inline constexpr std::size_t first_usages_per_call = 8192;
 inline constexpr int first_readings_max = 32;
 inline constexpr std::size_t reviews_per_call = 512;
-inline constexpr std::size_t price_reviews_per_call = 256;   // Of each kind,
-inline constexpr std::size_t common_reviews_per_call = 160;  // or so many in the common lane,
-inline constexpr std::size_t reviews_between_readings = 32;  // or so many of express debtors.
+inline constexpr std::size_t reviews_per_beat = 256;  // With more for prices, a shard is behind.
 // A successor's first updates have so many accounts, and it then opens the others.
 inline constexpr std::size_t reopened_first = 128;
 inline constexpr std::size_t reopened_per_call = 48;
@@ -43,6 +40,15 @@ inline constexpr std::size_t cards_per_call = 256;
 inline constexpr std::size_t cancels_per_call = 4096;
 // What gateways are waiting for goes on after this part of a tick.
 inline constexpr int urgent_per_tick = 16;
+
+// A leader that keeps a beat ends each round at this Effort, which it counts every few accounts.
+inline constexpr std::ptrdiff_t effort_per_round = 800;
+inline constexpr std::size_t accounts_per_step = 8;
+inline constexpr std::size_t effort_per_review = 3;  // And one for each holding that it values.
+inline constexpr std::size_t effort_per_levelling = 15;
+inline constexpr std::size_t reads_per_effort = 4;  // Of a look, or of a pass over blind spots.
+// All else has at least as long as a beat has taken, up to this.
+inline constexpr Duration beat_rest_max = 4ms;
 
 // Between beats, levelling rests so many times as long as it has taken, and longer while the word
 // is late.

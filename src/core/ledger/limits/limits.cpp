@@ -120,7 +120,9 @@ void Limits::value(Case& each) {
                  {office_.books.reference(), each.book, safety.tried_run(),
                   office_.settings.price_threshold},
                  marks_);
-    holdings_left_ -= static_cast<std::ptrdiff_t>(safety.room.holdings()) + 8;
+    const std::size_t holdings = safety.room.holdings() + 8;
+    holdings_valued_ += holdings;
+    holdings_left_ -= static_cast<std::ptrdiff_t>(holdings);
 }
 
 bool Limits::is_worth_valuing(const Case& each) const {

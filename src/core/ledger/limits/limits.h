@@ -66,6 +66,8 @@ public:
     // Whether the account needs another review soon, even if nothing is reported.
     [[nodiscard]] static bool is_waiting(const Safety& safety);
 
+    // Since the last call.
+    [[nodiscard]] std::size_t take_holdings_valued() { return std::exchange(holdings_valued_, 0); }
     [[nodiscard]] Sheets& sheets() { return sheets_; }
 
     // These grow until the caller clears them.
@@ -141,6 +143,7 @@ private:
     Lag lag_{office_.settings};
     Sheets sheets_{marks_};
     Inquests inquests_{office_, sessions_};
+    std::size_t holdings_valued_ = 0;
     std::ptrdiff_t holdings_left_ = PTRDIFF_MAX;  // A new leader values all that is in doubt.
 };
 

@@ -27,6 +27,8 @@ public:
     // False if the account must be reviewed for that.
     [[nodiscard]] bool bears_debt(std::size_t place, double cost);
     void make_due(std::size_t place) { due_.set(place); }
+    // By the last look.
+    [[nodiscard]] std::size_t accounts_read() const { return places_.size(); }
     void on_blind_spots(BlindSpots::Change change);
     // The places that new blind spots could hurt, if they hid all that those have.
     std::span<const std::uint32_t> exposed_to(double stretch, Lane lane);
