@@ -74,6 +74,13 @@ TEST(Rhythm, ALateWordGetsMostOfTheTimeAndStarvesNothing) {
     EXPECT_LT(leader.longest_silence, 12ms);
 }
 
+TEST(Rhythm, LongBeatsLeaveHalfOfTheTimeForAllElse) {
+    TimedLeader leader{.look_time = 3ms};
+    leader.run({});
+    EXPECT_LT(leader.looking, 510ms);
+    EXPECT_LT(leader.longest_silence, 7ms);
+}
+
 // With less, reports once waited until leases ran out.
 TEST(Rhythm, ReadingGetsHalfOfTheTimeHoweverLongOtherRoundsAre) {
     TimedLeader leader{.look_time = 8ms, .level_time = 5ms};

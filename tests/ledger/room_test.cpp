@@ -96,7 +96,16 @@ public:
     void value(double threshold = 0) {
         room.value({dice.reference, book(), nullptr, threshold}, valuer_.marks);
     }
-    void add(const DropEvent& fill) { room.add_fill(dice.reference, fill, valuer_.marks); }
+    // As a leader does.
+    void add(const DropEvent& fill) {
+        if (!room.add_fill(dice.reference, fill, valuer_.marks)) value();
+    }
+    [[nodiscard]] std::vector<Price> prices() const { return valuer_.prices(); }
+    void go_back_to(std::span<const Price> prices) {
+        for (std::uint32_t each = 0; each < prices.size(); ++each) {
+            if (prices[each] != valuer_.prices()[each]) valuer_.set(InstrumentId{each}, prices[each]);
+        }
+    }
     void believe_every_price() {
         for (std::uint32_t each = 0; each < valuer_.prices().size(); ++each) {
             valuer_.marks.doubts.confirm(each);
@@ -296,6 +305,24 @@ TEST_P(Rooms, AreNeverAboveTheTrueRoomUnderFalsePrints) {
                   allowed + 4 * rounding(story))
             << seed;
     }
+}
+
+TEST_P(Rooms, NorAfterFillsAtFalsePrintsThatAreNotValued) {
+    int unvalued = 0;
+    for (std::uint64_t seed = 0; seed < 3000; ++seed) {
+        Story story(seed, *GetParam());
+        story.believe_every_price();
+        const std::vector<Price> truth = story.prices();
+        story.misprint();
+        story.value();
+        for (int count = 0; count < 3; ++count) story.add(story.fill());
+        if (!story.room.has_doubted_fills()) continue;
+        ++unvalued;
+        const double allowed = 8 * rounding(story);
+        story.go_back_to(truth);
+        ASSERT_LE(excess(story.room.by_scenario(), story.true_room()), allowed) << seed;
+    }
+    EXPECT_GT(unvalued, 300);
 }
 
 // Inside the threshold a room rests on its run alone, but then any further move counts in full.

@@ -8,6 +8,10 @@ namespace headroom::ledger {
 
 using namespace tuning;
 
+static void drop_first(std::size_t count, std::vector<std::uint32_t>& places) {
+    places.erase(places.begin(), places.begin() + static_cast<std::ptrdiff_t>(count));
+}
+
 PriceTurn::PriceTurn(Parts parts, const Policies& policies)
     : with_(std::move(parts)),
       slice_max_(std::min(reviews_per_call, policies.slice_max)),
@@ -46,20 +50,22 @@ bool PriceTurn::is_behind() const {
     return is_late() || is_long || common_.blinded.size() + common_.debtors.size() > most;
 }
 
-// Gives those that it has reviewed, which are the first. A beat does all of the express lane's.
-std::span<const std::uint32_t> PriceTurn::review_some(Instant now, Track& track, const char* name,
-                                                      std::span<const std::uint32_t> places) {
+// It begins with the first. A beat does all of the express lane's.
+PriceTurn::Reviewed PriceTurn::review_some(Instant now, const Track& track, const char* name,
+                                           std::span<const std::uint32_t> places) {
     const meter::Job job(name);
     places = places.first(std::min(places.size(), slice_max_));
-    const auto review = [&](auto some) { stopped_ += with_.review(now, some); };
-    stopped_ = 0;
-    if (track.lane == Lane::express && track.has_beat) {
-        review(places);
-    } else {
-        places = places.first(with_.effort.spend_on(places, review));
+    const bool takes_all = track.lane == Lane::express && track.has_beat;
+    Reviewed done;
+    while (done.count < places.size() && (done.count == 0 || !with_.effort.is_spent())) {
+        const std::size_t left = places.size() - done.count;
+        const auto some =
+            places.subspan(done.count, takes_all ? left : std::min(left, accounts_per_step));
+        done.stopped += with_.review(now, some);
+        done.count += some.size();
     }
-    meter::count(name, places.size());
-    return places;
+    meter::count(name, done.count);
+    return done;
 }
 
 void PriceTurn::begin_look(Instant now, Track& track) {
@@ -93,8 +99,9 @@ void PriceTurn::follow_prices(Instant now, Track& track, bool holds_word) {
     }
     if (now < track.reviews_due) return;
     const char* const name = track.lane == Lane::express ? "express_reviews" : "look_reviews";
-    track.looked = track.looked.subspan(review_some(now, track, name, track.looked).size());
-    track.stopped_by_look += stopped_;
+    const Reviewed reviewed = review_some(now, track, name, track.looked);
+    track.looked = track.looked.subspan(reviewed.count);
+    track.stopped_by_look += reviewed.stopped;
     if (track.stopped_by_look * stormy_one_in > with_.states.size()) stormy_until_ = now + 1s;
     if (!track.looked.empty()) return;
     if (track.lane == Lane::common) with_.holders.on_look_reviewed();
@@ -145,8 +152,7 @@ void PriceTurn::try_blind_spots(Instant now, Track& track) {
 
     const char* const name = track.lane == Lane::express ? "express_blind" : "blind_reviews";
     List& blinded = track.blinded;
-    const auto reviewed = std::ssize(review_some(now, track, name, blinded));
-    blinded.erase(blinded.begin(), blinded.begin() + reviewed);
+    drop_first(review_some(now, track, name, blinded).count, blinded);
 }
 
 // A look may be long, and only a stop keeps other gateways from a debt's room. So these wait for
@@ -154,14 +160,12 @@ void PriceTurn::try_blind_spots(Instant now, Track& track) {
 void PriceTurn::review_debtors(Instant now, Track& track) {
     List& debtors = track.debtors;
     if (debtors.empty()) return;
-    const auto reviewed = review_some(now, track, "debt_reviews", debtors);
-    for (const std::uint32_t place : reviewed) {
-        if (with_.states.has(place))
-            with_.states.edit(place).safety.has_new_debt[raw(track.lane)] = false;
-    }
-    has_stops_ = stopped_ > 0 || has_stops_;
-    track.debtors_to_settle -= std::min(track.debtors_to_settle, reviewed.size());
-    debtors.erase(debtors.begin(), debtors.begin() + std::ssize(reviewed));
+    const Reviewed reviewed = review_some(now, track, "debt_reviews", debtors);
+    for (const std::uint32_t place : std::span(debtors).first(reviewed.count))
+        with_.states.edit(place).safety.has_new_debt[raw(track.lane)] = false;
+    has_stops_ = reviewed.stopped > 0 || has_stops_;
+    track.debtors_to_settle -= std::min(track.debtors_to_settle, reviewed.count);
+    drop_first(reviewed.count, debtors);
 }
 
 void PriceTurn::review_express_debtors(Instant now) { review_debtors(now, express_); }

@@ -3,7 +3,7 @@
 //
 // A few accounts send nearly all orders, and the others need nearly all reviews. So each lane has a
 // word of its own. The express lane's work comes first, and only that holds up a beat. The common
-// lane's goes on in small slices between beats. See journal/two-words.md.
+// lane's goes on in short rounds between beats. See journal/two-words.md and prompt-words.md.
 #pragma once
 
 #include "ledger/effort.h"
@@ -86,8 +86,13 @@ private:
         Instant pass_due;
     };
 
-    std::span<const std::uint32_t> review_some(Instant now, Track& track, const char* name,
-                                               std::span<const std::uint32_t> places);
+    struct Reviewed {
+        std::size_t count = 0;
+        std::size_t stopped = 0;
+    };
+
+    Reviewed review_some(Instant now, const Track& track, const char* name,
+                         std::span<const std::uint32_t> places);
     void work_on(Instant now, Track& track, bool holds_word);
     void begin_look(Instant now, Track& track);
     void follow_prices(Instant now, Track& track, bool holds_word);
@@ -103,7 +108,6 @@ private:
     Track common_;
     Vouched vouched_;
     Instant stormy_until_;
-    std::size_t stopped_ = 0;  // By the last review_some().
     bool has_stops_ = false;
 };
 

@@ -51,10 +51,8 @@ void Limits::on_booked(Instant now, const DropEvent& event, Safety& safety) {
     if (event.kind != DropKind::fill) return;
     inquests_.on_fill(event);
     safety.listing.on_fill(books.reference(), event, marks_);
-    safety.needs_valuing = safety.needs_valuing || safety.room.is_cut() ||
-                           (marks_.doubts.has_any(Grade::wide) &&
-                            grade_of(event.instrument, books.reference(), marks_) >= Grade::wide);
-    if (!safety.needs_valuing) safety.room.add_fill(books.reference(), event, marks_);
+    safety.needs_valuing =
+        safety.needs_valuing || !safety.room.add_fill(books.reference(), event, marks_);
     safety.needs_summing = true;
     if (!books.seat_of(event.token.incarnation)) {
         if (event.token.incarnation == Incarnation{}) safety.reckoned_at = now;
@@ -183,7 +181,7 @@ void Limits::review(Instant now, AccountId id, AccountState& state, Occasion occ
         on_book_changed(safety);
     }
     look(each);
-    if (safety.needs_valuing ||
+    if (safety.needs_valuing || (safety.room.has_doubted_fills() && !each.is_for_look) ||
         (occasion == Occasion::levelling && safety.room.has_new_guesses(marks_))) {
         value(each);
     }

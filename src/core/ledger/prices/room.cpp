@@ -32,6 +32,7 @@ void Room::value(const Basis& basis, Marks& marks, Unloaded* unloaded) {
     doubts_ = marks.doubts.version();
     is_capped_ = basis.is_capped();
     drift_ = doubt_ = vega_risen_ = 0;
+    has_doubted_fills_ = false;
     if (!moves_.is_sliced()) return;
     look(marks);
     last_.deficit_at_best -= doubt_;
@@ -62,17 +63,30 @@ bool Room::has_new_discounts(const Marks& marks) {
     });
 }
 
-void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& marks) {
+// After a crash most names are in doubt, and a busy account has a fill between any two looks.
+bool Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& marks) {
+    if (last_.is_cut) return false;
     const Contract contract = marks.live(fill.instrument, reference.contract(fill.instrument));
     const auto lots = static_cast<double>(signed_quantity(fill.side, fill.quantity));
+    double feared = 0;
+    if (marks.doubts.has_any(Grade::wide)) {
+        const Quote now = Quote::of(fill.instrument, contract, marks.ticks());
+        const auto doubt = QuoteDoubt::of(fill.instrument, now, marks.doubts, Grade::wide);
+        if (doubt.grade() != Grade::none) {
+            if (contract.is_option()) return false;
+            const FigureSpan span = doubt.price.span;
+            feared = Exposure::steepest(contract, lots) * (double{span.high} - span.low);
+            has_doubted_fills_ = true;
+        }
+    }
     const double cost = lots * contract.multiplier * to_double(fill.price);
     model::Losses use;
     use.fill(cost + 4e-15 * std::abs(cost));
     model::add(use, value_lots(fill.instrument, contract, lots, is_capped_, marks, exposure_),
                marks.underlyings().cells(marks.underlyings().slot_of(fill.instrument)));
     // A fill that seems to gain at once may be newer than our prices. A valuation credits that.
-    const double unearned = std::max(worth_of(contract, lots, marks) - cost, 0.0);
-    last_.unseen += unearned;
+    const double unearned = std::max(worth_of(contract, lots, marks) - cost, 0.0) + feared;
+    last_.unseen += unearned + feared;
     model::for_scenarios([&](std::size_t s) { last_.room[s] -= use[s] += unearned; });
     for (std::size_t probe = 0; probe < probe_count; ++probe) {
         last_.by_run.probes[probe] -= use[marks.model.probes[probe]];
@@ -81,6 +95,7 @@ void Room::add_fill(const Reference& reference, const DropEvent& fill, Marks& ma
     if (exposure_.rest.size() == valued_ + 1) look(marks);
     if (marks.model.probes.front() == marks.model.probes.back())
         last_.unseen += 2 * std::abs(use[0]);
+    return true;
 }
 
 void Room::look(const Marks& marks) {

@@ -17,7 +17,8 @@ public:
     using Gauge = ledger::Gauge;
 
     void value(const Basis& basis, Marks& marks, Unloaded* unloaded = nullptr);
-    void add_fill(const Reference& reference, const DropEvent& fill, Marks& marks);
+    // False if only a valuation can count it.
+    [[nodiscard]] bool add_fill(const Reference& reference, const DropEvent& fill, Marks& marks);
     // Adopted orders of about this charge have ended.
     void add_doubt(double amount) { last_.unseen += amount; }
     void look(const Marks& marks);
@@ -63,6 +64,8 @@ public:
     // New fills have made a look much dearer than it would be with them netted.
     [[nodiscard]] bool is_cluttered() const { return exposure_.rest.size() > valued_ * 3 / 2 + 64; }
     [[nodiscard]] bool has_new_fills() const { return exposure_.rest.size() > valued_; }
+    // Some of those count at the worst of a wide span, with no netting.
+    [[nodiscard]] bool has_doubted_fills() const { return has_doubted_fills_; }
     // The largest move of what it has traded since its run, between two valuations. It tells only
     // once.
     [[nodiscard]] double take_move_of_fills() { return std::exchange(move_of_fills_, 0); }
@@ -78,6 +81,7 @@ private:
     double vega_risen_ = 0;
     double move_of_fills_ = 0;
     bool is_capped_ = false;
+    bool has_doubted_fills_ = false;
     Valuation last_;
     RunMoves moves_;
 };
