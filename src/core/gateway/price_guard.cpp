@@ -127,15 +127,33 @@ PriceGuard::Moved PriceGuard::on_prices(std::span<const Price> prices,
     ++moves_;
     bool has_volatilities = false;
     const bool is_gap = !changed.empty() && swing.strides() > bounds::gap_stretch;
-    if (is_gap) find_leaps(prices, changed);
+    if (is_gap) {
+        find_steps(prices, changed);
+        find_leaps(prices, steps_);
+    }
     in_batches(changed, [&](auto ids) { has_volatilities |= set_figures(prices, ids); });
     moments_.on_moved(place, is_gap);
-    if (is_gap) find_jumps(changed);
+    if (is_gap) find_jumps(steps_);
     return {classes_.take_due(digest_.swings, edition_), has_volatilities, is_gap};
 }
 
 MarkSpan PriceGuard::span_in(std::uint32_t shard, InstrumentId id) const {
     return gateway::span_of(board_, shard, id, instrument(id).specification(), mark(id));
+}
+
+// In a wild market some name gaps in every batch, and the others need no second look.
+void PriceGuard::find_steps(std::span<const Price> prices, std::span<const InstrumentId> changed) {
+    constexpr double least = 0.9 * std::min(bounds::gap_stretch, model::sudden_ranges);
+    steps_.clear();
+    model::vectorised([&] {
+        for (const InstrumentId id : changed) {
+            if (!underlyings_.is_underlying(id)) continue;
+            const model::Underlyings::Slot slot = underlyings_.own_slot(id);
+            const double step = to_double(prices[index_of(id)]) - underlyings_.snapshot()[slot];
+            if (std::abs(step) > least * std::min<double>(underlyings_.stride(slot), strides()[slot]))
+                steps_.push_back(id);
+        }
+    });
 }
 
 // A gap of a whole large market is no stray print, and would have all open orders marked at once.

@@ -104,6 +104,7 @@ private:
     void set_stride(model::Underlyings::Slot slot, const Contract& underlying);
     bool set_volatility(InstrumentId option, Price tick);
     [[nodiscard]] MarkSpan span_in(std::uint32_t shard, InstrumentId id) const;
+    void find_steps(std::span<const Price> prices, std::span<const InstrumentId> changed);
     void find_leaps(std::span<const Price> prices, std::span<const InstrumentId> changed);
     void find_jumps(std::span<const InstrumentId> changed);
     bool set_figures(std::span<const Price> prices, std::span<const InstrumentId> ids);
@@ -118,6 +119,7 @@ private:
     std::uint64_t moves_ = 0;
     std::vector<std::uint64_t> volatility_moved_at_;  // By slot.
     std::vector<model::Underlyings::Slot> doubted_;
+    std::vector<InstrumentId> steps_;  // The underlyings that may have gapped in the last batch.
     Leaps leaps_;
     model::LeapCount leap_count_;
     Instant now_;
