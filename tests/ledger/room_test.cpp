@@ -103,7 +103,8 @@ public:
     [[nodiscard]] std::vector<Price> prices() const { return valuer_.prices(); }
     void go_back_to(std::span<const Price> prices) {
         for (std::uint32_t each = 0; each < prices.size(); ++each) {
-            if (prices[each] != valuer_.prices()[each]) valuer_.set(InstrumentId{each}, prices[each]);
+            if (prices[each] != valuer_.prices()[each])
+                valuer_.set(InstrumentId{each}, prices[each]);
         }
     }
     void believe_every_price() {

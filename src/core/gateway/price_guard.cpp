@@ -150,7 +150,8 @@ void PriceGuard::find_steps(std::span<const Price> prices, std::span<const Instr
             if (!underlyings_.is_underlying(id)) continue;
             const model::Underlyings::Slot slot = underlyings_.own_slot(id);
             const double step = to_double(prices[index_of(id)]) - underlyings_.snapshot()[slot];
-            if (std::abs(step) > least * std::min<double>(underlyings_.stride(slot), strides()[slot]))
+            if (std::abs(step) >
+                least * std::min<double>(underlyings_.stride(slot), strides()[slot]))
                 steps_.push_back(id);
         }
     });

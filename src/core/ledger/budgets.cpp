@@ -22,10 +22,10 @@ Budgets::Budgets(Office& office, Sessions& sessions, const Policies& policies,
                 leveller_, lookout_}),
       reopening_({office, sessions, audience_, holders_, leveller_, policies}),
       reviews_max_(std::min(reviews_per_call, policies.slice_max)),
-      price_turn_({office.books, marks_, blind_spots_, lookout_, states_, holders_, effort_,
-                   ahead(),
-                   [this](Instant time, auto places) { return review_for_prices(time, places); }},
-                  policies),
+      price_turn_(
+          {office.books, marks_, blind_spots_, lookout_, states_, holders_, effort_, ahead(),
+           [this](Instant time, auto places) { return review_for_prices(time, places); }},
+          policies),
       bulletins_({office, sessions, marks_, doubt_watch_, allotments_, limits_, leveller_, states_,
                   audience_, holders_, ahead()},
                  reviews_max_),
@@ -558,7 +558,11 @@ bool Budgets::do_work(Instant now, Rhythm::Round round) {
     if (unswept_ > 0) sweep(now);
     // No gateway has an update from this leader before its first sweep is done.
     if (!swept_edition_ && unswept_ > 0) return true;
-    if (round.looks || !round.levels) price_turn_.work(now, round.looks, holds_word_);
+    if (round.levels && !round.looks) {
+        price_turn_.review_express_debtors(now);
+    } else {
+        price_turn_.work(now, round.looks, holds_word_);
+    }
     closings_.trim(now);
     if (!round.levels || reopening_.awaits_first_updates(now)) return false;
     // Every gateway is waiting for the word on this look.

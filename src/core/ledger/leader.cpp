@@ -216,6 +216,7 @@ void Leader::do_round(Instant now, bool has_unread) {
     const Rhythm::Round round =
         rhythm_.begin(now, {.has_unread = has_unread,
                             .is_word_late = budgets_.is_word_late(),
+                            .has_reviews = budgets_.is_urgent(),
                             .is_hurried = budgets_.is_hurried(),
                             .is_pressed = std::exchange(has_command_, false) ||
                                           budgets_.is_pressed() || runs_.is_opening(now),

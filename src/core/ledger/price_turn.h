@@ -65,7 +65,7 @@ private:
     // The work for one lane's accounts.
     struct Track {
         Lane lane{};
-        Duration delay{};       // See Policies.
+        Duration delay{};  // See Policies.
         Covered covered;
         bool has_beat = false;  // It has yet to take up the last one.
 

@@ -34,8 +34,10 @@ Rhythm::Round Rhythm::begin(Instant now, const Load& load) {
         return {.looks = true, .levels = true, .levels_early = true};
     }
     const bool is_rested = now >= rested_at_ || load.is_hurried;
-    const bool may_level = !sends_by_ && (!has_levelled_ || !(is_due(now) || load.is_word_late));
-    if (is_rested && may_level) {
+    const bool may_level = !sends_by_ && !(was_levelling_ && load.has_reviews) &&
+                           (!has_levelled_ || !(is_due(now) || load.is_word_late));
+    was_levelling_ = is_rested && may_level;
+    if (was_levelling_) {
         levelling_since_ = now;
         rest_per_levelling_ =
             load.is_word_late ? tuning::late_rest_per_levelling : tuning::rest_per_levelling;

@@ -1,12 +1,13 @@
 // Decides what each of a leader's rounds is for, so that none is long and the word is never far
 // off.
 //
-//   | look, stops, send | level | read | rest | level | rest | look, stops, send | level | ...
-//   ^ a beat                                                 ^ the next
+//   | look, stops, send | level | read | review | level | rest | look, stops, send | level | ...
+//   ^ a beat                                                   ^ the next
 //
 // A look and a message to every gateway cost the same however little has happened, so they come
 // once a beat, and nothing that can wait goes with them. Levelling makes work for every gateway's
-// agent, so it gets a share of the time and never all that is left. A beat that is no longer than a
+// agent, so it gets a share of the time and never all that is left. Each round between two beats
+// has one job, and ends with its Effort. A beat that is no longer than a
 // tick is no beat: each round then does everything.
 #pragma once
 
@@ -22,6 +23,7 @@ public:
     struct Load {
         bool has_unread = false;    // Reports or fills are waiting to be read.
         bool is_word_late = false;  // It waits for reviews that have begun.
+        bool has_reviews = false;   // Either lane's word does.
         bool is_hurried = false;    // Every account is to be levelled at once.
         bool is_pressed = false;    // A command or a first update waits for each round.
         bool is_new = false;        // Some gateway has yet to confirm anything of this leader's.
@@ -60,7 +62,8 @@ private:
     std::optional<Instant> reading_since_;  // These three are for this beat.
     int readings_ = 0;
     std::optional<Instant> sends_by_;
-    bool has_levelled_ = false;  // Since the last.
+    bool has_levelled_ = false;   // Since the last,
+    bool was_levelling_ = false;  // and in the last round that did not read.
     std::optional<Instant> levelling_since_;
     std::optional<Instant> beat_since_;  // Of the round that has just ended one.
     int rest_per_levelling_ = 0;
