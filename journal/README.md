@@ -33,6 +33,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Bearing a move while the word or the agent is late](bearing-the-move.md)
 - [Few messages for accounts that send few orders](quiet-accounts.md)
 - [Two words on prices](two-words.md)
+- [A word on prices that waits for no other work](prompt-words.md)
 - [Telling a quiet feed from a dead one](price-freshness.md)
 - [Can the 5 ms bound hold under overload?](late-prices.md)
 - [Where there can still be too much room](room-that-stays-open.md)
