@@ -15,6 +15,7 @@ One file for each key decision, with the options that were tried and their numbe
 - [Asking within the deadline](lending.md)
 - [Counting by scenario](counting-by-scenario.md)
 - [Selling under a model that adds up its underlyings](cover.md)
+- [A clearer's arrays decide every order](clearers-arrays.md)
 - [Position limits](position-limits.md)
 - [Charging a fill whose order has ended](late-fills.md)
 - [What a fill may lose before it is booked](fills-on-their-way.md)

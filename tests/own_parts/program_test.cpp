@@ -63,6 +63,49 @@ private:
     std::uint64_t tickets_ = 0;
 };
 
+TEST_F(Program, TheExamplesOfArraysValueTheSampleFirm) {
+    const auto margin_by = [&](const std::string& kind, const std::string& file) {
+        use(fmt::format("python3 -B {0}/main.py {1} {0}/{2}",
+                        SOURCE_FOLDER "/examples/array_models", kind, file),
+            model::Source::arrays);
+        return run().map(
+            [](const auto& outcome) { return to_double(outcome.equity - outcome.limit); });
+    };
+    EXPECT_NEAR(must(margin_by("span", "span.csv")), 12'000 + 1890, 0.01);
+    EXPECT_NEAR(must(margin_by("tims", "tims.csv")), 15'000 + 1890, 0.01);
+    EXPECT_NEAR(must(margin_by("var", "history.csv")), 5008.8, 0.01);
+    EXPECT_THAT(error_of(margin_by("span", "tims.csv")), HasSubstr("lacks the column 'symbol'"));
+    EXPECT_THAT(error_of(margin_by("var", "gone.csv")), HasSubstr("gone.csv can't be read"));
+}
+
+TEST_F(Program, ArraysThatCouldUnderchargeAreRefused) {
+    const auto with = [&](const std::string& group, const std::string& acme,
+                          const std::string& top = "") {
+        use_answer(fmt::format(R"({{"id": 1, {} "groups": [{{{} "instruments": [)"
+                               R"({{"symbol": "BOLT", "losses": [2, -2]}}, {{{}}}]}}]}})",
+                               top, group, acme),
+                   model::Source::arrays);
+        return run();
+    };
+    const std::string acme = R"("symbol": "ACME", "losses": [5, -5])";
+    EXPECT_EQ(must(with("", acme)).limit, money_below(1'000'000 - 5000 + 600));
+    EXPECT_EQ(must(with("", acme, R"("limit": 7,)")).limit, money_below(7));
+    EXPECT_EQ(must(with("", acme, R"("limit": 2e6,)")).limit, money_below(1'000'000 - 5000 + 600));
+    const std::vector<std::array<std::string, 3>> faults{
+        {"", R"("symbol": "CHIP", "losses": [5, -5])", "no losses for \"ACME\""},
+        {"", R"("symbol": "BOLT", "losses": [5, -5])", "names \"BOLT\" twice"},
+        {"", R"("symbol": "ACME", "losses": [5])", "has 1 losses, and the first of its group 2"},
+        {"", R"("symbol": "ACME", "losses": [5, "5"])", "a list of numbers as losses"},
+        {"", R"("symbol": "ACME", "losses": [5, 1e300])", "out of range"},
+        {"", acme + R"(, "short_minimum": -1)", "negative"},
+        {"", acme + R"(, "minimum": 1)", "unknown field \"minimum\""},
+        {R"("rank": 3,)", acme, "rank must be a whole number from 1 to 2"},
+        {R"("offset": 1.1,)", acme, "offset must be from 0 to 1"},
+        {R"("spread_charge": "400",)", acme, "needs a number for its spread_charge"}};
+    for (const auto& [group, instrument, cause] : faults)
+        EXPECT_THAT(error_of(with(group, instrument)), HasSubstr(cause));
+}
+
 TEST_F(Program, TheExampleAddsUpItsUnderlyings) {
     use(span);
     for (int turn = 0; turn < 3; ++turn) {

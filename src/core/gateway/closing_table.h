@@ -106,12 +106,17 @@ public:
     }
     [[nodiscard]] bool is_recounting() const { return is_recounting_.load(); }
     // An amend may need no more lots, but only its price.
+    [[nodiscard]] bool has_cover(const ClosingKey& key, Quantity quantity, Bid bid,
+                                 auto still_hold) const {
+        const Slot& slot = slots_[place_of(key)];
+        return slot.key.load() == word_of(key) && slot.state.load().held >= quantity &&
+               slot.bid.load().covers(bid) && still_hold(slot.grounds.load());
+    }
     [[nodiscard]] bool take_cover(const ClosingKey& key, Quantity quantity, Bid bid,
                                   auto still_hold) {
         Slot& slot = slots_[place_of(key)];
         State state = slot.state.load();
-        return slot.key.load() == word_of(key) && state.held >= quantity &&
-               slot.bid.load().covers(bid) && still_hold(slot.grounds.load()) &&
+        return state.held >= quantity && has_cover(key, quantity, bid, still_hold) &&
                dropped_.write_available() > 0 &&
                slot.state.compare_exchange_strong(
                    state, {state.generation, state.held - static_cast<std::uint32_t>(quantity)});
@@ -202,13 +207,17 @@ private:
     struct SharedGrounds {
         std::atomic<float> price{NAN};
         std::atomic<float> volatility{0};
-        std::atomic<std::uint32_t> is_stopped{0};
+        std::atomic<std::uint16_t> is_stopped{0};
+        std::atomic<std::uint16_t> takes_room{0};
 
-        [[nodiscard]] CoverGrounds load() const { return {price, volatility, is_stopped}; }
+        [[nodiscard]] CoverGrounds load() const {
+            return {price, volatility, is_stopped, takes_room};
+        }
         void store(CoverGrounds grounds) {
             price = grounds.price;
             volatility = grounds.volatility;
             is_stopped = grounds.is_stopped;
+            takes_room = grounds.takes_room;
         }
     };
     struct Slot {

@@ -13,6 +13,11 @@ constexpr bool may_have_cover(model::Source source, bool closes) {
     return source == model::Source::groups || (source == model::Source::limit && closes);
 }
 
+constexpr bool lacks_money(Reason reason) {
+    return reason == Reason::budget_elsewhere || reason == Reason::price_move ||
+           reason == Reason::no_headroom || reason == Reason::deficit;
+}
+
 // How far the market has yet to go to a stop, in the direction in which the order pays more.
 inline double way_to_stop(const Handling& handling, Side side, double value) {
     if (!handling.is_stop()) return 0;
@@ -25,8 +30,8 @@ inline bool is_protective(const Handling& handling, bool closes, Side side, doub
     return closes && way_to_stop(handling, side, value) > 0;
 }
 
-// `price` is the order's worst. That of a market order is rounded, so that the cover which was
-// asked for is still good a few ticks later.
+// `price` is the order's worst. That of a market order or a leg is rounded, so that the cover which
+// was asked for is still good a few ticks later.
 inline Bid bid_of(const Handling& handling, bool closes, Side side, Price price, bool is_market,
                   double value) {
     const std::int64_t paid = micros_paid(side, price);

@@ -73,7 +73,7 @@ public:
     // It is an amend that adds nothing, and so is neither charged nor given a dearer token.
     [[nodiscard]] bool keeps_charge() const { return keeps_charge_; }
     // Under its terms, an order can seldom be answered without the ledger.
-    [[nodiscard]] bool needs_round_trip() const { return needs_round_trip_; }
+    [[nodiscard]] bool needs_round_trip() const { return needs_round_trip_ || has_arrays_; }
 
     // Takes the charge of the order that was priced last, unless a guard says no, and sets the
     // answer's time.
@@ -136,6 +136,23 @@ private:
         bool counts_cost = false;
     };
 
+    // The cover that an order or a leg needs under a model's arrays.
+    struct Covered {
+        ClosingKey right;
+        Quantity lots = 0;
+        Bid bid;
+        Answer* answer = nullptr;
+        bool needs_right = false;
+
+        [[nodiscard]] ClosingKey key() const { return right.with(Right::cover); }
+    };
+
+    // These are in judge_arrays.cpp.
+    Reason reserve_by_arrays(const Order& order, Answer& answer, Debit& held);
+    [[nodiscard]] Covered cover_for(const Order& order, Answer& answer, bool is_leg) const;
+    Reason take_covers(std::span<const Covered> covers, Incarnation incarnation, Reason guard);
+    void drop_covers(std::span<const Covered> covers, Incarnation incarnation);
+
     // These are in judge_spreads.cpp.
     Reason price_spread(std::uint8_t generation, Answer& whole);
     Reason share_out_price();
@@ -184,7 +201,7 @@ private:
     [[nodiscard]] Reason check_chase(const Order& amend, Price worst_price) const;
     Reason spend_right(const Order& order, const Answer& answer, Reason reason);
     Reason spend_cover(const Order& order, Answer& answer, Reason reason, Debit& held);
-    [[nodiscard]] bool still_hold(CoverGrounds grounds, const Order& order) const;
+    [[nodiscard]] bool still_hold(CoverGrounds grounds, const ClosingKey& key) const;
     Reason spend_whole(const Order& order, Answer& answer, Debit& held);
     Reason spend_money(const Order& order, Answer& answer, Debit& held);
     Reason begin_by_scenario(const Order& order, const Answer& answer);
@@ -222,6 +239,7 @@ private:
     bool counts_cost_ = false;
     bool needs_round_trip_ = false;
     bool keeps_charge_ = false;
+    const bool has_arrays_ = board_.model.source == model::Source::arrays;
     Blocker position_limit_;
     std::uint8_t generation_ = 0;
     Reason blocked_for_ = Reason::none;

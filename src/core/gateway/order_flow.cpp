@@ -290,9 +290,14 @@ void OrderFlow::on_shortage(std::uint64_t serial, const RingRecord& record) {
     around_.market.guard().on_order(record.account);
     if (asks) want_right(record);
     if (!asks || record.unit_charge <= Money{}) return;
+    if (around_.board.model.source == model::Source::arrays) [[unlikely]]
+        return on_uncovered(serial, record);
     if (const Handling leg = around_.ring.handling_at(serial - 1); leg.is_leg()) [[unlikely]]
         return leg.legs_after == 0 ? on_short_spread(serial, record, leg_count(leg)) : void();
-    if (may_have_cover(around_.board.model.source, record.closes)) want_cover(serial, record);
+    if (may_have_cover(around_.board.model.source, record.closes) &&
+        (around_.board.accounts[raw(record.account)].terms.load().stop != Reason::none ||
+         record.charge > purses_[record.account].free()))
+        want_cover(serial, record);
     const bool waits = record.entry == Entry::wish;
     if (!purses_.on_refusal(record.account, record.charge, waits)) return;
     // An amend's extra charge is taken for so many more lots. One that is free may lack a stock.
@@ -350,14 +355,24 @@ void OrderFlow::want_right(const RingRecord& record) {
 void OrderFlow::want_cover(std::uint64_t serial, const RingRecord& record) {
     const OpenOrder* old = record.related == 0 ? nullptr : orders_.find(record.related);
     if (record.related != 0 && (old == nullptr || old->unit_charge != covered_charge)) return;
-    const bool is_stopped =
-        around_.board.accounts[raw(record.account)].terms.load().stop != Reason::none;
-    if (!is_stopped && record.charge <= purses_[record.account].free()) return;
+    const Handling handling = around_.ring.handling_at(serial - 1);
     closings_.want(
         record.decided, right_of(record).with(Right::cover),
         {std::max(0, record.quantity - (old != nullptr ? old->quantity : 0))},
-        bid_of(around_.ring.handling_at(serial - 1), record.closes, record.side, record.price,
-               record.is_market, around_.board.value_of(record.instrument)));
+        bid_of(handling, record.closes, record.side, record.price,
+               record.is_market || handling.is_leg(), around_.board.value_of(record.instrument)));
+}
+
+// Cover that takes room also needs the gateway to hold some budget. A stopped account has no such.
+void OrderFlow::on_uncovered(std::uint64_t serial, const RingRecord& record) {
+    want_cover(serial, record);
+    const bool waits = record.entry == Entry::wish;
+    if (around_.board.accounts[raw(record.account)].terms.load().stop != Reason::none ||
+        !purses_.on_refusal(record.account, covered_charge, waits))
+        return;
+    const auto losses =
+        orders_.claims().losses_of(record.instrument, record.side, covered_charge, 1);
+    purses_.on_shortage(record.account, record.instrument, losses, waits);
 }
 
 void OrderFlow::end_unsent(const OrderRequest& order, CancelCause cause) {

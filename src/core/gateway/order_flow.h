@@ -58,6 +58,7 @@ private:
     void reject_amend(std::uint64_t serial, const RingRecord& record);
     void on_shortage(std::uint64_t serial, const RingRecord& record);
     void on_short_spread(std::uint64_t serial, const RingRecord& last, std::size_t legs);
+    void on_uncovered(std::uint64_t serial, const RingRecord& record);
     void want_cover(std::uint64_t serial, const RingRecord& record);
     void on_cancel(std::uint64_t serial);
     bool end_unsent_legs(std::uint64_t serial);

@@ -37,6 +37,23 @@ std::optional<AccountBook> group_book(const AccountBook& book, InstrumentId id,
     return part;
 }
 
+// What the account holds in the group of this instrument.
+std::vector<InstrumentId> holdings_beside(const AccountBook& book, InstrumentId id,
+                                          const Reference& reference) {
+    std::vector<InstrumentId> ids;
+    if (book.outcome.source == model::Source::arrays) {
+        const model::ArraySums sums(book.outcome.slack);
+        if (sums.has(id)) ids = sums.holdings_beside(id);
+        // Nothing tells the group of what has been traded since.
+        for (const Holding& each : book.holdings) {
+            if (each.in_run == 0) ids.push_back(each.instrument);
+        }
+    } else if (const auto group = group_book(book, id, reference)) {
+        for (const Holding& each : group->holdings) ids.push_back(each.instrument);
+    }
+    return ids;
+}
+
 // What open lots lose in a cell if they trade at the market.
 double open_loss(const model::CellLosses& values, int cell) {
     return std::max(0.0, values[model::cell_of({})] - values[cell]);
@@ -137,8 +154,10 @@ void Covers::on_report(Seat seat, std::span<const ClosingUsage> report) {
 
 std::vector<AccountId> Covers::work(Instant now) {
     std::erase_if(questions_, [&](const auto& each) { return now >= each.second.until; });
+    tell(now);
     recall_outdated(now);
     std::vector<AccountId> changed;
+    std::vector<std::pair<Seat, ClosingUsage>> served;  // After all returns, which make room.
     std::erase_if(reports_, [&](const auto& report) {
         const auto& [holder, usage] = report;
         const std::optional<Seat> seat = office_.books.seat_of(holder.second);
@@ -152,10 +171,16 @@ std::vector<AccountId> Covers::work(Instant now) {
         if (waits) return false;
         if (returned != 0)
             office_.commit(records::ClosingMoved{usage.key, holder.second, 0, returned});
-        const bool is_granted = serve(now, sessions_.all()[*seat], usage);
-        if (is_granted || returned != 0) changed.push_back(id);
+        if (returned != 0) changed.push_back(id);
+        served.emplace_back(*seat, usage);
         return true;
     });
+    for (const auto& [seat, usage] : served) {
+        if (serve(now, sessions_.all()[seat], usage)) changed.push_back(usage.key.account);
+    }
+    add_waiting(now, changed);
+    std::ranges::sort(changed);
+    changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
     return changed;
 }
 
@@ -191,15 +216,21 @@ bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
     const Bid bid = held > 0 ? usage.bid.with(book.bid_of(key, session.incarnation)) : usage.bid;
     const Quantity unspent = std::max<Quantity>(0, held - usage.resting);
     const auto lacking = [&](Quantity lots) { return std::max<Quantity>(0, lots - unspent); };
+    ArrayFit fit{};
     for (const Quantity lots : {lacking(usage.wanted), lacking(usage.wanted_min)}) {
-        if (is_free(usage, session.incarnation, lots, bid)) {
+        fit = fit_of(usage, session.incarnation, lots, bid);
+        if (fit == ArrayFit::free || fit == ArrayFit::takes_room) {
             grant(now, session, key, lots, bid);
+            if (fit == ArrayFit::takes_room) hold_back(now, session);
+            if (fit == ArrayFit::free) untold_.erase({key, session.incarnation});
             return true;
         }
         if (usage.wanted == usage.wanted_min) break;
     }
-    if (put_to_model(now, key, lacking(usage.wanted_min)) || book.in_transit != 0 ||
-        book.counted_twice != 0 || unspent > usage.wanted_min || has_unspent(key, session)) {
+    if (fit != ArrayFit::unasked) questions_.erase(key);
+    if ((fit == ArrayFit::unasked && put_to_model(now, key, lacking(usage.wanted_min))) ||
+        fit == ArrayFit::unsure || book.in_transit != 0 || book.counted_twice != 0 ||
+        unspent > usage.wanted_min || has_unspent(key, session)) {
         return false;
     }
     session.closings.push_back({.key = key,
@@ -207,6 +238,18 @@ bool Covers::serve(Instant now, Session& session, const ClosingUsage& usage) {
                                 .order_max = usage.wanted_min - 1,
                                 .bid = usage.bid});
     return false;
+}
+
+ArrayFit Covers::fit_of(const ClosingUsage& usage, Incarnation incarnation, Quantity lots,
+                        Bid bid) {
+    if (!has_arrays())
+        return is_free(usage, incarnation, lots, bid) ? ArrayFit::free : ArrayFit::unasked;
+    const Books& books = office_.books;
+    const Basis basis{books.reference(), books.account(usage.key.account), nullptr,
+                      office_.settings.price_threshold};
+    const Bid feared = at_worst(bid, usage.key, books.reference(), marks_);
+    const ArrayFit fit = fit_by_arrays(basis, marks_, usage.key, incarnation, lots, feared);
+    return fit == ArrayFit::beyond && feared != bid ? ArrayFit::unsure : fit;
 }
 
 // Orders that gateways have paid for are in no group here. So they must still fit the room without
@@ -221,14 +264,16 @@ bool Covers::can_judge(Instant now, const ClosingKey& key) const {
     const Safety& safety = states_[books.place_of(key.account)].safety;
     const double by_scenario = std::max(safety.least - safety.capacity.all, 0.0);
     const double paid = std::max(safety.fit.claimed, to_double(book.claimed)) + by_scenario;
-    if (safety.pending_run || paid > std::max(safety.fit.capacity + by_scenario, 0.0)) return false;
+    if (safety.pending_run ||
+        (!has_arrays() && paid > std::max(safety.fit.capacity + by_scenario, 0.0)))
+        return false;
     if (!marks_.doubts.has_any(Grade::jump)) return true;
     const auto has_jumped = [&](InstrumentId id) {
         return grade_of(id, books.reference(), marks_) == Grade::jump;
     };
-    const auto group = group_book(book, key.instrument, books.reference());
     return !has_jumped(key.instrument) &&
-           !(group && std::ranges::any_of(group->holdings, has_jumped, &Holding::instrument));
+           std::ranges::none_of(holdings_beside(book, key.instrument, books.reference()),
+                                has_jumped);
 }
 
 // It must take no room at the run's prices, none at the present ones, and none where doubted ones
@@ -298,9 +343,7 @@ void Covers::grant(Instant now, Session& session, const ClosingKey& key, Quantit
     questions_.erase(key);
     Grounds& kept = grounds_[{key, incarnation}] = {.until = now + grounds_kept_for};
     const Reference& reference = office_.books.reference();
-    const AccountBook group = group_book(book, key.instrument, reference).value_or(AccountBook{});
-    for (const Holding& each : group.holdings) {
-        const InstrumentId id = each.instrument;
+    for (const InstrumentId id : holdings_beside(book, key.instrument, reference)) {
         if (id != key.instrument)
             kept.quotes.emplace_back(id, Quote::of(id, reference.contract(id), marks_.ticks()));
     }
@@ -332,9 +375,13 @@ bool Covers::put_to_model(Instant now, const ClosingKey& key, Quantity lots) {
     const AccountBook& book = office_.books.account(key.account);
     const Quantity closable = -signed_quantity(key.side, book.position_in(key.instrument));
     const Quantity in_all = covered_lots(book, key) + lots;
-    if (book.outcome.source != model::Source::limit || lots == 0 || in_all > closable) return false;
+    if (!has_arrays() &&
+        (book.outcome.source != model::Source::limit || lots == 0 || in_all > closable))
+        return false;
+    // Arrays serve any number of lots.
+    const Quantity asked = has_arrays() ? 1 : in_all;
     Question& question = questions_[key];
-    if (question.lots != in_all) question = {in_all, book.run_started};
+    if (question.lots != asked) question = {asked, book.run_started};
     const bool is_open = book.run_completed <= question.after_run;
     if (is_open) question.until = now + question_kept_for;
     return is_open;

@@ -3,7 +3,7 @@
 // A gateway asks for cover when an order lacks budget. It is granted if the order, at its price and
 // beside all that is open or filled, needs no room in its group. The Room then counts those lots
 // as open orders until they are given back. If the model gives only a limit, the order is first
-// put to it, in the account's next run.
+// put to it, in the account's next run. If it gives arrays, every order needs cover.
 #pragma once
 
 #include <deque>
@@ -11,6 +11,7 @@
 
 #include "ledger/holders/account_states.h"
 #include "ledger/leases/sessions.h"
+#include "ledger/limits/array_fit.h"
 
 namespace headroom::ledger {
 
@@ -27,6 +28,8 @@ public:
     [[nodiscard]] bool waits_beyond(AccountId id, std::uint64_t run) const;
     // What a run that starts now is to ask about. Open orders come first.
     [[nodiscard]] std::vector<Position> closings_of(AccountId id) const;
+    // The same under a model that gives arrays. Only the instruments count.
+    [[nodiscard]] std::vector<Position> needed_arrays(AccountId id) const;
 
 private:
     using Holder = std::pair<ClosingKey, Incarnation>;
@@ -42,6 +45,18 @@ private:
         Instant until;
     };
 
+    // A grant that takes room, and waits for the account's budgets to make way.
+    struct Untold {
+        ClosingGrant grant;
+        Instant until;
+    };
+
+    [[nodiscard]] bool has_arrays() const { return marks_.model.source == model::Source::arrays; }
+    void hold_back(Instant now, Session& session);
+    void tell(Instant now);
+    void add_waiting(Instant now, std::vector<AccountId>& changed);
+    [[nodiscard]] ArrayFit fit_of(const ClosingUsage& usage, Incarnation incarnation, Quantity lots,
+                                  Bid bid);
     void recall_outdated(Instant now);
     [[nodiscard]] bool serve(Instant now, Session& session, const ClosingUsage& usage);
     [[nodiscard]] bool can_judge(Instant now, const ClosingKey& key) const;
@@ -58,6 +73,8 @@ private:
     std::map<Holder, ClosingUsage> reports_;  // The latest, until it has been dealt with.
     std::map<ClosingKey, Question> questions_;
     std::map<Holder, Grounds> grounds_;
+    std::map<Holder, Untold> untold_;
+    Instant review_at_;
 };
 
 }  // namespace headroom::ledger

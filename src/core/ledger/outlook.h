@@ -35,10 +35,14 @@ public:
     [[nodiscard]] Left room_after(const model::Outcome& run);
     // In the leader's present room, so these must be its prices.
     [[nodiscard]] LargestOrder largest(InstrumentId instrument, Side side, Price price) const;
+    // The same under a model that gives arrays, by a run that has those of all that is on order.
+    [[nodiscard]] LargestOrder largest(const model::Outcome& run, InstrumentId instrument,
+                                       Side side, Price price);
     // What one lot of it counts for against a margin limit.
     [[nodiscard]] double charge(InstrumentId instrument, Side side, Price price) const;
 
 private:
+    [[nodiscard]] AccountBook book_after(const model::Outcome& run) const;
     void add(const OpenLots& order, model::Losses& losses) const;
 
     const Reference& reference_;

@@ -17,7 +17,7 @@ void append(const Group& group, Outcome& outcome) {
 
 Result<std::vector<Group>> groups_of(const Outcome& outcome) {
     std::vector<Group> groups;
-    if (!has_groups(outcome.source)) return groups;
+    if (!has_groups(outcome.source) || outcome.source == Source::arrays) return groups;
     const auto whole = [](float number) {
         return static_cast<std::uint32_t>(number >= 0 && number < 0x1p24F ? number : 0);
     };
@@ -40,6 +40,7 @@ Result<std::vector<Group>> groups_of(const Outcome& outcome) {
 
 GroupSums::GroupSums(const Outcome& outcome) : is_by_instrument_(outcome.source == Source::limit) {
     if (!has_groups(outcome.source)) return;
+    if (outcome.source == Source::arrays) arrays_.emplace(outcome.slack);
     for (const Group& group : groups_of(outcome).value_or(std::vector<Group>{})) {
         for (const InstrumentId id : group.members) places_[id] = sums_.size();
         sums_.push_back({.slack = group.slack});
@@ -55,7 +56,30 @@ void GroupSums::add_to_group(Part part, InstrumentId id, const Contract& contrac
     sum.worst[raw(part)] += losses[worst_cell];
 }
 
+// A fill's loss with no move is its own, and an order's is what its price costs if it fills.
+void GroupSums::add_to_arrays(Part part, InstrumentId id, const Contract& contract,
+                              const CellLosses& losses, const Lots& lots) {
+    if (!arrays_ || !arrays_->has(id)) {
+        lacks_arrays_ = true;
+    } else if (part == Part::fills) {
+        arrays_->add_fill(id, contract, lots.price, sign_of(lots.side) * lots.count);
+        by_cells_[raw(part)] += losses[worst_cell] - losses[still];
+    } else {
+        double cost_max = lots.count != 0 ? losses[still] / lots.count : 0;
+        if (lots.bid_max != -HUGE_VAL) {
+            const double market = sign_of(lots.side) * value_of(contract, lots.price);
+            cost_max = std::max(cost_max, (lots.bid_max - market) * contract.multiplier);
+        }
+        arrays_->add_orders(id, contract, lots.price, lots.side,
+                            {lots.count, losses[still], cost_max});
+        by_cells_[raw(part)] += losses[worst_cell];
+    }
+}
+
 double GroupSums::spared(Part part) const {
+    if (arrays_ && part == Part::fills) return by_cells_[raw(part)] - arrays_->need_of_fills();
+    if (arrays_ && part == Part::open_orders)
+        return by_cells_[raw(part)] - arrays_->need_of_orders();
     double spared = 0;
     for (const Sum& sum : sums_) {
         double before = part == Part::fills ? 0 : -HUGE_VAL;

@@ -10,6 +10,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/result.h"
+#include "model/arrays.h"
 #include "model/losses.h"
 #include "model/run.h"
 
@@ -35,7 +36,16 @@ class GroupSums {
 public:
     enum class Part : std::uint8_t { fills, open_orders, moves };
 
+    // What some losses are of. Only a model's own arrays need to know.
+    struct Lots {
+        Price price;  // Of the underlying.
+        Side side = Side::buy;
+        double count = 0;
+        double bid_max = -HUGE_VAL;  // As in a ledger's Lot, if their prices differ.
+    };
+
     GroupSums() = default;
+    // One with arrays must outlive this.
     explicit GroupSums(const Outcome& outcome);
 
     // The worst of the losses must be set.
@@ -43,7 +53,18 @@ public:
         if (!sums_.empty()) [[unlikely]]
             add_to_group(part, id, contract, losses);
     }
+    void add(Part part, InstrumentId id, const Contract& contract, const CellLosses& losses,
+             const Lots& lots) {
+        if (arrays_) [[unlikely]]
+            return add_to_arrays(part, id, contract, losses, lots);
+        add(part, id, contract, losses);
+    }
+    // Null unless the model gives them, and has for all that was added.
+    [[nodiscard]] const ArraySums* arrays() const {
+        return arrays_ && !lacks_arrays_ ? &*arrays_ : nullptr;
+    }
     // How much less this part needs than the sum of its worst cells, on top of the earlier parts.
+    // By arrays it may need more.
     [[nodiscard]] double spared(Part part) const;
 
 private:
@@ -56,7 +77,12 @@ private:
 
     void add_to_group(Part part, InstrumentId id, const Contract& contract,
                       const CellLosses& losses);
+    void add_to_arrays(Part part, InstrumentId id, const Contract& contract,
+                       const CellLosses& losses, const Lots& lots);
 
+    std::optional<ArraySums> arrays_;
+    std::array<double, parts> by_cells_{};  // The margin that the cells give what has arrays.
+    bool lacks_arrays_ = false;
     bool is_by_instrument_ = false;
     boost::unordered_flat_map<InstrumentId, std::size_t> places_;
     std::vector<Sum> sums_;

@@ -26,7 +26,8 @@ Inquiry::Inquiry(Portfolio portfolio, std::span<const Position> closings)
 
 std::optional<Result<Outcome>> Inquiry::take(Result<Outcome> answer) {
     if (margins_.empty()) {
-        if (!answer || answer->limit <= Money{} - money_max) return answer;
+        if (!answer || answer->limit <= Money{} - money_max || answer->source == Source::arrays)
+            return answer;
         outcome_ = *answer;
     }
     const bool counts = answer && answer->limit > Money{} - money_max;

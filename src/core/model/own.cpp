@@ -70,15 +70,29 @@ Result<Outcome> with_groups(Outcome outcome, std::span<const GroupFigures> group
     return outcome;
 }
 
+Result<Outcome> by_arrays(Money equity, const Figures& figures, const Portfolio& portfolio,
+                          const RunNames& names, std::span<const Position> needed) {
+    Outcome outcome{.equity = equity, .source = Source::arrays};
+    const auto margin = pack_arrays(figures.arrays, portfolio, names, needed, outcome.slack);
+    if (!margin) return tl::unexpected(margin.error());
+    if (!(*margin < to_double(money_max))) return Outcome{.limit = Money{} - money_max};
+    outcome.limit = equity - money_above(*margin);
+    if (figures.limit < to_double(outcome.limit)) outcome.limit = money_below(figures.limit);
+    outcome.limit = std::max(outcome.limit, Money{} - money_max);
+    return outcome;
+}
+
 }  // namespace
 
 const Model own_groups{worst_cells, {}, nullptr, Source::groups};
+const Model own_arrays{worst_cells, {}, nullptr, Source::arrays};
 const Model own_limit{worst_cells, {}, nullptr, Source::limit};
 const Model own_slack{same_cells, corner_cells, nullptr, Source::slack};
 
 const Model& model_of(Source source) {
     if (source == Source::built_in) return stand_in;
     if (source == Source::groups) return own_groups;
+    if (source == Source::arrays) return own_arrays;
     return source == Source::limit ? own_limit : own_slack;
 }
 
@@ -106,10 +120,11 @@ ByCell losses_by_cell(const Portfolio& portfolio) {
 }
 
 Result<Outcome> outcome_from(const Figures& figures, const Portfolio& portfolio, Source source,
-                             const RunNames& names) {
+                             const RunNames& names, std::span<const Position> needed) {
     if (!figures.refusal.empty()) return failure("it says {}", figures.refusal);
     const std::optional<Money> equity = equity_of(portfolio);
     if (!equity) return Outcome{.limit = Money{} - money_max};
+    if (source == Source::arrays) return by_arrays(*equity, figures, portfolio, names, needed);
     if (!(figures.limit <= to_double(*equity) + rounding_of(*equity))) {
         return failure("its limit of {} is above the equity of {:.2f}", figures.limit,
                        to_double(*equity));

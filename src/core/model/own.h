@@ -1,6 +1,7 @@
 // A firm's own model, which is a program that risk workers run. See docs/own-model.md.
 #pragma once
 
+#include "model/arrays.h"
 #include "model/model.h"
 #include "protocol/risk.h"
 
@@ -9,6 +10,7 @@ namespace headroom::model {
 // One scenario, in which each instrument does its worst. So charges add up.
 extern const Model own_limit;
 extern const Model own_groups;
+extern const Model own_arrays;
 // One scenario for each cell, with every underlying in it.
 extern const Model own_slack;
 
@@ -36,12 +38,13 @@ struct Figures {
     std::vector<double> slack;
     std::string refusal;                       // Instead of the others.
     Result<std::vector<GroupFigures>> groups;  // Only Source::groups needs them.
+    std::vector<ArrayGroup> arrays;            // With these, a `limit` of HUGE_VAL stands for none.
 };
 
 // What is held is valued by us, so that no answer can give an account more than it could have: a
 // limit above equity is refused, and slack is cut to what the portfolio's own losses leave.
 Result<Outcome> outcome_from(const Figures& figures, const Portfolio& portfolio, Source source,
-                             const RunNames& names = {});
+                             const RunNames& names = {}, std::span<const Position> needed = {});
 
 std::vector<UnheldMember> unheld_members(const Figures& figures, const Portfolio& portfolio,
                                          const RunNames& names);

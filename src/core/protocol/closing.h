@@ -14,7 +14,8 @@ enum class Right : std::uint8_t {
     close,  // A reduce-only order needs it.
     trade,  // Any other order needs it, if its account's terms count its lots.
     // Under a firm's model that has no scenarios, it stands in for an order's budget: the ledger
-    // has found that these lots raise no margin, and counts them itself while the right is out.
+    // has found that these lots raise no margin, or that they fit by the model's arrays. It counts
+    // them itself while the right is out.
     cover,
     // No right, but the Bid of the cover beside it. It is kept as a stake, with the two amounts as
     // its totals, so that it is journalled with that cover and ends with it.
@@ -54,7 +55,8 @@ struct Bid {
 struct CoverGrounds {
     float price = NAN;  // Of the underlying.
     float volatility = 0;
-    std::uint32_t is_stopped = 0;  // The account.
+    std::uint16_t is_stopped = 0;  // The account.
+    std::uint16_t takes_room = 0;  // Only under a model that gives arrays.
 };
 
 struct ClosingKey {

@@ -43,7 +43,7 @@ struct RunRequest {
     std::uint8_t overnight = 0;  // It wants the model's opening run, which takes no slot.
     // The account's last run was given up, so this one is not to hold up any other.
     std::uint8_t is_suspect = 0;
-    std::vector<Position> closings;  // See model::Inquiry.
+    std::vector<Position> closings;  // See model::Inquiry, or model::pack_arrays().
 };
 
 struct RunReply {

@@ -3,14 +3,20 @@
 
 #include "audit/findings.h"
 #include "history/history.h"
+#include "model/arrays.h"
 
 namespace headroom::audit {
+
+// A firm's model that gives arrays. Any thread may ask it.
+using ArraySource =
+    std::function<std::vector<model::ArrayGroup>(const model::Portfolio&, const RunNames&)>;
 
 struct Options {
     unsigned threads = 1;  // Zero takes every core. With one, no thread is started.
     // Audits only the accounts whose id % share_count is share_index.
     std::uint32_t share_index = 0;
     std::uint32_t share_count = 1;
+    ArraySource arrays;  // If the cluster ran under such a model.
 };
 
 // Fails only if the history is malformed. Broken promises are findings.

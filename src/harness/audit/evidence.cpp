@@ -62,6 +62,7 @@ Evidence::Evidence(const History& history, Reference reference_data, const Optio
     : setup(history.setup),
       settings(setup.settings),
       reference(std::move(reference_data)),
+      arrays(options.arrays),
       cells(cells_by_instrument(reference)),
       clocks(align_clocks(history)),
       outages(read_outages(history, clocks)),

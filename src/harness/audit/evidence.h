@@ -33,6 +33,7 @@ struct Evidence {
     const history::Setup& setup;
     const Settings& settings;
     Reference reference;
+    ArraySource arrays;
     std::vector<model::Cells> cells;  // By instrument.
     Clocks clocks;
     std::vector<Outage> outages;

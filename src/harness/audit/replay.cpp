@@ -4,6 +4,7 @@
 
 #include "audit/causes.h"
 #include "audit/central_checker.h"
+#include "audit/own_model.h"
 #include "audit/suspicions.h"
 
 namespace headroom::audit {
@@ -60,7 +61,7 @@ public:
           charges_(charges),
           findings_(findings),
           orders_(read_orders(evidence, account, story, findings)),
-          exposure_(story, orders_, /*nets=*/true),
+          exposure_(story, orders_, /*nets=*/!evidence.arrays),
           use_(evidence),
           room_(evidence, account),
           causes_(evidence, account, orders_, exposure_, use_),
@@ -125,12 +126,31 @@ private:
     }
 
     void take(const Step& step) {
+        if (evidence_.arrays) return take_modelled(step);
         if (step.kind == StepKind::check) return judge(step, orders_.checks[step.index]);
         if (step.kind == StepKind::computed) return compute(story_.computed[step.index]);
         if (step.kind == StepKind::completed) complete(story_.completed[step.index]);
         apply(step);
         if (step.kind == StepKind::books) result_.charges_at_books = exposure_.charges();
         if (step.time_ns >= moments_.books_ns) note_exposure(step.time_ns);
+    }
+
+    // No ideal checker has the model, so nothing is said of the orders that were denied.
+    void take_modelled(const Step& step) {
+        const Change change = exposure_.take(step);
+        modelled_.take(step, change);
+        if (step.time_ns >= moments_.books_ns) {
+            const double doubt = modelled_.is_at_rest(step.time_ns) ? 0.01 : HUGE_VAL;
+            result_.exposure.include(-doubt, doubt);
+        }
+        if (step.kind != StepKind::check) return;
+        const Check& check = orders_.checks[step.index];
+        Flow flow = count_answer(*check.order, findings_);
+        flow.approved = check.approval != no_approval ? 1 : 0;
+        if (flow.approved != 0) check_lease(step.time_ns, check);
+        if (change.order != no_approval) modelled_.judge(step.time_ns, change, findings_);
+        window_of(step.time_ns - check.order->intended_before_ns, findings_) += flow;
+        result_.flow += flow;
     }
 
     void apply(const Step& step) {
@@ -451,6 +471,7 @@ private:
     Causes causes_;
     CentralChecker ideal_;
     CentralChecker floor_;
+    ModelledAccount modelled_{evidence_, account_, story_};
     std::size_t step_ = 0;
     const Limit* in_force_ = nullptr;
     std::optional<Pending> pending_;

@@ -1,5 +1,7 @@
 #include "audit/run_check.h"
 
+#include "audit/own_model.h"
+
 namespace headroom::audit {
 namespace {
 
@@ -18,6 +20,7 @@ class RunChecker {
 public:
     RunChecker(const Evidence& evidence, AccountId account, Story& story, Findings& findings)
         : evidence_(evidence),
+          account_(account),
           name_(evidence.name_of(account)),
           story_(story),
           findings_(findings) {
@@ -93,7 +96,7 @@ private:
     void compare_with_model(Limit& limit) {
         const Run& run = story_.runs[limit.run];
         limit.cash = money_above(cash_) + limit.transferred;
-        const double modelled = to_double(model::limit_from_tables({limit.cash, run.holdings}));
+        const double modelled = modelled_limit(limit);
         const double tolerance =
             absolute_tolerance +
             relative_tolerance * (turnover_ + std::abs(modelled) + std::abs(to_double(limit.cash)));
@@ -107,6 +110,16 @@ private:
             // A cap on the limit itself, which older systems had, is all in the run test.
             if (evidence_.setup.counts_by_scenario) limit.equity_cap = equity_of(limit) + excess;
         }
+    }
+
+    double modelled_limit(Limit& limit) const {
+        const std::vector<model::Holding>& holdings = story_.runs[limit.run].holdings;
+        if (!evidence_.arrays) return to_double(model::limit_from_tables({limit.cash, holdings}));
+        Lots lots;
+        for (const model::Holding& each : holdings)
+            lots[each.instrument] = static_cast<double>(each.quantity);
+        limit.margin = Clearing(evidence_, account_, holdings).margin(lots);
+        return equity_of(limit) - limit.margin;
     }
 
     [[nodiscard]] double equity_of(const Limit& limit) const {
@@ -132,6 +145,7 @@ private:
     }
 
     const Evidence& evidence_;
+    AccountId account_;
     const std::string& name_;
     Story& story_;
     Findings& findings_;

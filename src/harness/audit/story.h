@@ -24,6 +24,7 @@ struct Limit {
     Money transferred;                // Deposits less withdrawals, so far.
     std::int64_t crossed_ns = never;  // When prices first passed the threshold while in force.
     double equity_cap = INFINITY;     // An operator's, if it lowers this limit.
+    double margin = 0;                // Only by a model's arrays.
 };
 
 struct Fill {

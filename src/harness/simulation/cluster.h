@@ -5,7 +5,7 @@
 #include <set>
 
 #include "archive/archiver.h"
-#include "audit/findings.h"
+#include "audit/audit.h"
 #include "journal/keeper.h"
 #include "journal/memory_disk.h"
 #include "journal/replica.h"
@@ -34,6 +34,7 @@ struct Blueprint {
     Duration run_time_per_holding = 20ms;
     archive::ArchiverSizes archiver_sizes{1 << 10, 4 << 10, 200ms};
     ledger::Policies policies = ledger::best_policies;
+    audit::ArraySource arrays;          // If its model gives them.
     std::optional<PostalService> post;  // Without it, ledgers have no lenders.
     bool lenders_spin = true;
     // If set, each shard has a thread, which may take so long to notice a message.

@@ -133,7 +133,8 @@ Result<audit::Findings> Cluster::finish() {
         setup.hop_ns = (network.delay_max + (network.centre_trip + network.site_trip) / 2).count();
     add_credit_periods(*tool_, setup);
     recorder_.write(setup);
-    return recorder_.history().and_then([](const auto& history) { return audit::audit(history); });
+    return recorder_.history().and_then(
+        [&](const auto& history) { return audit::audit(history, {.arrays = blueprint_.arrays}); });
 }
 
 }  // namespace headroom::sim

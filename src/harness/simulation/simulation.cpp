@@ -6,6 +6,7 @@
 #include "simulation/archiving.h"
 #include "simulation/changes.h"
 #include "simulation/checks.h"
+#include "simulation/clearer.h"
 #include "simulation/conduct.h"
 #include "simulation/credit.h"
 #include "simulation/deficit_watch.h"
@@ -53,7 +54,11 @@ bool has_slow_links(std::uint64_t seed) { return seed % 43 < 10; }
 bool loses_exchanges(std::uint64_t seed) { return seed % 31 < 6; }
 bool has_terms(std::uint64_t seed) { return seed % 59 < 12; }
 bool corrects(std::uint64_t seed) { return seed % 37 < 8 && !imports_late(seed); }
-bool has_credit(std::uint64_t seed) { return seed % 41 < 12; }
+bool has_clearer(std::uint64_t seed) {
+    return seed >= first_clearer_seed && seed < first_tick_seed;
+}
+// The audit counts credit by the built-in model.
+bool has_credit(std::uint64_t seed) { return seed % 41 < 12 && !has_clearer(seed); }
 bool has_shard_threads(std::uint64_t seed) { return seed % 83 >= 58; }
 bool has_carry(std::uint64_t seed) { return seed % 103 >= 90; }
 bool has_spreads(std::uint64_t seed) { return seed % 101 >= 60 && seed % 101 < 88; }
@@ -267,6 +272,20 @@ void schedule_storm(Cluster& cluster, Traders& traders, Random& random, std::uin
     if (has_spreads(seed)) traders.trade_spreads(stormy_time, Random(seed).spread(8ms, 50ms));
 }
 
+Result<> finish_under_a_clearer(Cluster& cluster, Traders& traders, Random& random,
+                                Duration still_at) {
+    cluster.world().run_for(std::max(still_at - cluster.world().now(), Duration{}));
+    return require_approvals(cluster, traders)
+        .and_then([&] {
+            cluster.tool().confirm_doubted_prices();
+            cluster.world().run_for(2s);
+            return settle(cluster);
+        })
+        .and_then([&] { return rush_under_a_clearer(cluster, traders, random); })
+        .and_then([&] { return cluster.finish(); })
+        .and_then(judge);
+}
+
 Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& outcome) {
     if (auto ready = cluster.wait_until_ready(recovery_time_max); !ready) return ready;
     if (auto open = chooses_venues(seed) ? open_venues(cluster) : Result<>{}; !open) return open;
@@ -291,6 +310,7 @@ Result<> play(Cluster& cluster, Random& random, std::uint64_t seed, Outcome& out
 
     cluster.world().narrate("all faults are repaired");
     const Duration still_at = cluster.world().now() + Market::shock_length_max - shock_margin;
+    if (has_clearer(seed)) return finish_under_a_clearer(cluster, traders, random, still_at);
     // They are of no kind that moves prices.
     std::deque<Faults> more_faults;
     const auto later_faults = [&]() -> Faults& { return more_faults.emplace_back(cluster); };
@@ -410,6 +430,11 @@ Blueprint blueprint_of(std::uint64_t seed, Random& random) {
         blueprint.has_adapters = true;
         blueprint.adapters_send_ahead = seed % 8 != 0;
         return blueprint;
+    }
+    if (has_clearer(seed)) {
+        set_clearer(blueprint, static_cast<Clearer>(seed / 3 % 3));
+        blueprint.run_time = random.spread(2ms, 100ms);
+        blueprint.run_time_per_holding = {};
     }
     if (imports_late(seed)) add_late_entries(blueprint);
     if (has_lenders(seed)) add_lenders(blueprint, seed);

@@ -25,7 +25,7 @@ Result<runtime::Reply<ShardView>> ask_shard(runtime::Client& client,
 // Has a risk worker do a run that no ledger hears of.
 Result<model::Outcome> ask_worker(runtime::Client& client, NodeId worker,
                                   const model::Portfolio& portfolio, RunNames names,
-                                  Duration timeout);
+                                  Duration timeout, std::vector<Position> needed = {});
 
 std::optional<PriceView> ask_prices(runtime::Client& client, NodeId gateway);
 // What is wrong with a gateway's prices, to follow other words about it. Empty if nothing lasting

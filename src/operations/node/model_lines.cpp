@@ -61,6 +61,58 @@ Result<std::vector<model::GroupFigures>> read_groups(Json& list) {
     return groups;
 }
 
+using Numbers = std::initializer_list<std::pair<const char*, double*>>;
+
+// One that is missing keeps its default. A misspelt one must not, as that would lose its charge.
+Result<> read_numbers(const Json& object, Numbers numbers,
+                      std::initializer_list<std::string_view> others) {
+    for (const auto& [name, value] : object.items()) {
+        if (std::ranges::count(others, name) != 0) continue;
+        const auto known = std::ranges::find(numbers, name, &Numbers::value_type::first);
+        if (known == numbers.end()) return failure("has the unknown field {}", excerpt(name));
+        if (!value.is_number()) return failure("needs a number for its {}", name);
+        *known->second = value.get<double>();
+    }
+    return {};
+}
+
+Result<> read_array_group(Json& json, model::ArrayGroup& group) {
+    if (!json.is_object() || !json["instruments"].is_array())
+        return failure("needs a list of instruments");
+    for (Json& each : json["instruments"]) {
+        model::LotArray& lot = group.instruments.emplace_back();
+        if (!each.is_object() || !each["symbol"].is_string() || !each["losses"].is_array() ||
+            !read_list(each["losses"], &Json::is_number, lot.losses)) {
+            return failure("needs a symbol and a list of numbers as losses, for instrument {}",
+                           group.instruments.size() - 1);
+        }
+        each["symbol"].get_to(lot.symbol);
+        const Numbers numbers{{"delta", &lot.delta},
+                              {"charge", &lot.charge},
+                              {"long_minimum", &lot.long_minimum},
+                              {"short_minimum", &lot.short_minimum}};
+        if (auto read = read_numbers(each, numbers, {"symbol", "losses"}); !read)
+            return failure("has {}, which {}", excerpt(lot.symbol), read.error());
+    }
+    return read_numbers(
+        json,
+        {{"rank", &group.rank}, {"offset", &group.offset}, {"spread_charge", &group.spread_charge}},
+        {"name", "instruments"});
+}
+
+Result<model::Figures> read_arrays(Json& answer) {
+    if (!answer["groups"].is_array()) return failure("its answer has no list of groups");
+    if (!answer["limit"].is_null() && !answer["limit"].is_number())
+        return failure("its limit is not a number");
+    model::Figures figures{.limit = answer["limit"].is_null() ? HUGE_VAL
+                                                              : answer["limit"].get<double>()};
+    for (Json& each : answer["groups"]) {
+        if (auto read = read_array_group(each, figures.arrays.emplace_back()); !read)
+            return failure("group {} {}", figures.arrays.size() - 1, read.error());
+    }
+    return figures;
+}
+
 }  // namespace
 
 std::string question_line(std::uint64_t id, const model::Portfolio& portfolio,
@@ -78,7 +130,7 @@ std::string question_line(std::uint64_t id, const model::Portfolio& portfolio,
            '\n';
 }
 
-Result<model::Figures> read_answer(std::uint64_t id, std::string_view line) {
+Result<model::Figures> read_answer(std::uint64_t id, std::string_view line, model::Source source) {
     Json answer = Json::parse(line, nullptr, false);
     if (!answer.is_object()) return failure("its answer is not a JSON object: {}", excerpt(line));
     if (answer["id"] != id) return failure("its answer lacks the id {}: {}", id, excerpt(line));
@@ -86,6 +138,7 @@ Result<model::Figures> read_answer(std::uint64_t id, std::string_view line) {
         return model::Figures{
             .refusal = excerpt(error.is_string() ? error.get_ref<const std::string&>() : line)};
     }
+    if (source == model::Source::arrays) return read_arrays(answer);
     if (!answer["limit"].is_number()) return failure("its answer has no limit: {}", excerpt(line));
     model::Figures figures{.limit = answer["limit"].get<double>()};
     if (!read_list(answer["slack"], &Json::is_number, figures.slack)) {

@@ -9,6 +9,7 @@ namespace headroom::node {
 std::string question_line(std::uint64_t id, const model::Portfolio& portfolio,
                           const RunNames& names);
 
-Result<model::Figures> read_answer(std::uint64_t id, std::string_view line);
+Result<model::Figures> read_answer(std::uint64_t id, std::string_view line,
+                                   model::Source source = model::Source::groups);
 
 }  // namespace headroom::node

@@ -203,7 +203,7 @@ private:
         }
         auto outcome = run.inquiry.take(answer->and_then([&](const model::Figures& figures) {
             return model::outcome_from(figures, run.inquiry.question(), file_.risk_model,
-                                       run.task.names);
+                                       run.task.names, run.task.closings);
         }));
         if (!outcome) ask(now, run, run.question + later_question_step);
         return outcome;
@@ -212,7 +212,7 @@ private:
     std::optional<Result<model::Figures>> poll(Instant now, Run& run) const {
         const auto line = run.program->poll(now);
         if (!line) return tl::unexpected(line.error());
-        if (*line) return read_answer(run.question, **line);
+        if (*line) return read_answer(run.question, **line, file_.risk_model);
         const Duration took = now - run.program->asked_at();
         if (took >= file_.risk_timeout) {
             return failure("it gave no answer in {} (risk.timeout)",

@@ -1,6 +1,7 @@
 #include "operate/what_if.h"
 
 #include "ledger/books/account_book.h"
+#include "ledger/limits/array_fit.h"
 #include "model/own.h"
 #include "operate/credit.h"
 #include "operate/fields.h"
@@ -115,15 +116,29 @@ void move_prices(const Question& question, const Reference& reference, std::vect
     }
 }
 
+// Under a model that gives arrays, a run must keep those of all that is on order or in question.
+std::vector<Position> needed_arrays(const Session& session, const ledger::RoomView& room,
+                                    const Question& question) {
+    std::vector<Position> needed;
+    if (session.file().risk_model != model::Source::arrays) return needed;
+    for (const InstrumentId id :
+         ledger::instruments_on_order({.closings = room.closings, .resting = room.adopted}))
+        needed.push_back({id});
+    if (question.order) needed.push_back({question.order->instrument});
+    return needed;
+}
+
 Result<model::Outcome> outcome_of(Session& session, AccountId account,
-                                  const model::Portfolio& portfolio, Duration timeout) {
+                                  const model::Portfolio& portfolio, Duration timeout,
+                                  std::vector<Position> needed = {}) {
     const config::ClusterFile& file = session.file();
     if (file.risk_model == model::Source::built_in) return model::stand_in.opening_run(portfolio);
     const auto worker =
         session.client().ask<runtime::Pong>(file.nodes(Role::risk), runtime::Ping{}, timeout);
     if (!worker) return failure("no risk worker answers");
     return cluster::ask_worker(session.client(), worker->from, portfolio,
-                               model::names_of(*session.reference(), account, portfolio), timeout);
+                               model::names_of(*session.reference(), account, portfolio), timeout,
+                               std::move(needed));
 }
 
 Figures figures_of(const model::Outcome& outcome, ledger::Outlook& outlook, AccountRow row) {
@@ -193,7 +208,9 @@ Result<OrderFit> fit_of(const Trial& trial, std::optional<Quantity> lots,
                         const model::Outcome& before, bool& lacks_credit) {
     Session& session = trial.session;
     const InstrumentId id = trial.lot.instrument;
-    OrderFit fit{lots.value_or(0), outlook.largest(id, trial.side, trial.price)};
+    const bool has_arrays = before.source == model::Source::arrays;
+    OrderFit fit{lots.value_or(0), has_arrays ? outlook.largest(before, id, trial.side, trial.price)
+                                              : outlook.largest(id, trial.side, trial.price)};
     fit.bound(room.lots_by_power, room.lots_by_power, "its buying power");
     const auto credit = look_at_credit(session, std::min(trial.timeout, credit_patience));
     lacks_credit = !credit;
@@ -205,7 +222,7 @@ Result<OrderFit> fit_of(const Trial& trial, std::optional<Quantity> lots,
                         {money_above(outlook.charge(id, trial.side, trial.price)),
                          lot_value(traded, trial.lot.contract.multiplier)});
     }
-    if (session.file().risk_model != model::Source::built_in) {
+    if (session.file().risk_model != model::Source::built_in && !has_arrays) {
         const double now = outlook.room_after(before).max;
         const double least = std::min(now, 0.0) - 0.005;
         const auto bounded = bound_by_model(fit, now - least, [&](Quantity quantity) {
@@ -248,7 +265,12 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
     model::Portfolio portfolio{.cash = row.cash};
     for (const Position& each : detail.positions)
         portfolio.holdings.push_back(holding_of(each.instrument, each.quantity));
-    const auto before = outcome_of(session, row.account, portfolio, timeout);
+    const std::vector<Position> needed = needed_arrays(session, held->room, *question);
+    for (const Position& each : needed) {
+        if (reference.is_listed(each.instrument))
+            std::ignore = add_fill(portfolio, holding_of(each.instrument, 0), {});
+    }
+    const auto before = outcome_of(session, row.account, portfolio, timeout, needed);
     if (!before) return tl::unexpected(before.error());
     const model::Model& model = model::model_of(session.file().risk_model);
     std::vector<Price> ticks = prices.ticks(reference);
@@ -279,7 +301,7 @@ Result<WhatIf> what_if(Session& session, std::map<std::string, std::string> text
             each.underlying_price = ticks[index_of(each.contract.underlying)];
         outlook.emplace(reference, model, ticks, held->room, held->gateways);
     }
-    return outcome_of(session, row.account, portfolio, timeout)
+    return outcome_of(session, row.account, portfolio, timeout, needed)
         .map([&](const model::Outcome& after) {
             answer.then = figures_of(after, *outlook, row);
             return answer;

@@ -90,8 +90,8 @@ void visit_placement(std::string_view role, PlacementType& placement, Visitor&& 
 
 // The words for an enumerated setting, in the order of its values.
 constexpr auto words_of(AnswerWhen /*type*/) { return answer_when_names; }
-constexpr std::array<std::string_view, 4> words_of(model::Source /*type*/) {
-    return {"built-in", "limit", "slack", "groups"};
+constexpr std::array<std::string_view, 5> words_of(model::Source /*type*/) {
+    return {"built-in", "limit", "slack", "groups", "arrays"};
 }
 
 }  // namespace headroom::config

@@ -63,8 +63,8 @@ void check_topology(Rules& rules, const ClusterFile& file) {
 void check_model(Rules& rules, const ClusterFile& file) {
     const bool is_own = file.risk_model != model::Source::built_in;
     rules.require(is_own != file.risk_command.empty(), {"risk.command", "risk.model"},
-                  "your own model needs both risk.command, and a risk.model of \"groups\", "
-                  "\"limit\" or \"slack\"");
+                  "your own model needs both risk.command, and a risk.model of \"arrays\", "
+                  "\"groups\", \"limit\" or \"slack\"");
     rules.within("risk.timeout", file.risk_timeout, 100ms, 1h);
     rules.require(!is_own || file.history_folder.empty(), {"cluster.history_folder"},
                   "history_folder is for the audit, which knows only the built-in model");

@@ -42,6 +42,7 @@ struct ClosingStake {
     Quantity returned = 0;
 
     [[nodiscard]] Quantity held() const { return granted - returned; }
+    [[nodiscard]] bool is_out() const { return key.right != Right::bid && held() != 0; }
 };
 
 struct Holding {

@@ -64,8 +64,12 @@ void Reopening::open(Instant now, AccountId id) {
     const std::size_t seats = with_.sessions.all().size();
     if (is_for_all) with_.holders.wake(id).allocation.seats.entries.reserve(seats);
     for (Seat seat = 0; seat < seats; ++seat) {
+        const auto has_right = [&](const ClosingStake& stake) {
+            return stake.is_out() && stake.incarnation == with_.sessions.all()[seat].incarnation;
+        };
         if (with_.audience.has_begun(seat) &&
-            (is_for_all || books.account(id).stake_of(seat).claim() != Money{}))
+            (is_for_all || books.account(id).stake_of(seat).claim() != Money{} ||
+             std::ranges::any_of(books.account(id).closings, has_right)))
             greet(now, seat, id);
     }
     take_use(now, id, latest_[place]);

@@ -11,6 +11,10 @@ void Audience::narrow(Cards* cards) {
         for (const auto& [seat, stake] : books.account(id).stakes) {
             if (stake.claim() != Money{}) listener(seat).held.insert(id);
         }
+        for (const ClosingStake& stake : books.account(id).closings) {
+            const std::optional<Seat> seat = books.seat_of(stake.incarnation);
+            if (seat && stake.is_out()) listener(*seat).held.insert(id);
+        }
         for (const auto& [seat, seated] : states_[place].allocation.seats)
             listener(seat).held.insert(id);
         const Terms told = states_[place].safety.told;

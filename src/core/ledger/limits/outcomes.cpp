@@ -13,6 +13,14 @@ Result<> check_outcome(const model::Outcome& outcome) {
     if (outcome.limit < least || outcome.limit > outcome.equity || outcome.equity > money_max) {
         return failure("its limit or equity is out of range");
     }
+    if (outcome.source == model::Source::arrays) {
+        const auto is_finite = [](float number) { return std::isfinite(number); };
+        if (outcome.slack.size() <= model::group_numbers_max &&
+            std::ranges::all_of(outcome.slack, is_finite) &&
+            model::ArraySums(outcome.slack).is_well_formed())
+            return {};
+        return failure("its arrays are malformed");
+    }
     if (model::has_groups(outcome.source)) {
         if (outcome.slack.size() > model::group_numbers_max)
             return failure("it has too many groups");
@@ -31,6 +39,7 @@ bool add_prices(const Reference& reference, const model::Portfolio& portfolio,
                 records::RunCompleted& run) {
     using records::RunPrice;
     for (const model::Holding& holding : portfolio.holdings) {
+        if (holding.quantity == 0) continue;  // The model was only asked about it.
         run.prices.push_back({holding.contract.underlying, 0, holding.underlying_price});
         const double volatility = holding.contract.volatility;
         if (holding.contract.is_option() &&

@@ -130,8 +130,8 @@ private:
 // What some orders lose together.
 class Load {
 public:
-    Load(const Reference& reference, model::GroupSums groups)
-        : reference_(reference), groups_(std::move(groups)) {}
+    Load(const Reference& reference, const Marks& marks, model::GroupSums groups)
+        : reference_(reference), marks_(marks), groups_(std::move(groups)) {}
 
     void add(const Valued& each, double times) {
         if (each.netted)
@@ -141,7 +141,9 @@ public:
         for (double& loss : losses) loss *= times;
         model::add(losses_, losses, *each.cells);
         const InstrumentId id = each.order->instrument;
-        groups_.add(part, id, reference_.contract(id), losses);
+        groups_.add(part, id, marks_.live(id, reference_.contract(id)), losses,
+                    {marks_.price(marks_.underlyings().slot_of(id)), each.order->side,
+                     times * (1 - loss_rounding) * each.order->quantity});
         spared_.reset();
     }
     double over(const model::Losses& room, std::size_t scenario) {
@@ -159,6 +161,7 @@ private:
     static constexpr auto part = model::GroupSums::Part::open_orders;
 
     const Reference& reference_;
+    const Marks& marks_;
     model::GroupSums groups_;
     model::Losses losses_{};
     std::optional<double> spared_;
@@ -208,7 +211,7 @@ Ruling judge(const Basis& basis, Marks& marks, std::span<const RestingOrder> ord
     Valuer valuer(basis, marks, prices);
     std::vector<Valued> valued;
     valued.reserve(orders.size());
-    Load load(basis.reference, std::move(rooms.groups));
+    Load load(basis.reference, marks, std::move(rooms.groups));
     for (auto order = orders.rbegin(); order != orders.rend(); ++order) {
         // Until a jump is over, nothing is known of what an order in it loses.
         if (grade_of(order->instrument, basis.reference, marks) == Grade::jump) continue;

@@ -83,7 +83,12 @@ model::Portfolio Runs::take_snapshot(AccountId id, std::span<const Price> prices
 Runs::Job Runs::make_job(AccountId id, std::span<const Price> prices) {
     Job job{.wall_ns = office_.host.wall_ns(),
             .request = {.job = office_.host.random(), .shard = office_.shard}};
-    const model::Portfolio portfolio = take_snapshot(id, prices);
+    model::Portfolio portfolio = take_snapshot(id, prices);
+    if (source() == model::Source::arrays) {
+        job.request.closings = budgets_.covers().needed_arrays(id);
+        add_asked({office_.books.reference(), office_.books.account(id)}, job.request.closings,
+                  prices, portfolio);
+    }
     job.run = office_.books.account(id).run_started;
     job.request.portfolio = wire::encode(portfolio);
     if (source() != model::Source::built_in) {
@@ -326,9 +331,13 @@ void Runs::on_report(const BudgetReport& report) {
             awaited_.insert(each.account);
         }
     }
-    if (source() != model::Source::limit) return;
+    if (source() != model::Source::limit && source() != model::Source::arrays) return;
     for (const ClosingUsage& each : report.closings) {
-        if (each.wanted > 0 && books.owns(each.key.account)) awaited_.insert(each.key.account);
+        if (each.wanted <= 0 || !books.owns(each.key.account)) continue;
+        const model::Outcome& run = books.account(each.key.account).outcome;
+        if (run.source != model::Source::arrays ||
+            !model::ArraySums(run.slack).has(each.key.instrument))
+            awaited_.insert(each.key.account);
     }
 }
 

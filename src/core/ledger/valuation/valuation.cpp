@@ -99,7 +99,9 @@ struct AccountValuer {
         model::CellLosses losses{};
         out.overstated += value_adopted(lot, contract, marks.price(slot), losses);
         model::add(use, losses, marks.underlyings().cells(slot));
-        groups.add(Part::open_orders, lot.instrument, contract, losses);
+        groups.add(Part::open_orders, lot.instrument, contract, losses,
+                   {marks.price(slot), lot.side, static_cast<double>(lot.quantity),
+                    lot.is_protective == 0 && lot.bid_min < lot.bid_max ? lot.bid_max : -HUGE_VAL});
         const double lots = sign_of(lot.side) * static_cast<double>(lot.quantity);
         exposure.add(exposure.rest, lot.instrument, contract, marks.price(slot), lots, true,
                      marks.underlyings());
@@ -153,9 +155,10 @@ struct AccountValuer {
                            basis.is_exact);
             moved.count(losses, contract);
             filled.counted_gain -= losses[model::still];
-            model::add(use, losses,
-                       marks.underlyings().cells(marks.underlyings().slot_of(holding.instrument)));
-            groups.add(Part::fills, holding.instrument, contract, losses);
+            const Marks::Slot slot = marks.underlyings().slot_of(holding.instrument);
+            model::add(use, losses, marks.underlyings().cells(slot));
+            groups.add(Part::fills, holding.instrument, contract, losses,
+                       {marks.price(slot), Side::buy, lots});
             if (basis.is_capped() || needs_gain) filled.gain += worth_of(contract, lots, marks);
             filled.scan_range_max = std::max(filled.scan_range_max, contract.scan_range);
             out.rebound += rebound_of(basis, holding, contract, marks);
@@ -387,6 +390,7 @@ struct AccountValuer {
             if (lot.seat == adopted_seat) add_adopted(lot, use);
         }
         const bool has_cover = add_covered(use);
+        if (unloaded != nullptr) unloaded->loaded = groups;
         spare(Part::open_orders, use);
         spare(Part::moves, moved.losses);
         if (has_cover || !book.resting.empty()) out.by_run.least = take_use();

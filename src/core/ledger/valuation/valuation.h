@@ -21,7 +21,8 @@ struct Unloaded {
     model::Losses by_run{};
     model::Losses present{};   // As a new run would find it, at the best of all jumps.
     double lost_on_fills = 0;  // The most that prices can have taken through the fills.
-    model::GroupSums groups;   // With the fills.
+    model::GroupSums groups;   // With the fills,
+    model::GroupSums loaded;   // and with the ledger's own open orders too.
 };
 
 struct Valuation {
